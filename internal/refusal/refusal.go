@@ -1,0 +1,72 @@
+// Package refusal makes the errors that clients see: a Connect code, a
+// machine-readable reason and a message.
+package refusal
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+)
+
+// Reason says why a request was refused. It travels as a google.rpc.ErrorInfo
+// detail and in the Header.
+type Reason string
+
+// Header is the response header or trailer that holds the Reason.
+const Header = "Picket-Reason"
+
+// The reasons that several packages give.
+const (
+	BadRequest       Reason = "BAD_REQUEST"
+	BadToken         Reason = "BAD_TOKEN"
+	Unknown          Reason = "UNKNOWN_NAME"
+	Conflict         Reason = "CONFLICT"
+	NoMajority       Reason = "NO_MAJORITY"
+	ClockUncertainty Reason = "CLOCK_UNCERTAINTY"
+	CatchingUp       Reason = "CATCHING_UP"
+	Incomplete       Reason = "INCOMPLETE"
+	Unreachable      Reason = "UNREACHABLE"
+	Overload         Reason = "OVERLOAD"
+	EpochClosed      Reason = "EPOCH_CLOSED"
+	Held             Reason = "HELD"
+	NoCredential     Reason = "NO_CREDENTIAL"
+	NoRight          Reason = "NO_RIGHT"
+)
+
+// New returns a *connect.Error that carries the reason.
+func New(code connect.Code, reason Reason, format string, args ...any) error {
+	err := connect.NewError(code, fmt.Errorf(format, args...))
+	err.Meta().Set(Header, string(reason))
+	if detail, detailErr := connect.NewErrorDetail(&errdetails.ErrorInfo{Reason: string(reason), Domain: "picket"}); detailErr == nil {
+		err.AddDetail(detail)
+	}
+	return err
+}
+
+// Invalid refuses a malformed request.
+func Invalid(format string, args ...any) error {
+	return New(connect.CodeInvalidArgument, BadRequest, format, args...)
+}
+
+// Unavailable refuses a request that may succeed later.
+func Unavailable(reason Reason, format string, args ...any) error {
+	return New(connect.CodeUnavailable, reason, format, args...)
+}
+
+// ReasonOf returns the reason of a refusal, or "" for any other error.
+func ReasonOf(err error) Reason {
+	if refused, ok := errors.AsType[*connect.Error](err); ok {
+		return Reason(refused.Meta().Get(Header))
+	}
+	return ""
+}
+
+// Message returns an error's text without its code.
+func Message(err error) string {
+	if refused, ok := errors.AsType[*connect.Error](err); ok {
+		return refused.Message()
+	}
+	return err.Error()
+}

@@ -1,0 +1,25 @@
+// Package wire holds the messages that nodes exchange and store.
+package wire
+
+// Method names a call between nodes. Numbers are never reused.
+type Method uint8
+
+// Calls to a store. Numbers up to 39 are the store's own.
+const (
+	MethodWrite  Method = 1 // Command, Outcome
+	MethodPoll   Method = 2 // PollRequest, PollResponse
+	MethodFollow Method = 3 // FollowRequest, Batch
+	MethodScan   Method = 4 // ScanRequest, ScanResponse
+	MethodGet    Method = 5 // GetRequest, GetResponse
+)
+
+// Calls to an index node. Numbers up to 79 are the index's own.
+const (
+	MethodSearch   Method = 40 // ShardSearchRequest, ShardSearchResponse
+	MethodProgress Method = 41 // ProgressRequest, Progress
+	MethodStage    Method = 42 // StageRequest, Empty
+	MethodFetch    Method = 43 // FetchRequest, FetchResponse
+)
+
+// MethodStatus is answered by every node: Empty, NodeStatus.
+const MethodStatus Method = 80
