@@ -1,0 +1,21 @@
+// Package planted holds the switches of deliberate bugs, which show that the
+// simulation and the chaos checker can catch what they look for. Without the
+// build tag "planted" every switch is a constant false, and the compiler drops
+// the bugs. With it, PICKET_PLANT names the one bug that is on.
+package planted
+
+// A Bug is one deliberate fault. Its value is its name in PICKET_PLANT.
+type Bug string
+
+// The bugs.
+const (
+	ReusedFence    Bug = "reused-fence"    // a query joins a round that began before it arrived
+	SkippedRecheck Bug = "skipped-recheck" // the index's candidates are returned unchecked
+	NoStamps       Bug = "no-stamps"       // any pair of revisions counts as closed
+	AckBeforeSync  Bug = "ack-before-sync" // a replica acknowledges entries that it has not synced
+	NoStartupRule  Bug = "no-startup-rule" // a replica trusts whatever disk it starts on
+	LowerExpiry    Bug = "lower-expiry"    // the snapshot's time is the interval's lower end
+)
+
+// All lists the bugs.
+var All = []Bug{ReusedFence, SkippedRecheck, NoStamps, AckBeforeSync, NoStartupRule, LowerExpiry}
