@@ -1,0 +1,93 @@
+// Package token writes and reads the opaque strings that name points in the stores' histories.
+package token
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/internal/refusal"
+)
+
+// Store is one of the two stores. It indexes a Pair.
+type Store int
+
+// The two stores.
+const (
+	Permissions Store = iota
+	Versions
+)
+
+// Stores lists both, for loops.
+var Stores = [...]Store{Permissions, Versions}
+
+// Other returns the store that s is stamped with.
+func (s Store) Other() Store { return 1 - s }
+
+func (s Store) String() string { return [...]string{"permission store", "version store"}[s] }
+
+// A Point is a revision in one history of a store. The zero Point is no bound at all.
+type Point struct{ History, Revision uint64 }
+
+// A Pair is a point of each store.
+type Pair [2]Point
+
+// A Token is a write's point, with the rest zero, or a whole snapshot.
+type Token struct {
+	Pair Pair
+	// Time is a snapshot's time, in microseconds since 1970.
+	Time int64
+}
+
+// OfWrite returns the token of a write to one store.
+func OfWrite(s Store, at Point) (t Token) {
+	t.Pair[s] = at
+	return t
+}
+
+// A token is the prefix, which names the format, then in base64 five
+// big-endian numbers and the start of their HMAC.
+const (
+	prefix   = "pk1."
+	bodySize = 5 * 8
+	macSize  = 14
+)
+
+var encoding = base64.RawURLEncoding.Strict()
+
+// A Codec signs tokens, so that a made-up revision is refused instead of waited for.
+type Codec struct{ key []byte }
+
+// NewCodec derives its key from the gateways' secret.
+func NewCodec(secret []byte) Codec { return Codec{key: sum(secret, []byte(prefix))} }
+
+func sum(key, data []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(data)
+	return mac.Sum(nil)
+}
+
+// Encode returns the string that clients see.
+func (c Codec) Encode(t Token) string {
+	body := make([]byte, 0, bodySize+macSize)
+	for _, n := range [...]uint64{t.Pair[0].History, t.Pair[0].Revision, t.Pair[1].History, t.Pair[1].Revision, uint64(t.Time)} {
+		body = binary.BigEndian.AppendUint64(body, n)
+	}
+	return prefix + encoding.EncodeToString(append(body, sum(c.key, body)[:macSize]...))
+}
+
+// Decode refuses anything that Encode did not return under the same secret.
+func (c Codec) Decode(text string) (Token, error) {
+	encoded, ok := strings.CutPrefix(text, prefix)
+	raw, err := encoding.DecodeString(encoded)
+	if !ok || err != nil || len(encoded) != encoding.EncodedLen(bodySize+macSize) || len(raw) != bodySize+macSize ||
+		!hmac.Equal(raw[bodySize:], sum(c.key, raw[:bodySize])[:macSize]) {
+		return Token{}, refusal.New(connect.CodeInvalidArgument, refusal.BadToken, "the token %.90q is damaged or another cluster's", text)
+	}
+	n := func(i int) uint64 { return binary.BigEndian.Uint64(raw[i*8:]) }
+	return Token{Pair: Pair{{n(0), n(1)}, {n(2), n(3)}}, Time: int64(n(4))}, nil
+}

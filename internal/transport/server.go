@@ -1,0 +1,155 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/internal/refusal"
+)
+
+// Reply answers one call. Call it once, from any goroutine. It copies resp and never blocks.
+type Reply func(resp []byte, err error)
+
+// InlineHandler runs on the connection's reader, in order of arrival, and must not block.
+type InlineHandler func(ctx context.Context, req []byte, reply Reply)
+
+// Identity is what a caller's certificate says.
+type Identity struct{ Name, Role string }
+
+type callerKey struct{}
+
+// Caller returns who made the call that a handler is serving.
+func Caller(ctx context.Context) Identity {
+	id, _ := ctx.Value(callerKey{}).(Identity)
+	return id
+}
+
+// A Server answers other nodes. Handlers may be added while it serves.
+type Server struct {
+	// Allow, if set before Serve, says who may make which call.
+	Allow func(Identity, Method) bool
+
+	config   *tls.Config
+	handlers [256]atomic.Pointer[InlineHandler]
+	life     context.Context
+	end      context.CancelFunc
+}
+
+// NewServer returns a server that requires a certificate from config.ClientCAs.
+func NewServer(config *tls.Config) *Server {
+	config = config.Clone()
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.NextProtos = []string{protocol}
+	config.DynamicRecordSizingDisabled = true
+	s := &Server{config: config}
+	s.life, s.end = context.WithCancel(context.Background())
+	return s
+}
+
+// HandleInline sets the handler of a method. Its ctx ends with the connection.
+func (s *Server) HandleInline(m Method, h InlineHandler) { s.handlers[m].Store(&h) }
+
+// Handle is HandleInline for a handler that may block: each call gets a goroutine.
+func (s *Server) Handle(m Method, h func(ctx context.Context, req []byte) ([]byte, error)) {
+	s.HandleInline(m, func(ctx context.Context, req []byte, reply Reply) {
+		go func() { reply(h(ctx, req)) }()
+	})
+}
+
+// Inline returns the handler of a method, or nil.
+func (s *Server) Inline(m Method) InlineHandler {
+	if h := s.handlers[m].Load(); h != nil {
+		return *h
+	}
+	return nil
+}
+
+// Handler adapts a typed function for Handle.
+func Handler[Req any, P interface {
+	*Req
+	Message
+}, Resp Message](h func(context.Context, P) (Resp, error)) func(context.Context, []byte) ([]byte, error) {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		req := P(new(Req))
+		if err := req.UnmarshalVT(body); err != nil {
+			return nil, refusal.Invalid("malformed message: %v", err)
+		}
+		resp, err := h(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		return resp.MarshalVT()
+	}
+}
+
+// Serve accepts connections until Close, or until the listener is closed.
+func (s *Server) Serve(listener net.Listener) error {
+	defer context.AfterFunc(s.life, func() { _ = listener.Close() })()
+	for {
+		raw, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		case err != nil: // out of descriptors, say, which passes
+			time.Sleep(redialPause)
+		default:
+			go s.serve(raw)
+		}
+	}
+}
+
+// Close ends Serve and every connection.
+func (s *Server) Close() { s.end() }
+
+func (s *Server) serve(raw net.Conn) {
+	ctx, cancel := context.WithCancel(s.life)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	conn := tls.Server(raw, s.config)
+	greeting, greeted := context.WithTimeout(ctx, dialTimeout)
+	err := conn.HandshakeContext(greeting)
+	greeted()
+	if err != nil {
+		return
+	}
+	subject := conn.ConnectionState().PeerCertificates[0].Subject
+	caller := Identity{Name: subject.CommonName}
+	if len(subject.OrganizationalUnit) > 0 {
+		caller.Role = subject.OrganizationalUnit[0]
+	}
+	ctx = context.WithValue(ctx, callerKey{}, caller)
+	l := newLink()
+	_ = l.run(raw, conn, func(f frame) { // the caller sees the failure, and dials again
+		reply := func([]byte, error) {}
+		if f.kind == kindCall {
+			reply = replyOn(l, f.id, cancel)
+		}
+		switch h := s.Inline(f.method); {
+		case s.Allow != nil && !s.Allow(caller, f.method):
+			reply(nil, refusal.New(connect.CodePermissionDenied, refusal.NoRight, "%s may not make call %d", caller.Name, f.method))
+		case h == nil:
+			reply(nil, refusal.Unavailable(refusal.CatchingUp, "call %d is not served yet", f.method))
+		default:
+			h(ctx, f.body, reply)
+		}
+	})
+}
+
+// replyOn hangs up rather than lose a reply, so that no caller waits for ever.
+func replyOn(l *link, id uint64, hangUp func()) Reply {
+	return func(resp []byte, err error) {
+		f := frame{kind: kindReply, id: id, body: resp}
+		if err != nil {
+			f.kind, f.body = kindError, encodeError(err)
+		}
+		if l.queue(f) != nil {
+			hangUp()
+		}
+	}
+}
