@@ -1,0 +1,123 @@
+package validate
+
+import (
+	"errors"
+	"fmt"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/embed"
+)
+
+// PutDocuments checks a request and each of its documents.
+func PutDocuments(req *picketv1.PutDocumentsRequest) error {
+	seen := make(map[string]bool, min(len(req.GetDocuments()), MaxItems))
+	return invalid(checkWrite(req, req.GetRequestId()), each("documents", req.GetDocuments(), func(doc *picketv1.Document) error {
+		if seen[doc.GetId()] {
+			return fmt.Errorf("document %s appears twice", quote(doc.GetId()))
+		}
+		seen[doc.GetId()] = true
+		return checkDocument(doc)
+	}))
+}
+
+// Document checks one document.
+func Document(doc *picketv1.Document) error { return invalid(checkDocument(doc)) }
+
+func checkDocument(doc *picketv1.Document) error {
+	if err := checkID("id", doc.GetId()); err != nil {
+		return err
+	}
+	if err := first(
+		checkKnown(doc),
+		checkHeader(doc),
+		checkExpiry(doc.GetExpiresAt(), doc.GetNeverExpires()),
+		checkChunks(doc.GetChunks()),
+	); err != nil {
+		return fmt.Errorf("document %s: %w", quote(doc.GetId()), err)
+	}
+	return nil
+}
+
+func checkHeader(doc *picketv1.Document) error {
+	size := len(doc.GetTitle())
+	for key, value := range doc.GetMetadata() {
+		size += len(key) + len(value)
+	}
+	if size > MaxHeader {
+		return fmt.Errorf("title and metadata have %d bytes; the limit is %d", size, MaxHeader)
+	}
+	return first(checkText("title", doc.GetTitle(), MaxHeader), checkPairs("metadata", doc.GetMetadata()))
+}
+
+func checkPairs(field string, pairs map[string]string) error {
+	for key, value := range pairs {
+		if err := first(checkText("a key", key, MaxHeader), checkText("a value", value, MaxHeader)); err != nil {
+			return fmt.Errorf("%s: %w", field, err)
+		}
+	}
+	return nil
+}
+
+func checkChunks(chunks []*picketv1.Chunk) error {
+	if len(chunks) == 0 || len(chunks) > MaxChunks {
+		return fmt.Errorf("it has %d chunks; a document takes 1 to %d", len(chunks), MaxChunks)
+	}
+	for i, chunk := range chunks {
+		if err := checkChunk(chunk); err != nil {
+			return fmt.Errorf("chunks[%d]: %w", i, err)
+		}
+	}
+	return nil
+}
+
+func checkChunk(chunk *picketv1.Chunk) error {
+	if chunk.GetText() == "" && len(chunk.GetVector()) == 0 {
+		return errors.New("a chunk needs text or a vector")
+	}
+	return first(checkKnown(chunk), checkText("text", chunk.GetText(), MaxChunkText), checkVector(chunk.GetVector()))
+}
+
+// checkVector passes an absent vector.
+func checkVector(vector []float32) error {
+	if len(vector) == 0 {
+		return nil
+	}
+	_, err := embed.Normalize(vector)
+	return err
+}
+
+// RetractDocuments checks a request. Whether a position lies within its
+// document is for the store to say.
+func RetractDocuments(req *picketv1.RetractDocumentsRequest) error {
+	return invalid(checkWrite(req, req.GetRequestId()), each("retractions", req.GetRetractions(), checkRetraction))
+}
+
+func checkRetraction(r *picketv1.Retraction) error {
+	if err := first(checkID("document_id", r.GetDocumentId()), checkKnown(r)); err != nil {
+		return err
+	}
+	if len(r.GetChunks()) > 0 && r.ExpectedVersion == nil {
+		return fmt.Errorf("document %s: chunks need expected_version, since positions belong to one version", quote(r.GetDocumentId()))
+	}
+	if len(r.GetChunks()) > MaxChunks {
+		return fmt.Errorf("document %s: %d chunk positions; the limit is %d", quote(r.GetDocumentId()), len(r.GetChunks()), MaxChunks)
+	}
+	for _, position := range r.GetChunks() {
+		if position >= MaxChunks {
+			return fmt.Errorf("document %s: chunk position %d is out of range", quote(r.GetDocumentId()), position)
+		}
+	}
+	return nil
+}
+
+// SetExpiry checks a request.
+func SetExpiry(req *picketv1.SetExpiryRequest) error {
+	if req.GetExpiresAt() == nil && !req.GetNeverExpires() {
+		return invalid(errors.New("set one of expires_at and never_expires"))
+	}
+	return invalid(
+		checkWrite(req, req.GetRequestId()),
+		checkExpiry(req.GetExpiresAt(), req.GetNeverExpires()),
+		each("document_ids", req.GetDocumentIds(), func(id string) error { return checkID("the id", id) }),
+	)
+}

@@ -1,0 +1,44 @@
+package validate
+
+import (
+	"errors"
+	"fmt"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+// Search checks a request. Its tokens are checked where they are decoded.
+func Search(req *picketv1.SearchRequest) error {
+	switch {
+	case (req.GetText() == "") == (len(req.GetVector()) == 0):
+		return invalid(errors.New("set exactly one of text and vector"))
+	case req.GetLimit() > MaxLimit:
+		return invalid(fmt.Errorf("limit is %d; it runs from 1 to %d", req.GetLimit(), MaxLimit))
+	}
+	return invalid(
+		checkKnown(req),
+		checkID("user", req.GetUser()),
+		checkText("text", req.GetText(), MaxQueryText),
+		checkVector(req.GetVector()),
+		checkCount("at_least", len(req.GetAtLeast()), MaxTokens),
+		checkCount("filter", len(req.GetFilter()), MaxFilterPairs),
+		checkPairs("filter", req.GetFilter()),
+	)
+}
+
+// GetDocument checks a request.
+func GetDocument(req *picketv1.GetDocumentRequest) error {
+	return invalid(
+		checkKnown(req),
+		checkID("user", req.GetUser()),
+		checkID("document_id", req.GetDocumentId()),
+		checkCount("at_least", len(req.GetAtLeast()), MaxTokens),
+	)
+}
+
+func checkCount(field string, count, limit int) error {
+	if count > limit {
+		return fmt.Errorf("%s has %d items; the limit is %d", field, count, limit)
+	}
+	return nil
+}
