@@ -1,0 +1,233 @@
+// Package content encodes the immutable bytes of one version of one document:
+// its title, metadata, text and vectors.
+//
+// A blob is little-endian, and is laid out so that one chunk can be read and
+// checked without touching the others:
+//
+//	blob   = format:1 id:8 chunks:4 headSize:4 doc label crc:4 end:4... chunk...
+//	label  = title pairs (key value)... vectorSeal:8 seal:8
+//	chunk  = [vector:256] text seal:8 crc:4
+//
+// Strings have their length before them. headSize counts everything before the
+// first end. An end is where its chunk stops, counted from the first chunk, and
+// its top bit says that the chunk has a vector.
+//
+// Checksums let an index node, which has no secret, notice damage. Seals let a
+// gateway notice anything else: they bind text to its document, id and position.
+package content
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"math"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/embed"
+)
+
+const (
+	format     = 1
+	idAt       = 1
+	chunksAt   = 9
+	headSizeAt = 13
+	docAt      = 17
+
+	dimensions = 64
+	vectorSize = 4 * dimensions
+	sealSize   = 8
+	crcSize    = 4
+	endSize    = 4
+	hasVector  = 1 << 31
+)
+
+var (
+	// ErrDamaged means that bytes are not what was written.
+	ErrDamaged = errors.New("content is damaged")
+	// ErrNoChunk means that the content is sound but has no such position.
+	ErrNoChunk = errors.New("content has no such chunk")
+
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Key names content. The ID is random and never reused.
+type Key struct {
+	Doc string
+	ID  uint64
+}
+
+// A Blob is content that came from Parse or Encode, and so is well formed.
+type Blob []byte
+
+// Parse checks every byte of b. The blob aliases it.
+func Parse(b []byte) (Blob, error) {
+	blob := Blob(b)
+	if !blob.headSound() {
+		return nil, ErrDamaged
+	}
+	if _, ok := parseLabel(blob.label()); !ok {
+		return nil, ErrDamaged
+	}
+	for i := range blob.Chunks() {
+		if !blob.chunkSound(i) {
+			return nil, ErrDamaged
+		}
+	}
+	if _, stop, _ := blob.span(blob.Chunks() - 1); stop != len(b) {
+		return nil, ErrDamaged
+	}
+	return blob, nil
+}
+
+// ParseChunk checks only the head of b, that it has the key, and chunk i. The
+// result must not be asked about other chunks.
+func ParseChunk(b []byte, key Key, i int) (Blob, error) {
+	blob := Blob(b)
+	switch {
+	case !blob.headSound() || !blob.Is(key):
+		return nil, ErrDamaged
+	case i < 0 || i >= blob.Chunks():
+		return nil, ErrNoChunk
+	case !blob.chunkSound(i):
+		return nil, ErrDamaged
+	}
+	return blob, nil
+}
+
+// Key returns the name of the content.
+func (b Blob) Key() Key {
+	doc, _, _ := cutString(b[docAt:])
+	return Key{Doc: string(doc), ID: le.Uint64(b[idAt:])}
+}
+
+// Is reports whether the blob has the key, without allocating.
+func (b Blob) Is(key Key) bool {
+	doc, _, _ := cutString(b[docAt:])
+	return le.Uint64(b[idAt:]) == key.ID && string(doc) == key.Doc
+}
+
+// Chunks returns the number of chunks.
+func (b Blob) Chunks() int { return int(le.Uint32(b[chunksAt:])) }
+
+// Metadata returns the document's metadata, or nil if it has none.
+func (b Blob) Metadata() map[string]string {
+	label, _ := parseLabel(b.label())
+	return label.metadata()
+}
+
+// Vector gives chunk i's vector at unit length: the caller's, or else the
+// embedding of its text. If the text has none, it gives zeros and false.
+func (b Blob) Vector(i int, into *[dimensions]float32) (ok bool) {
+	vector, text, _ := b.chunk(i)
+	if len(vector) == 0 {
+		*into, ok = embed.Hashed{}.Embed(string(text))
+		return ok
+	}
+	var given [dimensions]float32
+	decodeVector(given[:], vector)
+	var err error
+	*into, err = embed.Normalize(given[:])
+	return err == nil
+}
+
+// PassageSize bounds the length of what AppendPassage appends.
+func (b Blob) PassageSize(i int) int {
+	_, text, _ := b.chunk(i)
+	return binary.MaxVarintLen32 + len(b.label()) + len(text) + sealSize
+}
+
+// AppendPassage appends what Sealer.OpenPassage needs to show chunk i: the
+// label with its length before it, the text and its seal.
+func (b Blob) AppendPassage(dst []byte, i int) []byte {
+	_, text, seal := b.chunk(i)
+	return append(append(appendString(dst, b.label()), text...), seal...)
+}
+
+// Document decodes the blob without checking its seals.
+func (b Blob) Document() *picketv1.Document {
+	label, _ := parseLabel(b.label())
+	doc := &picketv1.Document{
+		Id:       b.Key().Doc,
+		Title:    string(label.title),
+		Metadata: label.metadata(),
+		Chunks:   make([]*picketv1.Chunk, b.Chunks()),
+	}
+	for i := range doc.Chunks {
+		vector, text, _ := b.chunk(i)
+		doc.Chunks[i] = &picketv1.Chunk{Text: string(text)}
+		if len(vector) > 0 {
+			doc.Chunks[i].Vector = make([]float32, dimensions)
+			decodeVector(doc.Chunks[i].Vector, vector)
+		}
+	}
+	return doc
+}
+
+func (b Blob) headSize() int { return int(le.Uint32(b[headSizeAt:])) }
+
+func (b Blob) label() []byte {
+	_, label, _ := cutString(b[docAt : b.headSize()-crcSize])
+	return label
+}
+
+// headSound also makes sure that the table of ends lies within the blob.
+func (b Blob) headSound() bool {
+	if len(b) < docAt || b[0] != format {
+		return false
+	}
+	size := b.headSize()
+	if size < docAt+crcSize || size+b.Chunks()*endSize > len(b) || !checksumHolds(0, b[:size]) {
+		return false
+	}
+	_, _, ok := cutString(b[docAt : size-crcSize])
+	return ok
+}
+
+// span locates chunk i. Position -1 is empty and stops where chunks begin.
+func (b Blob) span(i int) (start, stop int, flag uint32) {
+	ends := b.headSize()
+	first := ends + b.Chunks()*endSize
+	if i < 0 {
+		return first, first, 0
+	}
+	start = first
+	if i > 0 {
+		start += int(le.Uint32(b[ends+(i-1)*endSize:]) &^ hasVector)
+	}
+	end := le.Uint32(b[ends+i*endSize:])
+	return start, first + int(end&^hasVector), end & hasVector
+}
+
+// chunkSound vouches for the chunk's ends too, since its checksum depends on them.
+func (b Blob) chunkSound(i int) bool {
+	start, stop, flag := b.span(i)
+	least := sealSize + crcSize
+	if flag != 0 {
+		least += vectorSize
+	}
+	return stop <= len(b) && stop-start >= least && checksumHolds(b.seed(i, flag), b[start:stop])
+}
+
+// seed starts a chunk's checksum, so that a chunk is sound only in its own place.
+func (b Blob) seed(i int, flag uint32) uint32 { return le.Uint32(b[idAt:]) ^ uint32(i) ^ flag }
+
+func (b Blob) chunk(i int) (vector, text, seal []byte) {
+	start, stop, flag := b.span(i)
+	if flag != 0 {
+		vector, start = b[start:start+vectorSize], start+vectorSize
+	}
+	sealAt := stop - crcSize - sealSize
+	return vector, b[start:sealAt], b[sealAt : sealAt+sealSize]
+}
+
+func checksumHolds(seed uint32, b []byte) bool {
+	body := len(b) - crcSize
+	return crc32.Update(seed, castagnoli, b[:body]) == le.Uint32(b[body:])
+}
+
+func decodeVector(into []float32, b []byte) {
+	for i := range into {
+		into[i] = math.Float32frombits(le.Uint32(b[4*i:]))
+	}
+}

@@ -1,0 +1,177 @@
+package content
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"math"
+	"sync"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+// ErrBadSeal means that content is not what a gateway sealed under its key.
+var ErrBadSeal = errors.New("content does not match its seal")
+
+// Positions that no chunk can have, for the other two things that are sealed.
+const (
+	labelPosition   = math.MaxUint32
+	vectorsPosition = math.MaxUint32 - 1
+)
+
+// A Passage is what a search result shows of one chunk.
+type Passage struct {
+	Title    string
+	Metadata map[string]string
+	Text     string
+}
+
+// A Sealer encodes content, and verifies what index nodes return. It is safe
+// for concurrent use.
+type Sealer struct{ macs sync.Pool }
+
+// NewSealer returns a sealer whose key is derived from the gateways' secret.
+func NewSealer(secret []byte) *Sealer {
+	derive := hmac.New(sha256.New, secret)
+	derive.Write([]byte("picket content seal 1"))
+	key := derive.Sum(nil)
+	return &Sealer{macs: sync.Pool{New: func() any { return &mac{Hash: hmac.New(sha256.New, key)} }}}
+}
+
+// Encode seals a document's content under an id. Each of its vectors must be
+// empty or have 64 dimensions, and is kept as given.
+func (s *Sealer) Encode(id uint64, doc *picketv1.Document) Blob {
+	m := s.macs.Get().(*mac)
+	defer s.macs.Put(m)
+	key := Key{Doc: doc.Id, ID: id}
+
+	b := append(make(Blob, 0, sizeOf(doc)), format)
+	b = le.AppendUint32(le.AppendUint64(b, id), uint32(len(doc.Chunks)))
+	b = appendString(le.AppendUint32(b, 0), doc.Id)
+	labelAt := len(b)
+	b = appendLabel(b, doc.Title, doc.Metadata)
+	sealsAt := len(b)
+	headSize := sealsAt + 2*sealSize + crcSize
+	le.PutUint32(b[headSizeAt:], uint32(headSize))
+	b = append(b, make([]byte, headSize-sealsAt+len(doc.Chunks)*endSize)...)
+
+	first := len(b)
+	for i, chunk := range doc.Chunks {
+		var flag uint32
+		b, flag = appendChunk(b, m, key, i, chunk)
+		le.PutUint32(b[headSize+i*endSize:], uint32(len(b)-first)|flag)
+	}
+	copy(b[sealsAt:], m.sealVectors(key, b))
+	copy(b[sealsAt+sealSize:], m.seal(key, labelPosition, b[labelAt:sealsAt+sealSize]))
+	le.PutUint32(b[headSize-crcSize:], crc32.Checksum(b[:headSize-crcSize], castagnoli))
+	return b
+}
+
+func appendChunk(b Blob, m *mac, key Key, i int, chunk *picketv1.Chunk) (_ Blob, flag uint32) {
+	start := len(b)
+	if vector := chunk.GetVector(); len(vector) > 0 {
+		flag = hasVector
+		for _, x := range [dimensions]float32(vector) {
+			b = le.AppendUint32(b, math.Float32bits(x))
+		}
+	}
+	textAt := len(b)
+	b = append(b, chunk.GetText()...)
+	b = append(b, m.seal(key, uint32(i), b[textAt:])...)
+	return le.AppendUint32(b, crc32.Update(b.seed(i, flag), castagnoli, b[start:])), flag
+}
+
+// sizeOf is roughly the encoded size, for one allocation.
+func sizeOf(doc *picketv1.Document) int {
+	size := 64 + len(doc.Id) + len(doc.Title)
+	for key, value := range doc.Metadata {
+		size += 6 + len(key) + len(value)
+	}
+	for _, chunk := range doc.Chunks {
+		size += endSize + 4*len(chunk.GetVector()) + len(chunk.GetText()) + sealSize + crcSize
+	}
+	return size
+}
+
+// Open decodes bytes from an index node, provided that all of them were sealed
+// under the key. It need not have been through Parse.
+func (s *Sealer) Open(key Key, b Blob) (*picketv1.Document, error) {
+	if err := s.Verify(key, b); err != nil {
+		return nil, err
+	}
+	return b.Document(), nil
+}
+
+// Verify is Open without the decoding.
+func (s *Sealer) Verify(key Key, b Blob) error {
+	if _, err := Parse(b); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadSeal, err)
+	}
+	m := s.macs.Get().(*mac)
+	defer s.macs.Put(m)
+	label, _ := parseLabel(b.label())
+	sound := b.Is(key) && hmac.Equal(m.seal(key, labelPosition, label.sealed), label.seal) &&
+		hmac.Equal(m.sealVectors(key, b), label.vectorSeal)
+	for i := 0; sound && i < b.Chunks(); i++ {
+		_, text, seal := b.chunk(i)
+		sound = hmac.Equal(m.seal(key, uint32(i), text), seal)
+	}
+	if !sound {
+		return ErrBadSeal
+	}
+	return nil
+}
+
+// OpenPassage decodes a passage, provided that it was sealed as that chunk of that content.
+func (s *Sealer) OpenPassage(key Key, chunk uint32, passage []byte) (Passage, error) {
+	encoded, rest, _ := cutString(passage)
+	label, ok := parseLabel(encoded)
+	if !ok || len(rest) < sealSize || chunk >= vectorsPosition {
+		return Passage{}, ErrBadSeal
+	}
+	text, seal := rest[:len(rest)-sealSize], rest[len(rest)-sealSize:]
+	m := s.macs.Get().(*mac)
+	defer s.macs.Put(m)
+	if !hmac.Equal(m.seal(key, labelPosition, label.sealed), label.seal) || !hmac.Equal(m.seal(key, chunk, text), seal) {
+		return Passage{}, ErrBadSeal
+	}
+	return Passage{Title: string(label.title), Metadata: label.metadata(), Text: string(text)}, nil
+}
+
+// A mac is an HMAC with scratch space. A seal that it returns lasts until its next use.
+type mac struct {
+	hash.Hash
+	scratch []byte
+}
+
+func (m *mac) begin(key Key, position uint32) {
+	m.Reset()
+	m.scratch = appendString(le.AppendUint32(le.AppendUint64(m.scratch[:0], key.ID), position), key.Doc)
+	m.Write(m.scratch)
+}
+
+func (m *mac) end() []byte {
+	m.scratch = m.Sum(m.scratch[:0])
+	return m.scratch[:sealSize]
+}
+
+func (m *mac) seal(key Key, position uint32, message []byte) []byte {
+	m.begin(key, position)
+	m.Write(message)
+	return m.end()
+}
+
+// sealVectors covers the table of ends, and so the number of chunks, as well.
+func (m *mac) sealVectors(key Key, b Blob) []byte {
+	m.begin(key, vectorsPosition)
+	m.Write(b[chunksAt:headSizeAt])
+	m.Write(b[b.headSize():][:b.Chunks()*endSize])
+	for i := range b.Chunks() {
+		vector, _, _ := b.chunk(i)
+		m.Write(vector)
+	}
+	return m.end()
+}
