@@ -1,0 +1,58 @@
+package cluster
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// Bundle writes a new directory from which the nodes can run: the configuration,
+// and only the keys that they need. With admin, the command line works there
+// too. The CA's key is never in a bundle.
+func (c *Config) Bundle(dir string, nodes []Node, admin bool) error {
+	config, err := c.encode()
+	if err != nil {
+		return err
+	}
+	if err := claimDir(dir); err != nil {
+		return err
+	}
+	for _, name := range keysNeeded(nodes, admin) {
+		data, err := os.ReadFile(c.keyPath(name))
+		if err != nil {
+			return err
+		}
+		if err := writeSecret(filepath.Join(dir, keysDir, name), data); err != nil {
+			return err
+		}
+	}
+	return writeSecret(filepath.Join(dir, configFile), config)
+}
+
+// keysNeeded lists files under keys/.
+func keysNeeded(nodes []Node, admin bool) []string {
+	files := []string{caPair + certExtension}
+	addPair := func(name, pair string) {
+		files = append(files, filepath.Join(name, pair+certExtension), filepath.Join(name, pair+keyExtension))
+	}
+	for _, node := range nodes {
+		addPair(node.Name, nodePair)
+		if node.Role == Gateway {
+			files = append(files, adminKeyFile, secretFile)
+		}
+		if node.SpeaksTLS() {
+			addPair(node.Name, apiPair)
+		}
+	}
+	if admin {
+		addPair(Admin, nodePair)
+		files = append(files, adminKeyFile, secretFile)
+	}
+	slices.Sort(files)
+	return slices.Compact(files)
+}
+
+// OnHost returns the nodes that run on a host.
+func (c *Config) OnHost(host string) []Node {
+	return c.where(func(node Node) bool { return node.Host() == host })
+}

@@ -1,0 +1,102 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	statusTimeout = 2 * time.Second
+	checkEvery    = 50 * time.Millisecond
+)
+
+// Checker asks nodes how they are, as Admin.
+type Checker struct {
+	nodes []Node
+	peers []*transport.Peer
+}
+
+// NewChecker returns a Checker of every node. Close it after use.
+func NewChecker(config *Config) (*Checker, error) {
+	tlsConfig, err := config.NodeTLS(Admin)
+	if err != nil {
+		return nil, err
+	}
+	checker := &Checker{nodes: config.Nodes}
+	for _, node := range config.Nodes {
+		checker.peers = append(checker.peers, Fixed(config).Peer(tlsConfig, node.Name))
+	}
+	return checker, nil
+}
+
+// Close ends the Checker's connections.
+func (c *Checker) Close() {
+	for _, peer := range c.peers {
+		peer.Close()
+	}
+}
+
+// Ask returns what each node says now, in the configuration's order.
+func (c *Checker) Ask(ctx context.Context) []Answer {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	answers := make([]Answer, len(c.nodes))
+	var asking sync.WaitGroup
+	for i, node := range c.nodes {
+		asking.Go(func() {
+			answer := Answer{Node: node, Status: &wire.NodeStatus{}}
+			if answer.Err = c.peers[i].Call(ctx, wire.MethodStatus, &wire.Empty{}, answer.Status); answer.Err != nil {
+				answer.Status = nil
+			}
+			answers[i] = answer
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+// Wait asks until nothing is wrong or ctx ends, and returns its last report.
+//
+// Caught up means at the revisions that the stores had when the wait began, so
+// that a cluster that takes writes can be caught up too. Until every store
+// replica is ready those revisions aren't known, and the goal still moves.
+func (c *Checker) Wait(ctx context.Context) Report {
+	var goal Revisions
+	settled := false
+	for {
+		// A round is never cut short: that would report live nodes as down.
+		answers := c.Ask(context.WithoutCancel(ctx))
+		if !settled {
+			goal, settled = storeRevisions(answers)
+		}
+		report := Judge(answers, goal)
+		if report.Healthy() {
+			return report
+		}
+		select {
+		case <-ctx.Done():
+			return report
+		case <-time.After(checkEvery):
+		}
+	}
+}
+
+// WaitReady waits until every node is up and caught up. If ctx ends first, the
+// error says what is wrong.
+func WaitReady(ctx context.Context, config *Config) error {
+	checker, err := NewChecker(config)
+	if err != nil {
+		return err
+	}
+	defer checker.Close()
+	if report := checker.Wait(ctx); !report.Healthy() {
+		return fmt.Errorf("the cluster is not ready (%w):\n  %s", context.Cause(ctx), strings.Join(report.Problems, "\n  "))
+	}
+	return nil
+}

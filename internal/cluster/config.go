@@ -1,0 +1,203 @@
+// Package cluster holds a cluster's configuration and keys, and starts and
+// checks its nodes.
+//
+// A cluster's directory looks like this:
+//
+//	cluster.json   nodes and settings; no secrets
+//	keys/          see keys.go
+//	data/NAME/     each node's state
+//	logs/NAME.log  the output of nodes started by Start
+package cluster
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	configFile   = "cluster.json"
+	dataDir      = "data"
+	configFormat = 1
+)
+
+// ErrNoCluster means that a directory holds no cluster.
+var ErrNoCluster = errors.New("holds no cluster")
+
+// Config describes a cluster. One from Live.Config is shared: Clone it before
+// changing it.
+type Config struct {
+	// Dir is the absolute path of the cluster's directory.
+	Dir      string
+	Settings Settings
+	Nodes    []Node
+}
+
+// stored is cluster.json.
+type stored struct {
+	Format   int      `json:"format"`
+	Settings Settings `json:"settings"`
+	Nodes    []Node   `json:"nodes"`
+}
+
+// Load reads and checks the configuration in dir.
+func Load(dir string) (*Config, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, configFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s %w: check --dir, or make one with picket init", dir, ErrNoCluster)
+	}
+	if err != nil {
+		return nil, err
+	}
+	config, err := parse(dir, data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+func parse(dir string, data []byte) (*Config, error) {
+	// The format comes first: a newer file's unknown fields are not the fault.
+	var head struct {
+		Format int `json:"format"`
+	}
+	if err := json.Unmarshal(data, &head); err != nil {
+		return nil, err
+	}
+	if head.Format != configFormat {
+		return nil, fmt.Errorf("has format %d, and this picket reads format %d", head.Format, configFormat)
+	}
+	var file stored
+	if err := decodeStrictly(data, &file); err != nil {
+		return nil, err
+	}
+	config := &Config{Dir: dir, Settings: file.Settings.withDefaults(), Nodes: file.Nodes}
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	for i, node := range config.Nodes {
+		if !filepath.IsAbs(node.DataDir) {
+			config.Nodes[i].DataDir = filepath.Join(dir, node.DataDir)
+		}
+	}
+	return config, nil
+}
+
+// decodeStrictly refuses unknown fields, so that a mistyped setting isn't ignored.
+func decodeStrictly(data []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(into)
+}
+
+func (c *Config) check() error {
+	names := map[string]bool{}
+	dataDirs := map[string]bool{}
+	for _, node := range c.Nodes {
+		if err := node.check(); err != nil {
+			return fmt.Errorf("node %q: %w", node.Name, err)
+		}
+		dir := filepath.Clean(node.DataDir)
+		if names[node.Name] || dataDirs[dir] {
+			return fmt.Errorf("node %q: another node has its name or data_dir", node.Name)
+		}
+		names[node.Name], dataDirs[dir] = true, true
+	}
+	for _, role := range Roles {
+		if len(c.ByRole(role)) == 0 {
+			return fmt.Errorf("a cluster needs at least one %s node", role)
+		}
+	}
+	return c.Settings.check()
+}
+
+// Save replaces cluster.json in one step. Running nodes notice within a second.
+func (c *Config) Save() error {
+	data, err := c.encode()
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(c.Dir, configFile), data, 0o644)
+}
+
+// encode keeps data directories relative where it can, so that the directory
+// can be copied to other hosts.
+func (c *Config) encode() ([]byte, error) {
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	file := stored{Format: configFormat, Settings: c.Settings, Nodes: slices.Clone(c.Nodes)}
+	for i, node := range file.Nodes {
+		if relative, err := filepath.Rel(c.Dir, node.DataDir); err == nil && filepath.IsLocal(relative) {
+			file.Nodes[i].DataDir = relative
+		}
+	}
+	data, err := json.MarshalIndent(file, "", "  ")
+	return append(data, '\n'), err
+}
+
+// Clone returns a copy that may be changed.
+func (c *Config) Clone() *Config {
+	return &Config{Dir: c.Dir, Settings: c.Settings, Nodes: slices.Clone(c.Nodes)}
+}
+
+// Node finds a node by its name.
+func (c *Config) Node(name string) (Node, bool) {
+	for _, node := range c.Nodes {
+		if node.Name == name {
+			return node, true
+		}
+	}
+	return Node{}, false
+}
+
+// ByRole returns the nodes of one role, in the configuration's order.
+func (c *Config) ByRole(role Role) []Node {
+	return c.where(func(node Node) bool { return node.Role == role })
+}
+
+// Shard returns the replicas of one shard.
+func (c *Config) Shard(shard int) []Node {
+	return c.where(func(node Node) bool { return node.Role == Index && node.Shard == shard })
+}
+
+// Shards returns the shards' numbers, rising. Retired shards leave gaps.
+func (c *Config) Shards() []int {
+	var shards []int
+	for _, node := range c.ByRole(Index) {
+		shards = append(shards, node.Shard)
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
+func (c *Config) where(keep func(Node) bool) []Node {
+	var nodes []Node
+	for _, node := range c.Nodes {
+		if keep(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// Names returns the nodes' names.
+func Names(nodes []Node) []string {
+	names := make([]string, len(nodes))
+	for i, node := range nodes {
+		names[i] = node.Name
+	}
+	return names
+}

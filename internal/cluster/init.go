@@ -1,0 +1,201 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// The shape of a cluster when Options leaves it open.
+const (
+	DefaultShards        = 2
+	DefaultReplicas      = 3
+	DefaultStoreReplicas = 3
+	DefaultGateways      = 2
+	DefaultBasePort      = 7400
+)
+
+// maxCount bounds every count in Options, to catch slips of the keyboard.
+const maxCount = 1024
+
+// Options shape a new cluster. Zero values mean the defaults.
+type Options struct {
+	Shards, Replicas, StoreReplicas, Gateways int
+	// BasePort is the first port on each host. Gateways' APIs come first.
+	BasePort int
+	// Hosts, if set, places the nodes and sets the counts. Index nodes fill
+	// shards of Replicas in order.
+	Hosts Hosts
+	// TLS makes gateways speak TLS on loopback too.
+	TLS      bool
+	Settings Settings
+}
+
+// Ports is how many ports the cluster takes when it is all on one machine.
+func (o Options) Ports() int {
+	hosts := o.hosts()
+	ports := len(hosts[Gateway])
+	for _, role := range Roles {
+		ports += 2 * len(hosts[role])
+	}
+	return ports
+}
+
+func (o Options) hosts() Hosts {
+	if o.Hosts != nil {
+		return o.Hosts
+	}
+	local := func(n int) []string { return slices.Repeat([]string{loopback}, n) }
+	return Hosts{
+		Permissions: local(cmp.Or(o.StoreReplicas, DefaultStoreReplicas)),
+		Versions:    local(cmp.Or(o.StoreReplicas, DefaultStoreReplicas)),
+		Index:       local(cmp.Or(o.Shards, DefaultShards) * cmp.Or(o.Replicas, DefaultReplicas)),
+		Gateway:     local(cmp.Or(o.Gateways, DefaultGateways)),
+	}
+}
+
+// replicas is the size of a shard.
+func (o Options) replicas() int {
+	lines := len(o.Hosts[Index])
+	switch {
+	case o.Replicas > 0 || o.Hosts == nil:
+		return cmp.Or(o.Replicas, DefaultReplicas)
+	case o.Shards > 0:
+		return max(lines/o.Shards, 1)
+	default:
+		return max(min(lines, DefaultReplicas), 1)
+	}
+}
+
+// nodes lists the cluster's nodes, with hosts but no ports yet.
+func (o Options) nodes() ([]Node, error) {
+	for _, count := range []int{o.Shards, o.Replicas, o.StoreReplicas, o.Gateways} {
+		if count < 0 || count > maxCount {
+			return nil, fmt.Errorf("--shards, --replicas, --store-replicas and --gateways must be from 1 to %d", maxCount)
+		}
+	}
+	hosts, replicas := o.hosts(), o.replicas()
+	if len(hosts[Index])%replicas != 0 {
+		return nil, fmt.Errorf("%d index lines don't fill shards of %d replicas: set --replicas", len(hosts[Index]), replicas)
+	}
+	var nodes []Node
+	for _, role := range Roles {
+		for i, host := range hosts[role] {
+			if role == Index {
+				nodes = append(nodes, NewNode(role, i/replicas, i%replicas, host))
+			} else {
+				nodes = append(nodes, NewNode(role, 0, i, host))
+			}
+		}
+	}
+	return nodes, nil
+}
+
+// NewNode describes a node for Config.Add, which gives it its ports.
+func NewNode(role Role, shard, replica int, host string) Node {
+	return Node{Name: nodeName(role, shard, replica), Role: role, Shard: shard, Replica: replica, Addr: net.JoinHostPort(host, "0")}
+}
+
+// Init writes a new cluster's configuration and keys into dir. It refuses a
+// directory that holds a cluster, or the keys or data of one.
+func Init(dir string, options Options) (*Config, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := options.nodes()
+	if err != nil {
+		return nil, err
+	}
+	config := &Config{Dir: dir, Settings: options.Settings.withDefaults()}
+	if err := config.place(nodes, cmp.Or(options.BasePort, DefaultBasePort), options.TLS); err != nil {
+		return nil, err
+	}
+	if err := claimDir(dir); err != nil {
+		return nil, err
+	}
+	// cluster.json comes last: whoever finds it finds the keys too.
+	err = config.makeKeys()
+	if err == nil {
+		err = config.Save()
+	}
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(filepath.Join(dir, keysDir)))
+	}
+	return config, nil
+}
+
+// claimDir makes the keys directory, which only one of two racing inits can do.
+func claimDir(dir string) error {
+	for _, name := range []string{configFile, keysDir, dataDir} {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			return fmt.Errorf("%s already holds a cluster (it has %s): choose another --dir", dir, name)
+		}
+	}
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return err
+	}
+	return os.Mkdir(filepath.Join(dir, keysDir), 0o700)
+}
+
+// Add gives ports, a data directory and keys to index nodes or gateways from
+// NewNode, saves the configuration, and returns them. It needs the CA's key.
+// The stores' membership is fixed at Init.
+func (c *Config) Add(nodes ...Node) ([]Node, error) {
+	if slices.ContainsFunc(nodes, func(node Node) bool { return node.Role != Index && node.Role != Gateway }) {
+		return nil, errors.New("only index nodes and gateways can be added")
+	}
+	base := 1<<16 - 1
+	for _, node := range c.Nodes {
+		base = slices.Min(append(node.ports(), base))
+	}
+	grown := c.Clone()
+	if err := grown.place(nodes, base, c.CAFile() != ""); err != nil {
+		return nil, err
+	}
+	added := grown.Nodes[len(c.Nodes):]
+	ca, err := c.loadAuthority()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.makeNodeKeys(ca, added); err != nil {
+		return nil, err
+	}
+	if err := grown.Save(); err != nil {
+		return nil, err
+	}
+	c.Nodes = grown.Nodes
+	return slices.Clone(added), nil
+}
+
+// place appends nodes to the configuration, with ports and data directories.
+func (c *Config) place(nodes []Node, base int, alwaysTLS bool) error {
+	c.Nodes = append(c.Nodes, nodes...)
+	nodes = c.Nodes[len(c.Nodes)-len(nodes):]
+	ports := newPortCounter(base, c.Nodes)
+	for i, node := range nodes {
+		if err := checkHost(node.Host()); err != nil {
+			return err
+		}
+		if node.Role != Gateway {
+			continue
+		}
+		scheme := "https://"
+		if isLoopback(node.Host()) && !alwaysTLS {
+			scheme = "http://"
+		}
+		nodes[i].URL = scheme + ports.take(node.Host())
+	}
+	for i, node := range nodes {
+		nodes[i].Addr = ports.take(node.Host())
+		nodes[i].DataDir = filepath.Join(c.Dir, dataDir, node.Name)
+	}
+	for i, node := range nodes {
+		nodes[i].MetricsAddr = ports.take(node.Host())
+	}
+	return errors.Join(ports.check(), c.check())
+}

@@ -1,0 +1,137 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// Role is what a node does.
+type Role string
+
+// The roles of nodes.
+const (
+	Permissions Role = "permissions"
+	Versions    Role = "versions"
+	Index       Role = "index"
+	Gateway     Role = "gateway"
+)
+
+// Admin is the name and the role under which the command line calls nodes.
+const Admin = "admin"
+
+// Roles lists every role.
+var Roles = []Role{Permissions, Versions, Index, Gateway}
+
+// Node is one process of a cluster.
+type Node struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// Shard is 0 unless the role is Index.
+	Shard int `json:"shard,omitempty"`
+	// Replica counts the nodes of a store or a shard, or the gateways, from 0.
+	Replica int `json:"replica"`
+	// Addr is the host:port at which other nodes reach this one.
+	Addr string `json:"addr"`
+	// URL is where a gateway serves the API.
+	URL string `json:"url,omitempty"`
+	// MetricsAddr is the host:port of the node's Prometheus metrics.
+	MetricsAddr string `json:"metrics_addr,omitempty"`
+	DataDir     string `json:"data_dir"`
+}
+
+func nodeName(role Role, shard, replica int) string {
+	if role == Index {
+		return fmt.Sprintf("%s-%d-%d", role, shard, replica)
+	}
+	return fmt.Sprintf("%s-%d", role, replica)
+}
+
+func (n Node) check() error {
+	if !slices.Contains(Roles, n.Role) {
+		return fmt.Errorf("role %q is none of %v", n.Role, Roles)
+	}
+	if want := nodeName(n.Role, n.Shard, n.Replica); n.Name != want || n.Shard < 0 || n.Replica < 0 {
+		return fmt.Errorf("its role, shard and replica call for the name %q", want)
+	}
+	if _, _, err := net.SplitHostPort(n.Addr); err != nil {
+		return fmt.Errorf("addr: %w", err)
+	}
+	if n.DataDir == "" {
+		return errors.New("data_dir is missing")
+	}
+	if n.Role != Gateway {
+		return nil
+	}
+	api, err := url.Parse(n.URL)
+	if err != nil || api.Port() == "" || (api.Scheme != "http" && api.Scheme != "https") {
+		return fmt.Errorf("url %q must look like https://host:port", n.URL)
+	}
+	if api.Scheme == "http" && !isLoopback(api.Hostname()) {
+		return fmt.Errorf("url %q is not on loopback, so it must be https", n.URL)
+	}
+	return nil
+}
+
+// Host is the machine that the node runs on.
+func (n Node) Host() string {
+	host, _, _ := net.SplitHostPort(n.Addr) // checked on loading
+	return host
+}
+
+// SpeaksTLS reports whether the node is a gateway that serves HTTPS.
+func (n Node) SpeaksTLS() bool { return strings.HasPrefix(n.URL, "https:") }
+
+// ListenAddr is where the node listens for other nodes.
+func (n Node) ListenAddr() string { return listenAddr(n.Addr) }
+
+// APIListenAddr is where a gateway listens for clients.
+func (n Node) APIListenAddr() string { return listenAddr(n.apiAddr()) }
+
+// MetricsListenAddr is where the node serves its metrics, or "" for nowhere.
+func (n Node) MetricsListenAddr() string { return listenAddr(n.MetricsAddr) }
+
+func (n Node) apiAddr() string {
+	api, err := url.Parse(n.URL)
+	if err != nil {
+		return ""
+	}
+	return api.Host
+}
+
+// listenAddr keeps a loopback address, and otherwise takes every interface,
+// because a host's public name often isn't an address of its own.
+func listenAddr(addr string) string {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil || isLoopback(host) {
+		return addr
+	}
+	return ":" + port
+}
+
+func isLoopback(host string) bool {
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// LocalNodes returns the nodes whose host is this machine.
+func (c *Config) LocalNodes(ctx context.Context) ([]Node, error) {
+	own, err := net.InterfaceAddrs()
+	if err != nil {
+		return nil, err
+	}
+	isOwn := func(ip net.IP) bool {
+		return ip.IsLoopback() || slices.ContainsFunc(own, func(addr net.Addr) bool {
+			network, ok := addr.(*net.IPNet)
+			return ok && network.IP.Equal(ip)
+		})
+	}
+	return c.where(func(node Node) bool {
+		// A name that doesn't resolve here is another machine's.
+		ips, _ := net.DefaultResolver.LookupIP(ctx, "ip", node.Host())
+		return slices.ContainsFunc(ips, isOwn)
+	}), nil
+}

@@ -1,0 +1,176 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Answer is what one node said of itself. Status is nil if it didn't answer.
+type Answer struct {
+	Node   Node
+	Status *wire.NodeStatus
+	Err    error
+}
+
+// Revisions is a revision of each store.
+type Revisions struct {
+	Permissions, Versions uint64
+}
+
+// State sums up a node.
+type State string
+
+// The states, from best to worst.
+const (
+	Ready    State = "ready"
+	Behind   State = "behind"
+	NotReady State = "not ready"
+	Down     State = "down"
+)
+
+// NodeReport is an Answer, judged.
+type NodeReport struct {
+	Answer
+	State State
+	// Problem is empty if nothing is wrong.
+	Problem string
+}
+
+// Report is the state of a cluster.
+type Report struct {
+	Nodes []NodeReport
+	// Problems has those of whole stores and shards first, then each node's.
+	Problems []string
+	// Warnings are what ready nodes complain of.
+	Warnings []string
+}
+
+// Healthy reports whether every node is up and caught up.
+func (r Report) Healthy() bool { return len(r.Problems) == 0 }
+
+// storeRevisions returns the highest revisions that the stores' replicas report,
+// and whether all of them are ready.
+func storeRevisions(answers []Answer) (highest Revisions, allReady bool) {
+	allReady = true
+	for _, answer := range answers {
+		switch answer.Node.Role {
+		case Permissions:
+			highest.Permissions = max(highest.Permissions, answer.Status.GetPermissions())
+		case Versions:
+			highest.Versions = max(highest.Versions, answer.Status.GetVersions())
+		default:
+			continue
+		}
+		allReady = allReady && answer.Status.GetReady()
+	}
+	return highest, allReady
+}
+
+// Judge says what is wrong with a cluster whose nodes should have reached goal.
+func Judge(answers []Answer, goal Revisions) Report {
+	var report Report
+	for _, answer := range answers {
+		state, problem := judgeNode(answer, goal)
+		report.Nodes = append(report.Nodes, NodeReport{Answer: answer, State: state, Problem: problem})
+	}
+	for _, group := range groups(answers) {
+		if problem := judgeGroup(group); problem != "" {
+			report.Problems = append(report.Problems, problem)
+		}
+	}
+	for _, node := range report.Nodes {
+		if node.State != Ready {
+			report.Problems = append(report.Problems, node.Node.Name+": "+node.Problem)
+		} else if node.Problem != "" {
+			report.Warnings = append(report.Warnings, node.Node.Name+": "+node.Problem)
+		}
+	}
+	return report
+}
+
+func judgeNode(answer Answer, goal Revisions) (State, string) {
+	node, status := answer.Node, answer.Status
+	switch {
+	case status == nil:
+		return Down, fmt.Sprintf("no answer (%s); if it has stopped, run picket node --name %s on %s",
+			refusal.Message(answer.Err), node.Name, node.Host())
+	case !status.GetReady() && status.GetProblem() != "":
+		return NotReady, status.GetProblem()
+	case !status.GetReady():
+		return NotReady, "starting or catching up"
+	case node.Role != Versions && status.GetPermissions() < goal.Permissions:
+		return Behind, fmt.Sprintf("at permission revision %d of %d", status.GetPermissions(), goal.Permissions)
+	case node.Role != Permissions && status.GetVersions() < goal.Versions:
+		return Behind, fmt.Sprintf("at version revision %d of %d", status.GetVersions(), goal.Versions)
+	case status.GetMissingContent() > 0:
+		return Behind, fmt.Sprintf("still lacks the content of %d documents", status.GetMissingContent())
+	default:
+		return Ready, status.GetProblem()
+	}
+}
+
+// groups returns each store's replicas, each shard's, and the gateways.
+func groups(answers []Answer) [][]Answer {
+	var all [][]Answer
+	for _, answer := range answers {
+		i := slices.IndexFunc(all, func(group []Answer) bool {
+			return group[0].Node.Role == answer.Node.Role && group[0].Node.Shard == answer.Node.Shard
+		})
+		if i < 0 {
+			i, all = len(all), append(all, nil)
+		}
+		all[i] = append(all[i], answer)
+	}
+	return all
+}
+
+func judgeGroup(group []Answer) string {
+	ready, hasLeader := 0, false
+	for _, answer := range group {
+		if answer.Status.GetReady() {
+			ready++
+		}
+		hasLeader = hasLeader || answer.Status.GetLeader()
+	}
+	node := group[0].Node
+	switch {
+	case node.Role == Gateway && ready == 0:
+		return "no gateway is ready: clients are refused"
+	case node.Role == Gateway:
+		return ""
+	case node.Role == Index && ready == 0:
+		return fmt.Sprintf("shard %d has no ready replica: searches may be partial", node.Shard)
+	case node.Role == Index:
+		return compareDigests(group)
+	case 2*ready <= len(group):
+		return fmt.Sprintf("the %s store has no majority (%d of %d ready): its writes and all searches are refused",
+			node.Role, ready, len(group))
+	case !hasLeader:
+		return fmt.Sprintf("the %s store has no leader: its writes wait for an election", node.Role)
+	default:
+		return ""
+	}
+}
+
+// compareDigests finds replicas that look healthy and yet differ.
+func compareDigests(replicas []Answer) string {
+	first := map[Revisions]Answer{}
+	for _, replica := range replicas {
+		status := replica.Status
+		if !status.GetReady() || status.GetMissingContent() > 0 {
+			continue
+		}
+		at := Revisions{status.GetPermissions(), status.GetVersions()}
+		other, seen := first[at]
+		if !seen {
+			first[at] = replica
+		} else if other.Status.GetDigest() != status.GetDigest() {
+			return fmt.Sprintf("%s and %s differ at the same revisions: stop the odd one out, remove its data directory and start it again",
+				other.Node.Name, replica.Node.Name)
+		}
+	}
+	return ""
+}

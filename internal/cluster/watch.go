@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"reflect"
+	"sync/atomic"
+	"time"
+)
+
+const watchEvery = 500 * time.Millisecond
+
+// Live is a configuration that follows cluster.json, so that nodes can move and
+// shards be added without restarts.
+type Live struct {
+	config atomic.Pointer[Config]
+}
+
+// Fixed returns a Live that never changes.
+func Fixed(config *Config) *Live {
+	live := &Live{}
+	live.config.Store(config)
+	return live
+}
+
+// Watch loads the configuration in dir, and reloads it until ctx ends. A file
+// that doesn't load is reported once, and the last good one stays.
+func Watch(ctx context.Context, dir string) (*Live, error) {
+	config, err := Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	live := Fixed(config)
+	go live.follow(ctx)
+	return live, nil
+}
+
+// Config returns the latest configuration, which must not be changed. The
+// pointer differs only after the configuration does.
+func (l *Live) Config() *Config { return l.config.Load() }
+
+func (l *Live) follow(ctx context.Context) {
+	ticker := time.NewTicker(watchEvery)
+	defer ticker.Stop()
+	reported := ""
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		config, err := Load(l.Config().Dir)
+		if err != nil {
+			if err.Error() != reported {
+				reported = err.Error()
+				slog.Warn("keeping the last good configuration", "error", err)
+			}
+			continue
+		}
+		reported = ""
+		if !reflect.DeepEqual(config, l.Config()) {
+			l.config.Store(config)
+		}
+	}
+}
