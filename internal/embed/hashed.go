@@ -1,7 +1,7 @@
 package embed
 
 import (
-	"cmp"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -25,13 +25,7 @@ func (Hashed) Embed(text string) (v [Dimensions]float32, ok bool) {
 	if len(terms) == 0 {
 		terms = append(terms, term{hash: xxh3.HashString(text), weight: 1})
 	}
-	slices.SortFunc(terms, func(a, b term) int {
-		if a.hash == b.hash {
-			return cmp.Compare(b.weight, a.weight)
-		}
-		return cmp.Compare(a.hash, b.hash)
-	})
-	terms = slices.CompactFunc(terms, func(a, b term) bool { return a.hash == b.hash })
+	terms = distinct(terms)
 	sum := sumOf(terms)
 	if sum == [Dimensions]float32{} {
 		sum = sumOf(terms[:1]) // the terms cancelled each other
@@ -40,14 +34,33 @@ func (Hashed) Embed(text string) (v [Dimensions]float32, ok bool) {
 	return v, err == nil
 }
 
+// distinct keeps the first of each term. Repeats add nothing, since the words
+// that a text repeats are mostly its least distinctive.
+func distinct(terms []term) []term {
+	seen := make(map[uint64]struct{}, min(len(terms), 4096))
+	return slices.DeleteFunc(terms, func(t term) bool {
+		before := len(seen)
+		seen[t.hash] = struct{}{}
+		return len(seen) == before
+	})
+}
+
 // sumOf adds each term's weight where its hash has a 1 and subtracts it elsewhere.
+// It counts in 16-bit lanes, four to a word, over as many terms as can't overflow one.
 func sumOf(terms []term) (sum [Dimensions]float32) {
+	const lanes = 0x0001_0001_0001_0001
 	var ones [Dimensions]int64
 	var total int64
-	for _, t := range terms {
-		total += t.weight
+	for block := range slices.Chunk(terms, math.MaxUint16/heaviestWeight) {
+		var packed [16]uint64
+		for _, t := range block {
+			total += t.weight
+			for i := range packed {
+				packed[i] += (t.hash >> i & lanes) * uint64(t.weight)
+			}
+		}
 		for i := range ones {
-			ones[i] += t.weight & -int64(t.hash>>i&1)
+			ones[i] += int64(uint16(packed[i%16] >> (i / 16 * 16)))
 		}
 	}
 	for i, n := range ones {

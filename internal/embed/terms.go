@@ -1,19 +1,150 @@
 package embed
 
 import (
+	"bytes"
+	_ "embed" // for the word lists
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 )
 
+// A term is a stem, or one or two characters of a script written without spaces.
 type term struct {
 	hash   uint64
 	weight int64
 }
 
+// Sixty-four dimensions hold only a few terms well, so the weights spend them on
+// the terms that are likely to be rare. No weight depends on the corpus: a
+// chunk's vector never changes as others arrive.
+const (
+	stopWeight     = 1
+	commonWeight   = 20
+	letterWeight   = 10 // for each letter of any other stem, up to lettersCounted
+	lettersCounted = 6
+	singleWeight   = 20
+	pairWeight     = 50
+	heaviestWeight = letterWeight * lettersCounted
+)
+
+var (
+	//go:embed stop.txt
+	stopList string
+	//go:embed common.txt
+	commonList string
+
+	stopWords   = hashes(stopList, func(word []byte) []byte { return word })
+	commonStems = hashes(commonList, stem)
+
+	spaceless = []*unicode.RangeTable{
+		unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul,
+		unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar,
+	}
+)
+
+func hashes(list string, form func([]byte) []byte) map[uint64]bool {
+	set := map[uint64]bool{}
+	for word := range strings.FieldsSeq(list) {
+		set[xxh3.Hash(form([]byte(word)))] = true
+	}
+	return set
+}
+
+// appendTerms appends the text's terms, repeats included.
 func appendTerms(terms []term, text string) []term {
-	for _, w := range strings.Fields(strings.ToLower(text)) {
-		terms = append(terms, term{xxh3.HashString(strings.Trim(w, ".,;:()\"")), int64(min(len(w), 9))})
+	word := make([]byte, 0, 64)
+	var previous rune // the character before, if it was of a spaceless script
+	for _, r := range fold(text) {
+		if inWord(r) {
+			word, previous = utf8.AppendRune(word, r), 0
+			continue
+		}
+		if len(word) > 0 {
+			terms, word = append(terms, wordTerm(word)), word[:0]
+		}
+		if !isSpaceless(r) {
+			previous = 0
+			continue
+		}
+		terms = append(terms, term{xxh3.Hash(utf8.AppendRune(word, r)), singleWeight})
+		if previous != 0 {
+			terms = append(terms, term{xxh3.Hash(utf8.AppendRune(utf8.AppendRune(word, previous), r)), pairWeight})
+		}
+		previous = r
+	}
+	if len(word) > 0 {
+		terms = append(terms, wordTerm(word))
 	}
 	return terms
+}
+
+func inWord(r rune) bool {
+	if r < utf8.RuneSelf {
+		return 'a' <= r && r <= 'z' || '0' <= r && r <= '9'
+	}
+	return unicode.In(r, unicode.Letter, unicode.Number, unicode.Mark) && !isSpaceless(r)
+}
+
+// The long-vowel mark belongs to no one script, but is only used in kana.
+func isSpaceless(r rune) bool {
+	return r >= utf8.RuneSelf && (r == 'ー' || unicode.In(r, spaceless...))
+}
+
+// fold removes differences of case, accents, ligatures, width and soft hyphens.
+func fold(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		return strings.ToLower(text)
+	}
+	bare := strings.Map(func(r rune) rune {
+		if r == '\u00ad' || '\u0300' <= r && r <= '\u036f' {
+			return -1
+		}
+		return r
+	}, norm.NFKD.String(text))
+	return norm.NFC.String(cases.Fold().String(bare))
+}
+
+func wordTerm(word []byte) term {
+	if hash := xxh3.Hash(word); stopWords[hash] {
+		return term{hash, stopWeight}
+	}
+	word = stem(word)
+	hash := xxh3.Hash(word)
+	if commonStems[hash] {
+		return term{hash, commonWeight}
+	}
+	return term{hash, letterWeight * int64(min(utf8.RuneCount(word), lettersCounted))}
+}
+
+var endings = [][]byte{[]byte("ing"), []byte("ed"), []byte("ion"), []byte("ly")}
+
+// stem strips the commonest English endings, in place. It is ours and not a
+// library's because an upgrade must never change a stored chunk's vector.
+func stem(word []byte) []byte {
+	if word[len(word)-1] <= '9' {
+		return word // 10000 is not 1000
+	}
+	switch n := len(word); {
+	case n > 4 && (string(word[n-3:]) == "ies" || string(word[n-3:]) == "ied"):
+		word = append(word[:n-3], 'y')
+	case n > 3 && word[n-1] == 's' && word[n-2] != 's' && word[n-2] != 'u' && word[n-2] != 'i':
+		word = word[:n-1]
+	}
+	for _, ending := range endings {
+		if rest, ok := bytes.CutSuffix(word, ending); ok && len(rest) >= 4 {
+			word = rest
+			break
+		}
+	}
+	if n := len(word); n > 4 && word[n-1] == 'e' {
+		word = word[:n-1]
+	}
+	if n := len(word); n > 4 && word[n-1] == word[n-2] && 'a' <= word[n-1] && word[n-1] <= 'z' {
+		word = word[:n-1]
+	}
+	return word
 }
