@@ -1,0 +1,120 @@
+//go:build goexperiment.simd && amd64
+
+package kernel
+
+import (
+	"math"
+	"math/bits"
+	"simd/archsimd"
+	"unsafe"
+)
+
+func lookup32(lo, hi, mask archsimd.Int8x32, signs *[32]uint8) archsimd.Int8x32 {
+	c := archsimd.LoadUint8x32(signs)
+	return lo.PermuteOrZeroGrouped(c.AsInt8x32().And(mask)).
+		Add(hi.PermuteOrZeroGrouped(c.AsUint16x16().ShiftAllRight(4).AsInt8x32().And(mask)))
+}
+
+func scanAVX2(blocks []Block, list []uint32, t *Table, out []Sums) {
+	mask := archsimd.BroadcastInt8x32(15)
+	for i, at := range list {
+		b := &blocks[at]
+		var first, second archsimd.Int8x32
+		for j := range b {
+			lo, hi := archsimd.LoadInt8x32(&t.nibbles[2*j]), archsimd.LoadInt8x32(&t.nibbles[2*j+1])
+			first = first.Add(lookup32(lo, hi, mask, (*[32]uint8)(b[j][:32])))
+			second = second.Add(lookup32(lo, hi, mask, (*[32]uint8)(b[j][32:])))
+		}
+		first.StoreSlice(out[i][:32])
+		second.StoreSlice(out[i][32:])
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func aboveAVX2(sums []Sums, cuts []int8, masks []uint64) {
+	for i := range sums {
+		cut := archsimd.BroadcastInt8x32(cuts[i])
+		first := archsimd.LoadInt8x32Slice(sums[i][:32]).Greater(cut).ToBits()
+		second := archsimd.LoadInt8x32Slice(sums[i][32:]).Greater(cut).ToBits()
+		masks[i] = uint64(first) | uint64(second)<<32
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func dot16(c *[16]int8, q archsimd.Int16x16) archsimd.Int32x8 {
+	return archsimd.LoadInt8x16(c).ExtendToInt16().DotProductPairs(q)
+}
+
+func dotsAVX2(codes []Code, rows []uint32, q *Query, out []int32) {
+	q0, q1 := archsimd.LoadInt16x16Slice(q[0:]), archsimd.LoadInt16x16Slice(q[16:])
+	q2, q3 := archsimd.LoadInt16x16Slice(q[32:]), archsimd.LoadInt16x16Slice(q[48:])
+	for i, row := range rows {
+		c := (*[4][16]int8)(unsafe.Pointer(&codes[row]))
+		eight := dot16(&c[0], q0).Add(dot16(&c[1], q1)).Add(dot16(&c[2], q2).Add(dot16(&c[3], q3)))
+		four := eight.GetLo().Add(eight.GetHi())
+		two := four.Add(four.PermuteScalars(2, 3, 0, 1))
+		out[i] = two.Add(two.PermuteScalars(1, 0, 3, 2)).GetElem(0)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func multiplyAVX2(panels []Panel, c *Code, out []Products) int16 {
+	start, best := archsimd.BroadcastInt16x16(unbias(c)), archsimd.BroadcastInt16x16(math.MinInt16)
+	pairs := (*[Dim / 2]int16)(unsafe.Pointer(c))
+	for i := range panels {
+		s0, s1, s2, s3, s4, s5, s6, s7 := start, start, start, start, start, start, start, start
+		for d := range pairs {
+			x, p := archsimd.BroadcastInt16x16(pairs[d]).AsInt8x32(), &panels[i][d]
+			s0 = s0.Add(archsimd.LoadUint8x32Slice(p[0:]).DotProductPairsSaturated(x))
+			s1 = s1.Add(archsimd.LoadUint8x32Slice(p[32:]).DotProductPairsSaturated(x))
+			s2 = s2.Add(archsimd.LoadUint8x32Slice(p[64:]).DotProductPairsSaturated(x))
+			s3 = s3.Add(archsimd.LoadUint8x32Slice(p[96:]).DotProductPairsSaturated(x))
+			s4 = s4.Add(archsimd.LoadUint8x32Slice(p[128:]).DotProductPairsSaturated(x))
+			s5 = s5.Add(archsimd.LoadUint8x32Slice(p[160:]).DotProductPairsSaturated(x))
+			s6 = s6.Add(archsimd.LoadUint8x32Slice(p[192:]).DotProductPairsSaturated(x))
+			s7 = s7.Add(archsimd.LoadUint8x32Slice(p[224:]).DotProductPairsSaturated(x))
+		}
+		s0.StoreSlice(out[i][0:])
+		s1.StoreSlice(out[i][16:])
+		s2.StoreSlice(out[i][32:])
+		s3.StoreSlice(out[i][48:])
+		s4.StoreSlice(out[i][64:])
+		s5.StoreSlice(out[i][80:])
+		s6.StoreSlice(out[i][96:])
+		s7.StoreSlice(out[i][112:])
+		best = best.Max(s0.Max(s1).Max(s2.Max(s3))).Max(s4.Max(s5).Max(s6.Max(s7)))
+	}
+	return largest(best)
+}
+
+// largest ends a kernel: it also clears the registers' upper halves.
+func largest(v archsimd.Int16x16) int16 {
+	eight := v.GetLo().Max(v.GetHi())
+	four := eight.Max(eight.AsInt32x4().PermuteScalars(2, 3, 0, 1).AsInt16x8())
+	two := four.Max(four.AsInt32x4().PermuteScalars(1, 0, 3, 2).AsInt16x8())
+	best := max(two.GetElem(0), two.GetElem(1))
+	archsimd.ClearAVXUpperBits()
+	return best
+}
+
+// inside16 returns two bits for each of 16 products, set if it is above lo and at most hi.
+func inside16(products *[16]int16, lo, hi archsimd.Int16x16) uint64 {
+	x := archsimd.LoadInt16x16(products)
+	inside := x.Greater(lo).ToInt16x16().AndNot(x.Greater(hi).ToInt16x16())
+	return uint64(archsimd.Int8x32{}.Greater(inside.AsInt8x32()).ToBits())
+}
+
+func betweenAVX2(products []Products, lo, hi int16, found []uint32) []uint32 {
+	los, his := archsimd.BroadcastInt16x16(lo), archsimd.BroadcastInt16x16(hi)
+	for i := range products {
+		p := (*[PanelRows / 32][2][16]int16)(unsafe.Pointer(&products[i]))
+		for j := range p {
+			mask := (inside16(&p[j][0], los, his) | inside16(&p[j][1], los, his)<<32) & 0x5555555555555555
+			for ; mask != 0; mask &= mask - 1 {
+				found = append(found, uint32(i*PanelRows+j*32+bits.TrailingZeros64(mask)/2))
+			}
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+	return found
+}

@@ -1,0 +1,13 @@
+//go:build !(goexperiment.simd && amd64)
+
+package kernel
+
+func supported() level { return portable }
+
+var (
+	dots     = dotsPortable
+	scan     = scanPortable
+	above    = abovePortable
+	multiply = multiplyPortable
+	between  = betweenPortable
+)

@@ -1,0 +1,65 @@
+//go:build goexperiment.simd && amd64
+
+package kernel
+
+import "simd/archsimd"
+
+func supported() level {
+	switch {
+	case archsimd.X86.AVX512() && archsimd.X86.AVX512VBMI():
+		return avx512
+	case archsimd.X86.AVX2():
+		return avx2
+	}
+	return portable
+}
+
+// dots and between wait for memory or are brief, and have no AVX-512 form.
+
+func dots(codes []Code, rows []uint32, q *Query, out []int32) {
+	if active == portable {
+		dotsPortable(codes, rows, q, out)
+		return
+	}
+	dotsAVX2(codes, rows, q, out)
+}
+
+func between(products []Products, lo, hi int16, found []uint32) []uint32 {
+	if active == portable {
+		return betweenPortable(products, lo, hi, found)
+	}
+	return betweenAVX2(products, lo, hi, found)
+}
+
+func scan(blocks []Block, list []uint32, t *Table, out []Sums) {
+	switch active {
+	case avx512:
+		scanAVX512(blocks, list, t, out)
+	case avx2:
+		scanAVX2(blocks, list, t, out)
+	case portable:
+		scanPortable(blocks, list, t, out)
+	}
+}
+
+func above(sums []Sums, cuts []int8, masks []uint64) {
+	switch active {
+	case avx512:
+		aboveAVX512(sums, cuts, masks)
+	case avx2:
+		aboveAVX2(sums, cuts, masks)
+	case portable:
+		abovePortable(sums, cuts, masks)
+	}
+}
+
+func multiply(panels []Panel, c *Code, out []Products) int16 {
+	switch active {
+	case avx512:
+		return multiplyAVX512(panels, c, out)
+	case avx2:
+		return multiplyAVX2(panels, c, out)
+	default:
+		return multiplyPortable(panels, c, out)
+	}
+}

@@ -1,0 +1,136 @@
+package kernel
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// eachKernel holds every kernel to the same naive answer.
+func eachKernel(t *testing.T, test func(t *testing.T, rng *rand.Rand)) {
+	t.Helper()
+	defer func(was level) { active = was }(active)
+	for _, name := range Available() {
+		require.NoError(t, Use(name))
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(50) {
+				test(t, rand.New(rand.NewPCG(seed, 1)))
+			}
+		})
+	}
+}
+
+// direction returns a vector of the given length: dense, flat, or with a few large components.
+func direction[T int8 | int16 | int32](rng *rand.Rand, length float64) (out [Dim]T) {
+	var v [Dim]float64
+	var sum float64
+	power := []float64{1, 0, 9}[rng.IntN(3)]
+	for d := range v {
+		x := rng.NormFloat64()
+		v[d] = math.Copysign(math.Pow(math.Abs(x), power), x)
+		sum += v[d] * v[d]
+	}
+	for d, x := range v {
+		out[d] = T(x * length / math.Sqrt(sum))
+	}
+	return out
+}
+
+func TestUseRefusesUnknownKernel(t *testing.T) {
+	require.ErrorContains(t, Use("neon"), "portable")
+}
+
+func TestScan(t *testing.T) {
+	eachKernel(t, func(t *testing.T, rng *rand.Rand) {
+		w := Weights(direction[int32](rng, WeightScale))
+		var signs [BlockRows]uint64
+		for r := range signs {
+			signs[r] = rng.Uint64()
+		}
+		signs[0] = 0 // rows 0 and 1 reach the largest and the smallest sum
+		for d, x := range w {
+			if x > 0 {
+				signs[0] |= 1 << d
+			}
+		}
+		signs[1] = ^signs[0]
+		blocks := make([]Block, 3)
+		for r, s := range signs {
+			blocks[2].Set(r, s)
+		}
+		var table Table
+		table.Fill(&w)
+		out := make([]Sums, 2)
+		Scan(blocks, []uint32{0, 2}, &table, out)
+		for r, s := range signs {
+			want := 0
+			for g := 0; g < Dim; g += 4 {
+				sum := 128
+				for d := g; d < g+4; d++ {
+					sum += int(w[d]) * (int(s>>d&1)*2 - 1)
+				}
+				want += sum >> 8
+			}
+			require.Equal(t, want, int(out[1][r]))
+		}
+	})
+}
+
+func TestAboveAndExpand(t *testing.T) {
+	eachKernel(t, func(t *testing.T, rng *rand.Rand) {
+		cuts := []int8{-128, 127, 120, int8(rng.Int()), 0, -1}
+		list := []uint32{9, 4, 7, 1, 0, 1000}
+		sums, masks := make([]Sums, len(list)), make([]uint64, len(list))
+		var want []uint32
+		for i := range sums {
+			for r := range sums[i] {
+				if sums[i][r] = int8(rng.Int()); sums[i][r] > cuts[i] {
+					want = append(want, list[i]*BlockRows+uint32(r))
+				}
+			}
+		}
+		Above(sums, cuts, masks)
+		require.Equal(t, want, Expand(list, masks, make([]uint32, len(list)), make([]uint32, len(want)+ExpandSlack)))
+	})
+}
+
+func TestDots(t *testing.T) {
+	eachKernel(t, func(t *testing.T, rng *rand.Rand) {
+		q := Query(direction[int16](rng, math.MaxInt16))
+		codes := []Code{direction[int8](rng, 127), direction[int8](rng, 127), direction[int8](rng, 127)}
+		rows, got := []uint32{2, 0, 2, 1}, make([]int32, 4)
+		Dots(codes, rows, &q, got)
+		for i, row := range rows {
+			var want int32
+			for d, x := range codes[row] {
+				want += int32(x) * int32(q[d])
+			}
+			require.Equal(t, want, got[i])
+		}
+	})
+}
+
+func TestMultiplyAndBetween(t *testing.T) {
+	eachKernel(t, func(t *testing.T, rng *rand.Rand) {
+		c := Code(direction[int8](rng, 127))
+		panels, want, got := make([]Panel, 2), make([]Products, 2), make([]Products, 2)
+		best, lo, hi := int16(math.MinInt16), int16(rng.IntN(2000)-2000), int16(rng.IntN(2000))
+		var inside []uint32
+		for i := range 2 * PanelRows {
+			v, product := Code(direction[int8](rng, 127)), &want[i/PanelRows][i%PanelRows]
+			for d := range v {
+				v[d] = max(-PanelLimit, min(PanelLimit, v[d]))
+				*product += int16(v[d]) * int16(c[d])
+			}
+			panels[i/PanelRows].Set(i%PanelRows, &v)
+			if best = max(best, *product); *product > lo && *product <= hi {
+				inside = append(inside, uint32(i))
+			}
+		}
+		require.Equal(t, best, Multiply(panels, &c, got))
+		require.Equal(t, want, got)
+		require.Equal(t, inside, Between(got, lo, hi, nil))
+	})
+}

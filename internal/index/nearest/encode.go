@@ -1,0 +1,140 @@
+package nearest
+
+import (
+	"math"
+
+	"larkmoor.example/picket/internal/index/kernel"
+)
+
+const (
+	codeScale  = 127     // a code's value for a component of 1
+	queryScale = 1 << 14 // likewise for a kernel.Query
+	tailSteps  = 8       // a tail divides one step of a code into this many
+
+	// The standard deviations of a score's rounding error.
+	codeError = 0.2887 / codeScale
+	tailError = codeError / tailSteps
+)
+
+// flips are the arbitrary sign changes of rotate's rounds, and part of the stored format.
+var flips = func() (rounds [3]Vector) {
+	for i, word := range [...]uint64{0x9e3779b97f4a7c15, 0xbf58476d1ce4e5b9, 0x94d049bb133111eb} {
+		for d := range rounds[i] {
+			rounds[i][d] = float32(int(word>>d&1)*2-1) / 8
+		}
+	}
+	return rounds
+}()
+
+// rotate applies a fixed pseudo-random rotation. It keeps inner products, and spreads any vector, however
+// sparse, over all components, so that the error of its signs doesn't depend on the kind of data.
+func rotate(v *Vector) Vector {
+	x := *v
+	for i := range flips {
+		x = hadamard(&x, &flips[i])
+	}
+	return x
+}
+
+// hadamard returns the Walsh-Hadamard transform of x times scale, as two transposing passes of eight points.
+func hadamard(x, scale *Vector) (out Vector) {
+	var half Vector
+	for d := range x {
+		out[d] = x[d] * scale[d]
+	}
+	butterflies(&half, &out)
+	butterflies(&out, &half)
+	return out
+}
+
+func butterflies(out, x *Vector) {
+	for i := range 8 {
+		v := (*[8]float32)(x[8*i:])
+		a, b, c, d := v[0]+v[1], v[0]-v[1], v[2]+v[3], v[2]-v[3]
+		e, f, g, h := v[4]+v[5], v[4]-v[5], v[6]+v[7], v[6]-v[7]
+		a, b, c, d = a+c, b+d, a-c, b-d
+		e, f, g, h = e+g, f+h, e-g, f-h
+		out[i], out[i+8], out[i+16], out[i+24] = a+e, b+f, c+g, d+h
+		out[i+32], out[i+40], out[i+48], out[i+56] = a-e, b-f, c-g, d-h
+	}
+}
+
+// tail holds what rounding to a code lost, in three bytes for every eight components.
+type tail [dim / 8][3]uint8
+
+// encode rounds a rotated vector.
+func encode(x *Vector, code *kernel.Code, t *tail) {
+	const zero = (codeScale + 0.5) * tailSteps // keeps values positive, so that conversion rounds down
+	for g := range t {
+		var word uint32
+		for i := range 8 {
+			steps := max(0, min(2*zero-1, int32(x[8*g+i]*(codeScale*tailSteps)+zero)))
+			code[8*g+i] = int8(steps/tailSteps - codeScale)
+			word |= uint32(steps%tailSteps) << (3 * i)
+		}
+		t[g] = [3]uint8{uint8(word), uint8(word >> 8), uint8(word >> 16)}
+	}
+}
+
+func (t *tail) word(g int) uint32 { return uint32(t[g][0]) | uint32(t[g][1])<<8 | uint32(t[g][2])<<16 }
+
+// decode returns the rotated vector that a code and its tail stand for.
+func decode(code *kernel.Code, t *tail) (x Vector) {
+	for d := range x {
+		steps := float32(t.word(d/8)>>(d%8*3)%tailSteps) - (tailSteps-1)/2.0
+		x[d] = (float32(code[d]) + steps/tailSteps) / codeScale
+	}
+	return x
+}
+
+// signsOf returns bit d set if component d was positive before rounding.
+func signsOf(code *kernel.Code, t *tail) (signs uint64) {
+	for g := range t {
+		word := t.word(g)
+		for i := range 8 {
+			below := tailSteps/2 - 1 - int64(code[8*g+i])*tailSteps - int64(word>>(3*i)%tailSteps)
+			signs |= uint64(below) >> 63 << (8*g + i)
+		}
+	}
+	return signs
+}
+
+// query is a search's vector, rotated, in the forms that the kernels take.
+type query struct {
+	words kernel.Query
+	sum   int32 // of words
+	table kernel.Table
+}
+
+func (q *query) set(rotated *Vector) {
+	var w kernel.Weights
+	q.sum = 0
+	for d, x := range rotated {
+		q.words[d] = int16(round(x * queryScale))
+		q.sum += int32(q.words[d])
+		w[d] = int32(x * kernel.WeightScale)
+	}
+	q.table.Fill(&w)
+}
+
+// correction returns what a row's tail adds to the score of its code.
+func (q *query) correction(t *tail) float32 {
+	var sum int32
+	for g := range t {
+		w, x := int32(t.word(g)), (*[8]int16)(q.words[8*g:])
+		sum += w&7*int32(x[0]) + w>>3&7*int32(x[1]) + w>>6&7*int32(x[2]) + w>>9&7*int32(x[3]) +
+			w>>12&7*int32(x[4]) + w>>15&7*int32(x[5]) + w>>18&7*int32(x[6]) + w>>21*int32(x[7])
+	}
+	return float32(2*sum-(tailSteps-1)*q.sum) * (0.5 / (tailSteps * codeScale * queryScale))
+}
+
+func round(x float32) int32 { return int32(x+(1<<16+0.5)) - 1<<16 }
+
+func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }
+
+func dot(a, b *Vector) (sum float32) {
+	for d := range a {
+		sum += a[d] * b[d]
+	}
+	return sum
+}

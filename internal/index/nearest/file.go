@@ -1,0 +1,135 @@
+package nearest
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"unsafe"
+
+	"github.com/google/renameio/v2"
+
+	"larkmoor.example/picket/internal/index/kernel"
+)
+
+// A segment's file is a header, its arrays as they lie in memory, and a CRC-32C of all that. It is in the
+// byte order of the machine that wrote it; under the other order, the format number doesn't match.
+type header struct {
+	Magic  [8]byte
+	Format uint32
+	Rows   uint32
+}
+
+const (
+	format    = 1
+	ioBytes   = 1 << 20
+	crcLength = 4
+)
+
+var (
+	magic      = [8]byte{'p', 'i', 'c', 'k', 'e', 't', 'v', 's'}
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+	// ErrDamaged is wrapped by Load's error when a file is not a whole segment of this format.
+	ErrDamaged = errors.New("damaged segment")
+)
+
+func (h *header) fileSize() int64 {
+	rows := int64(h.Rows)
+	return int64(binary.Size(h)) + rows*int64(unsafe.Sizeof(kernel.Code{})+unsafe.Sizeof(tail{})) +
+		int64(blocksFor(int(rows)))*int64(unsafe.Sizeof(kernel.Block{})) + crcLength
+}
+
+func (s *Segment) arrays() [][]byte {
+	return [][]byte{bytesOf(s.codes), bytesOf(s.tails), bytesOf(s.signs)}
+}
+
+// Save writes the segment durably, and replaces path in one step.
+func (s *Segment) Save(path string) error {
+	f, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = f.Cleanup() }()
+	if err := s.write(f); err != nil {
+		return fmt.Errorf("saving %s: %w", path, err)
+	}
+	return f.CloseAtomicallyReplace()
+}
+
+func (s *Segment) write(to io.Writer) error {
+	defer runtime.KeepAlive(s)
+	sum := crc32.New(castagnoli)
+	w := io.MultiWriter(to, sum)
+	if err := binary.Write(w, binary.NativeEndian, header{Magic: magic, Format: format, Rows: uint32(s.Rows())}); err != nil {
+		return err
+	}
+	if err := s.eachPiece(w.Write); err != nil {
+		return err
+	}
+	return binary.Write(to, binary.NativeEndian, sum.Sum32())
+}
+
+func (s *Segment) eachPiece(move func([]byte) (int, error)) error {
+	for _, array := range s.arrays() {
+		for piece := range slices.Chunk(array, ioBytes) {
+			if _, err := move(piece); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Load reads a saved segment into memory.
+func Load(path string) (*Segment, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = f.Close() }()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	seg, err := read(f, info.Size())
+	if err != nil {
+		return nil, fmt.Errorf("loading %s: %w", path, err)
+	}
+	return seg, nil
+}
+
+func read(from io.Reader, size int64) (*Segment, error) {
+	sum := crc32.New(castagnoli)
+	r := io.TeeReader(from, sum)
+	var h header
+	switch err := binary.Read(r, binary.NativeEndian, &h); {
+	case err != nil:
+		return nil, fmt.Errorf("%w: reading its header: %w", ErrDamaged, err)
+	case h.Magic != magic || h.Format != format:
+		return nil, fmt.Errorf("%w: not a segment of format %d", ErrDamaged, format)
+	case h.fileSize() != size:
+		return nil, fmt.Errorf("%w: %d bytes, where its header implies %d", ErrDamaged, size, h.fileSize())
+	}
+	seg, err := newSegment(int(h.Rows))
+	if err == nil {
+		err = seg.eachPiece(func(piece []byte) (int, error) { return io.ReadFull(r, piece) })
+	}
+	var stored uint32
+	if err == nil {
+		err = binary.Read(from, binary.NativeEndian, &stored)
+	}
+	if err == nil && stored != sum.Sum32() {
+		err = fmt.Errorf("%w: wrong checksum", ErrDamaged)
+	}
+	if err != nil {
+		seg.Close()
+		return nil, err
+	}
+	return seg, nil
+}

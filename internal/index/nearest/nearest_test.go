@@ -1,0 +1,217 @@
+package nearest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const noFloor = -2
+
+func unit(v Vector) Vector {
+	length := sqrt(dot(&v, &v))
+	for d := range v {
+		v[d] /= length
+	}
+	return v
+}
+
+// near returns centre plus noise of about the given length, normalised.
+func near(rng *rand.Rand, centre Vector, noise float32) Vector {
+	for d := range centre {
+		centre[d] += float32(rng.NormFloat64()) * noise / 8
+	}
+	return unit(centre)
+}
+
+func uniform(rng *rand.Rand, n int) []Vector {
+	rows := make([]Vector, n)
+	for i := range rows {
+		rows[i] = near(rng, Vector{}, 1)
+	}
+	return rows
+}
+
+func build(t testing.TB, rows []Vector) *Segment {
+	t.Helper()
+	b := NewBuilder(len(rows))
+	for i := range rows {
+		b.Add(&rows[i])
+	}
+	seg, err := b.Finish(context.Background())
+	require.NoError(t, err)
+	t.Cleanup(seg.Close)
+	return seg
+}
+
+func everything(rows int) Filter { return Filter{Runs: []Run{{End: uint32(rows)}}} }
+
+// someRuns allows about a share of the rows, in runs of 1 to 2*length.
+func someRuns(rng *rand.Rand, rows int, share float64, length int) (f Filter) {
+	for at := 0; at < rows; {
+		end := min(rows, at+1+rng.IntN(2*length))
+		if rng.Float64() < share {
+			f.Runs = append(f.Runs, Run{uint32(at), uint32(end)})
+		}
+		at = end
+	}
+	return f
+}
+
+// exact is the naive twin of a search.
+func exact(rows []Vector, q *Vector, f Filter, k int) (hits []Hit) {
+	for _, run := range f.Runs {
+		for row := run.Start; row < run.End; row++ {
+			score := dot(q, &rows[row])
+			if (len(hits) == k && score <= hits[k-1].Score) || (f.Allow != nil && !f.Allow(row)) {
+				continue
+			}
+			at, _ := slices.BinarySearchFunc(hits, score, func(h Hit, x float32) int { return cmp.Compare(x, h.Score) })
+			hits = slices.Insert(hits, at, Hit{Row: row, Score: score})
+			hits = hits[:min(k, len(hits))]
+		}
+	}
+	return hits
+}
+
+func search(s *Searcher, seg *Segment, q *Vector, f Filter, k int) []Hit {
+	s.Start(q, k, noFloor)
+	s.Search(seg, f, 0)
+	return s.Hits()
+}
+
+// checked searches, requires everything that always holds, and returns the recall.
+func checked(t *testing.T, s *Searcher, seg *Segment, rows []Vector, q *Vector, f Filter, k int) float64 {
+	t.Helper()
+	want, got := exact(rows, q, f, k), search(s, seg, q, f, k)
+	require.Len(t, got, len(want))
+	if len(want) == 0 {
+		return 1
+	}
+	seen, found := map[uint32]bool{}, 0
+	for i, h := range got {
+		score := dot(q, &rows[h.Row])
+		inRuns := slices.ContainsFunc(f.Runs, func(r Run) bool { return r.Start <= h.Row && h.Row < r.End })
+		require.True(t, inRuns && (f.Allow == nil || f.Allow(h.Row)), "row %d is forbidden", h.Row)
+		require.False(t, seen[h.Row], "row %d twice", h.Row)
+		require.InDelta(t, score, h.Score, 0.002)
+		require.LessOrEqual(t, h.Score, got[max(i-1, 0)].Score)
+		seen[h.Row] = true
+		if score >= want[len(want)-1].Score-1e-6 {
+			found++
+		}
+	}
+	return float64(found) / float64(len(want))
+}
+
+func TestEverySizeAndFilter(t *testing.T) {
+	rng, s := rand.New(rand.NewPCG(1, 1)), NewSearcher()
+	for _, n := range []int{0, 1, 2, 63, 64, 65, 1000, 20000} {
+		rows := uniform(rng, n)
+		seg := build(t, rows)
+		var recall float64
+		for i, q := range uniform(rng, 60) {
+			f := someRuns(rng, n, []float64{0.02, 0.3, 1}[i%3], []int{1, 14, 300, 5000}[i%4])
+			if i%2 == 0 {
+				f.Allow = func(row uint32) bool { return row%uint32(i+1) == 0 }
+			}
+			recall += checked(t, s, seg, rows, &q, f, []int{1, 5, 10, 100, 1000}[i%5]) / 60
+		}
+		require.Greater(t, recall, 0.95, "%d rows", n)
+	}
+}
+
+func TestOppositeRowsStillFillTheResult(t *testing.T) {
+	rows := slices.Repeat([]Vector{{0: -1}}, 3000)
+	require.InDelta(t, 1, checked(t, NewSearcher(), build(t, rows), rows, &Vector{0: 1}, everything(3000), 10), 0)
+}
+
+func TestSegmentsShareOneResult(t *testing.T) {
+	rng, s := rand.New(rand.NewPCG(2, 1)), NewSearcher()
+	rows := uniform(rng, 300)
+	s.Start(&rows[250], 300, noFloor)
+	for tag := range 3 {
+		s.Search(build(t, rows[100*tag:100*tag+100]), everything(100), uint32(tag))
+	}
+	require.Len(t, s.Hits(), 300)
+	require.Equal(t, [2]uint32{2, 50}, [2]uint32{s.Hits()[0].Tag, s.Hits()[0].Row})
+	for _, h := range s.Hits() {
+		require.InDelta(t, dot(&rows[250], &rows[100*h.Tag+h.Row]), h.Score, 0.002)
+	}
+}
+
+func TestFloor(t *testing.T) {
+	rng, s := rand.New(rand.NewPCG(3, 1)), NewSearcher()
+	rows := uniform(rng, 20000)
+	seg, found := build(t, rows), 0
+	for _, q := range uniform(rng, 50) {
+		floor := exact(rows, &q, everything(len(rows)), 4)[3].Score - 0.001
+		s.Start(&q, 10, floor)
+		s.Search(seg, everything(len(rows)), 0)
+		for _, h := range s.Hits() {
+			require.GreaterOrEqual(t, h.Score, floor)
+		}
+		found += min(4, len(s.Hits()))
+	}
+	require.GreaterOrEqual(t, found, 197)
+}
+
+func serialised(t testing.TB, seg *Segment) []byte {
+	t.Helper()
+	var file bytes.Buffer
+	require.NoError(t, seg.write(&file))
+	return file.Bytes()
+}
+
+func TestAddFromLosesNothing(t *testing.T) {
+	rows := uniform(rand.New(rand.NewPCG(4, 1)), 20000)
+	from, b := build(t, rows), NewBuilder(1) // too small, so it has to grow
+	b.Add(&rows[7])
+	b.AddFrom(from, Run{100, 19000})
+	b.AddFrom(from, Run{3, 5})
+	merged, err := b.Finish(context.Background())
+	require.NoError(t, err)
+	want := build(t, slices.Concat(rows[7:8], rows[100:19000], rows[3:5]))
+	require.True(t, bytes.Equal(serialised(t, want), serialised(t, merged)))
+}
+
+func TestFinishHonoursContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	b := NewBuilder(1)
+	b.Add(&Vector{0: 1})
+	_, err := b.Finish(ctx)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestSaveAndLoad(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 1))
+	seg, path := build(t, uniform(rng, 1000)), filepath.Join(t.TempDir(), "segment")
+	require.NoError(t, seg.Save(path))
+	loaded, err := Load(path)
+	require.NoError(t, err)
+	require.Equal(t, serialised(t, seg), serialised(t, loaded))
+
+	whole := serialised(t, seg)
+	for i := range 60 {
+		damaged := slices.Clone(whole)
+		switch i % 3 {
+		case 0:
+			damaged[i/3] ^= 1
+		case 1:
+			damaged[rng.IntN(len(whole))] ^= 1 << rng.IntN(8)
+		case 2:
+			damaged = damaged[:rng.IntN(len(whole))>>(i/3)]
+		}
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		_, err := Load(path)
+		require.ErrorIs(t, err, ErrDamaged)
+	}
+}

@@ -1,0 +1,103 @@
+package nearest
+
+import (
+	"runtime"
+	"slices"
+
+	"larkmoor.example/picket/internal/index/kernel"
+)
+
+// Searcher runs one search at a time over any number of segments, and keeps its scratch for the next.
+type Searcher struct {
+	// Exact, if set, reads a row's original vector. Hits calls it only to order near-duplicates.
+	Exact func(tag, row uint32, into *Vector) bool
+
+	original, exact Vector
+	query           query
+	top             top
+	batch           batch
+	dots            [scoreRows]int32
+	work            int // blocks scanned, or their worth, since the last yield
+
+	// The current call of Search.
+	seg    *Segment
+	filter Filter
+	tag    uint32
+}
+
+const (
+	// scoreRows is how many codes are fetched from memory together.
+	scoreRows = 128
+	// yieldBlocks is about 0.3 ms of scanning.
+	yieldBlocks = 8192
+)
+
+// NewSearcher returns a searcher for one goroutine.
+func NewSearcher() *Searcher { return &Searcher{} }
+
+// Start begins a search for the k best rows that score at least floor. A floor of -2 or less is none.
+//
+// With no floor, a search returns k rows whenever the filters allow that many. A floor lets it skip
+// rows that are unlikely to reach the floor, so then a row just above it is missed once in a few hundred.
+func (s *Searcher) Start(q *Vector, k int, floor float32) {
+	s.original, s.work = *q, 0
+	rotated := rotate(q)
+	s.query.set(&rotated)
+	s.top.reset(max(k, 0), floor)
+}
+
+// Search adds one segment's rows to the result, under the given tag.
+func (s *Searcher) Search(seg *Segment, filter Filter, tag uint32) {
+	if s.top.k == 0 || len(filter.Runs) == 0 {
+		return
+	}
+	s.seg, s.filter, s.tag = seg, filter, tag
+	s.scanRuns()
+	s.top.settle(&s.query, seg.tails)
+	s.seg, s.filter = nil, Filter{}
+}
+
+// Hits returns the result, best first. It is valid until the next Start.
+func (s *Searcher) Hits() []Hit {
+	if doubtful := s.top.doubtful(); s.Exact != nil && len(doubtful) > 0 {
+		for i, h := range doubtful {
+			if s.Exact(h.Tag, h.Row, &s.exact) {
+				doubtful[i].Score = max(s.top.floor, dot(&s.original, &s.exact))
+			}
+		}
+		s.top.order()
+	}
+	return s.top.pool[:min(len(s.top.pool), s.top.k)]
+}
+
+// score offers rows to the result by their codes.
+func (s *Searcher) score(rows []uint32) {
+	const unit = codeScale * queryScale
+	for part := range slices.Chunk(rows, scoreRows) {
+		kernel.Dots(s.seg.codes, part, &s.query.words, s.dots[:])
+		least := int32((s.top.bar - codeSlack) * unit)
+		for i, product := range s.dots[:len(part)] {
+			if product < least || !s.allows(part[i]) {
+				continue
+			}
+			s.top.add(Hit{Tag: s.tag, Row: part[i], Score: float32(product) * (1.0 / unit)})
+			least = int32((s.top.bar - codeSlack) * unit)
+		}
+		if s.top.crowded() {
+			s.top.settle(&s.query, s.seg.tails)
+		}
+		s.spend(len(part) / 4)
+	}
+}
+
+func (s *Searcher) allows(row uint32) bool {
+	return s.filter.Allow == nil || s.filter.Allow(row)
+}
+
+// spend counts work, and keeps a wide search from delaying narrow ones.
+func (s *Searcher) spend(blocks int) {
+	if s.work += blocks; s.work >= yieldBlocks {
+		s.work = 0
+		runtime.Gosched()
+	}
+}

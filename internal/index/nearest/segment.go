@@ -1,0 +1,57 @@
+// Package nearest finds the rows with the largest inner product among those that a filter allows.
+// It knows nothing of access rules.
+//
+// A row is kept at three precisions. Its signs, one bit a component, are scanned to find the few rows worth
+// a closer look. Its code, one byte a component, scores those. Its tail, three more bits a component,
+// orders the winners. docs/vector-search.md has the reasoning.
+package nearest
+
+import "larkmoor.example/picket/internal/index/kernel"
+
+const (
+	dim       = kernel.Dim
+	blockRows = kernel.BlockRows
+)
+
+// Vector has unit length.
+type Vector = [dim]float32
+
+// Run is the rows from Start up to, but without, End.
+type Run struct{ Start, End uint32 }
+
+// Filter says which rows of a segment a search may return: those in Runs that Allow accepts.
+type Filter struct {
+	// Runs are sorted, disjoint and inside the segment.
+	Runs []Run
+	// Allow may be nil. It is asked only about rows in Runs that score well enough to enter the result.
+	Allow func(row uint32) bool
+}
+
+// Segment is an immutable set of rows. Any number of searches may read it at once.
+type Segment struct {
+	memory *memory
+	codes  []kernel.Code
+	tails  []tail
+	signs  []kernel.Block // in row order
+}
+
+func newSegment(rows int) (*Segment, error) {
+	m := newMemory()
+	return &Segment{
+		memory: m,
+		codes:  allocate[kernel.Code](m, rows),
+		tails:  allocate[tail](m, rows),
+		signs:  allocate[kernel.Block](m, blocksFor(rows)),
+	}, m.err
+}
+
+func blocksFor(rows int) int { return (rows + blockRows - 1) / blockRows }
+
+// Rows returns the number of rows.
+func (s *Segment) Rows() int { return len(s.codes) }
+
+// Close frees the segment's memory at once; otherwise the collector does. Nothing may still be using it.
+func (s *Segment) Close() {
+	s.memory.free()
+	*s = Segment{memory: s.memory}
+}

@@ -1,0 +1,143 @@
+package nearest
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Hit is one row of a result.
+type Hit struct {
+	Tag, Row uint32
+	Score    float32
+}
+
+const (
+	// codeSlack is how far below the bar a code may score, and its row still belong in the result.
+	codeSlack = 3.5 * codeError
+	// tieWidth is the gap under which scores with tails may be in the wrong order.
+	tieWidth = 3.5 * tailError
+	// maxTies bounds the rows kept beyond k because they tie with the last.
+	maxTies = 256
+)
+
+// top collects the best k rows, and those too close to them to rule out yet.
+type top struct {
+	k     int
+	floor float32
+	// bar is the score to beat: the kth best, or the floor if that is higher or there are not yet k.
+	bar  float32
+	best []float32 // the best k scores in pool that reach the floor; once there are k, a min-heap
+	pool []Hit
+	// pool[:settled] are scored with their tails, best first. The rest are of the current segment.
+	settled int
+}
+
+func (t *top) reset(k int, floor float32) {
+	if !(floor > -2) { // also NaN
+		floor = -2
+	}
+	*t = top{k: k, floor: floor, bar: floor, best: t.best[:0], pool: t.pool[:0]}
+}
+
+func (t *top) full() bool { return len(t.best) == t.k }
+
+func (t *top) add(h Hit) {
+	t.pool = append(t.pool, h)
+	switch {
+	case h.Score < t.bar:
+	case t.full():
+		t.sink(0, h.Score)
+		t.bar = t.best[0]
+	default:
+		if t.best = append(t.best, h.Score); t.full() {
+			for i := t.k/2 - 1; i >= 0; i-- {
+				t.sink(i, t.best[i])
+			}
+			t.bar = t.best[0]
+		}
+	}
+}
+
+// sink puts score in place of best[i], and restores the heap below it.
+func (t *top) sink(i int, score float32) {
+	heap := t.best
+	for child := 2*i + 1; child < len(heap); i, child = child, 2*child+1 {
+		if child+1 < len(heap) && heap[child+1] < heap[child] {
+			child++
+		}
+		if heap[child] >= score {
+			break
+		}
+		heap[i] = heap[child]
+	}
+	heap[i] = score
+}
+
+// crowded reports whether it is time to settle, to bound the pool.
+func (t *top) crowded() bool { return len(t.pool)-t.settled > 4*(t.k+maxTies) }
+
+// settle adds their tails to the scores of the current segment's contenders, and drops the rest.
+func (t *top) settle(q *query, tails []tail) {
+	if len(t.pool) == t.settled {
+		return
+	}
+	fresh := slices.DeleteFunc(t.pool[t.settled:], func(h Hit) bool { return h.Score < t.bar-codeSlack })
+	// Copying a few tails first lets their cache misses overlap.
+	var near [16]tail
+	for part := range slices.Chunk(fresh, len(near)) {
+		for i, h := range part {
+			near[i] = tails[h.Row]
+		}
+		for i := range part {
+			part[i].Score += q.correction(&near[i])
+		}
+	}
+	t.pool = t.pool[:t.settled+len(fresh)]
+	t.order()
+}
+
+// order sorts the pool, keeps the best k and their ties, and rebuilds the heap.
+func (t *top) order() {
+	slices.SortFunc(t.pool, func(a, b Hit) int {
+		switch {
+		case a.Score > b.Score:
+			return -1
+		case a.Score < b.Score:
+			return 1
+		}
+		return cmp.Or(cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.Row, b.Row))
+	})
+	n, least := min(len(t.pool), t.k+maxTies), t.floor
+	if n >= t.k {
+		least = max(least, t.pool[t.k-1].Score-tieWidth)
+	}
+	for n > 0 && t.pool[n-1].Score < least {
+		n--
+	}
+	t.pool, t.settled, t.best, t.bar = t.pool[:n], n, t.best[:0], t.floor
+	for _, h := range slices.Backward(t.pool[:min(n, t.k)]) {
+		t.best = append(t.best, h.Score)
+	}
+	if t.full() {
+		t.bar = t.best[0]
+	}
+}
+
+// doubtful returns the leading hits whose order needs the original vectors. Ties of two or three rows
+// cost little recall and are left; it takes near-duplicates to make a crowd.
+func (t *top) doubtful() []Hit {
+	const crowd, leaders = 4, 10
+	if len(t.pool) >= t.k+crowd+t.k/4 {
+		return t.pool
+	}
+	for i := min(leaders, t.k, len(t.pool)-crowd) - 1; i >= 0; i-- {
+		if least := t.pool[i].Score - tieWidth; t.pool[i+crowd].Score > least {
+			end := i + crowd
+			for end < len(t.pool) && t.pool[end].Score > least {
+				end++
+			}
+			return t.pool[:end]
+		}
+	}
+	return nil
+}
