@@ -91,3 +91,25 @@ func (c Codec) Decode(text string) (Token, error) {
 	n := func(i int) uint64 { return binary.BigEndian.Uint64(raw[i*8:]) }
 	return Token{Pair: Pair{{n(0), n(1)}, {n(2), n(3)}}, Time: int64(n(4))}, nil
 }
+
+// Covers reports whether p is in the same history as bound, and no older.
+func (p Point) Covers(bound Point) bool {
+	return bound == Point{} || p.History == bound.History && p.Revision >= bound.Revision
+}
+
+// Covers reports whether both points cover their bounds.
+func (p Pair) Covers(bound Pair) bool { return p[0].Covers(bound[0]) && p[1].Covers(bound[1]) }
+
+// Join returns the earliest token that covers both. It fails if they are of different histories.
+func (t Token) Join(other Token) (joined Token, ok bool) {
+	for s, point := range other.Pair {
+		if !t.Pair[s].Covers(point) {
+			if !point.Covers(t.Pair[s]) {
+				return Token{}, false
+			}
+			t.Pair[s] = point
+		}
+	}
+	t.Time = max(t.Time, other.Time)
+	return t, true
+}

@@ -1,0 +1,139 @@
+package fence
+
+import (
+	"sync"
+	"time"
+
+	"larkmoor.example/picket/internal/planted"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// overdue is how long a round may hold up the next one.
+const overdue = 20 * time.Millisecond
+
+// A tally is what one round has heard from one store.
+type tally struct {
+	// point is the highest that the first majority reported.
+	point    token.Point
+	readings []reading
+	err      error
+	// final says that no more readings will come.
+	final bool
+}
+
+// A waiter is told the tally when a majority has answered, and again after each
+// further reply, until it returns true. It runs under the lock of its rounds.
+type waiter func(tally) (satisfied bool)
+
+// rounds polls one store. Callers share a round, but only one that begins after
+// they join: that is what makes a fence cover every earlier acknowledgment.
+type rounds struct {
+	store token.Store
+	cfg   *Config
+
+	mu      sync.Mutex
+	running *round // the newest, until it has its majority
+	waiting []waiter
+	last    tally // kept only for a planted bug
+}
+
+type round struct {
+	tally
+	began      time.Duration
+	unanswered int
+	lastErr    error
+	waiters    []waiter
+}
+
+func (r *rounds) join(w waiter) {
+	r.mu.Lock()
+	if planted.On(planted.ReusedFence) && len(r.last.readings) > 0 && r.cfg.Now().Elapsed-r.last.readings[0].sent < overdue && w(r.last) {
+		r.mu.Unlock()
+		return
+	}
+	r.waiting = append(r.waiting, w)
+	next := r.begin()
+	r.mu.Unlock()
+	r.send(next)
+}
+
+// begin needs r.mu. It returns a round to send, if one is wanted and due.
+func (r *rounds) begin() *round {
+	if len(r.waiting) == 0 {
+		return nil
+	}
+	now := r.cfg.Now().Elapsed
+	if r.running != nil && now-r.running.began < overdue {
+		return nil
+	}
+	replicas := r.cfg.Replicas[r.store]
+	r.running = &round{began: now, unanswered: replicas, waiters: r.waiting, tally: tally{readings: make([]reading, 0, replicas)}}
+	r.waiting = nil
+	return r.running
+}
+
+func (r *rounds) send(next *round) {
+	if next == nil {
+		return
+	}
+	for replica := range r.cfg.Replicas[r.store] {
+		r.cfg.Poll(r.store, replica, func(reply *wire.PollResponse, err error) { r.hear(next, reply, err) })
+	}
+}
+
+func (r *rounds) hear(this *round, reply *wire.PollResponse, err error) {
+	majority := r.cfg.majority(r.store)
+	r.mu.Lock()
+	this.count(reply, err, majority, r.cfg.Now().Elapsed)
+	if heard := len(this.readings); heard+this.unanswered < majority {
+		this.err = refusal.Unavailable(refusal.NoMajority, "no majority of the %s answered: %s", r.store, refusal.Message(this.lastErr))
+	} else if heard < majority {
+		r.mu.Unlock()
+		return
+	}
+	if planted.Built && this.err == nil {
+		r.last = this.tally
+	}
+	unsatisfied := this.waiters[:0]
+	for _, w := range this.waiters {
+		if !w(this.tally) {
+			unsatisfied = append(unsatisfied, w)
+		}
+	}
+	this.waiters = unsatisfied
+	if r.running == this {
+		r.running = nil
+	}
+	next := r.begin()
+	r.mu.Unlock()
+	r.send(next)
+}
+
+func (r *round) count(reply *wire.PollResponse, err error, majority int, now time.Duration) {
+	r.unanswered--
+	r.final = r.unanswered == 0
+	point := PointOf(reply.GetPoint())
+	switch {
+	case err != nil:
+		r.lastErr = err
+	case point.History == 0 || len(r.readings) > 0 && point.History != r.point.History:
+		r.lastErr = refusal.Unavailable(refusal.NoMajority, "its replicas are of different histories")
+	default:
+		if len(r.readings) < majority {
+			r.point = token.Point{History: point.History, Revision: max(point.Revision, r.point.Revision)}
+		}
+		r.readings = append(r.readings, reading{clock: reply.Clock, sent: r.began, received: now})
+	}
+}
+
+// PointOf converts a point from its wire form. Nil is the zero Point.
+func PointOf(p *wire.Point) token.Point {
+	return token.Point{History: p.GetHistory(), Revision: p.GetRevision()}
+}
+
+// WirePoint undoes PointOf.
+func WirePoint(p token.Point) *wire.Point {
+	return &wire.Point{History: p.History, Revision: p.Revision}
+}

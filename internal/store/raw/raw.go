@@ -1,0 +1,35 @@
+// Package raw applies the one command that both stores' state machines share.
+package raw
+
+import (
+	"bytes"
+
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/store"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Apply writes keys as they are given. A nil write does nothing.
+func Apply(tx store.Txn, write *wire.RawWrite) error {
+	for _, e := range write.GetEntries() {
+		if len(e.Key) < 2 {
+			return refusal.Invalid("the key %q has no bucket", e.Key)
+		}
+		old, _, err := tx.Get(e.Key)
+		switch {
+		case err != nil:
+		case e.Expected != nil && !bytes.Equal(old, e.Expected):
+			err = refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "the record %q has changed meanwhile", e.Key[2:])
+		case e.Delete:
+			err = tx.Delete(e.Key)
+		default:
+			err = tx.Set(e.Key, e.Value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

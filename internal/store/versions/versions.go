@@ -1,0 +1,156 @@
+// Package versions is the version store's state machine.
+package versions
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/store"
+	"larkmoor.example/picket/internal/store/raw"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Machine applies a wire.VersionCommand and returns a wire.VersionResult.
+type Machine struct{}
+
+// Apply implements store.Machine.
+func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
+	var cmd wire.VersionCommand
+	if err := cmd.UnmarshalVT(body); err != nil {
+		return nil, refusal.Invalid("malformed command: %v", err)
+	}
+	if err := checkEpoch(tx, cmd.Epoch); err != nil {
+		return nil, err
+	}
+	w := writer{tx: tx, err: raw.Apply(tx, cmd.Raw)}
+	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts))}
+	for i, put := range cmd.Puts {
+		result.Versions[i] = w.put(put)
+	}
+	for _, retract := range cmd.Retracts {
+		w.retract(retract)
+	}
+	for _, id := range cmd.Expire.GetIds() {
+		if v := w.existing(id); v != nil {
+			v.Expires = cmd.Expire.Expires
+			w.save(id, v)
+		}
+	}
+	if err := w.verdict(); err != nil {
+		return nil, err
+	}
+	return result.MarshalVT()
+}
+
+// checkEpoch refuses content that the index may already have deleted as never committed.
+func checkEpoch(tx store.Txn, staged *uint64) error {
+	if staged == nil {
+		return nil
+	}
+	current, _, err := tx.Get(record.EpochKey)
+	if err == nil && record.EpochClosed(*staged, record.ParseEpoch(current)) {
+		return refusal.Unavailable(refusal.EpochClosed, "the content was staged too long ago; send it again")
+	}
+	return err
+}
+
+// A writer applies one request, and gathers all that is wrong with it.
+type writer struct {
+	tx                            store.Txn
+	err                           error
+	missing, conflicts, positions []string
+}
+
+func (w *writer) verdict() error {
+	switch {
+	case w.err != nil:
+		return w.err
+	case len(w.missing) > 0:
+		return refusal.New(connect.CodeNotFound, refusal.Unknown, "no such document: %s", refusal.List(w.missing))
+	case len(w.conflicts) > 0:
+		return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "%s", refusal.List(w.conflicts))
+	case len(w.positions) > 0:
+		return refusal.Invalid("%s", refusal.List(w.positions))
+	}
+	return nil
+}
+
+// put returns the new version's number, or 0 if it made none.
+func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
+	latest, next := w.load(p.Id), p.Version
+	switch {
+	case next == nil || !w.expect(p.Id, latest, p.ExpectedVersion):
+	case latest.SourceVersion != nil && next.SourceVersion == nil:
+		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has a source_version, so a put must bring one", p.Id))
+	case latest.SourceVersion != nil && *next.SourceVersion <= *latest.SourceVersion:
+	case (latest.Retracted || len(latest.RetractedChunks) > 0) && !p.Reinstate:
+		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is retracted, wholly or in part, so a put needs reinstate", p.Id))
+	default:
+		next.Number = latest.Number + 1
+		if next.Expires == nil && !p.NeverExpires {
+			next.Expires = latest.Expires
+		}
+		w.save(p.Id, next)
+		return next.Number
+	}
+	return 0
+}
+
+func (w *writer) retract(r *wire.VersionCommand_Retract) {
+	v := w.existing(r.Id)
+	if v == nil || !w.expect(r.Id, v, r.ExpectedVersion) {
+		return
+	}
+	if len(r.Chunks) == 0 {
+		v.Retracted = true
+	} else if last := slices.Max(r.Chunks); last >= v.Chunks {
+		w.positions = append(w.positions, fmt.Sprintf("%q has %d chunks, so none at position %d", r.Id, v.Chunks, last))
+	}
+	v.RetractedChunks = append(v.RetractedChunks, r.Chunks...)
+	slices.Sort(v.RetractedChunks)
+	v.RetractedChunks = slices.Compact(v.RetractedChunks)
+	w.save(r.Id, v)
+}
+
+func (w *writer) expect(id string, latest *wire.Version, expected *uint64) bool {
+	if expected != nil && *expected != latest.Number {
+		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is at version %d, not the expected_version %d", id, latest.Number, *expected))
+		return false
+	}
+	return true
+}
+
+func (w *writer) existing(id string) *wire.Version {
+	v := w.load(id)
+	if v.Number == 0 {
+		w.missing = append(w.missing, strconv.Quote(id))
+		return nil
+	}
+	return v
+}
+
+// load returns the zero Version for a document that never had one.
+func (w *writer) load(id string) *wire.Version {
+	v := &wire.Version{}
+	if w.err == nil {
+		var value []byte
+		if value, _, w.err = w.tx.Get(record.VersionKey(id)); w.err == nil {
+			w.err = v.UnmarshalVT(value)
+		}
+	}
+	return v
+}
+
+func (w *writer) save(id string, v *wire.Version) {
+	if w.err == nil {
+		var value []byte
+		if value, w.err = v.MarshalVT(); w.err == nil {
+			w.err = w.tx.Set(record.VersionKey(id), value)
+		}
+	}
+}
