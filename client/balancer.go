@@ -1,0 +1,130 @@
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+)
+
+// balancer is the connect.HTTPClient that chooses gateways.
+type balancer struct {
+	gateways      []*gateway
+	transport     *http.Transport
+	authorization []string
+	read, write   policy
+}
+
+// policy is how a kind of call treats failure.
+type policy struct {
+	retryFor, patience time.Duration
+	// retryOverload is false for reads, whose repeats would add to the overload.
+	retryOverload bool
+}
+
+func newBalancer(config Config) (*balancer, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("client: Config.URLs names no gateway")
+	}
+	transport, err := newTransport(config)
+	if err != nil {
+		return nil, err
+	}
+	patience := cmp.Or(max(config.Patience, 0), 20*time.Millisecond)
+	b := &balancer{
+		transport:     transport,
+		authorization: []string{"Bearer " + config.Key},
+		read:          policy{retryFor: cmp.Or(config.RetryFor, 2*time.Second), patience: patience},
+		write:         policy{retryFor: cmp.Or(config.RetryFor, 30*time.Second), patience: patience + time.Second, retryOverload: true},
+	}
+	for _, text := range config.URLs {
+		parsed, err := url.Parse(strings.TrimSuffix(text, "/") + "/")
+		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+			return nil, fmt.Errorf("client: the URL %q must look like https://host:port", text)
+		}
+		b.gateways = append(b.gateways, &gateway{url: parsed, transport: transport})
+	}
+	return b, nil
+}
+
+func newTransport(config Config) (*http.Transport, error) {
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
+		TLSHandshakeTimeout: 10 * time.Second,
+		MaxIdleConnsPerHost: 1024,
+		IdleConnTimeout:     time.Minute,
+		ReadBufferSize:      16 << 10,
+		DisableCompression:  true,
+		Protocols:           &http.Protocols{},
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: 10 * time.Second},
+	}
+	transport.Protocols.SetHTTP1(!config.GRPC)
+	transport.Protocols.SetHTTP2(config.GRPC)
+	transport.Protocols.SetUnencryptedHTTP2(config.GRPC)
+	if config.CAFile == "" {
+		return transport, nil
+	}
+	certificates, err := os.ReadFile(config.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("client: %w", err)
+	}
+	transport.TLSClientConfig.RootCAs = x509.NewCertPool()
+	if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("client: %s holds no PEM certificate", config.CAFile)
+	}
+	return transport, nil
+}
+
+// Do implements connect.HTTPClient.
+func (b *balancer) Do(req *http.Request) (*http.Response, error) {
+	body, err := readBody(req.Body, req.ContentLength)
+	if err != nil {
+		return nil, err
+	}
+	req.Header["Authorization"] = b.authorization
+	return newCall(b, b.policyOf(req.URL.Path), req, body).run()
+}
+
+func (b *balancer) policyOf(procedure string) policy {
+	switch procedure {
+	case picketv1connect.SearchServiceSearchProcedure,
+		picketv1connect.SearchServiceGetDocumentProcedure,
+		picketv1connect.TokenServiceDecodeTokenProcedure:
+		return b.read
+	default:
+		return b.write
+	}
+}
+
+// pick returns the eligible gateway with the fewest calls in flight, or -1. One
+// that is being avoided is the last resort.
+func (b *balancer) pick(eligible func(i int) bool) int {
+	best, least := -1, int64(0)
+	first := rand.IntN(len(b.gateways))
+	for offset := range b.gateways {
+		i := (first + offset) % len(b.gateways)
+		if !eligible(i) {
+			continue
+		}
+		load := b.gateways[i].inFlight.Load()
+		if b.gateways[i].avoided.Load() {
+			b.gateways[i].probe()
+			load += 1 << 32
+		}
+		if best < 0 || load < least {
+			best, least = i, load
+		}
+	}
+	return best
+}

@@ -1,0 +1,168 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+const (
+	firstBackoff = 20 * time.Millisecond
+	lastBackoff  = time.Second
+	// hopeless is the silence after which an attempt is no longer waited for.
+	hopeless = 10 * time.Second
+)
+
+var errSilent = errors.New("no gateway answers")
+
+// call is one request on its way through the gateways. It asks them in rounds,
+// each at most once a round. An attempt at a silent gateway isn't cancelled when
+// the next begins: whichever answers first wins.
+type call struct {
+	*balancer
+	policy
+	req  *http.Request
+	body []byte
+
+	began    time.Duration
+	attempts []attempt // by gateway
+	outcomes chan outcome
+	// failure is what the caller gets if nothing better comes.
+	failure outcome
+	backoff time.Duration
+}
+
+type attempt struct {
+	// tried is cleared when a round ends, and running when its outcome arrives.
+	tried, running bool
+	sent           time.Duration
+}
+
+type outcome struct {
+	gateway int
+	resp    *http.Response
+	err     error
+}
+
+func newCall(b *balancer, policy policy, req *http.Request, body []byte) *call {
+	return &call{
+		balancer: b, policy: policy, req: req, body: body,
+		began:    now(),
+		attempts: make([]attempt, len(b.gateways)),
+		outcomes: make(chan outcome, len(b.gateways)),
+		failure:  outcome{err: errSilent},
+		backoff:  firstBackoff,
+	}
+}
+
+func (c *call) run() (*http.Response, error) {
+	ctx, cancel := context.WithCancel(c.req.Context())
+	defer cancel()
+	wait, _ := c.advance(ctx)
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-timer.C:
+		case got := <-c.outcomes:
+			if ctx.Err() != nil || c.final(got) {
+				return got.resp, got.err
+			}
+		}
+		wait, more := c.advance(ctx)
+		if !more {
+			return c.failure.resp, c.failure.err
+		}
+		timer.Reset(wait)
+	}
+}
+
+// final records an outcome, and reports whether the caller should get it.
+func (c *call) final(got outcome) bool {
+	c.attempts[got.gateway].running = false
+	code := connect.CodeUnavailable
+	if got.err == nil {
+		code = retryCode(got.resp)
+	}
+	c.gateways[got.gateway].avoided.Store(code == connect.CodeUnavailable)
+	// A gateway's own refusal says more than a broken connection does.
+	if got.err == nil || c.failure.resp == nil {
+		c.failure = got
+	}
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](got.err); untrusted {
+		c.retryFor = -1
+	}
+	return code == 0 || (code == connect.CodeResourceExhausted && !c.retryOverload)
+}
+
+// retryCode returns the code of a response that is worth repeating, and 0 for any other.
+func retryCode(resp *http.Response) connect.Code {
+	switch resp.StatusCode {
+	case http.StatusServiceUnavailable, http.StatusBadGateway:
+		return connect.CodeUnavailable
+	case http.StatusTooManyRequests:
+		return connect.CodeResourceExhausted
+	}
+	if status := cmp.Or(resp.Trailer.Get("Grpc-Status"), resp.Header.Get("Grpc-Status")); status != "" {
+		number, _ := strconv.ParseUint(status, 10, 32) // Connect reports a malformed one
+		if code := connect.Code(number); code == connect.CodeUnavailable || code == connect.CodeResourceExhausted {
+			return code
+		}
+	}
+	return 0
+}
+
+// advance starts an attempt if one is called for. It returns how long to wait
+// before looking again, or false if the call has failed.
+func (c *call) advance(ctx context.Context) (time.Duration, bool) {
+	silence := c.watch()
+	if silence < c.patience {
+		return c.patience / 2, true
+	}
+	if i := c.pick(func(i int) bool { return !c.attempts[i].tried && !c.attempts[i].running }); i >= 0 {
+		c.attempts[i] = attempt{tried: true, running: true, sent: now()}
+		c.gateways[i].inFlight.Add(1)
+		go func() {
+			resp, err := c.gateways[i].send(ctx, c.req, c.body) //nolint:bodyclose // it is in memory
+			c.outcomes <- outcome{gateway: i, resp: resp, err: err}
+		}()
+		return c.patience / 2, true
+	}
+	if now()-c.began > c.retryFor {
+		return c.patience, silence < hopeless
+	}
+	for i := range c.attempts {
+		c.attempts[i].tried = false
+	}
+	c.backoff = min(2*c.backoff, lastBackoff)
+	return c.backoff/2 + rand.N(c.backoff/2), true
+}
+
+// watch checks on the gateways that hold an attempt, and returns the shortest
+// of their silences.
+func (c *call) watch() time.Duration {
+	shortest := max(hopeless, c.patience)
+	for i, attempt := range c.attempts {
+		if !attempt.running {
+			continue
+		}
+		silence := c.gateways[i].silence(attempt.sent)
+		if silence >= c.patience {
+			c.gateways[i].avoided.Store(true)
+		}
+		if silence >= c.patience/4 {
+			c.gateways[i].probe()
+		}
+		shortest = min(shortest, silence)
+	}
+	return shortest
+}

@@ -1,0 +1,176 @@
+// Package client is the Go client of Picket.
+//
+// A Client spreads calls over a cluster's gateways, and moves a call to another
+// gateway when one is down, refuses as unavailable, or has gone silent. Writes
+// get a request id, so that a repeat is applied once.
+//
+//	c, err := client.New(client.Config{URLs: []string{"https://gateway:7400"}, Key: key, CAFile: "ca.pem"})
+//	...
+//	defer c.Close()
+//	found, err := c.Search(ctx, &picketv1.SearchRequest{User: "ana", Text: "flood exclusion"})
+//
+// Errors are *connect.Error: use connect.CodeOf and Reason. A write that ends in
+// connect.CodeUnavailable, or whose context ended, may or may not have happened.
+// To be able to repeat it later, set its RequestId yourself.
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/refusal"
+)
+
+// Config says where a cluster is and how to call it.
+type Config struct {
+	// URLs are the gateways', such as "https://host:7400".
+	URLs []string
+	// Key is the bearer credential.
+	Key string
+	// CAFile is a PEM file of the certificates to trust. Empty means the system's.
+	CAFile string
+
+	// JSON sends JSON instead of binary protobuf.
+	JSON bool
+	// GRPC speaks gRPC over HTTP/2 instead of the Connect protocol over HTTP/1.1.
+	GRPC bool
+
+	// RetryFor is how long a call goes on after every gateway has failed it.
+	// The default is 2 s for reads and 30 s for writes. If it is negative, no
+	// gateway is asked twice.
+	RetryFor time.Duration
+	// Patience is how long a gateway may answer nothing at all, not even a
+	// health check, before a read is also sent to another. The default is 20 ms:
+	// raise it above twice the round trip. Writes wait a second longer.
+	Patience time.Duration
+}
+
+// Client calls a cluster. It is safe for concurrent use, and one is enough.
+type Client struct {
+	balancer    *balancer
+	options     connect.ClientOption
+	search      picketv1connect.SearchServiceClient
+	permissions picketv1connect.PermissionServiceClient
+	documents   picketv1connect.DocumentServiceClient
+	tokens      picketv1connect.TokenServiceClient
+}
+
+// New returns a Client. It connects on first use.
+func New(config Config) (*Client, error) {
+	if config.Key == "" {
+		return nil, errors.New("client: Config.Key is empty, and every call needs a credential")
+	}
+	balancer, err := newBalancer(config)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{balancer: balancer, options: clientOptions(config)}
+	c.search = Service(c, picketv1connect.NewSearchServiceClient)
+	c.permissions = Service(c, picketv1connect.NewPermissionServiceClient)
+	c.documents = Service(c, picketv1connect.NewDocumentServiceClient)
+	c.tokens = Service(c, picketv1connect.NewTokenServiceClient)
+	return c, nil
+}
+
+// ConfigFromDir returns the gateways and the admin key of the cluster in a
+// directory that "picket init" made.
+func ConfigFromDir(dir string) (Config, error) {
+	found, err := cluster.Load(dir)
+	if err != nil {
+		return Config{}, err
+	}
+	config := Config{CAFile: found.CAFile()}
+	for _, gateway := range found.ByRole(cluster.Gateway) {
+		config.URLs = append(config.URLs, gateway.URL)
+	}
+	config.Key, err = found.AdminKey()
+	return config, err
+}
+
+// FromDir is New with ConfigFromDir.
+func FromDir(dir string) (*Client, error) {
+	config, err := ConfigFromDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	return New(config)
+}
+
+// Service builds any generated Connect client on c's connections, credential
+// and failover:
+//
+//	tokens := client.Service(c, picketv1connect.NewTokenServiceClient)
+//
+// Its calls must be unary and safe to repeat. They get no request id.
+func Service[T any](c *Client, newClient func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
+	return newClient(c.balancer, c.balancer.gateways[0].origin(), c.options)
+}
+
+// Close releases idle connections.
+func (c *Client) Close() { c.balancer.transport.CloseIdleConnections() }
+
+// Reason returns the machine-readable reason of a refusal, such as
+// "NO_MAJORITY", or "" for any other error.
+func Reason(err error) string { return string(refusal.ReasonOf(err)) }
+
+// Search returns the nearest chunks that the user may see.
+func (c *Client) Search(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
+	return c.search.Search(ctx, req)
+}
+
+// GetDocument returns a document's current version, if the user may see it.
+func (c *Client) GetDocument(ctx context.Context, req *picketv1.GetDocumentRequest) (*picketv1.GetDocumentResponse, error) {
+	return c.search.GetDocument(ctx, req)
+}
+
+// DecodeToken spells out a token.
+func (c *Client) DecodeToken(ctx context.Context, req *picketv1.DecodeTokenRequest) (*picketv1.DecodeTokenResponse, error) {
+	return c.tokens.DecodeToken(ctx, req)
+}
+
+// WritePermissions applies the changes in order, as one step.
+func (c *Client) WritePermissions(ctx context.Context, req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
+	return c.permissions.WritePermissions(ctx, withRequestID(req))
+}
+
+// PutDocuments saves a new version of each document, as one step.
+func (c *Client) PutDocuments(ctx context.Context, req *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error) {
+	return c.documents.PutDocuments(ctx, withRequestID(req))
+}
+
+// RetractDocuments withdraws documents or chunks, as one step.
+func (c *Client) RetractDocuments(ctx context.Context, req *picketv1.RetractDocumentsRequest) (*picketv1.RetractDocumentsResponse, error) {
+	return c.documents.RetractDocuments(ctx, withRequestID(req))
+}
+
+// SetExpiry sets or clears the expiry of documents, as one step.
+func (c *Client) SetExpiry(ctx context.Context, req *picketv1.SetExpiryRequest) (*picketv1.SetExpiryResponse, error) {
+	return c.documents.SetExpiry(ctx, withRequestID(req))
+}
+
+// withRequestID returns req if it has an id, and otherwise a shallow copy with
+// one: a caller who sends the same message twice means two writes.
+func withRequestID[Req interface {
+	proto.Message
+	GetRequestId() string
+}](req Req) Req {
+	if req.GetRequestId() != "" {
+		return req
+	}
+	named := req.ProtoReflect().New()
+	req.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		named.Set(field, value)
+		return true
+	})
+	named.Set(named.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfString(rand.Text()))
+	return named.Interface().(Req)
+}

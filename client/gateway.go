@@ -1,0 +1,110 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	probeTimeout = 2 * time.Second
+	// probeRest spaces the health checks of a gateway that is being avoided.
+	probeRest = 250 * time.Millisecond
+)
+
+// gateway is what a Client knows of one gateway.
+type gateway struct {
+	url       *url.URL
+	transport http.RoundTripper
+
+	inFlight atomic.Int64
+	// heard is when it last answered anything, as a time since start.
+	heard atomic.Int64
+	// avoided is set when it fails a call, until it serves one or a health check.
+	avoided atomic.Bool
+	probing atomic.Bool
+}
+
+var start = time.Now()
+
+// now reads the monotonic clock in a form that fits an atomic integer.
+func now() time.Duration { return time.Since(start) }
+
+func (g *gateway) origin() string { return g.url.Scheme + "://" + g.url.Host }
+
+// silence is how long the gateway has answered nothing, counting from since.
+func (g *gateway) silence(since time.Duration) time.Duration {
+	return now() - max(since, time.Duration(g.heard.Load()))
+}
+
+// send makes one attempt. It reads the whole response, so that a gateway that
+// stalls halfway through is a failed attempt like any other.
+func (g *gateway) send(ctx context.Context, original *http.Request, body []byte) (*http.Response, error) {
+	defer g.inFlight.Add(-1)
+	req := original.WithContext(ctx)
+	req.URL, req.Host = g.url.JoinPath(original.URL.Path), ""
+	req.ContentLength = int64(len(body))
+	req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	req.Body = io.NopCloser(bytes.NewReader(body))
+	resp, err := g.transport.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := readBody(resp.Body, resp.ContentLength)
+	if err != nil {
+		return nil, err
+	}
+	resp.Body = io.NopCloser(bytes.NewReader(answer))
+	g.heard.Store(int64(now()))
+	return resp, nil
+}
+
+// readBody reads and closes a body whose length may be unknown (negative).
+func readBody(body io.ReadCloser, length int64) ([]byte, error) {
+	if body == nil {
+		return nil, nil
+	}
+	defer body.Close()
+	const unknown, most = 4 << 10, 64 << 20
+	if length < 0 {
+		length = unknown
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, min(length, most)+bytes.MinRead))
+	_, err := buffer.ReadFrom(body)
+	return buffer.Bytes(), err
+}
+
+// probe starts a health check, unless one is under way. It tells a gateway that
+// is busy with a slow call from one that is paused or cut off.
+func (g *gateway) probe() {
+	if !g.probing.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer g.probing.Store(false)
+		ready := g.ready()
+		if !ready || g.avoided.Load() {
+			time.Sleep(probeRest)
+		}
+		if ready {
+			g.avoided.Store(false)
+		}
+	}()
+}
+
+func (g *gateway) ready() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	req := &http.Request{Method: http.MethodGet, URL: g.url.JoinPath("/readyz"), Header: http.Header{}}
+	resp, err := g.transport.RoundTrip(req.WithContext(ctx))
+	if err != nil {
+		return false
+	}
+	_, err = readBody(resp.Body, resp.ContentLength)
+	g.heard.Store(int64(now()))
+	return err == nil && resp.StatusCode == http.StatusOK
+}
