@@ -489,9 +489,12 @@ func (x *ProgressRequest) GetWaitMs() uint32 {
 // Answered with Empty once the blobs are synced to disk. Any replica of any
 // shard takes them, caught up or not.
 type StageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Blobs         [][]byte               `protobuf:"bytes,2,rep,name=blobs,proto3" json:"blobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Blobs [][]byte               `protobuf:"bytes,2,rep,name=blobs,proto3" json:"blobs,omitempty"`
+	// The version store's history that the epoch belongs to. No other history
+	// can have the blobs deleted.
+	History       uint64 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +541,13 @@ func (x *StageRequest) GetBlobs() [][]byte {
 		return x.Blobs
 	}
 	return nil
+}
+
+func (x *StageRequest) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 // Reads what this replica holds, caught up or not.
@@ -640,6 +650,258 @@ func (x *FetchResponse) GetItems() [][]byte {
 	return nil
 }
 
+// Names content between index nodes, which may have lost a document's id to damage.
+type Slot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// record.Hash of the document's id.
+	Document      uint64 `protobuf:"fixed64,1,opt,name=document,proto3" json:"document,omitempty"`
+	Content       uint64 `protobuf:"fixed64,2,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slot) Reset() {
+	*x = Slot{}
+	mi := &file_picket_wire_index_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slot) ProtoMessage() {}
+
+func (x *Slot) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_index_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slot.ProtoReflect.Descriptor instead.
+func (*Slot) Descriptor() ([]byte, []int) {
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Slot) GetDocument() uint64 {
+	if x != nil {
+		return x.Document
+	}
+	return 0
+}
+
+func (x *Slot) GetContent() uint64 {
+	if x != nil {
+		return x.Content
+	}
+	return 0
+}
+
+// Asks which of the blobs a replica has on disk.
+type HoldsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slots []*Slot                `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
+	// If set, the caller will delete its own copies. The replica then answers
+	// yes only for a blob that it has just read and checked, and whose partition
+	// it owns under exactly this placement.
+	Vouch         *HoldsRequest_Vouch `protobuf:"bytes,2,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldsRequest) Reset() {
+	*x = HoldsRequest{}
+	mi := &file_picket_wire_index_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldsRequest) ProtoMessage() {}
+
+func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_index_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
+func (*HoldsRequest) Descriptor() ([]byte, []int) {
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HoldsRequest) GetSlots() []*Slot {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *HoldsRequest) GetVouch() *HoldsRequest_Vouch {
+	if x != nil {
+		return x.Vouch
+	}
+	return nil
+}
+
+type HoldsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the request's order.
+	Held          []bool `protobuf:"varint,1,rep,packed,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldsResponse) Reset() {
+	*x = HoldsResponse{}
+	mi := &file_picket_wire_index_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldsResponse) ProtoMessage() {}
+
+func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_index_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
+func (*HoldsResponse) Descriptor() ([]byte, []int) {
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HoldsResponse) GetHeld() []bool {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+// Answered with a FetchResponse of whole blobs.
+type CopyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slots         []*Slot                `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyRequest) Reset() {
+	*x = CopyRequest{}
+	mi := &file_picket_wire_index_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyRequest) ProtoMessage() {}
+
+func (x *CopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_index_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
+func (*CopyRequest) Descriptor() ([]byte, []int) {
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CopyRequest) GetSlots() []*Slot {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+type HoldsRequest_Vouch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldsRequest_Vouch) Reset() {
+	*x = HoldsRequest_Vouch{}
+	mi := &file_picket_wire_index_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldsRequest_Vouch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldsRequest_Vouch) ProtoMessage() {}
+
+func (x *HoldsRequest_Vouch) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_index_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldsRequest_Vouch.ProtoReflect.Descriptor instead.
+func (*HoldsRequest_Vouch) Descriptor() ([]byte, []int) {
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *HoldsRequest_Vouch) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *HoldsRequest_Vouch) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
@@ -685,15 +947,31 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x0fProgressRequest\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\":\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"T\n" +
 	"\fStageRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05blobs\x18\x02 \x03(\fR\x05blobs\"O\n" +
+	"\x05blobs\x18\x02 \x03(\fR\x05blobs\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\"O\n" +
 	"\fFetchRequest\x12)\n" +
 	"\x04refs\x18\x01 \x03(\v2\x15.picket.wire.ChunkRefR\x04refs\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\"%\n" +
 	"\rFetchResponse\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05itemsB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
+	"\x05items\x18\x01 \x03(\fR\x05items\"<\n" +
+	"\x04Slot\x12\x1a\n" +
+	"\bdocument\x18\x01 \x01(\x06R\bdocument\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\x06R\acontent\"\xb1\x01\n" +
+	"\fHoldsRequest\x12'\n" +
+	"\x05slots\x18\x01 \x03(\v2\x11.picket.wire.SlotR\x05slots\x125\n" +
+	"\x05vouch\x18\x02 \x01(\v2\x1f.picket.wire.HoldsRequest.VouchR\x05vouch\x1aA\n" +
+	"\x05Vouch\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"#\n" +
+	"\rHoldsResponse\x12\x12\n" +
+	"\x04held\x18\x01 \x03(\bR\x04held\"6\n" +
+	"\vCopyRequest\x12'\n" +
+	"\x05slots\x18\x01 \x03(\v2\x11.picket.wire.SlotR\x05slotsB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
 
 var (
 	file_picket_wire_index_proto_rawDescOnce sync.Once
@@ -707,7 +985,7 @@ func file_picket_wire_index_proto_rawDescGZIP() []byte {
 	return file_picket_wire_index_proto_rawDescData
 }
 
-var file_picket_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_picket_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_picket_wire_index_proto_goTypes = []any{
 	(*ShardSearchRequest)(nil),  // 0: picket.wire.ShardSearchRequest
 	(*ChunkRef)(nil),            // 1: picket.wire.ChunkRef
@@ -718,17 +996,25 @@ var file_picket_wire_index_proto_goTypes = []any{
 	(*StageRequest)(nil),        // 6: picket.wire.StageRequest
 	(*FetchRequest)(nil),        // 7: picket.wire.FetchRequest
 	(*FetchResponse)(nil),       // 8: picket.wire.FetchResponse
+	(*Slot)(nil),                // 9: picket.wire.Slot
+	(*HoldsRequest)(nil),        // 10: picket.wire.HoldsRequest
+	(*HoldsResponse)(nil),       // 11: picket.wire.HoldsResponse
+	(*CopyRequest)(nil),         // 12: picket.wire.CopyRequest
+	(*HoldsRequest_Vouch)(nil),  // 13: picket.wire.HoldsRequest.Vouch
 }
 var file_picket_wire_index_proto_depIdxs = []int32{
-	1, // 0: picket.wire.ShardSearchRequest.skip_chunks:type_name -> picket.wire.ChunkRef
-	2, // 1: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
-	3, // 2: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
-	1, // 3: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1,  // 0: picket.wire.ShardSearchRequest.skip_chunks:type_name -> picket.wire.ChunkRef
+	2,  // 1: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
+	3,  // 2: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
+	1,  // 3: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
+	9,  // 4: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
+	13, // 5: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
+	9,  // 6: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_index_proto_init() }
@@ -742,7 +1028,7 @@ func file_picket_wire_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_index_proto_rawDesc), len(file_picket_wire_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

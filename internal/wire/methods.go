@@ -19,6 +19,8 @@ const (
 	MethodProgress Method = 41 // ProgressRequest, Progress
 	MethodStage    Method = 42 // StageRequest, Empty
 	MethodFetch    Method = 43 // FetchRequest, FetchResponse
+	MethodHolds    Method = 44 // HoldsRequest, HoldsResponse
+	MethodCopy     Method = 45 // CopyRequest, FetchResponse
 )
 
 // MethodStatus is answered by every node: Empty, NodeStatus.

@@ -1,0 +1,19 @@
+package record
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// PinPrefix begins the key of each pin in the version store. Index nodes
+// reclaim no content on the word of a revision that has an unexpired pin.
+var PinPrefix = Control.Key("pin/")
+
+// PinValue encodes when a pin expires.
+func PinValue(expires time.Time) []byte { return binary.AppendVarint(nil, expires.Unix()) }
+
+// ParsePin undoes PinValue.
+func ParsePin(value []byte) time.Time {
+	seconds, _ := binary.Varint(value)
+	return time.Unix(seconds, 0)
+}
