@@ -1,0 +1,147 @@
+package shard
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"larkmoor.example/picket/internal/index/nearest"
+)
+
+// A saved segment is two files with one random name. Both have checksums, so
+// whatever a crash leaves of them is either whole or dropped.
+const (
+	catalogSuffix = ".catalog"
+	vectorsSuffix = ".vectors"
+)
+
+// load adopts the saved segments that are sound, with every slot dormant.
+func (s *Shard) load() {
+	files, _ := os.ReadDir(s.dir) // no directory, no segments
+	for _, file := range files {
+		name, ok := strings.CutSuffix(file.Name(), catalogSuffix)
+		if !ok {
+			continue
+		}
+		seg, err := loadSegment(filepath.Join(s.dir, name))
+		if err != nil {
+			s.log.Warn("dropping a damaged segment, to be recomputed", "segment", name, "error", err)
+			continue
+		}
+		seg.file, seg.loaded = name, true
+		s.adopt(seg)
+		s.reindex(seg)
+	}
+	// After a crash, a merge's result may lie beside its inputs. The largest wins.
+	slices.SortFunc(s.segments, func(a, b *segment) int { return a.rows() - b.rows() })
+	for _, seg := range s.segments {
+		for i := range seg.size() {
+			s.dormant[contentKey(seg.slots[i].key, seg.id(i))] = place{seg.number, i}
+		}
+	}
+}
+
+func loadSegment(path string) (*segment, error) {
+	data, err := os.ReadFile(path + catalogSuffix)
+	if err != nil {
+		return nil, err
+	}
+	catalog, err := decodeCatalog(data)
+	if err != nil {
+		return nil, err
+	}
+	vectors, err := nearest.Load(path + vectorsSuffix)
+	if err != nil {
+		return nil, err
+	}
+	if vectors.Rows() != catalog.rows() {
+		defer vectors.Close()
+		return nil, fmt.Errorf("%d vectors for %d rows", vectors.Rows(), catalog.rows())
+	}
+	return newSegment(catalog.seal(), vectors), nil
+}
+
+func (seg *segment) save(path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	if err := seg.vectors.Save(path + vectorsSuffix); err != nil {
+		return err
+	}
+	return os.WriteFile(path+catalogSuffix, seg.encode(), 0o600)
+}
+
+// disk keeps the directory in step with the segments. One worker owns it.
+type disk struct {
+	shard *Shard
+	kept  []string // the names that the last sweep kept
+	swept bool
+}
+
+// tidy saves one segment that is due, or else removes the files of no segment.
+// A merge's inputs therefore outlast the saving of its result.
+func (d *disk) tidy() (saved bool) {
+	s := d.shard
+	s.mu.Lock()
+	seg, names := s.dueSave(), d.names()
+	if seg != nil {
+		seg.busy = true
+	}
+	s.mu.Unlock()
+	if seg == nil {
+		d.sweep(names)
+		return false
+	}
+
+	name := rand.Text()
+	err := seg.save(filepath.Join(s.dir, name))
+	d.swept = false
+	if err != nil {
+		s.log.Warn("cannot save a segment; a restart would recompute it", "rows", seg.rows(), "error", err)
+		d.sweep(names)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seg.busy = false; err == nil {
+		seg.file = name
+	} else {
+		seg.saveFailed = time.Now()
+	}
+	s.publish()
+	return true
+}
+
+// names lists the saved segments. It needs the shard's mutex.
+func (d *disk) names() (names []string) {
+	for _, seg := range d.shard.segments {
+		if seg.file != "" {
+			names = append(names, seg.file)
+		}
+	}
+	return names
+}
+
+// sweep removes the files of segments other than those named.
+func (d *disk) sweep(keep []string) {
+	if slices.Sort(keep); d.swept && slices.Equal(keep, d.kept) {
+		return
+	}
+	d.kept, d.swept = keep, true
+	files, _ := os.ReadDir(d.shard.dir)
+	var errs error
+	for _, file := range files {
+		// A save that was cut short may have left a temporary file.
+		ours := strings.Contains(file.Name(), catalogSuffix) || strings.Contains(file.Name(), vectorsSuffix)
+		if ours && !slices.Contains(keep, strings.TrimSuffix(file.Name(), filepath.Ext(file.Name()))) {
+			errs = errors.Join(errs, os.Remove(filepath.Join(d.shard.dir, file.Name())))
+		}
+	}
+	if errs != nil {
+		d.shard.log.Warn("cannot remove old segments", "error", errs)
+	}
+}

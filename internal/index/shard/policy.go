@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// tuning holds the sizes that steer merges. Tests shrink them.
+type tuning struct {
+	batchRows int // SetVersions makes segments of about this many rows at most
+	tailRows  int // segments below this are always merged with each other
+	saveRows  int // segments below this are recomputed at a start, not saved
+	minorRows int // merges below this never wait for a larger one
+	backlog   int // entries that an index may append before it is made again
+
+	// A segment is merged with all smaller ones when it is no more than a ratio
+	// times their sum. Each size of segment then rewrites about ratio times the
+	// inflow, so the ratio is rewriteRate over the inflow, within two bounds.
+	rewriteRate           float64 // rows a second
+	loadRatio, quietRatio float64
+}
+
+var defaultTuning = tuning{
+	batchRows: 32 << 10, tailRows: 1 << 10, saveRows: 32 << 10, minorRows: 128 << 10, backlog: 1024,
+	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32,
+}
+
+func (t tuning) ratio(inflow float64) float64 {
+	return max(t.loadRatio, min(t.quietRatio, t.rewriteRate/max(inflow, 1)))
+}
+
+// dueMerge picks idle segments to merge, of fewer than limit live rows in all.
+// It needs s.mu, and s.segments in order.
+func (s *Shard) dueMerge(ratio float64, limit int) []*segment {
+	idle := slices.DeleteFunc(slices.Clone(s.segments), func(seg *segment) bool { return seg.busy || seg.loaded })
+	var due []*segment
+	smaller := 0
+	for i, seg := range slices.Backward(idle) {
+		if smaller+seg.liveRows >= limit {
+			break
+		}
+		switch {
+		case smaller > 0 && (seg.liveRows < s.tuning.tailRows || float64(seg.liveRows) <= ratio*float64(smaller)),
+			5*seg.liveRows < 4*seg.rows(),
+			ratio > 1 && seg.scattered():
+			due = idle[i:]
+		}
+		smaller += seg.liveRows
+	}
+	return due
+}
+
+// dueSave picks a segment to save, trying each once a minute. It needs s.mu.
+func (s *Shard) dueSave() *segment {
+	for _, seg := range s.segments {
+		if seg.file == "" && !seg.busy && seg.liveRows >= s.tuning.saveRows && time.Since(seg.saveFailed) > time.Minute {
+			return seg
+		}
+	}
+	return nil
+}
+
+// merging reports whether substantial work is running, or will once the inflow
+// stops. It needs s.mu.
+func (s *Shard) merging() bool {
+	rows := 0
+	for _, seg := range s.segments {
+		if seg.busy {
+			rows += seg.liveRows
+		}
+	}
+	for _, seg := range s.dueMerge(s.tuning.quietRatio, math.MaxInt) {
+		rows += seg.liveRows
+	}
+	return rows >= s.tuning.saveRows || s.dueSave() != nil
+}
+
+// A meter estimates events a second, over the last few seconds.
+type meter struct {
+	recent float64
+	at     time.Time
+}
+
+const meterMemory = 2 * time.Second
+
+func (m *meter) add(events int) {
+	now := time.Now()
+	m.recent = m.recent*math.Exp(-float64(now.Sub(m.at))/float64(meterMemory)) + float64(events)
+	m.at = now
+}
+
+func (m *meter) rate() float64 {
+	m.add(0)
+	return m.recent / meterMemory.Seconds()
+}

@@ -1,0 +1,139 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A world draws random changes and searches from a fixed number of names.
+type world struct {
+	*twin
+	docs, folders, people int
+}
+
+func (w world) name(prefix string, n int) string { return fmt.Sprint(prefix, w.rng.IntN(n)) }
+func (w world) oneIn(n int) bool                 { return w.rng.IntN(n) == 0 }
+
+func (w world) changeRule() {
+	object := w.name("doc:d", w.docs)
+	if w.oneIn(3) {
+		object = w.name("folder:f", w.folders)
+	}
+	switch n := w.rng.IntN(20); {
+	case n < 8:
+		w.set(object, record.Viewer, w.name("group:g", w.people), !w.oneIn(3))
+	case n < 10:
+		w.set(object, record.Blocked, w.name("group:g", w.people), w.oneIn(4))
+	case n < 12:
+		w.set(object, record.Level, string(rune(1+w.rng.IntN(3))), w.oneIn(3))
+	default:
+		if parent := w.name("f", w.folders); !slices.Contains(w.chain("folder:"+parent), object) {
+			w.set(object, record.Parent, parent, !w.oneIn(8))
+		}
+	}
+}
+
+func (w world) changeVersion() Update {
+	name := w.name("d", w.docs)
+	if w.versions[name] == nil || w.oneIn(2) {
+		return w.put(name, 1+w.rng.IntN(6), map[string]string{"kind": w.name("", 3), "desk": w.name("", 2)})
+	}
+	v := proto.CloneOf(w.versions[name])
+	switch w.rng.IntN(6) {
+	case 0:
+		v = nil
+	case 1:
+		v.Retracted = true
+	case 2:
+		v.Expires = nil
+	case 3:
+		v.Expires = new(w.rng.Int64N(5))
+	default:
+		v.RetractedChunks = append(v.RetractedChunks, w.rng.Uint32N(v.Chunks))
+		slices.Sort(v.RetractedChunks)
+		v.RetractedChunks = slices.Compact(v.RetractedChunks)
+	}
+	return Update{name, v}
+}
+
+func (w world) change() {
+	size := 1 + w.rng.IntN(1<<w.rng.IntN(8))
+	if w.oneIn(2) {
+		for range size {
+			w.changeRule()
+		}
+		w.flush()
+		return
+	}
+	var updates []Update
+	for range 1 + size/2 {
+		updates = append(updates, w.changeVersion())
+	}
+	w.update(updates...)
+}
+
+func (w world) randomQuery() *query {
+	var names []string
+	for range w.rng.IntN(w.people) {
+		names = append(names, w.name("group:g", w.people))
+	}
+	q := w.query([]uint32{1, 5, 1000}[w.rng.IntN(3)], names...)
+	q.Level, q.Time = w.rng.Uint32N(5), w.rng.Int64N(5)
+	if w.oneIn(4) {
+		q.require("kind", w.name("", 4))
+	}
+	if w.oneIn(4) {
+		q.require("desk", w.name("", 2))
+	}
+	for w.oneIn(3) {
+		folder := w.name("f", w.folders)
+		q.closed, q.ClosedFolders = append(q.closed, "folder:"+folder), append(q.ClosedFolders, record.Hash(folder))
+	}
+	if w.oneIn(3) {
+		for _, h := range w.visible(q) {
+			if w.oneIn(10) {
+				q.Skip = append(q.Skip, h.Key.ID)
+			} else if w.oneIn(4) {
+				q.SkipChunks = append(q.SkipChunks, &wire.ChunkRef{Document: h.Key.Doc, Content: h.Key.ID, Chunk: h.Chunk})
+			}
+		}
+	}
+	return q
+}
+
+func TestAgreesWithNaiveTwin(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := world{newTwin(t, seed, small), 20 << (seed % 4), 3 + int(seed%3)*40, 3 + int(seed%5)*3}
+			found, best := 0, 0
+			search := func() {
+				hits, n := w.check(w.randomQuery())
+				found, best = found+len(hits), best+n
+			}
+			for range 300 {
+				w.change()
+				if w.oneIn(40) {
+					w.restart(func() {})
+					search()
+					w.change()
+					w.shard.Settle()
+				}
+				if w.oneIn(20) {
+					w.awaitMerges()
+				}
+				search()
+				search()
+			}
+			require.Greater(t, found, 500, "too few hits to show anything")
+			require.Greater(t, float64(best), 0.98*float64(found))
+		})
+	}
+}

@@ -1,0 +1,142 @@
+package shard
+
+import (
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// ApplyRules takes in changes to the permission store, in order. It ignores
+// those that are about neither folders nor documents. After an error, the ops
+// before the malformed one have been applied.
+func (s *Shard) ApplyRules(ops []*wire.Op) error {
+	if len(ops) == 0 {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.publish()
+	defer s.commitRules()
+	s.inflow.add(len(ops))
+	for _, op := range ops {
+		if len(op.Key) >= 2 && record.BucketOf(op.Key) > record.Folders {
+			continue
+		}
+		fact, err := record.ParseFact(op.Key, op.Value)
+		if err != nil {
+			return err
+		}
+		if fact.Bucket == record.Folders {
+			s.applyToFolder(fact, !op.Deleted)
+		} else {
+			s.applyToDoc(fact, !op.Deleted)
+		}
+	}
+	return nil
+}
+
+func (s *Shard) commitRules() {
+	s.folderRules.commit(nil)
+	refresh := func(key docKey) { s.setDoc(key, s.docs[key]) }
+	s.walls.commit(refresh)
+	s.viewers.commit(refresh)
+}
+
+func (s *Shard) applyToFolder(fact record.Fact, present bool) {
+	id := s.folders.id(record.HashBytes(fact.Owner))
+	switch fact.Relation {
+	case record.Viewer, record.Blocked:
+		rule := newFolderRule(id, fact.Relation == record.Blocked)
+		s.folderRules.stage(record.HashBytes(fact.Target), uint64(rule), present)
+	case record.Parent:
+		s.folders.setParent(id, s.parentIn(fact, present))
+	case record.Level:
+		s.folders.setLevel(id, levelIn(fact, present))
+	}
+}
+
+func (s *Shard) applyToDoc(fact record.Fact, present bool) {
+	key := keyOf(string(fact.Owner))
+	d := s.docs[key]
+	seg := s.byNumber[d.segment]
+	switch fact.Relation {
+	case record.Viewer:
+		principal := record.HashBytes(fact.Target)
+		s.viewers.stage(key, principal, present)
+		if seg != nil && present {
+			seg.index.granted = append(seg.index.granted, grant{principal, seg.rowsOf(d.slot)})
+			seg.regranted++
+		}
+	case record.Blocked:
+		s.walls.stage(key, record.HashBytes(fact.Target), present)
+	case record.Parent:
+		d.folder = s.parentIn(fact, present)
+		s.setDoc(key, d)
+		if seg != nil && present {
+			seg.index.moved = append(seg.index.moved, group{d.folder, seg.rowsOf(d.slot)})
+		}
+	case record.Level:
+		d.level = levelIn(fact, present)
+		s.setDoc(key, d)
+	}
+}
+
+func (s *Shard) parentIn(fact record.Fact, present bool) folderID {
+	if !present {
+		return noFolder
+	}
+	return s.folders.id(record.HashBytes(fact.Target))
+}
+
+func levelIn(fact record.Fact, present bool) uint8 {
+	if !present {
+		return 0
+	}
+	return fact.Level()
+}
+
+// setDoc stores a document, and brings the state of its slot up to date.
+func (s *Shard) setDoc(key docKey, d doc) {
+	if d == (doc{}) {
+		delete(s.docs, key)
+		return
+	}
+	s.docs[key] = d
+	if seg := s.byNumber[d.segment]; seg != nil {
+		seg.slots[d.slot].packed.Store(uint64(s.stateOf(key, d)))
+	}
+}
+
+// A rank is where a document's rows belong in a new segment: by folder, and
+// then so that documents with the same rule of their own are together.
+type rank struct {
+	position uint32
+	rule     uint64
+	key      docKey
+}
+
+func (s *Shard) rankOf(key docKey, st state, o *order) rank {
+	r := rank{key: key}
+	if int(st.folder()) < o.size() {
+		r.position = o.subtree[st.folder()].start
+	}
+	if st.is(hasViewers) {
+		// The same first viewer, then the same last.
+		viewers := s.viewers.get(key)
+		if len(viewers) > 0 {
+			r.rule = viewers[0]&^(1<<24-1) | viewers[len(viewers)-1]>>40
+		}
+	}
+	return r
+}
+
+func (a rank) compare(b rank) int {
+	switch {
+	case a.position != b.position:
+		return int(a.position) - int(b.position)
+	case a.rule < b.rule, a.rule == b.rule && a.key < b.key:
+		return -1
+	case a == b:
+		return 0
+	}
+	return 1
+}

@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"math/bits"
+	"slices"
+	"sort"
+
+	"larkmoor.example/picket/internal/index/nearest"
+)
+
+type run = nearest.Run
+
+func countRows(runs []run) (rows int) {
+	for _, r := range runs {
+		rows += int(r.End - r.Start)
+	}
+	return rows
+}
+
+// A runSet gathers runs in any order, and is reused from search to search.
+type runSet struct {
+	runs, spare []run
+}
+
+// normalize sorts the runs, all below rows, and joins those that touch.
+func (s *runSet) normalize(rows int) {
+	if len(s.runs) < 2 {
+		return
+	}
+	if len(s.runs) < 24 {
+		slices.SortFunc(s.runs, func(a, b run) int { return int(a.Start) - int(b.Start) })
+	} else {
+		s.radixSort(bits.Len(uint(rows)))
+	}
+	n := 0
+	for _, r := range s.runs[1:] {
+		if r.Start <= s.runs[n].End {
+			s.runs[n].End = max(s.runs[n].End, r.End)
+		} else {
+			n++
+			s.runs[n] = r
+		}
+	}
+	s.runs = s.runs[:n+1]
+}
+
+func (s *runSet) radixSort(width int) {
+	from, to := s.runs, slices.Grow(s.spare[:0], len(s.runs))[:len(s.runs)]
+	for shift := 0; shift < width; shift += 8 {
+		var next [256]uint32
+		for _, r := range from {
+			next[uint8(r.Start>>(shift&31))]++
+		}
+		total := uint32(0)
+		for i, n := range next {
+			next[i], total = total, total+n
+		}
+		for _, r := range from {
+			digit := uint8(r.Start >> (shift & 31))
+			to[next[digit]] = r
+			next[digit]++
+		}
+		from, to = to, from
+	}
+	s.runs, s.spare = from, to
+}
+
+// intersect keeps the rows that are also in other. Both must be normal.
+func (s *runSet) intersect(other []run) {
+	out, mine := s.spare[:0], s.runs
+	for len(mine) > 0 && len(other) > 0 {
+		a, b := mine[0], other[0]
+		switch {
+		case a.End <= b.Start:
+			mine = skipTo(mine, b.Start)
+		case b.End <= a.Start:
+			other = skipTo(other, a.Start)
+		default:
+			out = append(out, run{Start: max(a.Start, b.Start), End: min(a.End, b.End)})
+			if a.End < b.End {
+				mine = mine[1:]
+			} else {
+				other = other[1:]
+			}
+		}
+	}
+	s.runs, s.spare = out, s.runs
+}
+
+// skipTo drops the runs that end by row, in time logarithmic in their number.
+func skipTo(runs []run, row uint32) []run {
+	step := 1
+	for ; step < len(runs) && runs[step].End <= row; step *= 2 {
+		runs = runs[step:]
+	}
+	return runs[sort.Search(min(step, len(runs)), func(i int) bool { return runs[i].End > row }):]
+}

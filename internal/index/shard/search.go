@@ -1,0 +1,157 @@
+package shard
+
+import (
+	"slices"
+
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/index/nearest"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A Hit is one chunk that a search found.
+type Hit struct {
+	Key   content.Key
+	Chunk uint32
+	Score float32
+}
+
+// Search returns the nearest chunks that the hints let the user see, best
+// first. A request without a whole vector finds nothing.
+func (s *Shard) Search(req *wire.ShardSearchRequest) []Hit {
+	if len(req.Vector) != len(nearest.Vector{}) || req.Limit == 0 {
+		return nil
+	}
+	v := s.acquire()
+	if v == nil {
+		return nil
+	}
+	defer v.release()
+	q := s.searchers.Get().(*searcher)
+	defer s.searchers.Put(q)
+
+	q.start(v, req)
+	defer q.finish()
+	q.engine.Start((*nearest.Vector)(req.Vector), int(req.Limit), req.Floor)
+	for i := range v.parts {
+		q.part = &v.parts[i]
+		if runs := q.plan(); len(runs) > 0 {
+			q.engine.Search(q.part.segment.vectors, nearest.Filter{Runs: runs, Allow: q.allow}, uint32(i))
+		}
+	}
+	found := q.engine.Hits()
+	hits := make([]Hit, len(found))
+	for i, h := range found {
+		key, chunk := v.parts[h.Tag].chunkAt(h.Row)
+		hits[i] = Hit{key, chunk, h.Score}
+	}
+	return hits
+}
+
+// A searcher is the reusable state of one search.
+type searcher struct {
+	shard  *Shard
+	engine *nearest.Searcher
+	allow  func(row uint32) bool // allows, bound once
+
+	req  *wire.ShardSearchRequest
+	view *view
+	part *part // being searched
+
+	principals, closed, skipped hashSet
+	skips                       []uint64
+
+	// By position in the view's tree, counting the folders above.
+	granted bitmap // the user is a viewer
+	barred  bitmap // a wall or a level keeps the user out
+	open    []span // granted and not barred
+
+	lists [][]run
+	set   runSet
+}
+
+func newSearcher(s *Shard) *searcher {
+	q := &searcher{shard: s, engine: nearest.NewSearcher()}
+	q.allow = q.allows
+	q.engine.Exact = func(tag, row uint32, into *nearest.Vector) bool {
+		key, chunk := q.view.parts[tag].chunkAt(row)
+		return s.source.Vector(key, chunk, into)
+	}
+	return q
+}
+
+func (q *searcher) start(v *view, req *wire.ShardSearchRequest) {
+	q.view, q.req = v, req
+	q.principals.reset(req.Principals)
+	q.closed.reset(req.ClosedFolders)
+	q.skips = append(q.skips[:0], req.Skip...)
+	for _, ref := range req.SkipChunks {
+		q.skips = append(q.skips, chunkKey(keyOf(ref.Document), ref.Content, ref.Chunk))
+	}
+	q.skipped.reset(q.skips)
+	q.markFolders()
+}
+
+// finish lets go of the view, so that an idle searcher keeps no segment alive.
+func (q *searcher) finish() {
+	q.view, q.req, q.part = nil, nil, nil
+	clear(q.lists[:cap(q.lists)])
+}
+
+func chunkKey(key docKey, id uint64, chunk uint32) uint64 {
+	return contentKey(key, id) + uint64(chunk)
+}
+
+// markFolders applies the folders' rules to the user.
+func (q *searcher) markFolders() {
+	t := q.view.tree
+	q.granted, q.barred = q.granted.cleared(t.size()), q.barred.cleared(t.size())
+	copy(q.barred, t.above(q.req.Level))
+	for _, principal := range q.req.Principals {
+		for _, word := range q.shard.folderRules.get(principal) {
+			switch rule := folderRule(word); {
+			case int(rule.folder()) >= t.size(): // newer than the view
+			case rule.wall():
+				q.barred.setSpan(t.subtree[rule.folder()])
+			case len(q.closed.members) == 0 || !q.closed.has(t.hash[rule.folder()]):
+				q.granted.setSpan(t.subtree[rule.folder()])
+			}
+		}
+	}
+	q.open = q.granted.appendSpans(q.open[:0], q.barred)
+}
+
+// allows is the whole visibility rule, for a row of the part being searched.
+func (q *searcher) allows(row uint32) bool {
+	at := q.part.slotOf(row)
+	slot := &q.part.segment.slots[at]
+	st := slot.state()
+	if !st.is(live) || uint32(st.level()) > q.req.Level || int(st.folder()) >= q.view.tree.size() {
+		return false
+	}
+	if expires := slot.expires.Load(); expires != never && q.req.Time >= expires {
+		return false
+	}
+	position := q.view.tree.subtree[st.folder()].start
+	if q.barred.has(position) || !q.wants(at, row) {
+		return false
+	}
+	if st.is(hasWalls) && q.principals.meets(q.shard.walls.get(slot.key)) {
+		return false
+	}
+	if st.is(hasRetractions) && holds(q.shard.retracted.get(slot.key), uint64(row-q.part.rowsOf(at).Start)) {
+		return false
+	}
+	return q.granted.has(position) || st.is(hasViewers) && q.principals.meets(q.shard.viewers.get(slot.key))
+}
+
+// wants applies the request's filter and skip lists to a row in a slot.
+func (q *searcher) wants(slot, row uint32) bool {
+	p := q.part
+	for _, pair := range q.req.Filter {
+		if !slices.Contains(p.pairsOf(slot), pair) {
+			return false
+		}
+	}
+	return len(q.skips) == 0 || !q.skipped.has(p.id(slot)) &&
+		!q.skipped.has(chunkKey(p.segment.slots[slot].key, p.id(slot), row-p.rowsOf(slot).Start))
+}

@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"larkmoor.example/picket/internal/index/nearest"
+)
+
+// A segment is rows that never change, and what now holds for their documents.
+type segment struct {
+	*catalog
+	vectors *nearest.Segment
+	slots   []slot
+	refs    atomic.Int32 // views that have it
+
+	// Under Shard.mu.
+	number             uint32
+	index              index
+	liveDocs, liveRows int
+	regranted          int    // own grants made since its rows were ordered
+	file               string // its name on disk, once saved
+	saveFailed         time.Time
+	loaded             bool // from disk, and the shard has not settled
+	busy               bool // a worker is merging or saving it
+}
+
+func newSegment(c *catalog, vectors *nearest.Segment) *segment {
+	seg := &segment{catalog: c, vectors: vectors, slots: make([]slot, c.size())}
+	for i := range c.size() {
+		seg.slots[i].key = keyOf(c.key(i).Doc)
+	}
+	return seg
+}
+
+// A slot has enough of a document's rules to settle most rows with one cache miss.
+type slot struct {
+	key     docKey
+	packed  atomic.Uint64 // a state
+	expires atomic.Int64  // set before the state first says so
+}
+
+const never = math.MaxInt64
+
+func (s *slot) state() state { return state(s.packed.Load()) }
+
+// A state is a folderID, a level above it, and flags. That of a dead slot is 0.
+type state uint64
+
+const (
+	live state = 1 << (40 + iota)
+	hasViewers
+	hasWalls
+	hasRetractions
+)
+
+func (s state) is(flag state) bool { return s&flag != 0 }
+func (s state) folder() folderID   { return folderID(s) }
+func (s state) level() uint8       { return uint8(s >> 32) }
+
+// stateOf works out the state of a live document.
+func (s *Shard) stateOf(key docKey, d doc) state {
+	st := live | state(d.level)<<32 | state(d.folder)
+	if len(s.viewers.get(key)) > 0 {
+		st |= hasViewers
+	}
+	if len(s.walls.get(key)) > 0 {
+		st |= hasWalls
+	}
+	if len(s.retracted.get(key)) > 0 {
+		st |= hasRetractions
+	}
+	return st
+}
+
+// fill brings a dead slot to life.
+func (seg *segment) fill(slot uint32, st state, expires int64) {
+	seg.slots[slot].expires.Store(expires)
+	seg.slots[slot].packed.Store(uint64(st))
+	seg.tally(slot, 1)
+}
+
+func (seg *segment) kill(slot uint32) {
+	seg.slots[slot].packed.Store(0)
+	seg.tally(slot, -1)
+}
+
+func (seg *segment) tally(slot uint32, sign int) {
+	rows := seg.rowsOf(slot)
+	seg.liveDocs += sign
+	seg.liveRows += sign * int(rows.End-rows.Start)
+}
+
+// adopt numbers a segment and puts it in the next view. It needs s.mu.
+func (s *Shard) adopt(seg *segment) {
+	s.numbered++
+	seg.number = s.numbered
+	s.byNumber[seg.number] = seg
+	s.segments = append(s.segments, seg)
+}

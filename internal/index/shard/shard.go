@@ -1,0 +1,166 @@
+// Package shard holds everything that one replica can search: the vectors of
+// its documents, and their access rules and versions as hints. Hints may be
+// stale, since the gateway rechecks; while they are current, a search returns
+// exactly what the user may see.
+//
+// A search takes no lock. It reads an immutable view, and the few things that
+// change in place (slots and multimaps) through atomics. Updates, and the
+// start and end of a merge, take turns under one mutex.
+package shard
+
+import (
+	"context"
+	"hash/maphash"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/record"
+)
+
+// A Source reads local content. It must be safe for concurrent use.
+type Source interface {
+	Read(content.Key) (content.Blob, error)
+	// Vector reads one chunk's vector, and reports whether it could.
+	Vector(key content.Key, chunk uint32, into *[64]float32) bool
+}
+
+// Stats describes a shard.
+type Stats struct {
+	// Documents and Rows count live versions and their chunks.
+	Documents, Rows, Segments int
+	// DeadRows counts superseded rows that no merge has reclaimed yet.
+	DeadRows int
+	// Merging is true while a substantial merge or save is running or due.
+	Merging bool
+}
+
+// A Shard is safe for concurrent use.
+type Shard struct {
+	dir    string
+	source Source
+	log    *slog.Logger
+	tuning tuning
+
+	view      atomic.Pointer[view] // nil once closed
+	stats     atomic.Pointer[Stats]
+	searchers sync.Pool
+
+	// Written under mu, read by searches.
+	folderRules *multimap // principal: folderRule
+	viewers     *multimap // docKey: principals
+	walls       *multimap // docKey: principals
+	retracted   *multimap // docKey: chunks
+
+	mu       sync.Mutex
+	folders  *folders
+	docs     map[docKey]doc
+	segments []*segment
+	byNumber map[uint32]*segment
+	numbered uint32           // the last segment number given out
+	dormant  map[uint64]place // by contentKey; nil once settled
+	inflow   meter
+
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+	wakes   []chan struct{}
+}
+
+// A docKey stands for a document's id, and tells its partition. Its seed is
+// never stored, so nobody can choose an id that displaces another document.
+type docKey = uint64
+
+var docSeed = maphash.MakeSeed()
+
+func keyOf(name string) docKey {
+	return maphash.String(docSeed, name)*record.Partitions + uint64(record.Partition(name))
+}
+
+func partitionOf(key docKey) record.Bucket { return record.Bucket(key % record.Partitions) }
+
+// contentKey stands for one version of one document.
+func contentKey(key docKey, id uint64) uint64 { return key ^ mix(id) }
+
+// A doc is what is known of a document besides its lists. The zero doc is not stored.
+type doc struct {
+	place  // of its live rows, if it has any
+	folder folderID
+	level  uint8
+}
+
+// A place names a slot. Segment numbers start at 1.
+type place struct{ segment, slot uint32 }
+
+// Open loads the segments saved in dir. Their documents stay dormant until
+// SetVersions names them, and are garbage if it has not by Settle. Segments
+// can be recomputed, so trouble with the disk is only logged.
+func Open(dir string, source Source, log *slog.Logger) (*Shard, error) {
+	tuning := defaultTuning
+	// Replicas see the same writes. Without jitter they would all merge at once.
+	tuning.quietRatio *= 0.75 + rand.Float64()/2
+	return open(dir, source, log, tuning), nil
+}
+
+func open(dir string, source Source, log *slog.Logger, tuning tuning) *Shard {
+	s := &Shard{
+		dir: dir, source: source, log: log, tuning: tuning,
+		folderRules: newMultimap(), viewers: newMultimap(), walls: newMultimap(), retracted: newMultimap(),
+		folders:  newFolders(),
+		docs:     map[docKey]doc{},
+		byNumber: map[uint32]*segment{},
+		dormant:  map[uint64]place{},
+	}
+	s.searchers.New = func() any { return newSearcher(s) }
+	s.load()
+	s.publish()
+	s.startWorkers()
+	return s
+}
+
+// Settle ends the first load: rows that are still dormant become garbage.
+func (s *Shard) Settle() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dormant = nil
+	for _, seg := range s.segments {
+		if seg.loaded {
+			seg.loaded, seg.regranted = false, 0
+			s.reindex(seg)
+		}
+	}
+	s.publish()
+}
+
+// Forget drops the documents of some partitions, with their rules.
+func (s *Shard) Forget(partitions record.Set) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	gone := func(key docKey) bool { return partitions.Has(partitionOf(key)) }
+	for key := range s.docs {
+		if gone(key) {
+			s.forget(key)
+			delete(s.docs, key)
+		}
+	}
+	s.viewers.drop(gone)
+	s.walls.drop(gone)
+	s.publish()
+}
+
+// Stats never waits.
+func (s *Shard) Stats() Stats { return *s.stats.Load() }
+
+// Close stops the merges and frees the segments. Searches in flight finish,
+// and later ones find nothing. No update may follow.
+func (s *Shard) Close() {
+	s.stop()
+	s.workers.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.segments = nil
+	if v := s.view.Swap(nil); v != nil {
+		v.release()
+	}
+}

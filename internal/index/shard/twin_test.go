@@ -1,0 +1,265 @@
+package shard
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/wire"
+)
+
+var (
+	quiet  = slog.New(slog.DiscardHandler)
+	sealer = content.NewSealer([]byte("a secret for tests"))
+
+	// small makes a few hundred rows go through every kind of merge.
+	small = tuning{
+		batchRows: 40, tailRows: 8, saveRows: 16, minorRows: 64, backlog: 6,
+		rewriteRate: 1e9, loadRatio: 0.25, quietRatio: 2,
+	}
+)
+
+// memory is a Source that counts its reads.
+type memory struct {
+	blobs sync.Map
+	reads atomic.Int64
+}
+
+func (m *memory) Read(key content.Key) (content.Blob, error) {
+	m.reads.Add(1)
+	if blob, ok := m.blobs.Load(key); ok {
+		return blob.(content.Blob), nil
+	}
+	return nil, errors.New("no such content")
+}
+
+func (m *memory) Vector(key content.Key, chunk uint32, into *[64]float32) bool {
+	blob, ok := m.blobs.Load(key)
+	return ok && blob.(content.Blob).Vector(int(chunk), into)
+}
+
+// A twin passes changes to a shard, and answers the same searches naively.
+type twin struct {
+	t      *testing.T
+	rng    *rand.Rand
+	dir    string
+	source *memory
+	tuning tuning
+	shard  *Shard
+
+	facts    map[string]*wire.Op // by key
+	pending  []*wire.Op
+	versions map[string]*wire.Version
+}
+
+func newTwin(t *testing.T, seed uint64, tuning tuning) *twin {
+	w := &twin{
+		t: t, rng: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(), source: &memory{}, tuning: tuning,
+		facts: map[string]*wire.Op{}, versions: map[string]*wire.Version{},
+	}
+	w.shard = open(w.dir, w.source, quiet, tuning)
+	w.shard.Settle()
+	t.Cleanup(func() { w.shard.Close() })
+	return w
+}
+
+// set queues a fact for the next flush.
+func (w *twin) set(object string, relation record.Relation, target string, present bool) {
+	op := &wire.Op{Key: record.FactKey(object, relation, target), Deleted: !present}
+	if relation == record.Parent || relation == record.Level {
+		op.Key = record.FactKey(object, relation, "")
+		if present {
+			op.Value = []byte(target)
+		}
+	}
+	w.pending = append(w.pending, op)
+	if delete(w.facts, string(op.Key)); present {
+		w.facts[string(op.Key)] = op
+	}
+}
+
+func (w *twin) flush() {
+	require.NoError(w.t, w.shard.ApplyRules(w.pending))
+	w.pending = nil
+}
+
+func (w *twin) vector() []float32 {
+	v, norm := make([]float32, 64), 0.0
+	for i := range v {
+		v[i] = float32(w.rng.NormFloat64())
+		norm += float64(v[i] * v[i])
+	}
+	for i := range v {
+		v[i] /= float32(math.Sqrt(norm))
+	}
+	return v
+}
+
+// put stores new content, and returns the update that would make it searchable.
+func (w *twin) put(name string, chunks int, metadata map[string]string) Update {
+	doc := &picketv1.Document{Id: name, Metadata: metadata}
+	for range chunks {
+		doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: "text", Vector: w.vector()})
+	}
+	u := Update{name, &wire.Version{Content: w.rng.Uint64(), Chunks: uint32(chunks)}}
+	w.source.blobs.Store(u.content(), sealer.Encode(u.Version.Content, doc))
+	return u
+}
+
+func (w *twin) update(updates ...Update) {
+	for _, u := range updates {
+		if delete(w.versions, u.Doc); u.Version != nil {
+			w.versions[u.Doc] = u.Version
+		}
+	}
+	require.Empty(w.t, w.shard.SetVersions(updates))
+}
+
+// restart closes the shard, calls between, and loads rules and versions in either order.
+func (w *twin) restart(between func()) {
+	w.shard.Close()
+	between()
+	w.shard = open(w.dir, w.source, quiet, w.tuning)
+	require.Zero(w.t, w.shard.Stats().Rows)
+	for _, key := range slices.Sorted(maps.Keys(w.facts)) {
+		w.pending = append(w.pending, w.facts[key])
+	}
+	if w.rng.IntN(2) == 0 {
+		w.flush()
+	}
+	var updates []Update
+	for _, name := range slices.Sorted(maps.Keys(w.versions)) {
+		updates = append(updates, Update{name, w.versions[name]})
+	}
+	w.update(updates...)
+	w.flush()
+}
+
+func (w *twin) awaitMerges() {
+	require.Eventually(w.t, func() bool { return !w.shard.Stats().Merging }, time.Minute, time.Millisecond)
+}
+
+func (w *twin) value(object string, relation record.Relation) []byte {
+	return w.facts[string(record.FactKey(object, relation, ""))].GetValue()
+}
+
+func (w *twin) chain(object string) []string {
+	chain := []string{object}
+	for parent := w.value(object, record.Parent); parent != nil; parent = w.value(object, record.Parent) {
+		object = "folder:" + string(parent)
+		chain = append(chain, object)
+	}
+	return chain
+}
+
+// A query is a search, with the names that its hashes stand for.
+type query struct {
+	*wire.ShardSearchRequest
+	names  []string
+	closed []string
+	filter map[string]string
+}
+
+func (w *twin) query(limit uint32, principals ...string) *query {
+	q := &query{ShardSearchRequest: &wire.ShardSearchRequest{Vector: w.vector(), Limit: limit, Floor: -2}, names: principals}
+	for _, name := range principals {
+		q.Principals = append(q.Principals, record.Hash(name))
+	}
+	return q
+}
+
+func (q *query) require(key, value string) {
+	if q.filter == nil {
+		q.filter = map[string]string{}
+	}
+	q.filter[key] = value
+	q.Filter = append(q.Filter, record.HashPair(key, value))
+}
+
+func (w *twin) permits(q *query, doc string) (viewer bool) {
+	for _, object := range w.chain("doc:" + doc) {
+		if level := w.value(object, record.Level); level != nil && uint32(level[0]) > q.Level {
+			return false
+		}
+		for _, name := range q.names {
+			if w.facts[string(record.FactKey(object, record.Blocked, name))] != nil {
+				return false
+			}
+			if w.facts[string(record.FactKey(object, record.Viewer, name))] != nil && !slices.Contains(q.closed, object) {
+				viewer = true
+			}
+		}
+	}
+	return viewer
+}
+
+// visible returns every chunk that a query may find, best first.
+func (w *twin) visible(q *query) (hits []Hit) {
+	for name, v := range w.versions {
+		if v.Retracted || v.Expires != nil && q.Time >= *v.Expires || slices.Contains(q.Skip, v.Content) || !w.permits(q, name) {
+			continue
+		}
+		key := content.Key{Doc: name, ID: v.Content}
+		stored, _ := w.source.blobs.Load(key)
+		blob, matches := stored.(content.Blob), true
+		for key, value := range q.filter {
+			matches = matches && blob.Metadata()[key] == value
+		}
+		for chunk := range v.Chunks {
+			skipped := slices.ContainsFunc(q.SkipChunks, func(r *wire.ChunkRef) bool {
+				return r.Document == name && r.Content == v.Content && r.Chunk == chunk
+			})
+			if matches && !skipped && !slices.Contains(v.RetractedChunks, chunk) {
+				var vector [64]float32
+				blob.Vector(int(chunk), &vector)
+				hits = append(hits, Hit{key, chunk, dot(vector[:], q.Vector)})
+			}
+		}
+	}
+	slices.SortFunc(hits, func(a, b Hit) int { return cmp.Compare(b.Score, a.Score) })
+	return hits
+}
+
+func dot(a, b []float32) (sum float32) {
+	for i := range a {
+		sum += a[i] * b[i]
+	}
+	return sum
+}
+
+// check requires a full answer of visible chunks, none twice, and returns it
+// with how many of them belong to the exact answer.
+func (w *twin) check(q *query) (hits []Hit, best int) {
+	w.t.Helper()
+	hits, visible := w.shard.Search(q.ShardSearchRequest), w.visible(q)
+	require.Len(w.t, hits, min(len(visible), int(q.Limit)))
+	scores := map[string]float32{}
+	for _, h := range visible {
+		scores[fmt.Sprint(h.Key, h.Chunk)] = h.Score
+	}
+	for i, h := range hits {
+		score, ok := scores[fmt.Sprint(h.Key, h.Chunk)]
+		require.True(w.t, ok, "forbidden or repeated: %v", h)
+		require.InDelta(w.t, score, h.Score, 0.01)
+		require.True(w.t, i == 0 || hits[i-1].Score >= h.Score, "out of order")
+		delete(scores, fmt.Sprint(h.Key, h.Chunk))
+		if score >= visible[len(hits)-1].Score {
+			best++
+		}
+	}
+	return hits, best
+}

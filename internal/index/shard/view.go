@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"slices"
+	"sync/atomic"
+)
+
+// A view is what one search reads. It keeps its segments' vectors open.
+type view struct {
+	refs  atomic.Int32
+	tree  *tree
+	parts []part
+}
+
+// A part is a segment with its index as of one view.
+type part struct {
+	*catalog
+	index
+	segment *segment
+}
+
+// publish makes the writer's state the view of later searches. It needs s.mu.
+func (s *Shard) publish() {
+	s.segments = slices.DeleteFunc(s.segments, func(seg *segment) bool {
+		gone := seg.liveRows == 0 && !seg.loaded && !seg.busy
+		if gone {
+			delete(s.byNumber, seg.number)
+		}
+		return gone
+	})
+	// The largest goes first: it sets a high floor for the others.
+	slices.SortStableFunc(s.segments, func(a, b *segment) int { return b.liveRows - a.liveRows })
+
+	v := &view{tree: s.folders.tree(), parts: make([]part, len(s.segments))}
+	v.refs.Store(1)
+	stats := &Stats{Segments: len(s.segments), Merging: s.merging()}
+	for i, seg := range s.segments {
+		if seg.index.byFolder.order != v.tree.order {
+			seg.index.byFolder = newFolderMap(seg.index.groups, v.tree.order)
+		}
+		seg.refs.Add(1)
+		v.parts[i] = part{seg.catalog, seg.index, seg}
+		stats.Documents += seg.liveDocs
+		stats.Rows += seg.liveRows
+		stats.DeadRows += seg.rows() - seg.liveRows
+	}
+	s.stats.Store(stats)
+	if old := s.view.Swap(v); old != nil {
+		old.release()
+	}
+	s.wake()
+}
+
+// acquire returns the current view, to be released, or nil if s is closed.
+func (s *Shard) acquire() *view {
+	for {
+		v := s.view.Load()
+		if v == nil {
+			return nil
+		}
+		if n := v.refs.Load(); n > 0 && v.refs.CompareAndSwap(n, n+1) {
+			return v
+		}
+	}
+}
+
+func (v *view) release() {
+	if v.refs.Add(-1) > 0 {
+		return
+	}
+	for i := range v.parts {
+		if seg := v.parts[i].segment; seg.refs.Add(-1) == 0 {
+			go seg.vectors.Close() // a search must not wait for an unmap
+		}
+	}
+}
