@@ -158,3 +158,6 @@ func (c *Config) readSecret(name string) (string, error) {
 	}
 	return text, nil
 }
+
+// AdminKeyFile is where the cluster in dir keeps its admin key.
+func AdminKeyFile(dir string) string { return filepath.Join(dir, keysDir, adminKeyFile) }

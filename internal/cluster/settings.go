@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// DefaultHistoryKeep is 90 days.
+const DefaultHistoryKeep = 90 * 24 * time.Hour
+
 // Settings are the same on every node. Zero values mean the defaults.
 type Settings struct {
 	// HistoryKeep is how long the stores keep their history for audits.
@@ -18,7 +21,7 @@ type Settings struct {
 }
 
 func (s Settings) withDefaults() Settings {
-	s.HistoryKeep = cmp.Or(s.HistoryKeep, 90*24*time.Hour)
+	s.HistoryKeep = cmp.Or(s.HistoryKeep, DefaultHistoryKeep)
 	s.StagingEpoch = cmp.Or(s.StagingEpoch, time.Minute)
 	return s
 }

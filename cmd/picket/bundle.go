@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"larkmoor.example/picket/internal/cluster"
+)
+
+func init() { register(bundleCommand) }
+
+func bundleCommand() *cobra.Command {
+	var dir, host, out string
+	var names []string
+	var admin bool
+	cmd := &cobra.Command{
+		Use:   "bundle --dir DIR --host HOST --out OUT",
+		Short: "Write a directory with only the keys that one host needs",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := cluster.Load(dir)
+			if err != nil {
+				return err
+			}
+			nodes := config.OnHost(host)
+			if host != "" && len(nodes) == 0 {
+				return fmt.Errorf("no node has the host %q", host)
+			}
+			for _, name := range names {
+				node, ok := config.Node(name)
+				if !ok {
+					return fmt.Errorf("the cluster has no node %q", name)
+				}
+				nodes = append(nodes, node)
+			}
+			if err := config.Bundle(out, nodes, admin); err != nil {
+				return err
+			}
+			holders := cluster.Names(nodes)
+			if admin {
+				holders = append(holders, cluster.Admin)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s has the keys of %s. Copy it to the host, and use it there as --dir.\n", out, strings.Join(holders, ", "))
+			return nil
+		},
+	}
+	dirFlag(cmd, &dir)
+	cmd.Flags().StringVar(&host, "host", "", "include every node of this host")
+	cmd.Flags().StringSliceVar(&names, "name", nil, "include these nodes")
+	cmd.Flags().BoolVar(&admin, "admin", false, "include the keys that status, import and the other commands need")
+	cmd.Flags().StringVar(&out, "out", "", "the directory to make (required)")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	cmd.MarkFlagsOneRequired("host", "name", "admin")
+	return cmd
+}

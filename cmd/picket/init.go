@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/display"
+)
+
+func init() { register(initCommand) }
+
+func initCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init --dir DIR",
+		Short: "Write a new cluster's configuration and keys",
+		Args:  cobra.NoArgs,
+	}
+	flags := addInitFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := flags.create()
+		if err != nil {
+			return err
+		}
+		out := cmd.OutOrStdout()
+		if flags.json {
+			return display.LayoutJSON(out, config)
+		}
+		if err := display.Layout(out, config); err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "\nThe admin key is in %s.\n", cluster.AdminKeyFile(flags.dir))
+		if flags.hosts != "" {
+			fmt.Fprintf(out, "Copy the directory to each host, or just what one needs:\n  %s\nThen, on each host:\n",
+				display.Command(os.Args[0], "bundle", "--dir", flags.dir, "--host", "HOST", "--out", "OUT"))
+		}
+		fmt.Fprintf(out, "Start it with:\n  %s\n", display.Command(os.Args[0], "up", "--dir", flags.dir))
+		return nil
+	}
+	return cmd
+}
+
+// initFlags are shared by init and up.
+type initFlags struct {
+	dir, hosts string
+	json       bool
+	options    cluster.Options
+	// shape has the flags that mean something only for a new cluster.
+	shape *pflag.FlagSet
+}
+
+func addInitFlags(cmd *cobra.Command) *initFlags {
+	f := &initFlags{shape: pflag.NewFlagSet("shape", pflag.ContinueOnError)}
+	dirFlag(cmd, &f.dir)
+	cmd.Flags().BoolVar(&f.json, "json", false, "print the admin key and the nodes as JSON")
+	f.shape.IntVar(&f.options.Shards, "shards", cluster.DefaultShards, "shards of the index")
+	f.shape.IntVar(&f.options.Replicas, "replicas", cluster.DefaultReplicas, "replicas of each shard")
+	f.shape.IntVar(&f.options.StoreReplicas, "store-replicas", cluster.DefaultStoreReplicas, "replicas of each store; five are advised in production")
+	f.shape.IntVar(&f.options.Gateways, "gateways", cluster.DefaultGateways, "gateways")
+	f.shape.IntVar(&f.options.BasePort, "base-port", cluster.DefaultBasePort, "the first port on each host")
+	f.shape.StringVar(&f.hosts, "hosts", "", "a `FILE` with a line \"ROLE HOST\" for each node, which sets the counts")
+	f.shape.BoolVar(&f.options.TLS, "tls", false, "make gateways speak TLS on loopback too")
+	f.shape.DurationVar(&f.options.Settings.HistoryKeep, "history-keep", cluster.DefaultHistoryKeep, "how long the stores keep their history for audits")
+	cmd.Flags().AddFlagSet(f.shape)
+	return f
+}
+
+// resolve returns the options that the flags ask for.
+func (f *initFlags) resolve() (options cluster.Options, err error) {
+	options = f.options
+	for name, count := range map[string]*int{
+		"shards": &options.Shards, "replicas": &options.Replicas, "store-replicas": &options.StoreReplicas,
+		"gateways": &options.Gateways, "base-port": &options.BasePort,
+	} {
+		if *count < 1 {
+			return options, fmt.Errorf("--%s must be at least 1", name)
+		}
+		if !f.shape.Changed(name) {
+			*count = 0 // so that a hosts file can tell what was asked for from a default
+		}
+	}
+	if options.Settings.HistoryKeep <= 0 {
+		return options, fmt.Errorf("--history-keep must be positive, not %v", options.Settings.HistoryKeep)
+	}
+	if f.hosts != "" {
+		options.Hosts, err = cluster.ReadHosts(f.hosts)
+	}
+	return options, err
+}
+
+func (f *initFlags) create() (*cluster.Config, error) {
+	options, err := f.resolve()
+	if err != nil {
+		return nil, err
+	}
+	return cluster.Init(f.dir, options)
+}

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/display"
+)
+
+func init() { register(statusCommand) }
+
+func statusCommand() *cobra.Command {
+	var dir string
+	var wait time.Duration
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "status --dir DIR",
+		Short: "Show every node and what is wrong; exit 0 if all are up and caught up",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := cluster.Load(dir)
+			if err != nil {
+				return err
+			}
+			checker, err := cluster.NewChecker(config)
+			if err != nil {
+				return err
+			}
+			defer checker.Close()
+			ctx, cancel := context.WithTimeout(cmd.Context(), wait)
+			defer cancel()
+			report, show := checker.Wait(ctx), display.Status
+			if asJSON {
+				show = display.StatusJSON
+			}
+			if err := show(cmd.OutOrStdout(), report); err != nil || report.Healthy() {
+				return err
+			}
+			return errors.New("not every node is up and caught up")
+		},
+	}
+	dirFlag(cmd, &dir)
+	// Even a healthy follower is a moment behind while writes arrive.
+	cmd.Flags().DurationVar(&wait, "wait", time.Second, "how long to wait for every node to be up and caught up")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}

@@ -1,0 +1,180 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	firstRestartDelay = 200 * time.Millisecond
+	lastRestartDelay  = 15 * time.Second
+	// steadyLife is how long a node must have run for its restarts to be forgotten.
+	steadyLife = time.Minute
+	// earlyExits is how often a node may fail before the cluster has first been
+	// ready. More means a cause that restarts won't mend, such as a taken port.
+	earlyExits = 3
+)
+
+// Supervisor runs this machine's nodes, and restarts those that die.
+type Supervisor struct {
+	binary string
+	config *Config
+	out    io.Writer
+	lock   *os.File
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	// startup ends, with the reason, when a node can't start.
+	startup  context.Context
+	fail     context.CancelCauseFunc
+	wasReady atomic.Bool
+
+	mu         sync.Mutex // guards out and stopErrors
+	stopErrors []error
+}
+
+// Supervise starts the nodes of this machine, each as its own process, and tells
+// out of restarts. The caller must call Stop.
+func Supervise(ctx context.Context, binary string, config *Config, out io.Writer) (*Supervisor, error) {
+	nodes, err := config.LocalNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("no node in %s has this machine as its host: start one by name with picket node", config.Dir)
+	}
+	lock, err := lockDir(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Supervisor{binary: binary, config: config, out: out, lock: lock}
+	s.startup, s.fail = context.WithCancelCause(ctx)
+	ctx, s.stop = context.WithCancel(ctx)
+	for _, node := range nodes {
+		s.running.Go(func() { s.keep(ctx, node.Name) })
+	}
+	return s, nil
+}
+
+// lockDir keeps a second Supervisor out until the file is closed.
+func lockDir(dir string) (*os.File, error) {
+	file, err := os.OpenFile(filepath.Join(dir, "up.lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("the cluster in %s is already running: %w", dir, err), file.Close())
+	}
+	return file, nil
+}
+
+// ErrCannotCheck means that the directory is a bundle without the admin's keys.
+var ErrCannotCheck = errors.New("this directory has no admin keys: run picket status where there are")
+
+// WaitReady waits until the whole cluster is up and caught up, and says what it
+// is waiting for when that takes long. It fails if a node can't start.
+func (s *Supervisor) WaitReady() error {
+	checker, err := NewChecker(s.config)
+	if errors.Is(err, fs.ErrNotExist) {
+		s.wasReady.Store(true) // for all we can tell
+		return ErrCannotCheck
+	}
+	if err != nil {
+		return err
+	}
+	defer checker.Close()
+	for {
+		ctx, cancel := context.WithTimeout(s.startup, 15*time.Second)
+		report := checker.Wait(ctx)
+		cancel()
+		if err := context.Cause(s.startup); err != nil {
+			return err
+		}
+		if report.Healthy() {
+			s.wasReady.Store(true)
+			return nil
+		}
+		s.say("Still waiting:\n  %s", strings.Join(report.Problems, "\n  "))
+	}
+}
+
+// Stop stops every node cleanly, and waits for them.
+func (s *Supervisor) Stop() error {
+	s.stop()
+	s.running.Wait()
+	return errors.Join(append(s.stopErrors, s.lock.Close())...)
+}
+
+func (s *Supervisor) keep(ctx context.Context, name string) {
+	delay := firstRestartDelay
+	for exits := 1; ; exits++ {
+		began := time.Now()
+		err := s.runOnce(ctx, name)
+		if ctx.Err() != nil {
+			return
+		}
+		log := LogFile(s.config.Dir, name)
+		if time.Since(began) > steadyLife {
+			delay, exits = firstRestartDelay, 1
+		}
+		if exits >= earlyExits && !s.wasReady.Load() {
+			s.fail(fmt.Errorf("%s can't start (%w). %s ends:\n%s", name, err, log, LogTail(log, 1)))
+			return
+		}
+		if s.wasReady.Load() {
+			s.say("%s ended (%v); restarting it in %v. See %s", name, err, delay, log)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		delay = min(2*delay, lastRestartDelay)
+	}
+}
+
+// runOnce runs a node until it dies or ctx ends.
+func (s *Supervisor) runOnce(ctx context.Context, name string) error {
+	process, err := Start(s.binary, s.config.Dir, name)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-process.Done():
+		return errors.New(process.cmd.ProcessState.String())
+	case <-ctx.Done():
+	}
+	// A node that was still starting dies of the signal itself, which is no fault.
+	if err := process.Stop(); err != nil && s.wasReady.Load() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.stopErrors = append(s.stopErrors, fmt.Errorf("stopping %s: %w", name, err))
+	}
+	return ctx.Err()
+}
+
+func (s *Supervisor) say(format string, args ...any) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fmt.Fprintf(s.out, format+"\n", args...)
+}
+
+// LogTail returns the last lines of a log, or why it can't.
+func LogTail(path string, lines int) string {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	all := strings.Split(strings.TrimSpace(string(data)), "\n")
+	return strings.Join(all[max(len(all)-lines, 0):], "\n")
+}

@@ -1,0 +1,53 @@
+package display
+
+import (
+	"io"
+
+	"larkmoor.example/picket/internal/cluster"
+)
+
+type nodeIdentity struct {
+	Name string       `json:"name"`
+	Role cluster.Role `json:"role"`
+	// Shard is present, even when 0, for index nodes alone.
+	Shard       *int   `json:"shard,omitempty"`
+	URL         string `json:"url,omitempty"`
+	Addr        string `json:"addr"`
+	MetricsAddr string `json:"metrics_addr,omitempty"`
+	DataDir     string `json:"data_dir"`
+}
+
+func identity(node cluster.Node) nodeIdentity {
+	id := nodeIdentity{Name: node.Name, Role: node.Role, URL: node.URL, Addr: node.Addr, MetricsAddr: node.MetricsAddr, DataDir: node.DataDir}
+	if node.Role == cluster.Index {
+		id.Shard = &node.Shard
+	}
+	return id
+}
+
+// Layout prints where a cluster's nodes listen.
+func Layout(out io.Writer, config *cluster.Config) error {
+	rows := [][]string{{"NODE", "ADDRESS", "METRICS", "API"}}
+	for _, node := range config.Nodes {
+		rows = append(rows, []string{node.Name, node.Addr, node.MetricsAddr, node.URL})
+	}
+	return table(out, rows)
+}
+
+// LayoutJSON prints all that a program needs to run and call a new cluster, its
+// admin key included.
+func LayoutJSON(out io.Writer, config *cluster.Config) error {
+	key, err := config.AdminKey()
+	if err != nil {
+		return err
+	}
+	var nodes []nodeIdentity
+	for _, node := range config.Nodes {
+		nodes = append(nodes, identity(node))
+	}
+	return JSON(out, struct {
+		AdminKey string         `json:"admin_key"`
+		CAFile   string         `json:"ca_file,omitempty"`
+		Nodes    []nodeIdentity `json:"nodes"`
+	}{key, config.CAFile(), nodes})
+}

@@ -1,0 +1,98 @@
+package display
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"larkmoor.example/picket/internal/cluster"
+)
+
+// Status prints a cluster's nodes as a table, and then what is wrong.
+func Status(out io.Writer, report cluster.Report) error {
+	rows := [][]string{{"NODE", "ADDRESS", "STATE", "PERMISSIONS", "VERSIONS", "DETAIL"}}
+	for _, node := range report.Nodes {
+		permissions, versions := "-", "-"
+		if node.Status != nil && node.Node.Role != cluster.Versions {
+			permissions = fmt.Sprint(node.Status.GetPermissions())
+		}
+		if node.Status != nil && node.Node.Role != cluster.Permissions {
+			versions = fmt.Sprint(node.Status.GetVersions())
+		}
+		rows = append(rows, []string{node.Node.Name, node.Node.Addr, string(node.State), permissions, versions, detail(node)})
+	}
+	if err := table(out, rows); err != nil {
+		return err
+	}
+	list(out, "Problems", report.Problems)
+	list(out, "Warnings", report.Warnings)
+	if report.Healthy() {
+		fmt.Fprintf(out, "\nAll %d nodes are up and caught up.\n", len(report.Nodes))
+	}
+	return nil
+}
+
+func list(out io.Writer, heading string, lines []string) {
+	if len(lines) > 0 {
+		fmt.Fprintf(out, "\n%s:\n", heading)
+	}
+	for _, line := range lines {
+		fmt.Fprintln(out, "  "+Safe(line))
+	}
+}
+
+func detail(node cluster.NodeReport) string {
+	status := node.Status
+	switch {
+	case status == nil:
+		return ""
+	case node.Node.Role == cluster.Gateway:
+		uncertainty := time.Duration(status.GetUncertaintyMicros()) * time.Microsecond
+		return fmt.Sprintf("%s, clock uncertainty %.1f ms", node.Node.URL, uncertainty.Seconds()*1000)
+	case node.Node.Role == cluster.Index && status.GetMerging():
+		return fmt.Sprintf("%d documents, %d chunks, merging", status.GetDocuments(), status.GetChunks())
+	case node.Node.Role == cluster.Index:
+		return fmt.Sprintf("%d documents, %d chunks", status.GetDocuments(), status.GetChunks())
+	case status.GetLeader():
+		return "leader"
+	default:
+		return ""
+	}
+}
+
+// StatusJSON prints what Status does, for programs.
+func StatusJSON(out io.Writer, report cluster.Report) error {
+	type nodeJSON struct {
+		nodeIdentity
+		State              cluster.State `json:"state"`
+		Problem            string        `json:"problem,omitempty"`
+		Leader             bool          `json:"leader"`
+		PermissionRevision uint64        `json:"permission_revision"`
+		VersionRevision    uint64        `json:"version_revision"`
+		Documents          uint64        `json:"documents,omitempty"`
+		Chunks             uint64        `json:"chunks,omitempty"`
+		Digest             string        `json:"digest,omitempty"`
+		Merging            bool          `json:"merging,omitempty"`
+		UncertaintyMicros  int64         `json:"clock_uncertainty_micros,omitempty"`
+		ResidentBytes      uint64        `json:"resident_bytes,omitempty"`
+	}
+	var nodes []nodeJSON
+	for _, node := range report.Nodes {
+		status, digest := node.Status, ""
+		if status != nil && node.Node.Role == cluster.Index {
+			digest = fmt.Sprintf("%016x", status.GetDigest())
+		}
+		nodes = append(nodes, nodeJSON{
+			nodeIdentity: identity(node.Node), State: node.State, Problem: node.Problem, Leader: status.GetLeader(),
+			PermissionRevision: status.GetPermissions(), VersionRevision: status.GetVersions(),
+			Documents: status.GetDocuments(), Chunks: status.GetChunks(), Digest: digest, Merging: status.GetMerging(),
+			UncertaintyMicros: status.GetUncertaintyMicros(), ResidentBytes: status.GetResidentBytes(),
+		})
+	}
+	return JSON(out, map[string]any{
+		"healthy":  report.Healthy(),
+		"problems": append([]string{}, report.Problems...),
+		"warnings": append([]string{}, report.Warnings...),
+		"nodes":    nodes,
+	})
+}
