@@ -1,0 +1,164 @@
+package shard
+
+import (
+	"flag"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/bench/larkmoor"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/wire"
+)
+
+var (
+	corpusRows = flag.Int("rows", 500_000, "chunks in the benchmarks' shard; 7500000 is full size")
+	uniform    = flag.Bool("uniform", false, "benchmark uniform vectors, not clustered ones")
+)
+
+// A corpus is a Larkmoor world as one shard's Source. Its blobs are outside the
+// heap, as a node's are. The low half of a content id is the document's number.
+type corpus struct {
+	*larkmoor.World
+	blobs []content.Blob
+	names sync.Map // user: hashed principals
+}
+
+func newCorpus(b testing.TB, rows int) *corpus {
+	world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: rows, Uniform: *uniform})
+	require.NoError(b, err)
+	c := &corpus{World: world, blobs: make([]content.Blob, world.Documents)}
+	var makers sync.WaitGroup
+	for first, step := 0, min(4, runtime.GOMAXPROCS(0)); first < step; first++ {
+		arena, err := unix.Mmap(-1, 0, 1<<20+500*rows/step, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+		require.NoError(b, err)
+		b.Cleanup(func() { require.NoError(b, unix.Munmap(arena)) })
+		makers.Go(func() {
+			for i, free := first, arena; i < len(c.blobs); i += step {
+				d := c.Doc(uint32(i))
+				n := copy(free, sealer.Encode(uint64(i), c.Document(&d, 0, d.Expires)))
+				c.blobs[i], free = free[:n], free[n:]
+			}
+		})
+	}
+	makers.Wait()
+	return c
+}
+
+func (c *corpus) Read(key content.Key) (content.Blob, error) { return c.blobs[uint32(key.ID)], nil }
+
+func (c *corpus) Vector(key content.Key, chunk uint32, into *[64]float32) bool {
+	return c.blobs[uint32(key.ID)].Vector(int(chunk), into)
+}
+
+func (c *corpus) update(doc, edition int) Update {
+	d := c.Doc(uint32(doc))
+	v := &wire.Version{Content: uint64(edition)<<32 | uint64(doc), Chunks: d.Chunks}
+	if d.Expires != larkmoor.Never {
+		v.Expires = &d.Expires
+	}
+	return Update{larkmoor.DocumentID(d.ID), v}
+}
+
+func opsOf(changes ...*picketv1.PermissionChange) (ops []*wire.Op) {
+	relations := map[string]record.Relation{"viewer": record.Viewer, "blocked": record.Blocked}
+	for _, change := range changes {
+		r := change.GetAdd()
+		if r == nil {
+			r = change.GetRemove()
+		}
+		switch l := change.GetSetLevel(); {
+		case l != nil:
+			ops = append(ops, &wire.Op{Key: record.FactKey(l.Object, record.Level, ""), Value: []byte{byte(l.GetLevel())}})
+		case r.Relation == "parent":
+			ops = append(ops, &wire.Op{Key: record.FactKey(r.Object, record.Parent, ""), Value: []byte(r.Subject[len("folder:"):])})
+		case r.Relation != "member":
+			ops = append(ops, &wire.Op{Key: record.FactKey(r.Object, relations[r.Relation], r.Subject), Deleted: change.GetAdd() == nil})
+		}
+	}
+	return ops
+}
+
+// A parcel is the rules and versions of some documents.
+type parcel struct {
+	rules   []*wire.Op
+	updates []Update
+	rows    int
+}
+
+// parcels yields the organisation, and then the documents so many at a time.
+func (c *corpus) parcels(size int, rules func(*larkmoor.Doc) larkmoor.Changes, each func(parcel)) {
+	each(parcel{rules: opsOf(c.Organisation()...)})
+	for first := 0; first < c.Documents; first += size {
+		var p parcel
+		for doc := first; doc < min(first+size, c.Documents); doc++ {
+			d := c.Doc(uint32(doc))
+			p.rules, p.updates = append(p.rules, opsOf(rules(&d)...)...), append(p.updates, c.update(doc, 0))
+			p.rows += int(d.Chunks)
+		}
+		each(p)
+	}
+}
+
+func usualRules(d *larkmoor.Doc) larkmoor.Changes { return d.AppendRules(nil) }
+
+// requests makes searches by one kind of user, each with its own vector.
+func (c *corpus) requests(kind larkmoor.Kind, n int, limit uint32) (reqs []*wire.ShardSearchRequest) {
+	for i, users := 0, c.UsersOf(kind); i < n; i++ {
+		user, vector := users[i%min(len(users), 1000)], new(larkmoor.Vector)
+		c.Query(uint64(kind), uint64(i), vector)
+		if _, ok := c.names.Load(user); !ok {
+			var hashes []uint64
+			for _, name := range c.Principals(user) {
+				hashes = append(hashes, record.Hash(name))
+			}
+			c.names.Store(user, hashes)
+		}
+		principals, _ := c.names.Load(user)
+		reqs = append(reqs, &wire.ShardSearchRequest{
+			Vector: vector[:], Limit: limit, Floor: -2, Principals: principals.([]uint64),
+			Level: uint32(c.Users[user].Level), Time: 1.8e15,
+		})
+	}
+	return reqs
+}
+
+// recall compares searches with exact ones over the rows that the shard allows.
+func recall(s *Shard, reqs []*wire.ShardSearchRequest) float64 {
+	v, q := s.acquire(), newSearcher(s)
+	defer v.release()
+	found, wanted := 0, 0
+	for _, req := range reqs {
+		var best []float32 // ascending
+		var vector [64]float32
+		score := func(key content.Key, chunk uint32) float32 {
+			s.source.Vector(key, chunk, &vector)
+			return dot(vector[:], req.Vector)
+		}
+		q.start(v, req)
+		for i := range v.parts {
+			q.part = &v.parts[i]
+			for row := range uint32(q.part.rows()) {
+				if q.allows(row) {
+					x := score(q.part.chunkAt(row))
+					at, _ := slices.BinarySearch(best, x)
+					best = slices.Insert(best, at, x)
+					best = slices.Delete(best, 0, max(0, len(best)-int(req.Limit)))
+				}
+			}
+		}
+		wanted += len(best)
+		for _, h := range s.Search(req) {
+			if score(h.Key, h.Chunk) >= best[0] {
+				found++
+			}
+		}
+	}
+	return float64(found) / float64(max(wanted, 1))
+}
