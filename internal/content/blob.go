@@ -95,6 +95,14 @@ func ParseChunk(b []byte, key Key, i int) (Blob, error) {
 	return blob, nil
 }
 
+// KeyOf checks only the head of b, and returns its key.
+func KeyOf(b []byte) (Key, bool) {
+	if !Blob(b).headSound() {
+		return Key{}, false
+	}
+	return Blob(b).Key(), true
+}
+
 // Key returns the name of the content.
 func (b Blob) Key() Key {
 	doc, _, _ := cutString(b[docAt:])

@@ -1,0 +1,124 @@
+package index
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/index/depot"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	// stagingLimit bounds the memory of the calls that wait for the disk.
+	stagingLimit = 256 << 20
+	// replyLimit is where a reply with content stops short.
+	replyLimit = 4 << 20
+)
+
+// serveContent registers the calls that need only the depot, and so work before the node has caught up.
+func (n *node) serveContent() {
+	n.Server.HandleInline(wire.MethodStage, n.admitStage)
+	n.Server.Handle(wire.MethodFetch, transport.Handler(n.fetch))
+	n.Server.Handle(wire.MethodCopy, transport.Handler(n.copy))
+	n.Server.Handle(wire.MethodHolds, transport.Handler(n.holds))
+}
+
+func (n *node) admitStage(ctx context.Context, body []byte, reply transport.Reply) {
+	size := int64(len(body))
+	if waiting := n.staging.Add(size); waiting > stagingLimit && waiting > size {
+		n.staging.Add(-size)
+		reply(nil, refusal.New(connect.CodeResourceExhausted, refusal.Overload, "%s has too much content waiting for its disk", n.Node.Name))
+		return
+	}
+	go func() {
+		defer n.staging.Add(-size)
+		reply(transport.Handler(n.stage)(ctx, body))
+	}()
+}
+
+func (n *node) stage(_ context.Context, req *wire.StageRequest) (*wire.Empty, error) {
+	defer observe(n.metrics.stages)()
+	blobs, slots := make([]content.Blob, len(req.Blobs)), make([]depot.Slot, len(req.Blobs))
+	for i, raw := range req.Blobs {
+		var err error
+		if blobs[i], err = content.Parse(raw); err != nil {
+			return nil, refusal.Invalid("blob %d: %v", i, err)
+		}
+		slots[i] = depot.SlotOf(blobs[i].Key())
+	}
+	switch err := n.depot.Put(depot.Tag{History: req.History, Epoch: req.Epoch}, blobs); {
+	case errors.Is(err, depot.ErrFull):
+		return nil, refusal.New(connect.CodeResourceExhausted, refusal.Overload, "%s: %v", n.Node.Name, depot.ErrFull)
+	case err != nil:
+		return nil, refusal.Unavailable(refusal.Unreachable, "%s can't store content: %v", n.Node.Name, err)
+	}
+	if v := n.view.Load(); v.missing > 0 {
+		go v.replica.arrive(slots)
+	}
+	return &wire.Empty{}, nil
+}
+
+func (n *node) fetch(_ context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
+	return collect(req.Refs, func(ref *wire.ChunkRef) (item []byte) {
+		key := content.Key{Doc: ref.Document, ID: ref.Content}
+		if req.Whole {
+			item, _ = n.depot.Read(depot.SlotOf(key))
+			return item
+		}
+		return n.appendPassage(nil, key, ref.Chunk, maxPassage)
+	}), nil
+}
+
+func (n *node) copy(_ context.Context, req *wire.CopyRequest) (*wire.FetchResponse, error) {
+	return collect(req.Slots, func(slot *wire.Slot) []byte {
+		blob, _ := n.depot.Read(fromWire(slot))
+		return blob
+	}), nil
+}
+
+// collect leaves an item empty where it can't be read: the caller asks another replica.
+func collect[T any](refs []T, read func(T) []byte) *wire.FetchResponse {
+	resp := &wire.FetchResponse{Items: make([][]byte, 0, len(refs))}
+	for i, size := 0, 0; i < len(refs) && size < replyLimit; i++ {
+		resp.Items = append(resp.Items, read(refs[i]))
+		size += len(resp.Items[i])
+	}
+	return resp
+}
+
+// appendPassage appends nothing if the passage is larger than the limit or can't be read.
+func (n *node) appendPassage(dst []byte, key content.Key, chunk uint32, limit int) []byte {
+	out := dst
+	if n.depot.Chunk(key, int(chunk), func(blob content.Blob) {
+		if blob.PassageSize(int(chunk)) <= limit {
+			out = blob.AppendPassage(dst, int(chunk))
+		}
+	}) != nil {
+		return dst
+	}
+	return out
+}
+
+// holds reads the placement before the depot. A node deletes a copy on others'
+// word only under the placement that it has then, and before it publishes the
+// next, so what it vouches for here is not about to go. See handOver.
+func (n *node) holds(_ context.Context, req *wire.HoldsRequest) (*wire.HoldsResponse, error) {
+	v := n.view.Load()
+	agrees := v.placement != nil && v.applied.History == req.Vouch.GetHistory() && v.placement.Generation == req.Vouch.GetGeneration()
+	resp := &wire.HoldsResponse{Held: make([]bool, len(req.Slots))}
+	for i, encoded := range req.Slots {
+		switch slot := fromWire(encoded); {
+		case req.Vouch == nil:
+			resp.Held[i] = n.depot.Has(slot)
+		case agrees && v.placement.Owner[slot.Partition()] == uint32(n.Node.Shard):
+			_, err := n.depot.Read(slot)
+			resp.Held[i] = err == nil
+		}
+	}
+	return resp, nil
+}

@@ -1,0 +1,236 @@
+// Package depot keeps an index node's content on disk, in append-only files.
+//
+// The table lists only blobs that have been synced. Dropping one is not
+// durable: it comes back after a restart, until its file is compacted, and the
+// caller judges it again.
+package depot
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/record"
+)
+
+var (
+	// ErrAbsent means that the depot has no such blob.
+	ErrAbsent = errors.New("content is not here")
+	// ErrFull means that the disk has no room for more.
+	ErrFull = errors.New("the disk is full")
+	// ErrClosed means that the depot has been closed.
+	ErrClosed = errors.New("the depot is closed")
+)
+
+// A Slot is a content.Key without pointers.
+type Slot struct{ Doc, ID uint64 }
+
+// SlotOf returns the slot of a key.
+func SlotOf(key content.Key) Slot { return Slot{Doc: record.Hash(key.Doc), ID: key.ID} }
+
+// Partition returns the partition of the slot's document.
+func (s Slot) Partition() record.Bucket { return record.Bucket(s.Doc % record.Partitions) }
+
+// A Tag says whose word can make a blob garbage: that history's, once the epoch is closed.
+type Tag struct{ History, Epoch uint64 }
+
+// outlasts reports whether a blob with this tag is kept at least as long as one with the other.
+func (t Tag) outlasts(other Tag) bool { return t.History == other.History && t.Epoch >= other.Epoch }
+
+// A place is where a blob's bytes lie.
+type place struct{ file, offset, size uint32 }
+
+type entry struct {
+	Tag
+	place
+	// A damaged blob is kept until it is replaced, since its other chunks still serve.
+	damaged bool
+}
+
+// Options are what a depot needs besides its directory.
+type Options struct {
+	// FileSize is where a file ends and the next begins. The default is 64 MiB.
+	FileSize int
+	// Damaged is told, once, of each blob that fails its checksums. It must not block.
+	Damaged func(Slot)
+	Log     *slog.Logger
+}
+
+// A Depot is safe for concurrent use.
+type Depot struct {
+	dir     string
+	options Options
+	writer  writer
+
+	// mu is never held during I/O.
+	mu    sync.RWMutex
+	table map[Slot]entry
+	files map[uint32]*file
+}
+
+// Open reads the directory, creating it if need be. It skips what is damaged.
+func Open(dir string, options Options) (*Depot, error) {
+	if options.FileSize == 0 {
+		options.FileSize = 64 << 20
+	}
+	if err := makeDir(dir); err != nil {
+		return nil, err
+	}
+	d := &Depot{dir: dir, options: options, table: map[Slot]entry{}, files: map[uint32]*file{}}
+	numbers, err := fileNumbers(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, number := range numbers {
+		if err := d.load(number); err != nil {
+			d.closeFiles()
+			return nil, fmt.Errorf("loading content: %w", err)
+		}
+		d.writer.last = number
+	}
+	d.writer.start(d)
+	return d, nil
+}
+
+// load needs files in rising order, because the last copy of a blob counts.
+func (d *Depot) load(number uint32) error {
+	f, err := openFile(d.dir, number, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	d.files[number] = f
+	items, err := f.readListing()
+	if err != nil {
+		// What a killed process left in the page cache must not count as synced.
+		if err := f.Sync(); err != nil {
+			return err
+		}
+		if items, err = f.salvage(); err != nil {
+			return err
+		}
+		d.list(f, items)
+	}
+	for _, it := range items {
+		d.set(it.Slot, it.entry)
+	}
+	return nil
+}
+
+// list saves a finished file's listing. Without one, the next start is only slower.
+func (d *Depot) list(f *file, items []item) {
+	if err := f.writeListing(items); err != nil {
+		d.options.Log.Warn("can't list a content file", "file", f.Name(), "error", err)
+	}
+}
+
+// set and unset need d.mu.
+func (d *Depot) set(slot Slot, e entry) {
+	d.unset(slot)
+	d.table[slot] = e
+	d.files[e.file].live += recordSize(e.size)
+}
+
+func (d *Depot) unset(slot Slot) {
+	if e, ok := d.table[slot]; ok {
+		d.files[e.file].live -= recordSize(e.size)
+		delete(d.table, slot)
+	}
+}
+
+func (d *Depot) lookup(slot Slot) (entry, bool) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	e, ok := d.table[slot]
+	return e, ok
+}
+
+// Has reports whether the blob is synced and not known to be damaged.
+func (d *Depot) Has(slot Slot) bool {
+	e, ok := d.lookup(slot)
+	return ok && !e.damaged
+}
+
+// Drop forgets a blob, unless it has been put again under another tag.
+func (d *Depot) Drop(slot Slot, tag Tag) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.table[slot].Tag == tag {
+		d.unset(slot)
+	}
+}
+
+// Each calls visit with the blobs, a page at a time and with no lock held. It
+// may miss those that are put meanwhile.
+func (d *Depot) Each(visit func([]Held)) {
+	page := make([]Held, 0, pageSize)
+	d.each(func(items []item) {
+		page = page[:0]
+		for _, it := range items {
+			page = append(page, Held{it.Slot, it.Tag})
+		}
+		visit(page)
+	})
+}
+
+// Held is one blob in the depot.
+type Held struct {
+	Slot Slot
+	Tag  Tag
+}
+
+// pageSize bounds the work done under d.mu, which searches need.
+const pageSize = 256
+
+func (d *Depot) each(visit func([]item)) {
+	page := make([]item, 0, pageSize)
+	d.mu.RLock()
+	for slot, e := range d.table {
+		if page = append(page, item{slot, e}); len(page) == pageSize {
+			d.mu.RUnlock()
+			visit(page)
+			page = page[:0]
+			d.mu.RLock()
+		}
+	}
+	d.mu.RUnlock()
+	visit(page)
+}
+
+// Stats are a depot's totals.
+type Stats struct {
+	Blobs, Files     int
+	Bytes, LiveBytes int64
+	// Failure is why the last write failed, if it did.
+	Failure error
+}
+
+// Stats returns the totals.
+func (d *Depot) Stats() Stats {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	s := Stats{Blobs: len(d.table), Files: len(d.files), Failure: d.writer.failure}
+	for _, f := range d.files {
+		s.Bytes += f.size
+		s.LiveBytes += f.live
+	}
+	return s
+}
+
+// Close waits for writes and reads in progress. Later ones fail.
+func (d *Depot) Close() {
+	d.writer.stop()
+	d.closeFiles()
+}
+
+func (d *Depot) closeFiles() {
+	d.mu.Lock()
+	files := d.files
+	d.table, d.files = map[Slot]entry{}, map[uint32]*file{}
+	d.mu.Unlock()
+	for _, f := range files {
+		f.close()
+	}
+}

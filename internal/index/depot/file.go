@@ -1,0 +1,122 @@
+package depot
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	blobsSuffix   = ".blobs"
+	listingSuffix = ".list"
+)
+
+// A file holds records. Only the newest file of the running process grows.
+type file struct {
+	*os.File
+	number uint32
+	// mapped may reach past the file's end.
+	mapped []byte
+	// readers is read-locked around each read, so that close can wait for them.
+	readers sync.RWMutex
+
+	// These belong to Depot.mu.
+	size, live int64
+	growing    bool
+	dirtySince time.Time // when compaction first saw garbage in it
+}
+
+// openFile maps the file, with room to grow to the capacity.
+func openFile(dir string, number uint32, flag, capacity int) (*file, error) {
+	handle, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("%08d%s", number, blobsSuffix)), flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{File: handle, number: number}
+	if err := f.mapAll(capacity); err != nil {
+		return nil, errors.Join(err, handle.Close())
+	}
+	return f, nil
+}
+
+func (f *file) mapAll(capacity int) error {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	f.size = info.Size()
+	if f.mapped, err = unix.Mmap(int(f.Fd()), 0, max(int(f.size), capacity, 1), unix.PROT_READ, unix.MAP_SHARED); err != nil {
+		return fmt.Errorf("mapping %s: %w", f.Name(), err)
+	}
+	// Only single chunks are read through the mapping.
+	return unix.Madvise(f.mapped, unix.MADV_RANDOM)
+}
+
+func (f *file) listingPath() string { return strings.TrimSuffix(f.Name(), blobsSuffix) + listingSuffix }
+
+// close needs the file to be out of Depot.files, so that no new reader finds it.
+func (f *file) close() {
+	f.readers.Lock()
+	defer f.readers.Unlock()
+	_ = unix.Munmap(f.mapped) // all that counts has been synced
+	_ = f.Close()
+}
+
+// remove takes the listing first, so that none outlives its file.
+func (f *file) remove() error {
+	f.close()
+	if err := os.Remove(f.listingPath()); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return os.Remove(f.Name())
+}
+
+func fileNumbers(dir string) ([]uint32, error) {
+	entries, err := os.ReadDir(dir)
+	var numbers []uint32
+	for _, e := range entries {
+		digits, ok := strings.CutSuffix(e.Name(), blobsSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 32); ok && err == nil {
+			numbers = append(numbers, uint32(number))
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// makeDir is a durable MkdirAll. The parents are synced even if they exist,
+// since whoever made them may not have.
+func makeDir(dir string) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if unix.Access(dir, unix.R_OK|unix.W_OK) != nil {
+			break // we made nothing in it or above it
+		}
+		if err := syncDir(dir); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func syncDir(dir string) error {
+	handle, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}

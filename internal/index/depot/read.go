@@ -1,0 +1,103 @@
+package depot
+
+import (
+	"errors"
+	"runtime/debug"
+
+	"larkmoor.example/picket/internal/content"
+)
+
+// acquire returns the blob's file with its readers lock held, or nil.
+func (d *Depot) acquire(slot Slot) (*file, place) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	e, ok := d.table[slot]
+	if !ok {
+		return nil, place{}
+	}
+	f := d.files[e.file]
+	f.readers.RLock()
+	return f, e.place
+}
+
+// Read returns a checked copy of a blob.
+func (d *Depot) Read(slot Slot) (content.Blob, error) {
+	raw, at, err := d.readRaw(slot)
+	if errors.Is(err, ErrAbsent) {
+		return nil, err
+	}
+	if err == nil {
+		if blob, err := content.Parse(raw); err == nil && SlotOf(blob.Key()) == slot {
+			return blob, nil
+		}
+	}
+	d.markDamaged(slot, at)
+	return nil, content.ErrDamaged
+}
+
+func (d *Depot) readRaw(slot Slot) ([]byte, place, error) {
+	f, at := d.acquire(slot)
+	if f == nil {
+		return nil, at, ErrAbsent
+	}
+	defer f.readers.RUnlock()
+	raw := make([]byte, at.size)
+	_, err := f.ReadAt(raw, int64(at.offset))
+	return raw, at, err
+}
+
+// Chunk checks one chunk of a blob in place, and lends the blob to use, which
+// must keep none of it and ask about no other chunk.
+func (d *Depot) Chunk(key content.Key, chunk int, use func(content.Blob)) error {
+	slot := SlotOf(key)
+	f, at := d.acquire(slot)
+	if f == nil {
+		return ErrAbsent
+	}
+	err := f.lend(at, key, chunk, use)
+	if errors.Is(err, content.ErrDamaged) {
+		d.markDamaged(slot, at)
+	}
+	return err
+}
+
+// lend releases the readers lock. An unreadable or truncated file shows as a memory fault.
+func (f *file) lend(at place, key content.Key, chunk int, use func(content.Blob)) (err error) {
+	defer f.readers.RUnlock()
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			if _, fault := cause.(interface{ Addr() uintptr }); !fault {
+				panic(cause)
+			}
+			err = content.ErrDamaged
+		}
+	}()
+	blob, err := content.ParseChunk(f.mapped[at.offset:][:at.size:at.size], key, chunk)
+	if err == nil {
+		use(blob)
+	}
+	return err
+}
+
+func (d *Depot) markDamaged(slot Slot, at place) {
+	d.mu.Lock()
+	e := d.table[slot]
+	news := e.place == at && !e.damaged
+	if news {
+		e.damaged = true
+		d.table[slot] = e
+	}
+	d.mu.Unlock()
+	if news {
+		d.options.Log.Warn("content is damaged", "file", at.file, "offset", at.offset, "partition", slot.Partition())
+		d.options.Damaged(slot)
+	}
+}
+
+// Name returns the id of a blob's document, unless that is damaged too.
+func (d *Depot) Name(slot Slot) (string, bool) {
+	raw, _, _ := d.readRaw(slot)
+	key, ok := content.KeyOf(raw)
+	return key.Doc, ok && SlotOf(key) == slot
+}

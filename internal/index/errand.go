@@ -1,0 +1,265 @@
+package index
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/index/depot"
+	"larkmoor.example/picket/internal/index/shard"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	errandSize = 512
+	// stagingLead is the head start that a gateway's own copy gets: it commits
+	// once a majority has synced, so the last replica often hears of content
+	// just before it has it.
+	stagingLead = 150 * time.Millisecond
+	// lostAfter is how long a want holds Progress back while no node offers it.
+	lostAfter    = 3 * time.Second
+	holdsTimeout = time.Second
+	copyTimeout  = 3 * time.Second
+	longestPause = 2 * time.Second
+)
+
+// An errand fetches some wants, and goes on until each is met or overtaken.
+type errand struct {
+	*replica
+	wanted []*want
+	// patience grows with each failed round, so that a large blob crosses a slow link in the end.
+	patience time.Duration
+	// long errands take turns, so that they can't crowd out fresh content.
+	long, lost bool
+}
+
+// sendFor needs r.mu.
+func (r *replica) sendFor(missing []*want) {
+	for _, w := range missing {
+		r.wants.add(w)
+	}
+	for wanted := range slices.Chunk(missing, errandSize) {
+		e := &errand{replica: r, wanted: wanted, patience: copyTimeout, long: wanted[0].gap}
+		r.tasks.Go(e.run)
+	}
+}
+
+// repair fetches a damaged blob again, if it is a live document's.
+func (r *replica) repair(slot depot.Slot) {
+	r.change(func() error {
+		if r.names(slot) && r.wants.all[slot] == nil {
+			r.sendFor([]*want{{slot: slot}})
+		}
+		return nil
+	})
+}
+
+// arrive makes searchable the wanted ones among blobs that are now in the depot.
+func (r *replica) arrive(slots []depot.Slot) {
+	r.change(func() error {
+		var updates []shard.Update
+		var met []depot.Slot
+		for _, slot := range slots {
+			if w := r.wants.all[slot]; w != nil && r.depot.Has(slot) {
+				if met = append(met, slot); w.update.Version != nil {
+					updates = append(updates, w.update)
+				}
+			}
+		}
+		if len(updates) > 0 {
+			for _, key := range r.shard.SetVersions(updates) {
+				met = slices.DeleteFunc(met, func(slot depot.Slot) bool { return slot == depot.SlotOf(key) })
+			}
+		}
+		for _, slot := range met {
+			r.wants.remove(slot)
+			r.wants.arrived = time.Now()
+		}
+		return nil
+	})
+}
+
+func (e *errand) run() {
+	if !e.long && !sleep(e.ctx, stagingLead) {
+		return
+	}
+	var giveUp time.Time
+	for pause := retryPause; ; pause = min(2*pause, longestPause) {
+		began := e.round()
+		if giveUp.IsZero() {
+			giveUp = began.Add(lostAfter)
+		}
+		done := false
+		if !e.change(func() error { done = e.settle(time.Now().After(giveUp)); return nil }) || done || !sleep(e.ctx, pause) {
+			return
+		}
+		e.patience = min(2*e.patience, time.Minute)
+	}
+}
+
+// settle reports whether the errand is over. It needs e.mu.
+func (e *errand) settle(overdue bool) (done bool) {
+	e.wanted = slices.DeleteFunc(e.wanted, func(w *want) bool { return !e.wants.current(w) })
+	switch {
+	case len(e.wanted) == 0 && e.lost:
+		e.wants.lost--
+	case len(e.wanted) > 0 && overdue && !e.lost:
+		e.Log.Warn("no node that answers has some committed content", "documents", len(e.wanted))
+		e.long, e.lost = true, true
+		e.wants.lost++
+		for _, w := range e.wanted {
+			e.wants.makeGap(w)
+		}
+	}
+	return len(e.wanted) == 0
+}
+
+// round asks the likely nodes, and then all the others. It returns when its turn came.
+func (e *errand) round() (began time.Time) {
+	if e.long {
+		if !take(e.ctx, e.patient) {
+			return time.Now()
+		}
+		defer func() { <-e.patient }()
+	}
+	began = time.Now()
+	slots, tag, likely := e.plan()
+	var here []depot.Slot
+	slots = slices.DeleteFunc(slots, func(slot depot.Slot) bool {
+		has := e.depot.Has(slot)
+		if has {
+			here = append(here, slot)
+		}
+		return has
+	})
+	if len(here) > 0 {
+		e.arrive(here)
+	}
+	var near, far []string
+	for _, other := range e.Cluster.Config().ByRole(cluster.Index) {
+		switch {
+		case other.Name == e.Node.Name:
+		case likely[uint32(other.Shard)]:
+			near = append(near, other.Name)
+		default:
+			far = append(far, other.Name)
+		}
+	}
+	e.gather(far, e.gather(near, slots, tag), tag)
+	return began
+}
+
+// plan returns what is still wanted and the shards that should have it. The tag
+// has the present epoch, which can close only after the content's commit.
+func (e *errand) plan() (slots []depot.Slot, tag depot.Tag, likely map[uint32]bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	likely = map[uint32]bool{uint32(e.Node.Shard): true}
+	for _, w := range e.wanted {
+		if e.wants.current(w) {
+			slots = append(slots, w.slot)
+			likely[e.placement.Owner[w.slot.Partition()]] = true
+			if w.update.Version != nil {
+				likely[w.update.Version.Shard] = true
+			}
+		}
+	}
+	return slots, depot.Tag{History: e.versions.at.History, Epoch: e.epoch}, likely
+}
+
+// gather copies from whichever nodes answer first, so that a paused one costs
+// nothing. It returns what is still missing.
+func (e *errand) gather(names []string, slots []depot.Slot, tag depot.Tag) (missing []depot.Slot) {
+	if len(slots) == 0 {
+		return nil
+	}
+	missing = slices.Clone(slots)
+	answers := e.askHolds(names, &wire.HoldsRequest{Slots: toWire(slots)}, holdsTimeout)
+	for range names {
+		var offered []depot.Slot
+		answer := <-answers
+		for i, held := range answer.held {
+			if held && !e.depot.Has(slots[i]) {
+				offered = append(offered, slots[i])
+			}
+		}
+		e.copyFrom(answer.name, offered, tag)
+		if missing = slices.DeleteFunc(missing, e.depot.Has); len(missing) == 0 || e.ctx.Err() != nil {
+			return nil
+		}
+	}
+	return missing
+}
+
+func (e *errand) copyFrom(name string, slots []depot.Slot, tag depot.Tag) {
+	if len(slots) > 0 && !e.long {
+		if !take(e.ctx, e.urgent) {
+			return
+		}
+		defer func() { <-e.urgent }()
+	}
+	for len(slots) > 0 {
+		var resp wire.FetchResponse
+		ctx, cancel := context.WithTimeout(e.ctx, e.patience)
+		err := e.peer(name).Call(ctx, wire.MethodCopy, &wire.CopyRequest{Slots: toWire(slots)}, &resp)
+		cancel()
+		if err != nil || len(resp.Items) == 0 || len(resp.Items) > len(slots) {
+			return
+		}
+		var blobs []content.Blob
+		for i, item := range resp.Items {
+			if blob, err := content.Parse(item); err == nil && depot.SlotOf(blob.Key()) == slots[i] {
+				blobs = append(blobs, blob)
+			}
+		}
+		if e.depot.Put(tag, blobs) != nil {
+			return // the depot's Stats say why
+		}
+		e.metrics.fetched.Add(float64(len(blobs)))
+		e.arrive(slots[:len(resp.Items)])
+		slots = slots[len(resp.Items):]
+	}
+}
+
+// holdings is one node's answer. held is nil if it gave none.
+type holdings struct {
+	name string
+	held []bool
+}
+
+// askHolds sends one answer for each name, in the order that they come.
+func (n *node) askHolds(names []string, req *wire.HoldsRequest, timeout time.Duration) <-chan holdings {
+	answers := make(chan holdings, len(names))
+	body, _ := req.MarshalVT() // it never fails
+	for _, name := range names {
+		n.peer(name).Go(wire.MethodHolds, body, timeout, func(reply []byte, err error) {
+			var resp wire.HoldsResponse
+			if err != nil || resp.UnmarshalVT(reply) != nil || len(resp.Held) != len(req.Slots) {
+				resp.Held = nil
+			}
+			answers <- holdings{name, resp.Held}
+		})
+	}
+	return answers
+}
+
+func toWire(slots []depot.Slot) []*wire.Slot {
+	encoded := make([]*wire.Slot, len(slots))
+	for i, slot := range slots {
+		encoded[i] = &wire.Slot{Document: slot.Doc, Content: slot.ID}
+	}
+	return encoded
+}
+
+func fromWire(slot *wire.Slot) depot.Slot { return depot.Slot{Doc: slot.Document, ID: slot.Content} }
+
+func take(ctx context.Context, tokens chan<- struct{}) bool {
+	select {
+	case tokens <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,163 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"larkmoor.example/picket/internal/index/depot"
+	"larkmoor.example/picket/internal/index/shard"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	followWait   = time.Second
+	storeTimeout = 5 * time.Second
+	// followEvery makes a busy store answer each node once for many writes.
+	followEvery = 20 * time.Millisecond
+)
+
+// A feed is one store's log. Its changing fields belong to replica.mu.
+type feed struct {
+	name  string
+	store Store
+	// apply takes ops of one revision, or of a load if that is 0. The feed then calls flush.
+	apply func(ops []*wire.Op, revision uint64) error
+	// at is replaced, never changed.
+	at    *wire.Point
+	heard time.Time
+}
+
+func (r *replica) follow(f *feed) {
+	for going := true; going; {
+		began := time.Now()
+		r.mu.Lock()
+		req := &wire.FollowRequest{After: f.at, Buckets: r.subscribed, WaitMs: uint32(followWait.Milliseconds())}
+		r.mu.Unlock()
+		ctx, cancel := context.WithTimeout(r.ctx, storeTimeout)
+		batch, err := f.store.Follow(ctx, req)
+		cancel()
+		if err != nil {
+			going = sleep(r.ctx, retryPause)
+			continue
+		}
+		going = r.change(func() error { return r.advance(f, req, batch) }) && sleep(r.ctx, followEvery-time.Since(began))
+	}
+}
+
+// advance applies a batch, and sets aside the ops of buckets that are still loading.
+func (r *replica) advance(f *feed, req *wire.FollowRequest, batch *wire.Batch) error {
+	if batch.Gone || batch.History != f.at.History {
+		return fmt.Errorf("%w: the %s store's", errStartOver, f.name)
+	}
+	f.heard = time.Now()
+	if !bytes.Equal(req.Buckets, r.subscribed) || batch.Through <= f.at.Revision {
+		return nil
+	}
+	for _, change := range batch.Changes {
+		ops := change.Ops[:0:0]
+		for _, op := range change.Ops {
+			if l := r.loadOf(record.BucketOf(op.Key)); l != nil {
+				l.backlog[f] = append(l.backlog[f], revised{op, change.Revision})
+			} else {
+				ops = append(ops, op)
+			}
+		}
+		if err := f.apply(ops, change.Revision); err != nil {
+			return err
+		}
+	}
+	r.flush()
+	f.at = &wire.Point{History: batch.History, Revision: batch.Through}
+	return nil
+}
+
+func (r *replica) applyRules(ops []*wire.Op, _ uint64) error {
+	facts := make([]*wire.Op, 0, len(ops))
+	for _, op := range ops {
+		if record.BucketOf(op.Key).HoldsFacts() {
+			facts = append(facts, op)
+		}
+	}
+	if len(facts) == 0 {
+		return nil
+	}
+	return r.shard.ApplyRules(facts)
+}
+
+func (r *replica) applyVersions(ops []*wire.Op, revision uint64) error {
+	for _, op := range ops {
+		var err error
+		switch {
+		case record.BucketOf(op.Key) < record.Partitions:
+			err = r.applyVersion(op, revision)
+		case bytes.Equal(op.Key, record.EpochKey):
+			r.epoch = record.ParseEpoch(op.Value)
+		case bytes.Equal(op.Key, record.PlacementKey):
+			r.placement, err = record.ParsePlacement(op.Value)
+		}
+		if err != nil {
+			return fmt.Errorf("the version store's record %q: %w", op.Key, err)
+		}
+	}
+	return nil
+}
+
+// applyVersion notes what a document now is. The next flush tells the shard.
+func (r *replica) applyVersion(op *wire.Op, revision uint64) error {
+	version := &wire.Version{}
+	if err := version.UnmarshalVT(op.Value); err != nil {
+		return err
+	}
+	name := string(record.Name(op.Key))
+	slot := depot.Slot{Doc: record.Hash(name), ID: version.Content}
+	p := &r.partitions[slot.Partition()]
+	w := &want{slot: slot, update: shard.Update{Doc: name}, revision: revision, gap: revision == 0}
+	if old, ok := r.documents[slot.Doc]; ok {
+		p.digest -= old.digest
+		delete(r.documents, slot.Doc)
+		// The same content has been wanted since the earlier revision.
+		if earlier := r.wants.remove(depot.Slot{Doc: slot.Doc, ID: old.content}); earlier != nil && earlier.slot == slot {
+			w.revision, w.gap = earlier.revision, earlier.gap || earlier.revision == 0
+		}
+	}
+	if !op.Deleted && !version.Retracted {
+		w.update.Version = version
+		doc := document{content: slot.ID, digest: xxh3.HashSeed(op.Value, slot.Doc)}
+		p.digest += doc.digest
+		r.documents[slot.Doc] = doc
+	}
+	r.wants.note(w)
+	return nil
+}
+
+// flush gives the shard the documents that have been noted, and sends for the content that is missing.
+func (r *replica) flush() {
+	noted := r.wants.takeNoted()
+	if len(noted) == 0 {
+		return
+	}
+	updates := make([]shard.Update, len(noted))
+	var missing []*want
+	for i, w := range noted {
+		updates[i] = w.update
+		if w.update.Version != nil && !r.depot.Has(w.slot) {
+			updates[i].Version = nil // the old version goes at once
+			missing = append(missing, w)
+		}
+	}
+	unreadable := map[depot.Slot]bool{}
+	for _, key := range r.shard.SetVersions(updates) {
+		unreadable[depot.SlotOf(key)] = true
+	}
+	for _, w := range noted {
+		if unreadable[w.slot] {
+			missing = append(missing, w)
+		}
+	}
+	r.sendFor(missing)
+}

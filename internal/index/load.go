@@ -1,0 +1,246 @@
+package index
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	// leaveAfter is how long a former owner goes on searching a partition, for
+	// the sake of searches that began under the old placement.
+	leaveAfter = 10 * time.Second
+	// stallAfter is how long a starting replica waits for content that doesn't come.
+	stallAfter = 3 * time.Second
+	// loadSlice is how many ops a load applies before it lets the feeds in.
+	loadSlice = 2048
+	// scanTimeout bounds the wait for one page.
+	scanTimeout = 30 * time.Second
+)
+
+// A load brings in buckets that the replica hasn't been following. The feeds
+// never stop for it: they keep those buckets' ops in its backlog.
+type load struct {
+	buckets record.Set
+	backlog map[*feed][]revised
+}
+
+type revised struct {
+	op       *wire.Op
+	revision uint64
+}
+
+func (r *replica) loadOf(b record.Bucket) *load {
+	switch {
+	case b < record.Partitions:
+		return r.partitions[b].loading
+	case b == record.Folders:
+		return r.folders
+	}
+	return nil
+}
+
+// assigned reports whether this node's shard owns the partition, or is about to.
+func (r *replica) assigned(b record.Bucket) bool {
+	me, placement := uint32(r.Node.Shard), r.placement
+	return placement != nil && (placement.Owner[b] == me || len(placement.Next) > 0 && placement.Next[b] == me)
+}
+
+// reconcile begins loading the partitions that the placement gives this shard,
+// and forgets those that it gave up a while ago. It needs r.mu.
+func (r *replica) reconcile() {
+	if r.placement == nil {
+		return
+	}
+	var gained, lost []record.Bucket
+	now := time.Now()
+	for b := range record.Bucket(record.Partitions) {
+		switch p := &r.partitions[b]; {
+		case r.assigned(b):
+			if p.leaving = (time.Time{}); p.off() {
+				gained = append(gained, b)
+			}
+		case !p.live:
+		case p.leaving.IsZero():
+			p.leaving = now.Add(leaveAfter)
+		case now.After(p.leaving):
+			lost = append(lost, b)
+		}
+	}
+	if !r.subscribed.Has(record.Folders) {
+		gained = append(gained, record.Folders)
+	}
+	if len(lost) > 0 {
+		r.forget(lost)
+	}
+	if len(gained) > 0 {
+		r.beginLoad(gained)
+	}
+}
+
+func (r *replica) resubscribe() {
+	r.subscribed = record.NewSet(record.Control, record.Folders)
+	for b := range record.Bucket(record.Partitions) {
+		if !r.partitions[b].off() {
+			r.subscribed.Add(b)
+		}
+	}
+}
+
+func (r *replica) forget(buckets []record.Bucket) {
+	r.Log.Info("forgetting partitions", "count", len(buckets), "generation", r.placement.Generation)
+	set := record.NewSet(buckets...)
+	for hash := range r.documents {
+		if set.Has(record.Bucket(hash % record.Partitions)) {
+			delete(r.documents, hash)
+		}
+	}
+	for slot := range r.wants.all {
+		if set.Has(slot.Partition()) {
+			r.wants.remove(slot)
+		}
+	}
+	for _, b := range buckets {
+		r.partitions[b] = partition{}
+	}
+	r.resubscribe()
+	// First the view, so that a search that misses the rows sees that it must begin again.
+	r.forgotten++
+	r.publish()
+	r.shard.Forget(set)
+}
+
+func (r *replica) beginLoad(buckets []record.Bucket) {
+	l := &load{buckets: record.NewSet(buckets...), backlog: map[*feed][]revised{}}
+	for _, b := range buckets {
+		if b == record.Folders {
+			r.folders = l
+		} else {
+			r.partitions[b].loading = l
+		}
+	}
+	r.resubscribe()
+	r.tasks.Go(func() { r.load(l) })
+}
+
+// load takes the rules first, so that the shard can lay rows out by them.
+func (r *replica) load(l *load) {
+	began := time.Now()
+	scanned := map[*feed]uint64{}
+	for _, f := range []*feed{&r.permissions, &r.versions} {
+		ops, revision, ok := r.scan(f, l.buckets)
+		if !ok || !r.await(f, revision) {
+			return
+		}
+		scanned[f] = revision
+		for slice := range slices.Chunk(ops, loadSlice) {
+			if !r.change(func() error { return r.applyLoaded(f, slice) }) {
+				return
+			}
+			clear(slice)
+		}
+	}
+	if r.change(func() error { return r.endLoad(l, scanned) }) && l.buckets.Has(record.Folders) {
+		r.beginServing()
+		r.tasks.Go(func() { r.scrub(r.ctx) })
+	}
+	r.Log.Info("loaded partitions", "took", time.Since(began).Round(time.Millisecond))
+}
+
+func (r *replica) applyLoaded(f *feed, ops []*wire.Op) error {
+	defer r.flush()
+	return f.apply(ops, 0)
+}
+
+// endLoad replays what the feeds have seen since the scans, and hands the buckets to them.
+func (r *replica) endLoad(l *load, scanned map[*feed]uint64) error {
+	for _, f := range []*feed{&r.permissions, &r.versions} {
+		var ops []*wire.Op
+		for _, later := range l.backlog[f] {
+			if later.revision > scanned[f] {
+				ops = append(ops, later.op)
+			}
+		}
+		if err := r.applyLoaded(f, ops); err != nil {
+			return err
+		}
+	}
+	for b := range r.partitions {
+		if p := &r.partitions[b]; p.loading == l {
+			p.loading, p.live = nil, true
+		}
+	}
+	if r.folders == l {
+		r.folders = nil
+		r.shard.Settle()
+	}
+	return nil
+}
+
+// scan reads the buckets whole, no earlier than the backlog begins. Nothing is
+// applied before the last page is in, so a failure leaves nothing to undo.
+func (r *replica) scan(f *feed, buckets record.Set) (ops []*wire.Op, revision uint64, ok bool) {
+	r.mu.Lock()
+	from := f.at
+	r.mu.Unlock()
+	for {
+		ops = nil
+		ctx, cancel := context.WithCancel(r.ctx)
+		stalled := time.AfterFunc(scanTimeout, cancel)
+		position, err := f.store.Scan(ctx, &wire.ScanRequest{Buckets: buckets, AtLeast: from.Revision}, func(_ *wire.Position, page []*wire.Op) error {
+			stalled.Reset(scanTimeout)
+			ops = append(ops, page...)
+			return nil
+		})
+		stalled.Stop()
+		cancel()
+		if err == nil {
+			if position.GetPoint().GetHistory() != from.History {
+				r.fail(fmt.Errorf("%w: the %s store's", errStartOver, f.name))
+			}
+			return ops, position.GetPoint().GetRevision(), r.ctx.Err() == nil
+		}
+		if !sleep(r.ctx, retryPause) {
+			return nil, 0, false
+		}
+		r.Log.Warn("scanning again", "store", f.name, "error", err)
+	}
+}
+
+// await waits for a feed to reach a revision.
+func (r *replica) await(f *feed, revision uint64) bool {
+	for {
+		r.mu.Lock()
+		reached, changed := f.at.Revision >= revision, r.view.Load().changed
+		r.mu.Unlock()
+		if reached {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-r.ctx.Done():
+			return false
+		}
+	}
+}
+
+// beginServing waits for the first load's content for as long as some keeps arriving.
+func (r *replica) beginServing() {
+	since := time.Now()
+	for serving := false; !serving; {
+		if !r.change(func() error {
+			if r.wants.arrived.After(since) {
+				since = r.wants.arrived
+			}
+			serving = r.wants.gapCount == 0 || time.Since(since) > stallAfter
+			r.serving = serving
+			return nil
+		}) || !serving && !sleep(r.ctx, followEvery) {
+			return
+		}
+	}
+}

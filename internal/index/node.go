@@ -1,0 +1,149 @@
+// Package index is an index node: it keeps content durable, follows both stores
+// into a shard that it searches, and fetches the content that it lacks.
+//
+// Nothing here decides what a user may see. A stale or wrong node costs
+// results, and says so in its Progress; the gateway's recheck keeps it from leaking.
+package index
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/index/depot"
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Store is what an index node needs of a store.Client.
+type Store interface {
+	Latest(context.Context) (*wire.Point, error)
+	Follow(context.Context, *wire.FollowRequest) (*wire.Batch, error)
+	Scan(context.Context, *wire.ScanRequest, func(*wire.Position, []*wire.Op) error) (*wire.Position, error)
+	Get(context.Context, *wire.GetRequest) (*wire.GetResponse, error)
+}
+
+// Config is what a node runs with.
+type Config struct {
+	Node    cluster.Node
+	Cluster *cluster.Live
+	Server  *transport.Server
+	// Dial is called once for each index node that this one talks to.
+	Dial                  func(name string) *transport.Peer
+	Permissions, Versions Store
+	Log                   *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+const (
+	retryPause = 100 * time.Millisecond
+	// The scrub reads 16 MiB a second, and rests between passes.
+	scrubPause = time.Second / 16
+	scrubRest  = time.Hour
+)
+
+// A node is the part that lasts as long as the process.
+type node struct {
+	Config
+	depot   *depot.Depot
+	metrics *metrics
+	// view is never nil.
+	view atomic.Pointer[view]
+	// staging counts the bytes of the calls that wait for the disk.
+	staging atomic.Int64
+	// strays counts the blobs of other histories, as of the last sweep.
+	strays atomic.Int64
+
+	peersMu sync.Mutex
+	peers   map[string]*transport.Peer
+}
+
+// Run registers the node's handlers and serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	n := &node{Config: config, peers: map[string]*transport.Peer{}}
+	n.setView(&view{problem: "starting"})
+	var err error
+	n.depot, err = depot.Open(filepath.Join(n.Node.DataDir, "content"), depot.Options{Damaged: n.damaged, Log: n.Log})
+	if err != nil {
+		return err
+	}
+	defer n.depot.Close()
+	n.metrics = newMetrics(n)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	n.serveSearches(ctx, &tasks)
+	n.serveContent()
+	n.Server.Handle(wire.MethodProgress, transport.Handler(n.progress))
+	n.Server.Handle(wire.MethodStatus, transport.Handler(n.status))
+
+	for {
+		err := n.runReplica(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if !errors.Is(err, errStartOver) {
+			return err
+		}
+		n.Log.Warn("loading the shard again", "cause", err)
+		sleep(ctx, retryPause)
+	}
+}
+
+func (n *node) peer(name string) *transport.Peer {
+	n.peersMu.Lock()
+	defer n.peersMu.Unlock()
+	if n.peers[name] == nil {
+		n.peers[name] = n.Dial(name)
+	}
+	return n.peers[name]
+}
+
+// damaged has a blob fetched again, if the shard needs it. It may be called
+// from inside the shard, with the replica's lock held.
+func (n *node) damaged(slot depot.Slot) {
+	n.metrics.damaged.Inc()
+	if r := n.view.Load().replica; r != nil {
+		go r.repair(slot)
+	}
+}
+
+func (n *node) scrub(ctx context.Context) {
+	pause := func() error {
+		sleep(ctx, scrubPause)
+		return ctx.Err()
+	}
+	for n.depot.Scrub(pause) == nil && sleep(ctx, scrubRest) {
+		continue
+	}
+}
+
+// source lets the shard read content.
+type source struct{ depot *depot.Depot }
+
+func (s source) Read(key content.Key) (content.Blob, error) { return s.depot.Read(depot.SlotOf(key)) }
+
+func (s source) Vector(key content.Key, chunk uint32, into *[64]float32) (ok bool) {
+	err := s.depot.Chunk(key, int(chunk), func(blob content.Blob) { ok = blob.Vector(int(chunk), into) })
+	return ok && err == nil
+}
+
+// sleep reports whether it slept in full.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

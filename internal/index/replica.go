@@ -1,0 +1,150 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"larkmoor.example/picket/internal/index/depot"
+	"larkmoor.example/picket/internal/index/shard"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// errStartOver ends a replica whose state can't be brought up to date by following.
+var errStartOver = errors.New("a store's history is another, or no longer kept")
+
+// A replica is the shard and all that is known about it, under one history of
+// each store. When either history goes, so does the replica.
+type replica struct {
+	*node
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+	tasks sync.WaitGroup
+	shard *shard.Shard
+	// Tokens for copying fresh content, and for long errands.
+	urgent, patient chan struct{}
+
+	// mu orders all changes to the shard. Searches never take it: they read the view.
+	mu                    sync.Mutex
+	permissions, versions feed
+	subscribed            record.Set // replaced, never changed
+	placement             *wire.Placement
+	epoch                 uint64
+	partitions            [record.Partitions]partition
+	// folders is the load that the folder bucket waits for.
+	folders *load
+	// documents holds each live document of the partitions that aren't off, by its hash.
+	documents map[uint64]document
+	wants     wants
+	// serving is set once the first load is over.
+	serving bool
+	// forgotten counts the times that partitions were forgotten.
+	forgotten int
+}
+
+type document struct{ content, digest uint64 }
+
+type partition struct {
+	// A partition is off, loading or live.
+	loading *load
+	live    bool
+	// leaving is when a partition that has been given up is forgotten.
+	leaving time.Time
+	digest  uint64
+}
+
+func (p *partition) off() bool { return !p.live && p.loading == nil }
+
+// runReplica returns when ctx ends or the replica must start over.
+func (n *node) runReplica(ctx context.Context) error {
+	s, err := shard.Open(filepath.Join(n.Node.DataDir, "segments"), source{n.depot}, n.Log)
+	if err != nil {
+		return fmt.Errorf("opening the shard: %w", err)
+	}
+	r := &replica{
+		node: n, shard: s, urgent: make(chan struct{}, 4), patient: make(chan struct{}, 4),
+		subscribed: record.NewSet(record.Control), documents: map[uint64]document{}, wants: newWants(),
+	}
+	r.permissions = feed{name: "permission", store: n.Permissions, apply: r.applyRules}
+	r.versions = feed{name: "version", store: n.Versions, apply: r.applyVersions}
+	r.ctx, r.fail = context.WithCancelCause(ctx)
+	defer r.close()
+	if r.begin() {
+		r.tasks.Go(func() { r.follow(&r.permissions) })
+		r.tasks.Go(func() { r.follow(&r.versions) })
+		r.tasks.Go(r.reclaim)
+	}
+	<-r.ctx.Done()
+	return context.Cause(r.ctx)
+}
+
+// begin takes the fences that the feeds start from. Whatever is loaded later is
+// no older, so a replica never serves what it held before its start.
+func (r *replica) begin() bool {
+	var control *wire.GetResponse
+	for {
+		var err error
+		if r.permissions.at, control, err = r.fences(); err == nil {
+			break
+		}
+		r.setView(&view{problem: err.Error()})
+		if !sleep(r.ctx, retryPause) {
+			return false
+		}
+	}
+	r.versions.at = control.GetPosition().GetPoint()
+	r.permissions.heard, r.versions.heard = time.Now(), time.Now()
+	return r.change(func() error { return r.applyVersions(control.Ops, 0) })
+}
+
+func (r *replica) fences() (permissions *wire.Point, control *wire.GetResponse, err error) {
+	ctx, cancel := context.WithTimeout(r.ctx, storeTimeout)
+	defer cancel()
+	if permissions, err = r.Permissions.Latest(ctx); err != nil {
+		return nil, nil, fmt.Errorf("waiting for a majority of the permission store: %w", err)
+	}
+	versions, err := r.Versions.Latest(ctx)
+	if err == nil {
+		control, err = r.Versions.Get(ctx, &wire.GetRequest{Keys: [][]byte{record.PlacementKey, record.EpochKey}, AtLeast: versions.Revision})
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("waiting for a majority of the version store: %w", err)
+	}
+	return permissions, control, nil
+}
+
+// change runs edit under the lock and publishes the outcome. An error ends the
+// replica. It reports whether the replica goes on.
+func (r *replica) change(edit func() error) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() != nil {
+		return false
+	}
+	if err := edit(); err != nil {
+		r.fail(err)
+		return false
+	}
+	r.reconcile()
+	r.publish()
+	return true
+}
+
+// close needs r.ctx to have ended, after which no change begins.
+func (r *replica) close() {
+	r.mu.Lock()
+	r.setView(&view{problem: "loading the shard again"})
+	r.mu.Unlock()
+	r.tasks.Wait()
+	r.shard.Close()
+}
+
+// names reports whether the slot is a live document's content. It needs r.mu.
+func (r *replica) names(slot depot.Slot) bool {
+	doc, ok := r.documents[slot.Doc]
+	return ok && doc.content == slot.ID
+}

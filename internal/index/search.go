@@ -1,0 +1,139 @@
+package index
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/internal/index/shard"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	queueSize = 2048
+	// longestWait is the wait beyond which another replica will answer sooner.
+	longestWait = 250 * time.Millisecond
+	// inlinePassage is the largest passage that comes with a candidate.
+	inlinePassage = 8 << 10
+	maxPassage    = math.MaxInt32
+)
+
+type call struct {
+	body    []byte
+	reply   transport.Reply
+	arrived time.Time
+}
+
+// A pool runs searches on a fixed number of goroutines, whose stacks and buffers stay warm.
+type pool struct {
+	*node
+	queue   chan call
+	workers int
+	// cost is a moving mean of the time that a search takes, in nanoseconds.
+	cost     atomic.Int64
+	overload error
+}
+
+func (n *node) serveSearches(ctx context.Context, tasks *sync.WaitGroup) {
+	p := &pool{
+		node: n, queue: make(chan call, queueSize), workers: 2 * runtime.GOMAXPROCS(0),
+		overload: refusal.New(connect.CodeResourceExhausted, refusal.Overload, "%s has too many searches waiting", n.Node.Name),
+	}
+	for range p.workers {
+		tasks.Go(func() { p.work(ctx) })
+	}
+	n.Server.HandleInline(wire.MethodSearch, p.admit)
+}
+
+func (p *pool) admit(_ context.Context, body []byte, reply transport.Reply) {
+	if time.Duration(int64(len(p.queue))*p.cost.Load()/int64(p.workers)) <= longestWait {
+		select {
+		case p.queue <- call{body, reply, time.Now()}:
+			return
+		default:
+		}
+	}
+	p.metrics.shed.Inc()
+	reply(nil, p.overload)
+}
+
+func (p *pool) work(ctx context.Context) {
+	w := worker{node: p.node}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case c := <-p.queue:
+			began := time.Now()
+			c.reply(w.search(c.body))
+			ended := time.Now()
+			// One search that was paused must not look like a slow node.
+			cost := p.cost.Load()
+			p.cost.Store(cost + (int64(min(ended.Sub(began), longestWait))-cost)/32)
+			p.metrics.searches.Observe(ended.Sub(c.arrived).Seconds())
+		}
+	}
+}
+
+// A worker's buffers are reused by its next search.
+type worker struct {
+	*node
+	candidates      []wire.Candidate
+	pointers        []*wire.Candidate
+	passages, reply []byte
+}
+
+func (w *worker) search(body []byte) ([]byte, error) {
+	var req wire.ShardSearchRequest
+	if err := req.UnmarshalVT(body); err != nil || len(req.Vector) != 64 {
+		return nil, refusal.Invalid("malformed search")
+	}
+	hits, progress := w.find(&req)
+	if progress == nil {
+		return nil, refusal.Unavailable(refusal.CatchingUp, "%s is catching up", w.Node.Name)
+	}
+	resp := wire.ShardSearchResponse{Candidates: w.describe(hits, int(req.Passages)), Progress: progress}
+	size := resp.SizeVT()
+	if cap(w.reply) < size {
+		w.reply = make([]byte, 2*size)
+	}
+	_, err := resp.MarshalToSizedBufferVT(w.reply[:size])
+	return w.reply[:size], err
+}
+
+// find returns hits that are as complete as the progress says, or no progress.
+func (w *worker) find(req *wire.ShardSearchRequest) ([]shard.Hit, *wire.Progress) {
+	for before := w.view.Load(); before.serving; {
+		hits := before.replica.shard.Search(req)
+		after := w.view.Load()
+		if after.replica == before.replica && after.forgotten == before.forgotten {
+			return hits, before.progress
+		}
+		before = after
+	}
+	return nil, nil
+}
+
+func (w *worker) describe(hits []shard.Hit, passages int) []*wire.Candidate {
+	if len(w.candidates) < len(hits) {
+		w.candidates = make([]wire.Candidate, len(hits))
+	}
+	w.pointers, w.passages = w.pointers[:0], w.passages[:0]
+	for i, hit := range hits {
+		start := len(w.passages)
+		if i < passages && start < replyLimit {
+			w.passages = w.appendPassage(w.passages, hit.Key, hit.Chunk, inlinePassage)
+		}
+		c := &w.candidates[i]
+		c.Document, c.Content, c.Chunk, c.Score, c.Passage = hit.Key.Doc, hit.Key.ID, hit.Chunk, hit.Score, w.passages[start:]
+		w.pointers = append(w.pointers, c)
+	}
+	return w.pointers
+}

@@ -1,0 +1,159 @@
+package index
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"larkmoor.example/picket/internal/index/shard"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// silenceAfter is how long a store may go unheard before that is a problem.
+const silenceAfter = 5 * time.Second
+
+// A view is the replica as of its last change, for those who must not wait for the next.
+type view struct {
+	// replica is nil between replicas.
+	replica *replica
+	// changed is closed when the view is replaced.
+	changed chan struct{}
+
+	serving   bool
+	forgotten int
+	// progress is nil unless serving.
+	progress  *wire.Progress
+	placement *wire.Placement
+	// applied is the version log's position, which may be ahead of progress.
+	applied *wire.Point
+	// whole says that every partition of this shard is covered.
+	whole   bool
+	problem string
+	missing int
+	digest  uint64
+	// heard is when each store last answered, and stuck since when content has held progress back.
+	permissionsHeard, versionsHeard, stuck time.Time
+}
+
+// setView has one caller at a time: the holder of the replica's lock, or Run between replicas.
+func (n *node) setView(v *view) {
+	v.changed = make(chan struct{})
+	if old := n.view.Swap(v); old != nil {
+		close(old.changed)
+	}
+}
+
+// publish needs r.mu.
+func (r *replica) publish() {
+	v := &view{
+		replica: r, serving: r.serving, forgotten: r.forgotten, placement: r.placement, applied: r.versions.at, missing: len(r.wants.all),
+		permissionsHeard: r.permissions.heard, versionsHeard: r.versions.heard,
+	}
+	covers, uncovered := record.NewSet(), 0
+	for b := range record.Bucket(record.Partitions) {
+		p := &r.partitions[b]
+		if p.live && r.wants.gaps[b] == 0 {
+			covers.Add(b)
+		}
+		if r.assigned(b) {
+			v.digest += p.digest
+			if !covers.Has(b) {
+				uncovered++
+			}
+		}
+	}
+	v.whole, v.problem = r.serving && uncovered == 0, r.problem(uncovered)
+	if r.serving {
+		v.progress = &wire.Progress{
+			Permissions: r.permissions.at.Revision, PermissionsHistory: r.permissions.at.History,
+			VersionsHistory: r.versions.at.History, Covers: covers,
+		}
+		v.progress.Versions, v.stuck = r.wants.searchable(r.versions.at.Revision)
+	}
+	r.setView(v)
+}
+
+func (r *replica) problem(uncovered int) string {
+	switch {
+	case r.placement == nil:
+		return "waiting for a gateway to write the first placement"
+	case r.wants.lost > 0:
+		return fmt.Sprintf("%d partitions are incomplete, for no index node that answers has all the content of %d documents: "+
+			"bring back the index nodes that are down, or put those documents again", uncovered, len(r.wants.all))
+	case r.wants.gapCount > 0:
+		return fmt.Sprintf("copying the content of %d documents from other index nodes", r.wants.gapCount)
+	case uncovered > 0 || !r.serving:
+		return fmt.Sprintf("loading %d partitions", uncovered)
+	}
+	return ""
+}
+
+// progress answers with nothing covered while the node isn't serving.
+func (n *node) progress(ctx context.Context, req *wire.ProgressRequest) (*wire.Progress, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(req.WaitMs)*time.Millisecond)
+	defer cancel()
+	for {
+		v := n.view.Load()
+		if v.serving && (ctx.Err() != nil || v.progress.Permissions >= req.Permissions && v.progress.Versions >= req.Versions) {
+			return v.progress, nil
+		}
+		if ctx.Err() != nil {
+			return &wire.Progress{}, nil
+		}
+		select {
+		case <-v.changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *node) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
+	v := n.view.Load()
+	stats := v.stats()
+	return &wire.NodeStatus{
+		Ready: v.whole, Problem: n.problem(v), Clock: time.Now().UnixMicro(),
+		Permissions: v.progress.GetPermissions(), Versions: v.progress.GetVersions(),
+		Documents: uint64(stats.Documents), Chunks: uint64(stats.Rows), Merging: stats.Merging,
+		Digest: v.digest, MissingContent: uint64(v.missing),
+	}, nil
+}
+
+func (v *view) stats() (stats shard.Stats) {
+	if v.replica != nil {
+		stats = v.replica.shard.Stats()
+	}
+	return stats
+}
+
+// problem names the worst thing that is wrong.
+func (n *node) problem(v *view) string {
+	if err := n.depot.Stats().Failure; err != nil {
+		return fmt.Sprintf("can't store content (%v): free some space or replace the disk", err)
+	}
+	if v.replica != nil {
+		if silence := time.Since(v.versionsHeard); silence > silenceAfter {
+			return fmt.Sprintf("has not heard from the version store for %v, so new documents are late", silence.Round(time.Second))
+		}
+		if silence := time.Since(v.permissionsHeard); silence > silenceAfter {
+			return fmt.Sprintf("has not heard from the permission store for %v, so new grants are late", silence.Round(time.Second))
+		}
+	}
+	if strays := n.strays.Load(); v.problem == "" && strays > 0 {
+		return fmt.Sprintf("keeps %d documents of an earlier history of the version store: "+
+			"if they aren't needed, remove its data directory while its shard's other replicas are ready", strays)
+	}
+	return v.problem
+}
+
+// lag is roughly how stale the node's hints may be.
+func (v *view) lag() time.Duration {
+	if v.replica == nil {
+		return 0
+	}
+	lag := max(0, time.Since(v.permissionsHeard)-followWait, time.Since(v.versionsHeard)-followWait)
+	if !v.stuck.IsZero() {
+		lag = max(lag, time.Since(v.stuck))
+	}
+	return lag
+}
