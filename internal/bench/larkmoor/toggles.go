@@ -13,7 +13,7 @@ const (
 	DocBlocked
 )
 
-// A Relationship's object is a group, folder or document, as its relation says.
+// A Relationship has a group, folder or document as its object, as its relation says.
 type Relationship struct {
 	Relation Relation
 	Object   uint32

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"larkmoor.example/picket/internal/bench"
+	"larkmoor.example/picket/internal/bench/larkmoor"
+	"larkmoor.example/picket/internal/cluster"
+)
+
+func init() { register(benchCommand) }
+
+type benchFlags struct {
+	corpus  larkmoor.Config
+	shape   cluster.Options
+	load    bench.LoadOptions
+	options bench.Options
+
+	dir, data, vectors, protocol, part, jsonFile, timelineFile string
+	skipLoad, loadOnly                                         bool
+}
+
+func benchCommand() *cobra.Command {
+	b := benchFlags{options: bench.DefaultOptions()}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Load a generated insurer, search it under churn, and check every answer",
+		Long: `Loads a generated insurer, searches it open loop while permissions and documents
+change, checks every answer, and prints latency and recall for each kind of user.
+It exits with 1 if any answer broke a promise.
+
+Without --dir it runs a temporary cluster of its own. With --dir it writes its
+corpus into that cluster for good, so use one that holds nothing else.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return b.run(cmd) },
+	}
+	f, o := command.Flags(), &b.options
+	f.SortFlags = false
+	f.IntVar(&b.corpus.Chunks, "chunks", 100_000, "size of the corpus; the full size is 150000000")
+	f.StringVar(&b.vectors, "vectors", "clustered", "clustered or uniform")
+	f.Uint64Var(&b.corpus.Seed, "seed", 1, "chooses the corpus")
+
+	f.StringVar(&b.dir, "dir", "", "directory of a running cluster, local or remote")
+	f.IntVar(&b.shape.Shards, "shards", 2, "shards of the temporary cluster")
+	f.IntVar(&b.shape.Replicas, "replicas", 1, "replicas of each of its shards")
+	f.IntVar(&b.shape.StoreReplicas, "store-replicas", 3, "replicas of each of its stores")
+	f.IntVar(&b.shape.Gateways, "gateways", 1, "its gateways")
+	f.StringVar(&b.data, "data", "", "directory in which it keeps its files (default: the system's temporary one)")
+
+	f.BoolVar(&b.skipLoad, "skip-load", false, "the cluster already holds this corpus")
+	f.BoolVar(&b.loadOnly, "load-only", false, "load, and stop")
+	f.StringVar(&b.part, "part", "0/1", "with --load-only: load part `i/n`, counting i from 0")
+	f.IntVar(&b.load.Workers, "load-workers", 8, "writes out at once while loading")
+
+	f.Float64SliceVar(&o.Rates, "rate", o.Rates, "`reads` a second; a list is a ramp, which stops once p99 passes 80 ms")
+	f.DurationVar(&o.Duration, "duration", o.Duration, "timed part of each rate")
+	f.DurationVar(&o.Warmup, "warmup", o.Warmup, "untimed start of each rate")
+	f.StringVar(&o.Op, "op", o.Op, "search, or get for GetDocument")
+	f.IntVar(&o.Limit, "limit", o.Limit, "results for each search")
+	f.StringToStringVar(&o.Filter, "filter", nil, "metadata `key=value`: line=marine keeps 20% of documents, year=2020 keeps 5%")
+	f.StringVar(&b.protocol, "protocol", "connect", "connect, grpc or json")
+	f.Float64Var(&o.PermissionRate, "permission-rate", o.PermissionRate, "permission changes a second")
+	f.Float64Var(&o.DocumentRate, "document-rate", o.DocumentRate, "new versions and retractions a second")
+	f.StringVar(&o.Event, "event", "", bench.RemoveGroup+" or "+bench.RetractionStorm)
+	f.DurationVar(&o.EventAt, "event-at", o.EventAt, "when the event happens, after the warm-up")
+	f.IntVar(&o.RecallSamples, "recall-samples", o.RecallSamples, "answers of each kind of user to compare with exact search")
+	f.StringVar(&b.jsonFile, "json", "", "also write the report as JSON to `file`")
+	f.StringVar(&b.timelineFile, "timeline", "", "write each second's latency as CSV to `file`")
+
+	f.Lookup("rate").DefValue = "3000"
+	command.MarkFlagsMutuallyExclusive("skip-load", "load-only")
+	for _, name := range []string{"shards", "replicas", "store-replicas", "gateways", "data"} {
+		command.MarkFlagsMutuallyExclusive("dir", name)
+	}
+	return command
+}
+
+func (b *benchFlags) validate() error {
+	_, err := fmt.Sscanf(b.part+"\n", "%d/%d\n", &b.load.Part, &b.load.Parts)
+	switch {
+	case err != nil || b.load.Part < 0 || b.load.Part >= b.load.Parts || b.load.Parts > 1000:
+		return fmt.Errorf("--part is i/n, with i from 0 to n-1 and n at most 1000, not %q", b.part)
+	case b.load.Parts > 1 && !b.loadOnly:
+		return errors.New("--part needs --load-only")
+	case b.dir == "" && (b.skipLoad || b.loadOnly):
+		return errors.New("--skip-load and --load-only need --dir")
+	case min(b.load.Workers, b.shape.Shards, b.shape.Replicas, b.shape.StoreReplicas, b.shape.Gateways) < 1:
+		return errors.New("--load-workers, --shards, --replicas, --store-replicas and --gateways are at least 1")
+	case b.vectors != "clustered" && b.vectors != "uniform":
+		return fmt.Errorf("--vectors is clustered or uniform, not %q", b.vectors)
+	case !slices.Contains(bench.Protocols, b.protocol):
+		return fmt.Errorf("--protocol is one of %v, not %q", bench.Protocols, b.protocol)
+	}
+	return b.options.Validate()
+}
+
+func (b *benchFlags) open(cmd *cobra.Command) (*bench.Cluster, error) {
+	if b.dir != "" {
+		return bench.Connect(cmd.Context(), b.dir, b.protocol)
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return bench.StartCluster(cmd.Context(), binary, b.data, b.shape, b.protocol)
+}
+
+func (b *benchFlags) run(cmd *cobra.Command) (err error) {
+	if err := b.validate(); err != nil {
+		return err
+	}
+	b.corpus.Uniform = b.vectors == "uniform"
+	b.load.Progress, b.options.Progress = cmd.ErrOrStderr(), cmd.ErrOrStderr()
+	world, err := larkmoor.New(b.corpus)
+	if err != nil {
+		return fmt.Errorf("--chunks: %w", err)
+	}
+	system, err := b.open(cmd)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, system.Close()) }()
+
+	var loaded *bench.LoadReport
+	if !b.skipLoad {
+		if loaded, err = bench.Load(cmd.Context(), system, world, b.load); err != nil {
+			return err
+		}
+	}
+	if b.loadOnly {
+		fmt.Fprintln(cmd.OutOrStdout(), loaded)
+		return b.saveJSON(map[string]any{"load": loaded})
+	}
+	report, err := bench.Run(cmd.Context(), system, world, b.options)
+	if err != nil {
+		return err
+	}
+	report.Load = loaded
+	fmt.Fprint(cmd.OutOrStdout(), report)
+	if b.timelineFile != "" {
+		err = os.WriteFile(b.timelineFile, report.Timeline(), 0o666)
+	}
+	if n := report.Verdict.Violations; n > 0 {
+		err = errors.Join(err, fmt.Errorf("%d answers broke a promise", n))
+	}
+	return errors.Join(err, b.saveJSON(report))
+}
+
+func (b *benchFlags) saveJSON(report any) error {
+	if b.jsonFile == "" {
+		return nil
+	}
+	text, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(b.jsonFile, append(text, '\n'), 0o666)
+}

@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"larkmoor.example/picket/client"
+	"larkmoor.example/picket/internal/bench/model"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/token"
+)
+
+// Protocols are the ways to call a gateway.
+var Protocols = []string{"connect", "grpc", "json"}
+
+const (
+	startPatience = 2 * time.Minute
+	indexPatience = time.Hour
+)
+
+// Cluster is a Picket cluster as a System.
+type Cluster struct {
+	*client.Client
+	checker *cluster.Checker
+	tokens  token.Codec
+	// Only for a cluster from StartCluster.
+	temporary string
+	processes []*cluster.Process
+}
+
+// Connect opens the running cluster whose directory is dir.
+func Connect(ctx context.Context, dir, protocol string) (*Cluster, error) {
+	c := &Cluster{}
+	if err := c.connect(ctx, dir, protocol); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// StartCluster runs a new cluster in a temporary directory under parent, which Close removes.
+func StartCluster(ctx context.Context, binary, parent string, shape cluster.Options, protocol string) (*Cluster, error) {
+	dir, err := os.MkdirTemp(parent, "picket-bench-")
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{temporary: dir}
+	if err = c.start(binary, shape); err == nil {
+		err = c.connect(ctx, dir, protocol)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(binary string, shape cluster.Options) (err error) {
+	if shape.BasePort, err = cluster.FreeBasePort(shape.Ports()); err != nil {
+		return err
+	}
+	config, err := cluster.Init(c.temporary, shape)
+	if err != nil {
+		return err
+	}
+	for _, node := range config.Nodes {
+		process, err := cluster.Start(binary, c.temporary, node.Name)
+		if err != nil {
+			return err
+		}
+		c.processes = append(c.processes, process)
+	}
+	return nil
+}
+
+func (c *Cluster) connect(ctx context.Context, dir, protocol string) error {
+	config, err := cluster.Load(dir)
+	if err != nil {
+		return err
+	}
+	secret, err := config.GatewaySecret()
+	if err != nil {
+		return err
+	}
+	c.tokens = token.NewCodec(secret)
+	clientConfig, err := client.ConfigFromDir(dir)
+	if err != nil {
+		return err
+	}
+	clientConfig.GRPC, clientConfig.JSON = protocol == "grpc", protocol == "json"
+	if c.Client, err = client.New(clientConfig); err != nil {
+		return err
+	}
+	if c.checker, err = cluster.NewChecker(config); err != nil {
+		return err
+	}
+	return c.awaitHealthy(ctx, startPatience)
+}
+
+// Close ends the connections, and stops and removes a cluster from StartCluster.
+func (c *Cluster) Close() error {
+	if c.Client != nil {
+		c.Client.Close()
+	}
+	if c.checker != nil {
+		c.checker.Close()
+	}
+	failures := make([]error, len(c.processes))
+	var stopping sync.WaitGroup
+	for i, process := range c.processes {
+		stopping.Go(func() { failures[i] = process.Kill() })
+	}
+	stopping.Wait()
+	if c.temporary == "" {
+		return nil
+	}
+	return errors.Join(errors.Join(failures...), os.RemoveAll(c.temporary))
+}
+
+// Decode implements System.
+func (c *Cluster) Decode(text string) (model.Snapshot, error) {
+	t, err := c.tokens.Decode(text)
+	revisions := model.Revisions{Permissions: t.Pair[token.Permissions].Revision, Versions: t.Pair[token.Versions].Revision}
+	return model.Snapshot{Revisions: revisions, Time: t.Time}, err
+}
+
+// AwaitSearchable waits for every replica of every shard, and for every gateway's mirror.
+func (c *Cluster) AwaitSearchable(ctx context.Context) error {
+	return c.awaitHealthy(ctx, indexPatience)
+}
+
+func (c *Cluster) awaitHealthy(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, process := range c.processes {
+		go func() {
+			select {
+			case <-process.Done():
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+	}
+	if report := c.checker.Wait(ctx); !report.Healthy() {
+		return fmt.Errorf("the cluster is not up and caught up:\n  %s", strings.Join(report.Problems, "\n  "))
+	}
+	return nil
+}
+
+// AwaitSettled wants a second without a merge, since one may start as another ends.
+func (c *Cluster) AwaitSettled(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, indexPatience)
+	defer cancel()
+	for quiet := 0; quiet < 10; quiet++ {
+		if slices.ContainsFunc(c.checker.Ask(ctx), func(a cluster.Answer) bool { return a.Status.GetMerging() }) {
+			quiet = 0
+		}
+		if !pause(ctx, 100*time.Millisecond) {
+			return fmt.Errorf("waiting for merges to end: %w", ctx.Err())
+		}
+	}
+	return nil
+}
+
+// Usage implements System.
+func (c *Cluster) Usage(ctx context.Context) (usage []Usage) {
+	for _, a := range c.checker.Ask(ctx) {
+		if s := a.Status; s != nil {
+			usage = append(usage, Usage{
+				Node: a.Node.Name, Role: string(a.Node.Role), CPU: time.Duration(s.CpuMicros) * time.Microsecond,
+				Resident: s.ResidentBytes, Anonymous: s.AnonymousBytes,
+			})
+		}
+	}
+	return usage
+}
