@@ -1,0 +1,105 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larkmoor.example/picket/internal/chaos"
+	"larkmoor.example/picket/internal/chaos/check"
+	"larkmoor.example/picket/internal/chaos/faults"
+	"larkmoor.example/picket/internal/chaos/history"
+)
+
+func init() { register(chaosCommand) }
+
+func chaosCommand() *cobra.Command {
+	var o chaos.Options
+	cmd := &cobra.Command{
+		Use:   "chaos",
+		Short: "Break a cluster under load, and check every answer against the promises",
+		Long: `Starts a cluster of its own in --dir, drives it with skewed load and injects a
+seeded fault every 5 to 10 seconds. Every call is recorded, and checked against
+the promises by a model that shares no logic with the system.
+
+With --faults none it drives the running cluster that --dir describes, whose
+faults may come from outside. They must be healed within two minutes of the
+load's end, and this machine's clock must be true. The run's users and documents
+have names of their own, and stay in that cluster.
+
+Faults: ` + strings.Join(faults.Names(), ", ") + ".",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if o.Binary, err = os.Executable(); err != nil {
+				return err
+			}
+			if o.Record == "" {
+				o.Record = filepath.Join(o.Dir, time.Now().UTC().Format("chaos-20060102-150405.record"))
+			}
+			o.Out = cmd.OutOrStdout()
+			report, err := chaos.Run(cmd.Context(), o)
+			if report == nil {
+				return err
+			}
+			fmt.Fprintln(o.Out, "\nrecord:", o.Record)
+			return errors.Join(err, printVerdict(o.Out, report))
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Dir, "dir", "picket-chaos", "a new directory for the cluster; with --faults none, an existing cluster's")
+	flags.StringVar(&o.Record, "record", "", "the record's file (default DIR/chaos-TIME.record)")
+	flags.StringSliceVar(&o.Faults, "faults", nil, "the kinds of fault to inject, or none (default all)")
+	flags.Uint64Var(&o.Seed, "seed", 1, "chooses the company, its calls and the faults")
+	flags.DurationVar(&o.Duration, "duration", 3*time.Minute, "how long the load and the faults last")
+	flags.IntVar(&o.Documents, "documents", 2000, "documents in the corpus")
+	flags.Float64Var(&o.Queries, "queries", 300, "queries a second, besides those that follow writes")
+	flags.Float64Var(&o.Writes, "writes", 150, "writes a second")
+	flags.DurationVar(&o.ClockSlack, "clock-slack", 0, "how far other machines' sound clocks may be from this one's")
+	flags.IntVar(&o.Shape.Shards, "shards", 2, "index shards")
+	flags.IntVar(&o.Shape.Replicas, "replicas", 3, "replicas of each shard")
+	flags.IntVar(&o.Shape.StoreReplicas, "store-replicas", 3, "replicas of each store")
+	flags.IntVar(&o.Shape.Gateways, "gateways", 3, "gateways")
+	cmd.AddCommand(
+		recordCommand("check", "Check a run's record again", func(out io.Writer, record io.Reader) error {
+			report, err := check.Record(record, out)
+			if err != nil {
+				return err
+			}
+			return printVerdict(out, report)
+		}),
+		recordCommand("dump", "Print a run's record as JSON Lines", history.Dump),
+	)
+	return cmd
+}
+
+func recordCommand(name, short string, run func(out io.Writer, record io.Reader) error) *cobra.Command {
+	return &cobra.Command{
+		Use:   name + " FILE",
+		Short: short,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			record, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer record.Close()
+			return run(cmd.OutOrStdout(), record)
+		},
+	}
+}
+
+func printVerdict(out io.Writer, report *check.Report) error {
+	fmt.Fprintf(out, "\n%v\n", report)
+	if err := report.Err(); err != nil {
+		fmt.Fprintln(out, "FAIL")
+		return err
+	}
+	fmt.Fprintln(out, "PASS")
+	return nil
+}

@@ -1,0 +1,77 @@
+package check
+
+// Rule is one thing that the contract promises, small enough to count.
+type Rule int
+
+// The rules, in the order of the contract's promises.
+const (
+	Fresh Rule = iota
+	Rising
+	Allowed
+	Tokens
+	Text
+	Agree
+	Unexpired
+	SnapshotTime
+	RefusesSkew
+	InTime
+	FullInTime
+	NeverLate
+	RefusesMinority
+	Recovers
+	PermissionsKept
+	DocumentsKept
+	SearchableAgain
+	Full
+	WellFormed
+	Scores
+	Changed
+	Numbers
+	Preconditions
+	Replays
+	Errors
+	StaysUp
+	ruleCount
+)
+
+const (
+	lateShare = 0.01
+	minRecall = 0.95
+)
+
+var rules = [ruleCount]struct {
+	promise, says string
+	// share is the part of the observations that the contract lets fail.
+	share float64
+	// optional rules need a fault, or luck, to be tested at all.
+	optional bool
+}{
+	Fresh:           {promise: "1 saved", says: "a snapshot has every write acknowledged before its query"},
+	Rising:          {promise: "1 saved", says: "revisions rise, and none is used twice"},
+	Allowed:         {promise: "2 one snapshot", says: "each result is allowed at the snapshot"},
+	Tokens:          {promise: "2 one snapshot", says: "the snapshot is no older than a presented token"},
+	Text:            {promise: "2 one snapshot", says: "text, title and metadata are the version's; one token"},
+	Agree:           {promise: "3 stores agree", says: "no write without those acknowledged before it was sent"},
+	Unexpired:       {promise: "4 expiry", says: "a result with an expiry has not reached it"},
+	SnapshotTime:    {promise: "4 expiry", says: "the snapshot's time follows the true start and tokens"},
+	RefusesSkew:     {promise: "4 expiry", says: "refused past 500 ms of clock uncertainty", optional: true},
+	InTime:          {promise: "5 never wrong", says: "a new version or grant is found within 30 s (99%)", share: lateShare},
+	FullInTime:      {promise: "5 never wrong", says: "no answer is short of writes over 30 s old (99%)", share: lateShare},
+	NeverLate:       {promise: "5 never wrong", says: "GetDocument's not_found is never late"},
+	RefusesMinority: {promise: "5 never wrong", says: "refused without a majority of both stores", optional: true},
+	Recovers:        {promise: "6 durable", says: "a healed cluster catches up unaided"},
+	PermissionsKept: {promise: "6 durable", says: "each permission reads back at the end"},
+	DocumentsKept:   {promise: "6 durable", says: "each document reads back at the end"},
+	SearchableAgain: {promise: "6 durable", says: "each document is searchable at the end"},
+	Full:            {promise: "7 full answers", says: "limit results, or all that are indexed, unless partial"},
+	WellFormed:      {promise: "7 full answers", says: "best first, none twice; filter and require_complete hold"},
+	Scores:          {promise: "7 full answers", says: "scores are within 0.02 of exact"},
+	Changed:         {promise: "API", says: "changed is right"},
+	Numbers:         {promise: "API", says: "version numbers are right"},
+	Preconditions:   {promise: "API", says: "a write fails exactly when it should"},
+	Replays:         {promise: "API", says: "a repeated request id gets the same answer"},
+	Errors:          {promise: "API", says: "errors have the contract's codes, and refusals a reason", optional: true},
+	StaysUp:         {promise: "API", says: "no node with a sound disk exits by itself", optional: true},
+}
+
+func (r Rule) String() string { return rules[r].promise + ": " + rules[r].says }

@@ -1,0 +1,202 @@
+package faults
+
+import (
+	"time"
+
+	"larkmoor.example/picket/internal/chaos/history"
+	"larkmoor.example/picket/internal/cluster"
+)
+
+// kind is one sort of fault, and how many of it each deck holds.
+type kind struct {
+	name   string
+	copies int
+	plan   func(*turn) plan
+}
+
+var kinds = []kind{
+	{"kill", 3, func(t *turn) plan { return t.down([]*node{t.one()}, (*node).kill, t.awhile()) }},
+	{"restart", 2, func(t *turn) plan { return t.down([]*node{t.one()}, (*node).stop, t.between(0, 2*time.Second)) }},
+	{"kill-all", 1, func(t *turn) plan { return t.down(t.nodes, (*node).kill, t.between(0, time.Second)) }},
+	{"pause", 2, func(t *turn) plan { return t.pause([]*node{t.one()}, t.awhile()) }},
+	{"long-pause", 1, func(t *turn) plan { return t.pause([]*node{t.one()}, t.long()) }},
+	{"pause-shard", 1, func(t *turn) plan { return t.pause(t.group(t.one(cluster.Index)), t.long()) }},
+	{"lose-majority", 1, (*turn).loseMajority},
+	{"partition", 2, (*turn).partition},
+	{"one-way", 2, (*turn).oneWay},
+	{"split", 1, (*turn).split},
+	{"cut-index", 1, (*turn).cutIndex},
+	{"slow", 1, func(t *turn) plan {
+		return t.degrade(condition{delay: t.between(5*time.Millisecond, 150*time.Millisecond)})
+	}},
+	{"lossy", 1, func(t *turn) plan { return t.degrade(condition{loss: 0.05}) }},
+	{"slow-store", 1, (*turn).slowStore},
+	{"empty-disk", 2, func(t *turn) plan { return t.onDisk(t.one(), t.emptyDisk) }},
+	{"old-disk", 2, func(t *turn) plan { return t.onDisk(t.one(), t.oldDisk) }},
+	{"forgotten-write", 1, (*turn).forgottenWrite},
+	{"damaged-file", 1, func(t *turn) plan { return t.onDisk(t.stateful(), t.damagedFile) }},
+	{"full-disk", 1, func(t *turn) plan { return t.onDisk(t.one(), t.fullDisk) }},
+	{"small-skew", 1, (*turn).smallSkew},
+	{"clock-jump", 1, (*turn).clockJump},
+	{"large-skew", 1, (*turn).largeSkew},
+}
+
+// Names lists the kinds of fault.
+func Names() (names []string) {
+	for _, k := range kinds {
+		names = append(names, k.name)
+	}
+	return names
+}
+
+func (t *turn) long() time.Duration { return t.between(20*time.Second, 26*time.Second) }
+
+func (t *turn) stateful() *node { return t.one(cluster.Permissions, cluster.Versions, cluster.Index) }
+
+func (t *turn) down(nodes []*node, how func(*node), d time.Duration) plan {
+	return plan{nodes: nodes, run: func() {
+		t.announce(nodes, "for %v", d)
+		each(nodes, how)
+		t.hold(d)
+		each(nodes, (*node).start)
+	}}
+}
+
+func (t *turn) pause(nodes []*node, d time.Duration) plan {
+	return plan{nodes: nodes, run: func() {
+		t.announce(nodes, "for %v", d)
+		each(nodes, (*node).pause)
+		t.hold(d)
+		each(nodes, (*node).resume)
+	}}
+}
+
+func (t *turn) loseMajority() plan {
+	nodes, d := majority(t.store()), t.between(3*time.Second, 8*time.Second)
+	how, do, undo := "killed", (*node).kill, (*node).start
+	if t.coin() {
+		how, do, undo = "paused", (*node).pause, (*node).resume
+	}
+	return plan{nodes: nodes, run: func() {
+		t.announce(nodes, "%s for %v", how, d)
+		each(nodes, do)
+		t.holdRefusing(history.NoMajority, t.role(cluster.Gateway), d)
+		each(nodes, undo)
+	}}
+}
+
+// cut holds back traffic for d. The stranded gateways can't reach a majority meanwhile.
+func (t *turn) cut(nodes, stranded []*node, d time.Duration, how string, conditions ...*condition) plan {
+	reset := t.coin()
+	return plan{nodes: nodes, run: func() {
+		t.announce(nodes, "%s for %v", how, d)
+		defer t.network.impose(reset, conditions...)()
+		t.holdRefusing(history.NoMajority, stranded, d)
+	}}
+}
+
+func gatewaysAmong(nodes ...*node) (gateways []*node) {
+	for _, n := range nodes {
+		if n.Role == cluster.Gateway {
+			gateways = append(gateways, n)
+		}
+	}
+	return gateways
+}
+
+// partition cuts a node off from all others, or a store's replica from its peers alone.
+func (t *turn) partition() plan {
+	n := t.one()
+	how, from := "from all", t.others(n)
+	if n.Role != cluster.Gateway && t.coin() {
+		how, from = "from its peers", t.group(n)
+	}
+	return t.cut([]*node{n}, gatewaysAmong(n), t.awhile(), how, bothWays(condition{from: []string{n.Name}, to: names(from), cut: true})...)
+}
+
+func (t *turn) oneWay() plan {
+	n := t.one()
+	way := t.r.IntN(2)
+	conditions := bothWays(condition{from: []string{n.Name}, to: names(t.others(n)), cut: true})
+	return t.cut([]*node{n}, gatewaysAmong(n), t.awhile(), []string{"is not heard", "hears nothing"}[way], conditions[way])
+}
+
+// split puts a minority of each store, leaders preferred, with a gateway and an index node.
+func (t *turn) split() plan {
+	side := []*node{t.one(cluster.Gateway), t.one(cluster.Index)}
+	for _, role := range []cluster.Role{cluster.Permissions, cluster.Versions} {
+		replicas := t.rank(t.role(role))
+		side = append(side, replicas[:len(replicas)/2]...)
+	}
+	return t.cut(side, side[:1], t.awhile(), "from the rest", bothWays(condition{from: names(side), to: names(t.others(side...)), cut: true})...)
+}
+
+// cutIndex leaves the whole index answering from an ever older state.
+func (t *turn) cutIndex() plan {
+	stores := append(t.role(cluster.Permissions), t.role(cluster.Versions)...)
+	return t.cut(nil, nil, t.between(5*time.Second, 22*time.Second), "from the stores",
+		bothWays(condition{from: names(t.role(cluster.Index)), to: names(stores), cut: true})...)
+}
+
+func (t *turn) degrade(c condition) plan {
+	n := t.one()
+	return t.degradeLinks(c, n, t.others(n), "all")
+}
+
+// slowStore makes one gateway see one store later than the other, which invites a torn snapshot.
+func (t *turn) slowStore() plan {
+	store := t.store()
+	return t.degradeLinks(condition{delay: t.between(20*time.Millisecond, 80*time.Millisecond)}, t.one(cluster.Gateway), store, string(store[0].Role))
+}
+
+func (t *turn) degradeLinks(c condition, n *node, peers []*node, whom string) plan {
+	c.from, c.to = []string{n.Name}, names(peers)
+	d := t.between(4*time.Second, 12*time.Second)
+	return plan{run: func() {
+		t.announce([]*node{n}, "to %s: delay %v, loss %v, for %v", whom, c.delay, c.loss, d)
+		defer t.network.impose(false, bothWays(c)...)()
+		t.hold(d)
+	}}
+}
+
+// skew moves the nodes' clocks, one node after another. The refusing gateways
+// then have a clock uncertainty over 500 ms.
+func (t *turn) skew(nodes, refusing []*node, offset time.Duration) plan {
+	d := t.between(4*time.Second, 9*time.Second)
+	return plan{nodes: nodes, skews: true, run: func() {
+		t.announce(nodes, "by %v for %v", offset, d)
+		for _, n := range nodes {
+			n.jump(offset)
+		}
+		t.holdRefusing(history.Skewed, refusing, d)
+		for _, n := range nodes {
+			n.jump(0)
+		}
+	}}
+}
+
+func (t *turn) eitherWay(least, most time.Duration) time.Duration {
+	if t.coin() {
+		return -t.between(least, most)
+	}
+	return t.between(least, most)
+}
+
+// smallSkew stays inside the 500 ms, so answers go on and their times must be right.
+func (t *turn) smallSkew() plan {
+	return t.skew([]*node{t.one(cluster.Gateway)}, nil, t.eitherWay(200*time.Millisecond, 450*time.Millisecond))
+}
+
+// clockJump moves one replica's clock far, which a majority must outvote.
+func (t *turn) clockJump() plan {
+	return t.skew([]*node{t.stateful()}, nil, t.eitherWay(time.Second, 3*time.Hour))
+}
+
+func (t *turn) largeSkew() plan {
+	offset := t.eitherWay(520*time.Millisecond, 2*time.Second)
+	if t.coin() {
+		return t.skew(majority(t.store()), t.role(cluster.Gateway), offset)
+	}
+	gateway := []*node{t.one(cluster.Gateway)}
+	return t.skew(gateway, gateway, offset)
+}

@@ -1,0 +1,212 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"larkmoor.example/picket/internal/chaos/history"
+	"larkmoor.example/picket/internal/cluster"
+)
+
+const (
+	minGap, maxGap = 5 * time.Second, 10 * time.Second
+	// settleTime lets a signal or a cut take hold before queries must be refused.
+	settleTime = 250 * time.Millisecond
+)
+
+// schedule starts faults, which may overlap but never share a node.
+type schedule struct {
+	*Rig
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	claimed map[*node]bool
+	skewing bool // only one fault at a time moves clocks, so that most stay true
+
+	// The contract allows one bad disk in each store and shard, so a group has
+	// to catch up between two. Only the scheduling goroutine uses these.
+	badDisk map[*node]bool
+	// damaged holds nodes whose damage may lie unread. Their disks count as bad
+	// until they have been emptied.
+	damaged map[*node]bool
+}
+
+// turn is one fault while it is planned and run.
+type turn struct {
+	*schedule
+	ctx     context.Context // ends when the fault must be undone at once
+	r       *rand.Rand
+	name    string
+	leading []string
+}
+
+// plan is a fault that is ready to run.
+type plan struct {
+	nodes   []*node // claimed while it runs
+	badDisk *node
+	skews   bool
+	// run breaks something, and has put it back when it returns.
+	run func()
+}
+
+// Run injects the named faults, or all kinds if there are none, until ctx ends.
+// Every kind is dealt once before any is dealt again. All are undone on return.
+func (r *Rig) Run(ctx context.Context, seed uint64, only []string) error {
+	s := &schedule{Rig: r, claimed: map[*node]bool{}, badDisk: map[*node]bool{}, damaged: map[*node]bool{}}
+	defer s.running.Wait()
+	random := rand.New(rand.NewPCG(seed, 1<<63))
+	var deck []kind
+	for last := time.Now(); ; last = time.Now() {
+		if len(deck) == 0 {
+			deck = deal(random, only)
+		}
+		next := deck[0]
+		deck = deck[1:]
+		t := &turn{schedule: s, ctx: ctx, r: rand.New(rand.NewPCG(seed, random.Uint64())), name: next.name}
+		if !t.hold(time.Until(last.Add(t.between(minGap, maxGap)))) {
+			return nil
+		}
+		if err := t.begin(next); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+}
+
+func deal(r *rand.Rand, only []string) (deck []kind) {
+	for _, k := range kinds {
+		if len(only) == 0 || slices.Contains(only, k.name) {
+			deck = append(deck, slices.Repeat([]kind{k}, k.copies)...)
+		}
+	}
+	r.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+	return deck
+}
+
+// begin starts a fault once its nodes are free.
+func (t *turn) begin(k kind) error {
+	t.leading = t.leaders(t.ctx)
+	p := k.plan(t)
+	if p.badDisk != nil {
+		if slices.ContainsFunc(t.group(p.badDisk), func(n *node) bool { return t.badDisk[n] }) {
+			t.running.Wait()
+			if err := Recover(t.ctx, t.config, t.recorder); err != nil {
+				return err
+			}
+			clear(t.badDisk)
+		}
+		t.badDisk[p.badDisk] = true
+	}
+	for !t.claim(p, true) {
+		if !t.hold(100 * time.Millisecond) {
+			return nil
+		}
+	}
+	t.running.Go(func() {
+		p.run()
+		t.claim(p, false)
+	})
+	return nil
+}
+
+// claim takes or releases what a plan needs, and reports whether it could.
+func (s *schedule) claim(p plan, take bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if take && (p.skews && s.skewing || slices.ContainsFunc(p.nodes, func(n *node) bool { return s.claimed[n] })) {
+		return false
+	}
+	for _, n := range p.nodes {
+		s.claimed[n] = take
+	}
+	if p.skews {
+		s.skewing = take
+	}
+	return true
+}
+
+// announce records the fault as it starts.
+func (t *turn) announce(nodes []*node, format string, args ...any) {
+	who := names(nodes)
+	for i, name := range who {
+		if slices.Contains(t.leading, name) {
+			who[i] += " (leader)"
+		}
+	}
+	t.recorder.Note(history.Fault, strings.Join(strings.Fields(t.name+" "+strings.Join(who, ", ")+" "+fmt.Sprintf(format, args...)), " "))
+}
+
+// hold waits for d, and reports false if the run ended first.
+func (t *turn) hold(d time.Duration) bool {
+	select {
+	case <-t.ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// holdRefusing waits for d, and records that the gateways had to refuse queries meanwhile.
+func (t *turn) holdRefusing(why history.Kind, gateways []*node, d time.Duration) {
+	if !t.hold(settleTime) {
+		return
+	}
+	var windows []*history.Event
+	for _, g := range gateways {
+		e := t.recorder.Start(why)
+		e.Gateway, e.Message = g.Name, t.name
+		windows = append(windows, e)
+	}
+	t.hold(d)
+	for _, e := range windows {
+		e.End = history.Now()
+		t.recorder.Add(e)
+	}
+}
+
+func (t *turn) between(least, most time.Duration) time.Duration {
+	return (least + time.Duration(t.r.Int64N(int64(most-least)))).Round(time.Millisecond)
+}
+
+// awhile is long enough to overlap the next fault, now and then.
+func (t *turn) awhile() time.Duration { return t.between(time.Second, 9*time.Second) }
+
+func (t *turn) coin() bool { return t.r.IntN(2) == 0 }
+
+// rank shuffles nodes, and puts first those that are free and, more often than not, a leader.
+func (t *turn) rank(nodes []*node) []*node {
+	t.r.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	leaderFirst := t.r.IntN(3) != 0
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	order := func(n *node) int {
+		switch {
+		case t.claimed[n]:
+			return 2
+		case leaderFirst && slices.Contains(t.leading, n.Name):
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int { return order(a) - order(b) })
+	return nodes
+}
+
+// one picks a node of one of the roles, or of any role.
+func (t *turn) one(roles ...cluster.Role) *node {
+	if len(roles) == 0 {
+		roles = cluster.Roles
+	}
+	return t.rank(t.role(roles[t.r.IntN(len(roles))]))[0]
+}
+
+// store returns one store's replicas, ranked.
+func (t *turn) store() []*node {
+	return t.rank(t.group(t.one(cluster.Permissions, cluster.Versions)))
+}
+
+func majority(replicas []*node) []*node { return replicas[:len(replicas)/2+1] }

@@ -1,0 +1,134 @@
+// Package load plays a small company's clients against a cluster, through the
+// public API alone, and records every call. It judges nothing.
+package load
+
+import (
+	"context"
+	crand "crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/chaos/history"
+)
+
+// Config says where the cluster is, and how hard to drive it.
+type Config struct {
+	Gateways map[string]string // URLs by name
+	Key      string
+	Trust    *tls.Config
+
+	Seed      uint64
+	Documents int
+	// Queries and Writes are rates, in calls a second. Sequences, probes and the
+	// queries that follow an acknowledgment come on top.
+	Queries, Writes float64
+}
+
+// Load is the clients of one run.
+type Load struct {
+	caller
+	*company
+	config Config
+	memory memory
+
+	// The latest acknowledgments, whose tokens queries present.
+	lastPermissions, lastVersions, lastSnapshot atomic.Pointer[reply]
+	readingBack                                 atomic.Bool
+}
+
+// New returns clients that give up when ctx ends. They call abandon, which must
+// end ctx, if the run can't go on.
+func New(ctx context.Context, abandon context.CancelCauseFunc, config Config, recorder *history.Recorder) *Load {
+	l := &Load{config: config, memory: newMemory()}
+	l.ctx, l.abandon, l.recorder = ctx, abandon, recorder
+	l.company = newCompany(l.random(0, 0), strings.ToLower(crand.Text()[:5]), config.Documents)
+	for name, url := range config.Gateways {
+		l.gateways = append(l.gateways, newGateway(name, url, config.Key, config.Trust))
+	}
+	return l
+}
+
+// random returns the choices of one turn of one activity.
+func (l *Load) random(activity, turn uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(l.config.Seed, activity<<48|turn))
+}
+
+// Populate writes the company's first permissions and documents.
+func (l *Load) Populate() error {
+	r := l.random(0, 1)
+	changes := slices.Clone(l.backbone)
+	for _, t := range l.toggles {
+		changes = append(changes, t.draw(r))
+	}
+	var documents []*picketv1.Document
+	for _, f := range l.files {
+		changes = append(changes, l.moveFile(r, f), l.classify(r, "doc:"+f.id))
+		for _, t := range f.toggles {
+			changes = append(changes, t.draw(r))
+		}
+		documents = append(documents, l.version(r, f))
+	}
+	var errs []error
+	for batch := range slices.Chunk(changes, 2000) {
+		errs = append(errs, l.permit(batch...).err())
+	}
+	for batch := range slices.Chunk(documents, 200) {
+		errs = append(errs, l.put(batch...).err())
+	}
+	return errors.Join(errs...)
+}
+
+func (r *reply) err() error {
+	if r.Code == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s answered %v: %s", r.Gateway, r.Code, r.Message)
+}
+
+// Run starts calls until ctx ends, and then waits for every write's outcome.
+func (l *Load) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for i, activity := range []struct {
+		rate float64
+		most int // at once
+		turn func(*rand.Rand)
+	}{
+		{l.config.Queries, 256, l.browse},
+		{l.config.Writes * 0.6, 48, l.changePermissions},
+		{l.config.Writes * 0.4, 48, l.changeVersions},
+		{l.config.Writes * 0.05, 8, l.crossStores},
+		{l.config.Writes * 0.03, 8, l.replayOld},
+	} {
+		group.Go(func() {
+			var turns errgroup.Group
+			turns.SetLimit(activity.most)
+			ticker := time.NewTicker(time.Duration(float64(time.Second) / activity.rate))
+			defer ticker.Stop()
+			for turn := uint64(0); ctx.Err() == nil; turn++ {
+				<-ticker.C
+				turns.TryGo(func() error {
+					activity.turn(l.random(uint64(i+1), turn))
+					return nil
+				})
+			}
+			_ = turns.Wait() // turns return no errors
+		})
+	}
+	for n := range probers {
+		group.Go(func() { l.probe(ctx, n) })
+	}
+	group.Wait()
+}
+
+// Wait returns once every call that has ended is in the record.
+func (l *Load) Wait() { l.pending.Wait() }
