@@ -1,18 +1,14 @@
+// Package store is one replicated key-value log with history: a Raft group,
+// the node that runs each of its replicas, and its client.
+//
+// The decisions are in package replica, which does no I/O of its own, and in
+// quorum.go. The rest of this package gives them goroutines and sockets.
 package store
 
-// A Machine gives a store's commands their meaning.
-type Machine interface {
-	// Apply must be deterministic. A *connect.Error rejects the command and
-	// discards its writes. Any other error is a fault of this replica's disk.
-	Apply(tx Txn, body []byte) (result []byte, err error)
-}
+import "larkmoor.example/picket/internal/store/state"
 
-// A Txn is the state as one command sees it, its own writes included. Keys
-// have at least two bytes, their bucket. Arguments are copied, and results
-// must not be modified. A Set or Delete that changes nothing records no Op.
-type Txn interface {
-	Get(key []byte) (value []byte, ok bool, err error)
-	HasPrefix(prefix []byte) (bool, error)
-	Set(key, value []byte) error
-	Delete(key []byte) error
-}
+// A Machine gives a store's commands their meaning.
+type Machine = state.Machine
+
+// A Txn is the state as one command sees it.
+type Txn = state.Txn

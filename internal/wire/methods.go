@@ -6,11 +6,12 @@ type Method uint8
 
 // Calls to a store. Numbers up to 39 are the store's own.
 const (
-	MethodWrite  Method = 1 // Command, Outcome
-	MethodPoll   Method = 2 // PollRequest, PollResponse
-	MethodFollow Method = 3 // FollowRequest, Batch
-	MethodScan   Method = 4 // ScanRequest, ScanResponse
-	MethodGet    Method = 5 // GetRequest, GetResponse
+	MethodWrite    Method = 1 // Command, Outcome
+	MethodPoll     Method = 2 // PollRequest, PollResponse
+	MethodFollow   Method = 3 // FollowRequest, Batch
+	MethodScan     Method = 4 // ScanRequest, ScanResponse
+	MethodGet      Method = 5 // GetRequest, GetResponse
+	MethodEnvelope Method = 6 // Envelope, one-way between replicas
 )
 
 // Calls to an index node. Numbers up to 79 are the index's own.

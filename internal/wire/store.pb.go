@@ -520,8 +520,11 @@ type PollResponse struct {
 	// The replica's applied revision.
 	Point *Point `protobuf:"bytes,1,opt,name=point,proto3" json:"point,omitempty"`
 	// Its wall clock, in microseconds since 1970.
-	Clock         int64  `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
-	Batch         *Batch `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	Clock int64  `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	Batch *Batch `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The leader that it knows of, counted from 1 (0: none), and in which term.
+	Leader        uint32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +580,20 @@ func (x *PollResponse) GetBatch() *Batch {
 	return nil
 }
 
+func (x *PollResponse) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *PollResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After *Point                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -585,7 +602,10 @@ type FollowRequest struct {
 	// How long to wait for a revision past after.
 	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Includes old values, times and authors.
-	Audit         bool `protobuf:"varint,4,opt,name=audit,proto3" json:"audit,omitempty"`
+	Audit bool `protobuf:"varint,4,opt,name=audit,proto3" json:"audit,omitempty"`
+	// A reply that had to wait for buckets lingers for 10 ms more, so that it
+	// brings several changes, unless this is set.
+	Prompt        bool `protobuf:"varint,5,opt,name=prompt,proto3" json:"prompt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +664,13 @@ func (x *FollowRequest) GetWaitMs() uint32 {
 func (x *FollowRequest) GetAudit() bool {
 	if x != nil {
 		return x.Audit
+	}
+	return false
+}
+
+func (x *FollowRequest) GetPrompt() bool {
+	if x != nil {
+		return x.Prompt
 	}
 	return false
 }
@@ -1011,16 +1038,19 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\vPollRequest\x123\n" +
 	"\vbring_after\x18\x01 \x01(\v2\x12.picket.wire.PointR\n" +
 	"bringAfter\x12\x14\n" +
-	"\x05await\x18\x02 \x01(\x04R\x05await\"x\n" +
+	"\x05await\x18\x02 \x01(\x04R\x05await\"\xa4\x01\n" +
 	"\fPollResponse\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12(\n" +
-	"\x05batch\x18\x03 \x01(\v2\x12.picket.wire.BatchR\x05batch\"\x82\x01\n" +
+	"\x05batch\x18\x03 \x01(\v2\x12.picket.wire.BatchR\x05batch\x12\x16\n" +
+	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"\x9a\x01\n" +
 	"\rFollowRequest\x12(\n" +
 	"\x05after\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05after\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\fR\abuckets\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x14\n" +
-	"\x05audit\x18\x04 \x01(\bR\x05audit\"\xb3\x01\n" +
+	"\x05audit\x18\x04 \x01(\bR\x05audit\x12\x16\n" +
+	"\x06prompt\x18\x05 \x01(\bR\x06prompt\"\xb3\x01\n" +
 	"\bPosition\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x127\n" +
 	"\rhighest_stamp\x18\x02 \x01(\v2\x12.picket.wire.PointR\fhighestStamp\x12%\n" +

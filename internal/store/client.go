@@ -1,0 +1,109 @@
+package store
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// pollTimeout is how long the client's own polls wait.
+const pollTimeout = time.Second
+
+// A Client reaches one store. It is safe for concurrent use.
+type Client struct {
+	// Each replica has a connection for small messages, and one for those
+	// that a fence must not wait behind.
+	quick, bulk []*transport.Peer
+	// reader is the replica that last answered a read first.
+	reader atomic.Int32
+
+	mu sync.Mutex
+	// What polls have shown: the newest point, and who leads the newest term.
+	newest  *wire.Point
+	leader  int
+	term    uint64
+	moved   chan struct{} // closed and replaced when a new term's leader is learned of
+	askedAt time.Time
+}
+
+// NewClient returns a client of the named replicas. dial returns a new connection each time.
+func NewClient(voters []string, dial func(name string) *transport.Peer) *Client {
+	c := &Client{moved: make(chan struct{})}
+	for _, name := range voters {
+		c.quick, c.bulk = append(c.quick, dial(name)), append(c.bulk, dial(name))
+	}
+	c.reader.Store(rand.Int32N(int32(len(voters))))
+	return c
+}
+
+// Close ends the connections, and fails all calls.
+func (c *Client) Close() {
+	for i := range c.quick {
+		c.quick[i].Close()
+		c.bulk[i].Close()
+	}
+}
+
+// Replicas returns how many replicas the store has.
+func (c *Client) Replicas() int { return len(c.quick) }
+
+// Poll asks one replica how far it has applied. done runs exactly once, and must not block.
+func (c *Client) Poll(replica int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
+	encoded, err := req.MarshalVT()
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	c.quick[replica].Go(wire.MethodPoll, encoded, timeout, func(reply []byte, err error) {
+		resp := new(wire.PollResponse)
+		if err == nil {
+			err = resp.UnmarshalVT(reply)
+		}
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		c.learn(resp)
+		done(resp, nil)
+	})
+}
+
+func (c *Client) learn(resp *wire.PollResponse) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if resp.Point.GetHistory() != c.newest.GetHistory() {
+		c.newest, c.term = resp.Point, 0
+	} else if resp.Point.GetRevision() > c.newest.GetRevision() {
+		c.newest = resp.Point
+	}
+	if resp.Term > c.term && resp.Leader > 0 && int(resp.Leader) <= len(c.quick) {
+		c.leader, c.term = int(resp.Leader)-1, resp.Term
+		close(c.moved)
+		c.moved = make(chan struct{})
+	}
+}
+
+// Latest returns a point that covers every write acknowledged before the call.
+func (c *Client) Latest(ctx context.Context) (*wire.Point, error) { return c.majority(ctx, nil) }
+
+// An answer is the end of a call made on another goroutine.
+type answer[T any] struct {
+	value T
+	err   error
+}
+
+func (c *Client) majority(ctx context.Context, atLeast *wire.Point) (*wire.Point, error) {
+	answered := make(chan answer[*wire.Point], 1)
+	Majority(c, atLeast, pollTimeout, func(point *wire.Point, err error) { answered <- answer[*wire.Point]{point, err} })
+	select {
+	case a := <-answered:
+		return a.value, a.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,167 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	// A read also asks the next replica after hedgeSoon if there is an answer
+	// to be had, and otherwise after hedgeLate.
+	hedgeSoon = 30 * time.Millisecond
+	hedgeLate = 200 * time.Millisecond
+	// readLimit bounds one read, besides the wait that it asks for.
+	readLimit = 10 * time.Second
+)
+
+// hedged asks one replica after another, without giving up on the earlier ones,
+// until one answers. It moves on after a failure or a pause.
+func hedged[T any](ctx context.Context, c *Client, pause, limit time.Duration, ask func(context.Context, int) (T, error)) (value T, replica int, err error) {
+	attempts, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	type reply struct {
+		answer[T]
+		replica int
+	}
+	replies, first := make(chan reply, c.Replicas()), int(c.reader.Load())
+	for asked, failed := 0, 0; failed < c.Replicas(); {
+		var next <-chan time.Time
+		if asked < c.Replicas() {
+			to := (first + asked) % c.Replicas()
+			go func() {
+				value, err := ask(attempts, to)
+				replies <- reply{answer[T]{value, err}, to}
+			}()
+			asked, next = asked+1, time.After(pause)
+		}
+		select {
+		case <-next:
+		case r := <-replies:
+			if r.err == nil {
+				c.reader.Store(int32(r.replica))
+				return r.value, r.replica, nil
+			}
+			failed, err = failed+1, r.err
+		}
+	}
+	return value, 0, readError(ctx, err)
+}
+
+func readError(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if errors.Is(err, context.DeadlineExceeded) || connect.CodeOf(err) == connect.CodeUnknown {
+		return refusal.Unavailable(refusal.Unreachable, "no replica of the store answered: %s", refusal.Message(err))
+	}
+	return err
+}
+
+// hasNews reports whether some replica is known to be past a point.
+func (c *Client) hasNews(after *wire.Point) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.newest.GetHistory() == after.GetHistory() && c.newest.GetRevision() > after.GetRevision()
+}
+
+var errNoNews = refusal.Unavailable(refusal.CatchingUp, "no replica that answers has the newest revisions")
+
+// Follow returns the changes after a point, from any replica. If the wait ends
+// with none, the batch goes through the same revision that it comes after.
+func (c *Client) Follow(ctx context.Context, req *wire.FollowRequest) (*wire.Batch, error) {
+	news, pause := c.hasNews(req.After), hedgeLate
+	if news || req.WaitMs == 0 {
+		pause = hedgeSoon
+	}
+	limit := readLimit + time.Duration(req.WaitMs)*time.Millisecond
+	batch, replica, err := hedged(ctx, c, pause, limit, func(ctx context.Context, replica int) (*wire.Batch, error) {
+		batch := new(wire.Batch)
+		err := c.bulk[replica].Call(ctx, wire.MethodFollow, req, batch)
+		if err == nil && news && req.WaitMs == 0 && !batch.Gone && batch.Through <= batch.After {
+			err = errNoNews
+		}
+		return batch, err
+	})
+	if err == nil && batch.Through <= batch.After {
+		c.reader.Store(int32((replica + 1) % c.Replicas())) // it may be cut off from its leader
+	}
+	return batch, err
+}
+
+// Get reads keys at one revision, from any replica that has reached req.AtLeast.
+func (c *Client) Get(ctx context.Context, req *wire.GetRequest) (*wire.GetResponse, error) {
+	resp, _, err := hedged(ctx, c, hedgeSoon, readLimit, func(ctx context.Context, replica int) (*wire.GetResponse, error) {
+		resp := new(wire.GetResponse)
+		return resp, c.bulk[replica].Call(ctx, wire.MethodGet, req, resp)
+	})
+	return resp, err
+}
+
+// AnyReplica lets ScanPage choose.
+const AnyReplica = -1
+
+// ScanPage returns one page of a scan, and the replica that holds its cursor.
+// Asking for a page again gives the same page, while the cursor lasts.
+func (c *Client) ScanPage(ctx context.Context, replica int, req *wire.ScanRequest) (*wire.ScanResponse, int, error) {
+	ask := func(ctx context.Context, replica int) (*wire.ScanResponse, error) {
+		page := new(wire.ScanResponse)
+		return page, c.bulk[replica].Call(ctx, wire.MethodScan, req, page)
+	}
+	if replica == AnyReplica {
+		return hedged(ctx, c, hedgeLate, readLimit, ask)
+	}
+	if replica < 0 || replica >= c.Replicas() {
+		return nil, 0, refusal.Invalid("the store has no replica %d", replica)
+	}
+	attempt, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
+	page, err := ask(attempt, replica)
+	if err != nil {
+		return nil, 0, readError(ctx, err)
+	}
+	return page, replica, nil
+}
+
+// Scan calls each with every page of one revision, at least once, and fetches
+// the next pages meanwhile. After an error, a scan can only start again.
+func (c *Client) Scan(ctx context.Context, req *wire.ScanRequest, each func(*wire.Position, []*wire.Op) error) (*wire.Position, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pages := make(chan answer[*wire.ScanResponse], 2)
+	go c.prefetch(ctx, req, pages)
+	for page := range pages {
+		if page.err != nil {
+			return nil, page.err
+		}
+		if err := each(page.value.Position, page.value.Ops); err != nil {
+			return nil, err
+		}
+		if len(page.value.Next) == 0 {
+			return page.value.Position, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (c *Client) prefetch(ctx context.Context, req *wire.ScanRequest, pages chan<- answer[*wire.ScanResponse]) {
+	defer close(pages)
+	for replica := AnyReplica; ; {
+		var page answer[*wire.ScanResponse]
+		page.value, replica, page.err = c.ScanPage(ctx, replica, req)
+		select {
+		case pages <- page:
+		case <-ctx.Done():
+			return
+		}
+		if page.err != nil || len(page.value.Next) == 0 {
+			return
+		}
+		req = &wire.ScanRequest{Buckets: req.Buckets, Cursor: page.value.Cursor, Start: page.value.Next}
+	}
+}

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	// writePatience is how long a write goes on after its first failure: long
+	// enough for several elections.
+	writePatience = 10 * time.Second
+	retryPause    = 20 * time.Millisecond
+	// watchEvery is how often a slow write asks who leads. A paused leader says nothing.
+	watchEvery = 100 * time.Millisecond
+	// attemptLimit ends the wait for a leader that doesn't answer and isn't replaced.
+	attemptLimit = 30 * time.Second
+	// quickBytes is the largest command that shares a connection with fences.
+	quickBytes = 64 << 10
+)
+
+var errLeaderLost = refusal.Unavailable(refusal.NoMajority, "the leader has changed")
+
+// Write returns once a majority of the replicas have applied the command. A
+// rejection is an error, and so is overload: nothing was done. After an
+// unavailable, the command may or may not take effect.
+func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcome, error) {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	if command.RequestId == "" { // retries need one, and encodings merge when joined
+		id, _ := (&wire.Command{RequestId: rand.Text()}).MarshalVT()
+		encoded = append(encoded, id...)
+	}
+	var outcome *wire.Outcome
+	var giveUp <-chan time.Time
+	for {
+		if outcome == nil {
+			outcome, err = c.offer(ctx, encoded)
+		}
+		if outcome != nil {
+			if _, err = c.majority(ctx, outcome.Point); err == nil {
+				return outcome, nil
+			}
+		}
+		// Overload after an earlier attempt can't promise that nothing was done.
+		code := connect.CodeOf(err)
+		if code != connect.CodeUnavailable && ctx.Err() == nil && (giveUp == nil || code != connect.CodeResourceExhausted) {
+			return nil, err
+		}
+		if giveUp == nil {
+			giveUp = time.After(writePatience)
+		}
+		select {
+		case <-time.After(retryPause):
+			continue
+		case <-giveUp:
+		case <-ctx.Done():
+		}
+		return nil, refusal.Unavailable(refusal.NoMajority,
+			"the write may or may not have happened, so retry it with the same request_id: %s", refusal.Message(err))
+	}
+}
+
+func (c *Client) knownLeader() (leader int, known bool, moved <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leader, c.term != 0, c.moved
+}
+
+// offer sends a command to the leader once, and waits for as long as it leads.
+func (c *Client) offer(ctx context.Context, encoded []byte) (*wire.Outcome, error) {
+	leader, known, moved := c.knownLeader()
+	if !known {
+		if _, err := c.Latest(ctx); err != nil {
+			return nil, err
+		}
+		leader, _, moved = c.knownLeader()
+	}
+	peer := c.quick[leader]
+	if len(encoded) > quickBytes {
+		peer = c.bulk[leader]
+	}
+	answered := make(chan answer[[]byte], 1)
+	peer.Go(wire.MethodWrite, encoded, attemptLimit, func(reply []byte, err error) { answered <- answer[[]byte]{reply, err} })
+	watch := time.NewTicker(watchEvery)
+	defer watch.Stop()
+	for {
+		select {
+		case a := <-answered:
+			return c.outcome(a)
+		case <-moved:
+			return nil, errLeaderLost
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-watch.C:
+			c.askWhoLeads()
+		}
+	}
+}
+
+func (c *Client) outcome(a answer[[]byte]) (*wire.Outcome, error) {
+	if a.err != nil {
+		if connect.CodeOf(a.err) == connect.CodeUnavailable {
+			c.askWhoLeads()
+		}
+		return nil, a.err
+	}
+	outcome := new(wire.Outcome)
+	if err := outcome.UnmarshalVT(a.value); err != nil || outcome.Point == nil {
+		return nil, errors.Join(errors.New("malformed outcome"), err)
+	}
+	return outcome, nil
+}
+
+// askWhoLeads polls every replica, for learn to hear. Writes that wait together share the polls.
+func (c *Client) askWhoLeads() {
+	c.mu.Lock()
+	due := time.Since(c.askedAt) >= retryPause/2
+	if due {
+		c.askedAt = time.Now()
+	}
+	c.mu.Unlock()
+	for replica := 0; due && replica < c.Replicas(); replica++ {
+		c.Poll(replica, &wire.PollRequest{}, pollTimeout, func(*wire.PollResponse, error) {})
+	}
+}

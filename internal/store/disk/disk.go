@@ -1,0 +1,107 @@
+// Package disk opens a replica's Pebble databases, and sorts out what can go
+// wrong beneath them: damage, and lack of space.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrDamaged marks files that can't be trusted, and that no retry will mend.
+var ErrDamaged = errors.New("damaged data")
+
+// Damaged returns an error that wraps ErrDamaged.
+func Damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrDamaged, fmt.Errorf(format, args...))
+}
+
+// IsDamage reports whether an error comes from damaged files.
+func IsDamage(err error) bool {
+	return errors.Is(err, ErrDamaged) || pebble.IsCorruptionError(err)
+}
+
+// A Disk is where one replica keeps its files.
+type Disk struct {
+	FS  vfs.FS
+	Dir string
+	Log *slog.Logger
+	// OnFault hears, on any goroutine, of an error that the replica can't go on
+	// after. It must not block.
+	OnFault func(error)
+}
+
+// Path returns the path of a name in the directory.
+func (d Disk) Path(name string) string { return d.FS.PathJoin(d.Dir, name) }
+
+// Open opens or creates the named database.
+func (d Disk) Open(name string, options *pebble.Options) (*pebble.DB, error) {
+	options.FS = d.FS
+	// The first format that tells a damaged write-ahead log from a torn one.
+	options.FormatMajorVersion = pebble.FormatWALSyncChunks
+	options.Logger = Logger{d.Log}
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			d.OnFault(Damaged("%s: %w", info.Path, info.Details))
+		},
+	}
+	db, err := pebble.Open(d.Path(name), options)
+	if err == nil {
+		return db, nil
+	}
+	// Pebble doesn't mark all damage as such: a mangled OPTIONS file, for one.
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT && errno != syscall.EIO {
+		return nil, fmt.Errorf("open %s: %w", d.Path(name), err)
+	}
+	return nil, Damaged("open %s: %w", d.Path(name), err)
+}
+
+// Logger gives Pebble's and Raft's lines to slog. Their chatter is debugging
+// detail, and their fatal errors are broken invariants, which stop the process.
+type Logger struct{ Log *slog.Logger }
+
+//revive:disable:exported The libraries' interfaces document these.
+
+func (Logger) Debug(...any)                  {}
+func (Logger) Debugf(string, ...any)         {}
+func (l Logger) Info(v ...any)               { l.Infof("%v", v) }
+func (l Logger) Infof(f string, v ...any)    { l.Log.Debug("library", "line", line{f, v}) }
+func (l Logger) Warning(v ...any)            { l.Warningf("%v", v) }
+func (l Logger) Warningf(f string, v ...any) { l.Log.Warn("library", "line", line{f, v}) }
+func (l Logger) Error(v ...any)              { l.Errorf("%v", v) }
+func (l Logger) Errorf(f string, v ...any)   { l.Log.Error("library", "line", line{f, v}) }
+func (l Logger) Fatal(v ...any)              { l.Panic(v...) }
+func (l Logger) Fatalf(f string, v ...any)   { l.Panicf(f, v...) }
+func (Logger) Panic(v ...any)                { panic(fmt.Sprint(v...)) }
+func (Logger) Panicf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
+
+//revive:enable:exported
+
+// line is formatted only if it is logged.
+type line struct {
+	format string
+	args   []any
+}
+
+func (l line) LogValue() slog.Value { return slog.StringValue(fmt.Sprintf(l.format, l.args...)) }
+
+// MakeDir creates a directory, and syncs it into those above, so that a power
+// loss can't take synced files with it.
+func MakeDir(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); err == nil || parent == dir {
+		return err
+	}
+	if err := errors.Join(MakeDir(fs, parent), fs.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	above, err := fs.OpenDir(parent)
+	if err != nil {
+		return err
+	}
+	return errors.Join(above.Sync(), above.Close())
+}

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larkmoor.example/picket/internal/store/disk"
+	"larkmoor.example/picket/internal/store/replica"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A life runs one replica.Replica: it is its host, and its loop.
+type life struct {
+	server  *server
+	replica *replica.Replica
+	status  atomic.Pointer[replica.Status]
+	ticked  atomic.Int64 // when the loop last ticked, in Unix nanoseconds
+	faults  chan error
+	jobs    sync.WaitGroup
+
+	mu     sync.Mutex
+	inputs []func() // bounded by the server's budgets
+	ended  bool
+	wake   chan struct{}
+}
+
+// live runs one life, until ctx ends or the disk fails.
+func (s *server) live(ctx context.Context) (err error) {
+	l := &life{server: s, faults: make(chan error, 1), wake: make(chan struct{}, 1)}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // it never fails
+	l.replica, err = replica.Open(replica.Config{
+		Voters: s.cfg.Voters, Self: s.self, Machine: s.cfg.Machine, Host: l, Rand: rand.New(rand.NewChaCha8(seed)),
+		Disk:        disk.Disk{FS: s.fs, Dir: s.dataDir(), Log: s.cfg.Log, OnFault: l.fault},
+		HistoryKeep: s.cfg.HistoryKeep, LogKeep: s.cfg.LogKeep,
+	})
+	if err != nil {
+		return err
+	}
+	l.report()
+	s.life.Store(l)
+	err = l.loop(ctx)
+	s.life.Store(nil)
+	return errors.Join(err, l.end())
+}
+
+func (l *life) loop(ctx context.Context) error {
+	ticker := time.NewTicker(replica.TickEvery)
+	defer ticker.Stop()
+	for stop := ctx.Done(); !l.replica.Stopped(); {
+		select {
+		case <-l.wake:
+		case <-ticker.C:
+			l.runInputs(false) // a heartbeat that has waited for a slow sync is not a missing one
+			l.replica.Tick()
+			l.report()
+			l.server.cursors.expire()
+		case <-stop:
+			stop = nil
+			l.replica.Stop()
+		case err := <-l.faults:
+			return err
+		}
+		l.runInputs(false)
+		l.replica.Settle()
+	}
+	if err := l.replica.Err(); err != nil {
+		return err
+	}
+	return l.replica.Flush()
+}
+
+func (l *life) end() error {
+	err := l.replica.Close()
+	l.jobs.Wait()
+	l.runInputs(true) // a closed replica refuses them
+	return err
+}
+
+func (l *life) report() {
+	l.status.Store(new(l.replica.Status()))
+	l.ticked.Store(time.Now().UnixNano())
+}
+
+func (l *life) fault(err error) {
+	select {
+	case l.faults <- err:
+	default:
+	}
+}
+
+// post has the loop run an input, and reports whether it will.
+func (l *life) post(input func()) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ended {
+		return false
+	}
+	l.inputs = append(l.inputs, input)
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (l *life) runInputs(last bool) {
+	l.mu.Lock()
+	inputs := l.inputs
+	l.inputs, l.ended = nil, last
+	l.mu.Unlock()
+	for _, input := range inputs {
+		input()
+	}
+}
+
+// Send implements replica.Host.
+func (l *life) Send(to int, m *wire.Envelope) {
+	if encoded, err := m.MarshalVT(); err == nil {
+		l.server.peers[to].Send(wire.MethodEnvelope, encoded)
+	}
+}
+
+// Go implements replica.Host.
+func (l *life) Go(work, done func()) {
+	l.jobs.Go(func() {
+		work()
+		l.post(done)
+	})
+}
+
+// Now implements replica.Host.
+func (l *life) Now() time.Time { return l.server.cfg.Clock.Now() }
+
+// A budget bounds the memory of messages that wait for the loop.
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+// messageCost is charged on top of each message's bytes, and so bounds their number.
+const messageCost = 4 << 10
+
+// take reserves room for a message. The first always fits, whatever its size.
+func (b *budget) take(size int) (release func(), ok bool) {
+	cost := int64(size + messageCost)
+	if used := b.used.Add(cost); used > b.limit && used > cost {
+		b.used.Add(-cost)
+		return nil, false
+	}
+	return func() { b.used.Add(-cost) }, true
+}

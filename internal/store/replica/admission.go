@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// unstampedEvery is the pause, in ticks, between batches of unstamped writes.
+// A reader needs a moment with none arriving to close a pair of revisions.
+const unstampedEvery = 5
+
+// ErrNotLeader means that a write should be tried at the leader. If the replica
+// led when the write arrived, it may yet take effect.
+var ErrNotLeader = refusal.Unavailable(refusal.NoMajority, "the replica is not the store's leader")
+
+// ErrOverload refuses a write that there is no room for. Nothing was done.
+var ErrOverload = refusal.New(connect.CodeResourceExhausted, refusal.Overload, "the store has too many writes waiting: retry later")
+
+// A Write is a command on its way to the log.
+type Write struct {
+	encoded       []byte
+	stamped, bulk bool
+	// reply runs once, on any goroutine. An outcome is not yet an
+	// acknowledgment: a majority must have applied its revision.
+	reply func(*wire.Outcome, error)
+	index uint64 // once proposed
+}
+
+// NewWrite prepares an encoded wire.Command. It needn't run on the loop.
+func NewWrite(encoded []byte, reply func(*wire.Outcome, error)) (*Write, error) {
+	var command wire.Command
+	if err := command.UnmarshalVT(encoded); err != nil || len(encoded) == 0 {
+		return nil, refusal.Invalid("malformed or empty command")
+	}
+	return &Write{encoded: encoded, stamped: command.Stamp != nil, bulk: command.Bulk, reply: reply}, nil
+}
+
+// Bulk reports whether the write gives way to others.
+func (w *Write) Bulk() bool { return w.bulk }
+
+// admission is a leader's writes. Bulk ones enter the log one at a time, so a
+// revocation is behind one of them at most. The host bounds how many there are.
+type admission struct {
+	small, bulk []*Write
+	unstamped   []*Write // small ones, awaiting their batch
+	proposed    []*Write // in log order
+	bulkIndex   uint64   // of the last bulk write proposed
+	nextBatchAt int
+	minted      bool
+	elapsed     time.Duration // led since the last proposal
+}
+
+// Write queues a write.
+func (r *Replica) Write(w *Write) {
+	switch {
+	case r.leading == 0 || r.node == nil || r.stopAsked:
+		w.reply(nil, ErrNotLeader)
+	case w.bulk:
+		r.bulk = append(r.bulk, w)
+	case w.stamped:
+		r.small = append(r.small, w)
+	default:
+		r.unstamped = append(r.unstamped, w)
+	}
+}
+
+// dropWrites sends every waiting write elsewhere. The places that they were
+// given in the log may go to others now.
+func (r *Replica) dropWrites() {
+	dropped := slices.Concat(r.proposed, r.small, r.unstamped, r.bulk)
+	r.admission = admission{}
+	for _, w := range dropped {
+		w.reply(nil, ErrNotLeader)
+	}
+}
+
+// admit proposes the writes whose turn has come. Raft must be drained, so that
+// the log's end tells their places.
+func (r *Replica) admit() {
+	if r.leading == 0 || r.node == nil {
+		return
+	}
+	if r.history == 0 && !r.minted {
+		r.minted = r.propose(&wire.LogEntry{Mint: r.nonce()})
+		if r.drain(); !r.minted {
+			return
+		}
+	}
+	writes := r.takeTurns()
+	if len(writes) == 0 {
+		return
+	}
+	entries := make([]*wire.LogEntry, len(writes))
+	for i, w := range writes {
+		entries[i], w.index = &wire.LogEntry{Command: w.encoded}, r.log.Last().Index+uint64(i)+1
+	}
+	r.proposed = append(r.proposed, writes...)
+	if last := writes[len(writes)-1]; last.bulk {
+		r.bulkIndex = last.index
+	}
+	if !r.propose(entries...) {
+		r.dropWrites()
+	}
+}
+
+func (r *Replica) takeTurns() []*Write {
+	writes, batchDue := r.small, r.ticks >= r.nextBatchAt
+	r.small = nil
+	if batchDue {
+		writes, r.unstamped = append(writes, r.unstamped...), nil
+	}
+	if r.applied >= r.bulkIndex {
+		if i := slices.IndexFunc(r.bulk, func(w *Write) bool { return w.stamped || batchDue }); i >= 0 {
+			writes = append(writes, r.bulk[i])
+			r.bulk = slices.Delete(r.bulk, i, i+1)
+		}
+	}
+	if slices.ContainsFunc(writes, func(w *Write) bool { return !w.stamped }) {
+		r.nextBatchAt = r.ticks + unstampedEvery
+	}
+	return writes
+}
+
+// propose appends entries to a leader's log, and reports whether Raft took them.
+func (r *Replica) propose(entries ...*wire.LogEntry) bool {
+	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(raftID(r.cfg.Self))}
+	for _, entry := range entries {
+		entry.Time, entry.HistoryKeepMs = r.cfg.Host.Now().UnixMicro(), uint64(r.cfg.HistoryKeep.Milliseconds())
+		entry.ElapsedMs, r.elapsed = uint64(r.elapsed.Milliseconds()), 0
+		data, err := entry.MarshalVT()
+		if r.fail(err) {
+			return false
+		}
+		m.Entries = append(m.Entries, &raftpb.Entry{Data: data})
+	}
+	return r.node != nil && r.node.BasicStatus().RaftState == raft.StateLeader && r.node.Step(m) == nil
+}

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"larkmoor.example/picket/internal/store/state"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	applyBytes   = 4 << 20  // in one job
+	logKeepBytes = 32 << 20 // besides Config.LogKeep entries
+	// maxHeldBytes is how large the log may grow for the sake of a transfer.
+	maxHeldBytes = maxLogBytes / 2
+)
+
+// applier applies entries off the loop, one job at a time, so that a large
+// command delays no heartbeat.
+type applier struct {
+	history  uint64
+	applied  uint64 // as of the last job that ended
+	applying bool
+	flushing bool
+}
+
+func (r *Replica) applyNext() {
+	if r.applying || r.applied >= r.committed || r.err != nil || r.silent {
+		return
+	}
+	entries, err := r.log.Entries(r.applied+1, r.committed+1, applyBytes)
+	if r.fail(err) {
+		return
+	}
+	through := entries[len(entries)-1].GetIndex()
+	n := 0
+	for n < len(r.proposed) && r.proposed[n].index <= through {
+		n++
+	}
+	writes, s := r.proposed[:n:n], r.state.Load()
+	r.proposed, r.applying = r.proposed[n:], true
+	r.background(func() error { return r.apply(s, entries, writes) }, func() {
+		_, r.history = s.Applied()
+		r.applied, r.applying = through, false
+	})
+}
+
+// apply runs off the loop, and answers the writes that the entries carry.
+func (r *Replica) apply(s *state.State, entries []*raftpb.Entry, writes []*Write) error {
+	for _, entry := range entries {
+		effect, err := s.Apply(r.cfg.Machine, &wire.LogPlace{Term: entry.GetTerm(), Index: entry.GetIndex()}, entry.Data)
+		if err != nil {
+			for _, w := range writes {
+				w.reply(nil, ErrNotLeader)
+			}
+			return err
+		}
+		_, history := s.Applied()
+		r.feed.Publish(history, entry.GetIndex(), effect.Change)
+		if len(writes) > 0 && writes[0].index == entry.GetIndex() {
+			writes[0].reply(effect.Outcome, effect.Rejection)
+			writes[0], writes = nil, writes[1:]
+		}
+	}
+	return nil
+}
+
+// compact halves a log that has grown to twice what is kept, once the state
+// has made the dropped entries' effects durable.
+func (r *Replica) compact() {
+	base := r.log.Base().GetIndex()
+	long, large := r.applied-base >= 2*r.cfg.LogKeep, r.log.Bytes() >= 2*logKeepBytes
+	if !long && !large || r.flushing || r.err != nil || r.silent || r.sendingState() && r.log.Bytes() < maxHeldBytes {
+		return
+	}
+	through := min(r.applied, r.log.Tail(r.cfg.LogKeep, logKeepBytes))
+	if through <= base {
+		return
+	}
+	r.flushing = true
+	r.background(r.state.Load().Flush, func() {
+		r.flushing = false
+		if !r.silent {
+			r.fail(r.log.Truncate(through))
+		}
+	})
+}

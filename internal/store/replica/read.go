@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"time"
+
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/store/feed"
+	"larkmoor.example/picket/internal/store/state"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Any goroutine may call the methods in this file.
+
+// awaitLimit is how long a poll may wait for its revision.
+const awaitLimit = 5 * time.Second
+
+// Poll answers from memory, at once or when the awaited revision is applied.
+func (r *Replica) Poll(req *wire.PollRequest, reply func(*wire.PollResponse, error)) {
+	r.feed.Poll(req, int(awaitLimit/TickEvery), reply)
+}
+
+// Await calls wake when the revision is applied, when about that long has
+// passed, or when the replica isn't serving. wake must not block.
+func (r *Replica) Await(revision uint64, limit time.Duration, wake func()) {
+	r.feed.Await(revision, int(limit/TickEvery)+1, wake)
+}
+
+// Applied returns the applied point, if the replica is serving.
+func (r *Replica) Applied() (*wire.Point, error) { return r.feed.Applied() }
+
+// View pins the state, if the replica is serving and has reached the revision.
+func (r *Replica) View(atLeast uint64) (*state.View, error) {
+	applied, err := r.feed.Applied()
+	if err != nil {
+		return nil, err
+	}
+	if applied.Revision < atLeast {
+		return nil, refusal.Unavailable(refusal.CatchingUp, "the replica is at revision %d, short of %d", applied.Revision, atLeast)
+	}
+	return r.state.Load().View()
+}
+
+// Page returns one page of a scan of a view.
+func (r *Replica) Page(view *state.View, req *wire.ScanRequest) (*wire.ScanResponse, error) {
+	ops, next, err := view.Scan(req.Buckets, req.Start, r.cfg.PageBytes)
+	return &wire.ScanResponse{Position: view.Position, Ops: ops, Next: next}, err
+}
+
+// Changes answers a follow with what there is now. It may read the disk.
+func (r *Replica) Changes(req *wire.FollowRequest) (*wire.Batch, error) {
+	batch, err := r.unfiltered(req)
+	if err == nil && len(req.Buckets) > 0 {
+		for i, change := range batch.Changes {
+			batch.Changes[i] = feed.Within(change, req.Buckets)
+		}
+	}
+	return batch, err
+}
+
+func (r *Replica) unfiltered(req *wire.FollowRequest) (*wire.Batch, error) {
+	applied, err := r.feed.Applied()
+	if err != nil {
+		return nil, err
+	}
+	if after := req.After.GetRevision(); req.After.GetHistory() == applied.History && after >= applied.Revision {
+		return &wire.Batch{History: applied.History, After: after, Through: after}, nil
+	}
+	if !req.Audit {
+		if batch := r.feed.Changes(req.After, r.cfg.PageBytes); batch != nil {
+			return batch, nil
+		}
+	}
+	view, err := r.View(0)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	batch, err := view.Changes(req.After, r.cfg.PageBytes)
+	if err == nil && !req.Audit {
+		for i, change := range batch.Changes {
+			batch.Changes[i] = feed.Plain(change)
+		}
+	}
+	return batch, err
+}

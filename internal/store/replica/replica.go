@@ -1,0 +1,244 @@
+// Package replica is the core of one store replica: Raft, the start-up rule,
+// admission, applying and state transfer. It starts no goroutines and reads no
+// clock. Messages, ticks, randomness and the filesystem are its inputs, so the
+// simulator runs the same code as a node does.
+//
+// A Replica is one life of a replica. Except where noted, its methods belong to
+// one goroutine, the loop, which calls Settle after each burst of inputs.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"larkmoor.example/picket/internal/planted"
+	"larkmoor.example/picket/internal/store/disk"
+	"larkmoor.example/picket/internal/store/feed"
+	"larkmoor.example/picket/internal/store/raftlog"
+	"larkmoor.example/picket/internal/store/state"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// TickEvery is how often the host calls Tick. It may call it less often, never more.
+const TickEvery = 50 * time.Millisecond
+
+// A Host is the world around a replica.
+type Host interface {
+	// Send may lose, delay, repeat or reorder the message.
+	Send(to int, m *wire.Envelope)
+	// Go runs work off the loop, and then done on it.
+	Go(work, done func())
+	// Now is the wall clock, which is reported and never relied on. Any goroutine may call it.
+	Now() time.Time
+}
+
+// Config describes a replica.
+type Config struct {
+	Voters      []string // an odd number of names, in the same order everywhere
+	Self        int
+	Machine     state.Machine
+	Disk        disk.Disk
+	Host        Host
+	Rand        *rand.Rand    // must not repeat an earlier life's numbers
+	HistoryKeep time.Duration // 0: for ever
+	LogKeep     uint64        // entries; 0: a default
+	PageBytes   int           // of transfers, scans and batches; 0: a default
+}
+
+// A Replica is one life of a store's replica.
+type Replica struct {
+	cfg   Config
+	life  uint64
+	ticks int
+	// err is the fault that ended this life. Nothing is done or sent after it.
+	err error
+
+	log   *raftlog.Log
+	state atomic.Pointer[state.State] // readers share it
+	feed  *feed.Feed                  // and this
+	peers []*peer                     // the other voters
+
+	// node is nil until the start-up rule is met, and again once stopping.
+	node *raft.RawNode
+	consensus
+	startup
+	admission
+	applier
+	transfers
+	stopping
+}
+
+// Open starts a life on whatever the disk holds.
+func Open(cfg Config) (*Replica, error) {
+	if len(cfg.Voters)%2 == 0 {
+		return nil, fmt.Errorf("a store needs an odd number of replicas, not %d", len(cfg.Voters))
+	}
+	if cfg.LogKeep == 0 {
+		cfg.LogKeep = 10_000
+	}
+	if cfg.PageBytes == 0 {
+		cfg.PageBytes = 1 << 20
+	}
+	log, err := raftlog.Open(cfg.Disk, len(cfg.Voters))
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{cfg: cfg, log: log, feed: feed.New(cfg.Host.Now)}
+	r.life = r.nonce()
+	for i := range cfg.Voters {
+		if i != cfg.Self {
+			r.peers = append(r.peers, &peer{index: i, challenge: r.nonce()})
+		}
+	}
+	if err := r.openState(); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	r.starting = true
+	if len(r.peers) == 0 || planted.On(planted.NoStartupRule) {
+		r.join()
+	}
+	r.greetAll()
+	return r, nil
+}
+
+// openState opens the state, and checks that the log continues it.
+func (r *Replica) openState() error {
+	generation := r.log.Header().Generation
+	s, err := state.Open(r.cfg.Disk, generation)
+	if err != nil {
+		return err
+	}
+	r.adoptState(s)
+	if applied, _ := s.Applied(); !r.log.Holds(applied) {
+		return disk.Damaged("the state is at revision %d, which the log (%d to %d) doesn't continue",
+			applied.Index, r.log.Base().GetIndex(), r.log.Last().Index)
+	}
+	r.committed = max(r.applied, r.log.Header().Commit)
+	return state.RemoveOthers(r.cfg.Disk, generation)
+}
+
+func (r *Replica) adoptState(s *state.State) {
+	applied, history := s.Applied()
+	r.applied, r.history = applied.Index, history
+	r.state.Store(s)
+	r.feed.Reset(history, applied.Index)
+}
+
+// Close ends the life as a crash would, and releases its files.
+func (r *Replica) Close() error {
+	r.fail(errClosed)
+	err := r.log.Close()
+	if s := r.state.Load(); s != nil {
+		err = errors.Join(err, s.Close())
+	}
+	if r.incoming != nil {
+		err = errors.Join(err, r.incoming.state.Close())
+	}
+	return err
+}
+
+var errClosed = errors.New("the replica is closed")
+
+// fail ends the life if there is an error, and reports whether it has ended.
+func (r *Replica) fail(err error) bool {
+	if err != nil && r.err == nil {
+		r.err, r.node = err, nil
+		r.feed.SetServing(false)
+		r.dropWrites()
+	}
+	return r.err != nil
+}
+
+// Err returns the fault that has ended this life, if any.
+func (r *Replica) Err() error { return r.err }
+
+// background runs a job that uses the disk off the loop, and then done, unless either has failed.
+func (r *Replica) background(work func() error, done func()) {
+	var err error
+	r.cfg.Host.Go(func() { err = work() }, func() {
+		if !r.fail(err) {
+			done()
+		}
+	})
+}
+
+// nonce returns a random number that isn't 0.
+func (r *Replica) nonce() uint64 { return r.cfg.Rand.Uint64() | 1 }
+
+func (r *Replica) majority() int { return len(r.cfg.Voters)/2 + 1 }
+
+// raftID is the Raft id of a voter.
+func raftID(index int) uint64 { return uint64(index) + 1 }
+
+func (r *Replica) peer(id uint64) *peer {
+	for _, p := range r.peers {
+		if raftID(p.index) == id {
+			return p
+		}
+	}
+	return nil
+}
+
+func (r *Replica) send(to *peer, m *wire.Envelope) {
+	if r.err == nil {
+		m.Life, m.ToLife = r.life, to.life
+		r.cfg.Host.Send(to.index, m)
+	}
+}
+
+// Receive takes a message from the voter with that index.
+func (r *Replica) Receive(from int, m *wire.Envelope) {
+	p := r.peer(raftID(from))
+	if p == nil || r.err != nil || m.Life == 0 {
+		return
+	}
+	if m.Greeting != nil {
+		r.onGreeting(p, m)
+		return
+	}
+	if m.Life != p.life || m.ToLife != r.life {
+		return // from or to an earlier life
+	}
+	p.heardAt = r.ticks
+	switch {
+	case len(m.Raft) > 0:
+		r.onRaft(p, m.Raft)
+	case m.TransferRequest != nil:
+		r.onTransferRequest(p, m.TransferRequest)
+	case m.TransferPage != nil:
+		r.onTransferPage(m.TransferPage)
+	case m.Parting != 0:
+		r.onParting(p, m.Parting)
+	case m.Receipt != 0:
+		r.onReceipt(p, m.Receipt)
+	}
+}
+
+// Tick tells the replica that TickEvery has passed.
+func (r *Replica) Tick() {
+	if r.err != nil {
+		return
+	}
+	r.ticks++
+	r.feed.Tick()
+	r.greetAll()
+	r.tickConsensus()
+	r.tickTransfers()
+}
+
+// Settle acts on the inputs so far. All writes that arrived together share one sync.
+func (r *Replica) Settle() {
+	r.drain()
+	r.install()
+	r.admit()
+	r.drain()
+	r.catchUp()
+	r.applyNext()
+	r.compact()
+	r.continueStopping()
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+)
+
+// maxLag is how many committed entries a replica may have yet to apply, and
+// still call itself caught up.
+const maxLag = 1000
+
+// Status is what a replica says of itself.
+type Status struct {
+	// Problem is empty if the replica is serving and caught up. Otherwise it
+	// says who waits for whom, and what to do.
+	Problem  string
+	Starting bool
+	Leading  bool
+	Term     uint64
+	History  uint64
+	Applied  uint64
+	LogBytes int
+}
+
+// Status describes the replica.
+func (r *Replica) Status() Status {
+	return Status{Problem: r.problem(), Starting: r.starting, Leading: r.leading != 0, Term: r.log.Header().Term,
+		History: r.history, Applied: r.applied, LogBytes: r.log.Bytes()}
+}
+
+func (r *Replica) names(test func(*peer) bool) string {
+	var names []string
+	for _, p := range r.peers {
+		if test(p) {
+			names = append(names, r.cfg.Voters[p.index])
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func (r *Replica) problem() string {
+	switch {
+	case r.err != nil:
+		return r.err.Error()
+	case r.stopAsked:
+		return "stopping"
+	case r.starting:
+		return r.startupProblem()
+	case r.incoming != nil:
+		return fmt.Sprintf("copying the whole state from %s (%d MiB so far)", r.cfg.Voters[r.incoming.from.index], r.incoming.bytes>>20)
+	case r.leader == raft.None:
+		return r.electionProblem()
+	case !r.serving || r.committed > r.applied+maxLag:
+		return fmt.Sprintf("catching up with %s: at revision %d of %d", r.cfg.Voters[r.leader-1], r.applied, max(r.committed, r.readIndex, r.applied))
+	}
+	return ""
+}
+
+func (r *Replica) startupProblem() string {
+	if foreign := r.names(func(p *peer) bool { return p.foreign }); foreign != "" {
+		return fmt.Sprintf("its data is from another history than that of %s: "+
+			"stop whichever has the wrong data, empty its data directory and start it again", foreign)
+	}
+	if r.emptyMajority() {
+		return fmt.Sprintf("a majority of the replicas have empty disks, so acknowledged writes may be missing from %s: "+
+			"bring back one of the lost disks, or restore a backup; or, to accept the loss, stop them all and copy that data directory to the empty ones",
+			r.names(func(p *peer) bool { return p.answer.GetHistory() != 0 }))
+	}
+	return fmt.Sprintf("waiting to hear from %s before it trusts its own disk: "+
+		"start or reconnect each (an empty data directory will do if its own is lost)", r.names(func(p *peer) bool { return p.answer == nil }))
+}
+
+func (r *Replica) electionProblem() string {
+	if missing := r.names(func(p *peer) bool { return !r.alive(p) }); missing != "" {
+		return fmt.Sprintf("no leader, and no word from %s: start or reconnect each", missing)
+	}
+	if starting := r.names(func(p *peer) bool { return p.answer.GetStarting() }); starting != "" {
+		return fmt.Sprintf("no leader: waiting for %s to finish starting", starting)
+	}
+	return "no leader: an election is under way"
+}

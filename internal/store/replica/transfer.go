@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"larkmoor.example/picket/internal/store/state"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// State transfer. A follower that is behind its leader's log fetches the whole
+// state, a page at a time, into a new generation beside its own. One synced
+// write to its log then switches over. The state is committed, so it stays good
+// if the leader changes meanwhile.
+
+// Times, in ticks.
+const (
+	pageRetry = 10 // doubled at each retry
+	// transferPatience is how long either end waits for the other.
+	transferPatience = 200
+)
+
+// A pin is the revision that a peer is fetching.
+type pin struct {
+	id      uint64
+	view    *state.View
+	usedAt  int
+	reading bool
+}
+
+// An incoming is a state being fetched.
+type incoming struct {
+	id       uint64
+	from     *peer
+	fromLife uint64
+	state    *state.State
+	next     []byte
+	bytes    int
+	pageAt   int // when the last page came
+	retryAt  int
+	loading  bool
+	whole    bool
+	term     uint64 // in which all of it was committed, at the latest
+}
+
+type transfers struct {
+	incoming *incoming
+	// generations counts those begun in this life. A directory that is still
+	// being removed must not be used again.
+	generations uint64
+}
+
+// sendingState reports whether a peer will soon need the entries after its pin.
+func (r *Replica) sendingState() bool {
+	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.pin != nil })
+}
+
+func (r *Replica) onTransferRequest(p *peer, req *wire.TransferRequest) {
+	if p.pin != nil && p.pin.reading {
+		return
+	}
+	if p.pin == nil || p.pin.id != req.Id {
+		if len(req.Start) > 0 {
+			r.send(p, &wire.Envelope{TransferPage: &wire.TransferPage{Id: req.Id, Start: req.Start, Lost: true}})
+			return
+		}
+		r.unpin(p)
+		view, err := r.state.Load().View()
+		if r.fail(err) {
+			return
+		}
+		p.pin = &pin{id: req.Id, view: view}
+	}
+	pin, page := p.pin, &wire.TransferPage{Id: req.Id, Start: req.Start, Term: r.log.Header().Term}
+	pin.reading, pin.usedAt = true, r.ticks
+	r.background(func() (err error) {
+		page.Pairs, page.Next, err = pin.view.Raw(req.Start, r.cfg.PageBytes)
+		if page.Lost = errors.Is(err, state.ErrClosed); page.Lost {
+			return nil
+		}
+		return err
+	}, func() {
+		pin.reading = false
+		r.send(p, &wire.Envelope{TransferPage: page})
+	})
+}
+
+func (r *Replica) unpin(p *peer) {
+	if p.pin != nil {
+		p.pin.view.Close()
+		p.pin = nil
+	}
+}
+
+// needState starts to fetch the state, unless that is under way.
+func (r *Replica) needState(from *peer) {
+	if r.incoming != nil {
+		return
+	}
+	r.generations = max(r.generations, r.log.Header().Generation) + 1
+	s, err := state.Open(r.cfg.Disk, r.generations)
+	if r.fail(err) {
+		return
+	}
+	r.cfg.Disk.Log.Info("fetching the whole state", "from", r.cfg.Voters[from.index])
+	r.incoming = &incoming{id: r.nonce(), from: from, fromLife: from.life, state: s, pageAt: r.ticks}
+	r.askForPage()
+}
+
+func (r *Replica) askForPage() {
+	in := r.incoming
+	in.retryAt = r.ticks + max(pageRetry, r.ticks-in.pageAt)
+	r.send(in.from, &wire.Envelope{TransferRequest: &wire.TransferRequest{Id: in.id, Start: in.next}})
+}
+
+func (r *Replica) onTransferPage(page *wire.TransferPage) {
+	in := r.incoming
+	if in == nil || in.loading || in.whole || page.Id != in.id || !bytes.Equal(page.Start, in.next) {
+		return
+	}
+	if page.Lost {
+		r.abandonIncoming()
+		return
+	}
+	last := len(page.Next) == 0
+	in.loading, in.next, in.term, in.bytes = true, page.Next, page.Term, in.bytes+page.SizeVT()
+	r.background(func() error { return in.state.Load(page.Pairs, last) }, func() {
+		if in.loading, in.whole, in.pageAt = false, last, r.ticks; !last {
+			r.askForPage()
+		}
+	})
+}
+
+func (r *Replica) abandonIncoming() {
+	r.remove(r.incoming.state)
+	r.incoming = nil
+}
+
+func (r *Replica) remove(s *state.State) {
+	if !r.fail(s.Close()) {
+		r.background(s.Remove, func() {})
+	}
+}
+
+func (r *Replica) tickTransfers() {
+	for _, p := range r.peers {
+		if pin := p.pin; pin != nil && !pin.reading && r.ticks-pin.usedAt > transferPatience {
+			r.unpin(p)
+		}
+	}
+	switch in := r.incoming; {
+	case in == nil || in.loading || in.whole:
+	case in.from.life != in.fromLife || r.ticks-in.pageAt > transferPatience:
+		r.abandonIncoming()
+	case r.ticks >= in.retryAt:
+		r.askForPage()
+	}
+}
+
+// install offers a whole incoming state to Raft, as if the leader had sent it.
+// Any leader from the state's term on has all that is in it.
+func (r *Replica) install() {
+	in := r.incoming
+	if in == nil || !in.whole || r.applying || r.flushing || r.node == nil {
+		return
+	}
+	at, _ := in.state.Applied()
+	if at.Index > r.committed {
+		term := r.log.Header().Term
+		if r.leader == raft.None || r.leading != 0 || term < in.term {
+			return
+		}
+		_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(r.leader), To: new(raftID(r.cfg.Self)),
+			Term: &term, Snapshot: r.log.SnapshotAt(at)})
+		r.drain()
+	}
+	if r.incoming != nil && r.err == nil { // the log got there first
+		r.abandonIncoming()
+	}
+}
+
+// switchState is called when Raft has accepted the incoming state.
+func (r *Replica) switchState(hard *raftpb.HardState) {
+	s, old := r.incoming.state, r.state.Load()
+	at, _ := s.Applied()
+	if r.fail(r.log.Restart(hard, at, s.Generation)) {
+		return
+	}
+	r.incoming, r.committed = nil, at.Index
+	r.adoptState(s)
+	r.remove(old)
+	r.cfg.Disk.Log.Info("installed the fetched state", "revision", at.Index)
+}

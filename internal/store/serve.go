@@ -1,0 +1,193 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"larkmoor.example/picket/internal/store/feed"
+	"larkmoor.example/picket/internal/store/replica"
+	"larkmoor.example/picket/internal/store/state"
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	// linger lets a follower of some buckets get several changes in one reply.
+	linger = 10 * time.Millisecond
+	// maxWait bounds a follow's wait for news.
+	maxWait = time.Minute
+	// readWait is how long a read waits for the revision that it needs.
+	readWait = time.Second
+	// stalled is how long the loop may go without a tick before status says so.
+	stalled = 2 * time.Second
+)
+
+func (s *server) register() {
+	s.cfg.Server.HandleInline(wire.MethodEnvelope, s.envelope)
+	s.cfg.Server.HandleInline(wire.MethodWrite, s.write)
+	s.cfg.Server.HandleInline(wire.MethodPoll, s.poll)
+	s.cfg.Server.Handle(wire.MethodFollow, transport.Handler(s.follow))
+	s.cfg.Server.Handle(wire.MethodScan, transport.Handler(s.scan))
+	s.cfg.Server.Handle(wire.MethodGet, transport.Handler(s.get))
+	s.cfg.Server.Handle(wire.MethodStatus, transport.Handler(s.status))
+}
+
+func replyWith[M transport.Message](reply transport.Reply, m M, err error) {
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	reply(m.MarshalVT())
+}
+
+// envelope takes the sender from its certificate, so only a voter can speak as one.
+func (s *server) envelope(ctx context.Context, req []byte, reply transport.Reply) {
+	defer reply(nil, nil)
+	from, l, m := slices.Index(s.cfg.Voters, transport.Caller(ctx).Name), s.life.Load(), new(wire.Envelope)
+	if from < 0 || l == nil || m.UnmarshalVT(req) != nil {
+		return
+	}
+	release, ok := s.budgets.envelopes.take(len(req))
+	if ok && !l.post(func() { l.replica.Receive(from, m); release() }) {
+		release()
+	}
+}
+
+func (s *server) write(_ context.Context, req []byte, reply transport.Reply) {
+	began, release := time.Now(), func() {}
+	done := func(outcome *wire.Outcome, err error) {
+		release()
+		s.metrics.wrote(began, err)
+		replyWith(reply, outcome, err)
+	}
+	w, err := replica.NewWrite(req, done)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	budget := &s.budgets.small
+	if w.Bulk() {
+		budget = &s.budgets.bulk
+	}
+	taken, ok := budget.take(len(req))
+	if !ok {
+		done(nil, replica.ErrOverload)
+		return
+	}
+	release = taken
+	if l := s.life.Load(); l == nil || !l.post(func() { l.replica.Write(w) }) {
+		done(nil, replica.ErrNotLeader)
+	}
+}
+
+func (s *server) poll(_ context.Context, encoded []byte, reply transport.Reply) {
+	req := new(wire.PollRequest)
+	if err := req.UnmarshalVT(encoded); err != nil {
+		reply(nil, err)
+	} else if l := s.life.Load(); l == nil {
+		reply(nil, feed.ErrNotServing)
+	} else {
+		l.replica.Poll(req, func(resp *wire.PollResponse, err error) { replyWith(reply, resp, err) })
+	}
+}
+
+// await returns the replica once it has applied a revision, or has waited for it in vain.
+func (s *server) await(ctx context.Context, revision uint64, limit time.Duration) (*replica.Replica, error) {
+	l := s.life.Load()
+	if l == nil {
+		return nil, feed.ErrNotServing
+	}
+	if limit == 0 {
+		return l.replica, nil
+	}
+	woken := make(chan struct{})
+	l.replica.Await(revision, limit, func() { close(woken) })
+	timer := time.NewTimer(limit) // the loop's ticks stop while the disk is full
+	defer timer.Stop()
+	select {
+	case <-woken:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return l.replica, ctx.Err()
+}
+
+func (s *server) follow(ctx context.Context, req *wire.FollowRequest) (*wire.Batch, error) {
+	r, err := s.await(ctx, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	batch, err := r.Changes(req)
+	if err != nil || batch.Gone || batch.Through > batch.After || req.WaitMs == 0 {
+		return batch, err
+	}
+	if r, err = s.await(ctx, batch.After+1, min(time.Duration(req.WaitMs)*time.Millisecond, maxWait)); err != nil {
+		return nil, err
+	}
+	if len(req.Buckets) > 0 && !req.Prompt {
+		time.Sleep(linger)
+	}
+	return r.Changes(req)
+}
+
+func (s *server) view(ctx context.Context, atLeast uint64) (*replica.Replica, *state.View, error) {
+	r, err := s.await(ctx, atLeast, readWait)
+	if err != nil {
+		return nil, nil, err
+	}
+	view, err := r.View(atLeast)
+	return r, view, err
+}
+
+func (s *server) get(ctx context.Context, req *wire.GetRequest) (*wire.GetResponse, error) {
+	_, view, err := s.view(ctx, req.AtLeast)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	ops, err := view.Get(req.Keys, req.Prefixes)
+	return &wire.GetResponse{Position: view.Position, Ops: ops}, err
+}
+
+func (s *server) scan(ctx context.Context, req *wire.ScanRequest) (*wire.ScanResponse, error) {
+	if req.Cursor != 0 {
+		return s.cursors.resume(req)
+	}
+	r, view, err := s.view(ctx, req.AtLeast)
+	if err != nil {
+		return nil, err
+	}
+	return s.cursors.begin(r, view, req)
+}
+
+// current returns the replica's status, and adds what only its host can see.
+func (s *server) current() replica.Status {
+	status := replica.Status{Problem: "opening its files"}
+	if l := s.life.Load(); l != nil {
+		status = *l.status.Load()
+		if applied, err := l.replica.Applied(); err == nil {
+			status.History, status.Applied = applied.History, applied.Revision
+		}
+		if time.Since(time.Unix(0, l.ticked.Load())) > stalled {
+			status.Problem, status.Leading = "stalled, waiting for its disk under "+s.cfg.Dir, false
+		}
+	}
+	if s.fs.Full() {
+		status.Problem = "the disk under " + s.cfg.Dir + " is full: free some space, and it goes on by itself"
+	}
+	return status
+}
+
+func (s *server) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
+	current := s.current()
+	status := &wire.NodeStatus{Ready: current.Problem == "", Problem: current.Problem, Leader: current.Leading,
+		History: current.History, Clock: s.cfg.Clock.Now().UnixMicro()}
+	if strings.HasPrefix(s.cfg.Name, "versions") {
+		status.Versions = current.Applied
+	} else {
+		status.Permissions = current.Applied
+	}
+	return status, nil
+}

@@ -1,0 +1,158 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2"
+
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/store/disk"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A store's age is the time that its leaders have led, counted in ticks. It
+// runs no faster than real time, whatever wall clocks do, and it is what
+// receipts and history expire by.
+const (
+	// receiptPeriod is a span of age. Receipts last for the rest of their
+	// period and all of the next.
+	receiptPeriod = uint64(90 * time.Minute / time.Millisecond)
+	// historySteps is the number of pieces in which history is dropped.
+	historySteps = 16
+)
+
+// An Effect is what applying one entry did.
+type Effect struct {
+	// Change is set if a command was accepted. It has the audit details.
+	Change *wire.Change
+	// An entry with a command has either an Outcome or a Rejection.
+	Outcome   *wire.Outcome
+	Rejection error
+}
+
+// Apply applies the next entry of the log. An error is a fault of this disk.
+func (s *State) Apply(machine Machine, at *wire.LogPlace, data []byte) (effect Effect, err error) {
+	var entry wire.LogEntry
+	if err := entry.UnmarshalVT(data); err != nil {
+		return effect, disk.Damaged("entry %d: %w", at.Index, err)
+	}
+	err = s.use(func() (err error) {
+		batch := s.db.NewBatch()
+		defer func() { err = errors.Join(err, batch.Close()) }()
+		point := s.header.Position.Point
+		s.header.Term, point.Revision = at.Term, at.Index
+		minted := point.History == 0 && entry.Mint != 0
+		if minted {
+			point.History = entry.Mint
+		}
+		if err := s.age(batch, &entry); err != nil {
+			return err
+		}
+		if len(entry.Command) > 0 {
+			if effect, err = s.command(machine, batch, &entry); err != nil {
+				return err
+			}
+		}
+		if err := encode(batch, headerKey, s.header); err != nil {
+			return err
+		}
+		if err := batch.Commit(pebble.NoSync); err != nil || !minted {
+			return err
+		}
+		return s.db.Flush() // the start-up rule knows a used disk by its history id
+	})
+	return effect, err
+}
+
+// age advances the store's age, and drops what has outlived its time.
+func (s *State) age(batch *pebble.Batch, entry *wire.LogEntry) (err error) {
+	h := s.header
+	before := h.AgeMs / receiptPeriod
+	h.AgeMs += entry.ElapsedMs
+	if period := h.AgeMs / receiptPeriod; period > before && period > 1 {
+		err = batch.DeleteRange(receiptKey(0, ""), receiptKey(period-1, ""), nil)
+	}
+	keep := entry.HistoryKeepMs
+	if keep == 0 {
+		return err
+	}
+	for len(h.Marks) > 0 && h.AgeMs-h.Marks[0].AgeMs > keep {
+		through := h.Marks[0].Revision
+		err = errors.Join(err, batch.DeleteRange(historyKey(h.Position.KeptAfter), historyKey(through+1), nil))
+		h.Position.KeptAfter, h.Marks = through, h.Marks[1:]
+	}
+	if len(h.Marks) == 0 || h.AgeMs-h.Marks[len(h.Marks)-1].AgeMs > keep/historySteps {
+		h.Marks = append(h.Marks, &wire.StateHeader_Mark{AgeMs: h.AgeMs, Revision: h.Position.Point.Revision})
+	}
+	return err
+}
+
+func (s *State) command(machine Machine, batch *pebble.Batch, entry *wire.LogEntry) (Effect, error) {
+	var command wire.Command
+	if err := command.UnmarshalVT(entry.Command); err != nil {
+		return Effect{Rejection: refusal.Invalid("malformed command: %v", err)}, nil
+	}
+	if effect, found, err := s.repeat(&command); found || err != nil {
+		return effect, err
+	}
+	position := s.header.Position
+	if theirs, ours := command.Stamp.GetHistory(), position.HighestStamp.GetHistory(); theirs != 0 && ours != 0 && theirs != ours {
+		return Effect{Rejection: refusal.New(connect.CodeFailedPrecondition, refusal.Conflict,
+			"the other store has history %x, but this store's writes depend on its history %x: restore both from one backup", theirs, ours)}, nil
+	}
+
+	tx := newTxn(s.db)
+	result, rejection := machine.Apply(tx, command.Body)
+	if err := tx.close(); err != nil {
+		return Effect{}, err
+	}
+	if rejection != nil {
+		// The disk is sound, so every replica fails alike, and stopping would stop them all.
+		if _, ok := errors.AsType[*connect.Error](rejection); !ok {
+			rejection = connect.NewError(connect.CodeInternal, rejection)
+		}
+		return Effect{Rejection: rejection}, nil
+	}
+
+	revision := position.Point.Revision
+	if command.Stamp == nil {
+		position.LastUnstamped = revision
+	} else if command.Stamp.History != 0 && command.Stamp.Revision >= position.HighestStamp.GetRevision() {
+		position.HighestStamp = command.Stamp
+	}
+	change := &wire.Change{Revision: revision, Stamp: command.Stamp, Ops: tx.ops, Time: entry.Time, Author: command.Author}
+	err := errors.Join(tx.writeTo(batch), encode(batch, historyKey(revision), change))
+	if command.RequestId != "" {
+		receipt := &wire.Receipt{Fingerprint: command.Fingerprint, Revision: revision, Result: result}
+		err = errors.Join(err, encode(batch, receiptKey(s.header.AgeMs/receiptPeriod, command.RequestId), receipt))
+	}
+	return Effect{Change: change, Outcome: s.outcome(revision, result)}, err
+}
+
+// repeat answers a command whose request id has been served.
+func (s *State) repeat(command *wire.Command) (effect Effect, found bool, err error) {
+	if command.RequestId == "" {
+		return effect, false, nil
+	}
+	var receipt wire.Receipt
+	period := s.header.AgeMs / receiptPeriod
+	found, err = decode(s.db, receiptKey(period, command.RequestId), &receipt)
+	if !found && err == nil && period > 0 {
+		found, err = decode(s.db, receiptKey(period-1, command.RequestId), &receipt)
+	}
+	switch {
+	case !found:
+	case bytes.Equal(receipt.Fingerprint, command.Fingerprint):
+		effect.Outcome = s.outcome(receipt.Revision, receipt.Result)
+	default:
+		effect.Rejection = refusal.Invalid("request_id %q was already used for a different request", command.RequestId)
+	}
+	return effect, found, err
+}
+
+func (s *State) outcome(revision uint64, result []byte) *wire.Outcome {
+	return &wire.Outcome{Point: &wire.Point{History: s.header.Position.Point.History, Revision: revision}, Result: result}
+}

@@ -1,0 +1,168 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A Machine gives a store's commands their meaning.
+type Machine interface {
+	// Apply must be deterministic. An error rejects the command and discards
+	// its writes, unless it comes from the Txn: that is a fault of the disk.
+	Apply(tx Txn, body []byte) (result []byte, err error)
+}
+
+// A Txn is the state as one command sees it, its own writes included. Keys
+// have at least two bytes, their bucket. Arguments are copied, and results
+// must not be modified. A Set or Delete that changes nothing records no Op.
+type Txn interface {
+	Get(key []byte) (value []byte, ok bool, err error)
+	HasPrefix(prefix []byte) (bool, error)
+	Set(key, value []byte) error
+	Delete(key []byte) error
+}
+
+// A slot is a key that the command has read or written.
+type slot struct {
+	key    []byte // in the database
+	value  []byte
+	exists bool
+	dirty  bool
+}
+
+type txn struct {
+	db    *pebble.DB
+	slots map[string]*slot
+	dirty []*slot
+	ops   []*wire.Op
+	fault error
+
+	// points reads single keys. Unlike DB.Get, it uses the lowest level's bloom filters.
+	points *pebble.Iterator
+	// ordered holds the writes once HasPrefix has needed them in order.
+	ordered *pebble.Batch
+	ranges  *pebble.Iterator
+}
+
+func newTxn(db *pebble.DB) *txn { return &txn{db: db, slots: map[string]*slot{}} }
+
+// fail remembers a disk's error, whatever the machine makes of it.
+func (t *txn) fail(err error) error {
+	if t.fault == nil {
+		t.fault = err
+	}
+	return err
+}
+
+func (t *txn) slot(key []byte) (_ *slot, err error) {
+	if s := t.slots[string(key)]; s != nil {
+		return s, nil
+	}
+	if len(key) < 2 {
+		return nil, refusal.Invalid("key %q is shorter than a bucket", key)
+	}
+	if t.points == nil {
+		if t.points, err = t.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			return nil, t.fail(err)
+		}
+	}
+	s := &slot{key: userKey(key)}
+	if s.exists = t.points.SeekPrefixGE(s.key); s.exists {
+		s.value = bytes.Clone(t.points.Value())
+	}
+	t.slots[string(key)] = s
+	return s, t.fail(t.points.Error())
+}
+
+func (t *txn) Get(key []byte) ([]byte, bool, error) {
+	s, err := t.slot(key)
+	if err != nil {
+		return nil, false, err
+	}
+	return s.value, s.exists, nil
+}
+
+func (t *txn) Set(key, value []byte) error { return t.write(key, bytes.Clone(value), true) }
+
+func (t *txn) Delete(key []byte) error { return t.write(key, nil, false) }
+
+func (t *txn) write(key, value []byte, exists bool) error {
+	s, err := t.slot(key)
+	if err != nil || s.exists == exists && bytes.Equal(s.value, value) {
+		return err
+	}
+	t.ops = append(t.ops, &wire.Op{Key: s.key[1:], Value: value, Deleted: !exists, Existed: s.exists, Old: s.value})
+	if !s.dirty {
+		t.dirty = append(t.dirty, s)
+	}
+	s.value, s.exists, s.dirty = value, exists, true
+	if t.ordered != nil {
+		return t.fail(s.writeTo(t.ordered))
+	}
+	return nil
+}
+
+func (t *txn) HasPrefix(prefix []byte) (_ bool, err error) {
+	bounds := prefixBounds(prefix)
+	if t.ordered == nil {
+		t.ordered = t.db.NewIndexedBatch()
+		err = t.writeTo(t.ordered)
+	}
+	if t.ranges != nil {
+		t.ranges.SetOptions(bounds) // which also shows it the newest writes
+	} else if err == nil {
+		t.ranges, err = t.ordered.NewIter(bounds)
+	}
+	if err != nil {
+		return false, t.fail(err)
+	}
+	return t.ranges.First(), t.fail(t.ranges.Error())
+}
+
+// prefixBounds limits an iterator to the machine's keys under a prefix.
+func prefixBounds(prefix []byte) *pebble.IterOptions {
+	upper := userKey(prefix)
+	for upper[len(upper)-1] == 0xff {
+		upper = upper[:len(upper)-1]
+	}
+	upper[len(upper)-1]++
+	return &pebble.IterOptions{LowerBound: userKey(prefix), UpperBound: upper}
+}
+
+func (s *slot) writeTo(batch *pebble.Batch) error {
+	if s.exists {
+		return batch.Set(s.key, s.value, nil)
+	}
+	return batch.Delete(s.key, nil)
+}
+
+// writeTo adds the writes in key order, which the memtable takes fastest.
+func (t *txn) writeTo(batch *pebble.Batch) error {
+	slices.SortFunc(t.dirty, func(a, b *slot) int { return bytes.Compare(a.key, b.key) })
+	for _, s := range t.dirty {
+		if err := s.writeTo(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// close ends the reads, and returns the disk's fault if there was one.
+func (t *txn) close() error {
+	err := t.fault
+	for _, iter := range []*pebble.Iterator{t.points, t.ranges} {
+		if iter != nil {
+			err = errors.Join(err, iter.Close())
+		}
+	}
+	if t.ordered != nil {
+		err = errors.Join(err, t.ordered.Close())
+	}
+	return err
+}
