@@ -31,5 +31,6 @@ contracts before any run, having seen only the first lines of the corpus, and di
 Stems cost up to three points here, because these queries copy the clause's own spelling; people don't, so they stay.
 True IDF would be far better on short queries. It is the price of vectors that never change.
 
-**Speed.** The first sum visited each set bit of each hash: 11.5 µs for a 50-word clause. It now adds in 16-bit lanes, with
-the golden test unchanged.
+**Speed.** A 50-word clause takes about 11 µs. I guessed that the sum was the cost and moved it to 16-bit lanes, which made
+no measurable difference (11.5 µs before, 11.2 and 13.0 after). The profile is flat: splitting words, the list look-ups and
+the set of seen terms.

@@ -1,0 +1,116 @@
+package source
+
+import (
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// A chunk is what can be retracted alone, and the embedding holds a few dozen
+// words well. So a paragraph stays whole and alone unless it is very short or very long.
+// Changing any of this makes the next import of a folder write new versions.
+const (
+	shortChunk = 120  // bytes; a shorter one is joined to the next
+	longChunk  = 1000 // bytes; a longer paragraph is cut
+)
+
+var (
+	heading     = regexp.MustCompile(`^ {0,3}#{1,6}[ \t]+(.*?)(?:[ \t]+#+)?$`)
+	codeFence   = regexp.MustCompile("^ {0,3}(```|~~~)")
+	lineEndings = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
+	// cuts are the places to cut a long paragraph, best first.
+	cuts = []*regexp.Regexp{
+		regexp.MustCompile(`[.!?]["'”’)]*\s|[。！？]`),
+		regexp.MustCompile(`[;:\n]\s*|[；，、]`),
+		regexp.MustCompile(`\s`),
+	}
+)
+
+type paragraph struct {
+	text    string
+	heading bool
+}
+
+// split cuts a text into chunks. The title is a Markdown heading that begins it, if any.
+func split(text string, markdown bool) (title string, chunks []string) {
+	var open string  // a chunk that is still too short
+	var hasBody bool // open holds more than headings
+	flush := func() {
+		if open != "" {
+			chunks = append(chunks, open)
+		}
+		open, hasBody = "", false
+	}
+	for i, p := range paragraphs(text, markdown) {
+		if p.heading && i == 0 && len(p.text) <= longChunk {
+			title = heading.FindStringSubmatch(p.text)[1]
+		}
+		if p.heading && hasBody || len(open) >= longChunk {
+			flush()
+		}
+		for _, piece := range cut(p.text) {
+			if open != "" {
+				open += "\n\n"
+			}
+			open, hasBody = open+piece, !p.heading
+			if hasBody && len(open) >= shortChunk {
+				flush()
+			}
+		}
+	}
+	flush()
+	return title, chunks
+}
+
+func paragraphs(text string, markdown bool) (all []paragraph) {
+	var lines []string
+	end := func() {
+		if text := strings.TrimSpace(strings.Join(lines, "\n")); text != "" {
+			all = append(all, paragraph{text: text})
+		}
+		lines = lines[:0]
+	}
+	inCode := false
+	for line := range strings.SplitSeq(lineEndings.Replace(text), "\n") {
+		line = strings.TrimRightFunc(line, unicode.IsSpace)
+		if markdown && codeFence.MatchString(line) {
+			inCode = !inCode
+		}
+		switch {
+		case line == "" && !inCode:
+			end()
+		case markdown && !inCode && heading.MatchString(line):
+			end()
+			all = append(all, paragraph{text: strings.TrimSpace(line), heading: true})
+		default:
+			lines = append(lines, line)
+		}
+	}
+	end()
+	return all
+}
+
+// cut divides a paragraph into pieces of at most longChunk bytes.
+func cut(text string) (pieces []string) {
+	for len(text) > longChunk {
+		at := cutPoint(text)
+		pieces, text = append(pieces, strings.TrimSpace(text[:at])), strings.TrimSpace(text[at:])
+	}
+	return append(pieces, text)
+}
+
+// cutPoint leaves at least shortChunk bytes on each side.
+func cutPoint(text string) int {
+	limit := min(longChunk, len(text)-shortChunk)
+	for !utf8.RuneStart(text[limit]) {
+		limit--
+	}
+	for _, place := range cuts {
+		if found := place.FindAllStringIndex(text[:limit], -1); found != nil && found[len(found)-1][0] >= shortChunk {
+			return found[len(found)-1][1]
+		}
+	}
+	return limit
+}
