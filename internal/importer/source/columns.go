@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -124,19 +125,26 @@ func expiryColumn(t parquet.Type) column {
 	set := func(at func(parquet.Value) time.Time) column {
 		return scalar(func(r *row, v parquet.Value) { r.doc.ExpiresAt = timestamppb.New(at(v)) })
 	}
-	switch logical := t.LogicalType(); {
-	case t.Kind() == parquet.ByteArray:
+	if t.Kind() == parquet.ByteArray {
 		return readSpeltExpiry
-	case logical != nil && logical.Date != nil:
-		return set(func(v parquet.Value) time.Time { return time.Unix(0, 0).UTC().AddDate(0, 0, int(v.Int32())) })
-	case logical == nil || logical.Timestamp == nil:
-		return nil
-	case logical.Timestamp.Unit.Millis != nil:
-		return set(func(v parquet.Value) time.Time { return time.UnixMilli(v.Int64()) })
-	case logical.Timestamp.Unit.Micros != nil:
-		return set(func(v parquet.Value) time.Time { return time.UnixMicro(v.Int64()) })
 	}
-	return set(func(v parquet.Value) time.Time { return time.Unix(0, v.Int64()) })
+	if t.LogicalType() == nil {
+		return nil
+	}
+	switch logical := t.LogicalType().Value.(type) {
+	case *format.DateType:
+		return set(func(v parquet.Value) time.Time { return time.Unix(0, 0).UTC().AddDate(0, 0, int(v.Int32())) })
+	case *format.TimestampType:
+		switch logical.Unit.Value.(type) {
+		case *format.MilliSeconds:
+			return set(func(v parquet.Value) time.Time { return time.UnixMilli(v.Int64()) })
+		case *format.MicroSeconds:
+			return set(func(v parquet.Value) time.Time { return time.UnixMicro(v.Int64()) })
+		case *format.NanoSeconds:
+			return set(func(v parquet.Value) time.Time { return time.Unix(0, v.Int64()) })
+		}
+	}
+	return nil
 }
 
 func readSpeltExpiry(r *row, values []parquet.Value) error {

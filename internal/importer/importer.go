@@ -1,0 +1,149 @@
+// Package importer loads files into a cluster, and keeps its permissions in step with an export.
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"larkmoor.example/picket/internal/importer/rules"
+	"larkmoor.example/picket/internal/validate"
+)
+
+// Options adjust how files are read and loaded.
+type Options struct {
+	// IgnoredColumns names columns of CSV and Parquet files to pass over.
+	IgnoredColumns []string
+	// Folders puts each text file's document in folders named after its path.
+	Folders bool
+	// Reinstate replaces documents that are retracted, wholly or in part.
+	Reinstate bool
+	// Progress may be nil.
+	Progress Progress
+}
+
+// Progress announces a stage of the work, and returns what to call as it
+// advances, from any goroutine. A total below 0 is unknown.
+type Progress func(stage string, total int) (advance func(n int))
+
+func (p Progress) begin(stage string, total int) func(int) {
+	if p == nil {
+		return func(int) {}
+	}
+	return p(stage, total)
+}
+
+// A Report says what an import did.
+type Report struct {
+	Permissions        int `json:"permissions"`
+	PermissionsChanged int `json:"permissions_changed"`
+	// Each document is counted in one of these. Outdated ones have a source_version that isn't higher than the stored one.
+	Added     int `json:"added"`
+	Replaced  int `json:"replaced"`
+	Unchanged int `json:"unchanged"`
+	Outdated  int `json:"outdated"`
+	Retracted int `json:"retracted"`
+	// Chunks counts those of added and replaced documents.
+	Chunks   int      `json:"chunks"`
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// Import checks all the files, loads them, and returns once they are searchable.
+//
+// It keeps no record of its own: it compares the files with what the cluster
+// holds and writes the difference, so a repeat finishes an interrupted run.
+func Import(ctx context.Context, cluster Cluster, paths []string, options Options) (*Report, error) {
+	in, err := check(ctx, paths, options)
+	if err != nil {
+		return nil, fmt.Errorf("%w\nNothing was written", err)
+	}
+	l := &loader{session: newSession(cluster, options.Progress), input: in, reinstate: options.Reinstate}
+	l.report = Report{Permissions: in.rules.Len(), Warnings: in.warnings}
+	if err := l.load(ctx); err != nil {
+		return nil, l.explain(err)
+	}
+	if l.report.Retracted > 0 {
+		l.report.Warnings = append(l.report.Warnings, fmt.Sprintf(
+			"left alone, because they are retracted wholly or in part: %s; --reinstate would replace them", some(l.retracted, l.report.Retracted)))
+	}
+	return &l.report, nil
+}
+
+// load writes in the one order that shows nothing too early: what closes access,
+// then new versions of stored documents, then what opens access, then new documents.
+func (l *loader) load(ctx context.Context) error {
+	plan, replacing, err := l.planPermissions(ctx)
+	if err != nil {
+		return err
+	}
+	if err := l.apply(ctx, "restrictions", plan.Close); err != nil {
+		return err
+	}
+	if replacing && len(plan.Open) > 0 {
+		if err := l.putDocuments(ctx, "stored documents", onlyStored); err != nil {
+			return err
+		}
+	}
+	if err := l.apply(ctx, "grants", plan.Open); err != nil {
+		return err
+	}
+	if err := l.putDocuments(ctx, "documents", all); err != nil {
+		return err
+	}
+	return l.awaitIndex(ctx)
+}
+
+// planPermissions writes the rows at once where it can, and otherwise returns their plan.
+func (l *loader) planPermissions(ctx context.Context) (plan rules.Plan, replacing bool, err error) {
+	wanted := l.input.rules
+	if wanted.Len() == 0 {
+		return plan, false, nil
+	}
+	if replacing, err = l.anyStored(ctx); err != nil {
+		return plan, false, err
+	}
+	if !replacing && wanted.Len() <= validate.MaxItems {
+		// No need to read the store. Rows that pass through a folder cycle are refused whole, and get a plan.
+		var steps []rules.Step
+		for r := range wanted.All() {
+			steps = append(steps, rules.Step{Rule: r})
+		}
+		if l.report.PermissionsChanged, err = l.write(ctx, steps); !isConflict(err) {
+			return plan, false, err
+		}
+	}
+	diff, _, err := l.compare(ctx, wanted, rules.Keep)
+	if err != nil {
+		return plan, false, err
+	}
+	if diff.Unfinished() {
+		l.report.Warnings = append(l.report.Warnings, "another import or sync is unfinished, and its temporary walls hide documents; run it again")
+	}
+	l.report.PermissionsChanged = len(diff.Steps)
+	plan, err = l.plan(ctx, diff, replacing)
+	return plan, replacing, err
+}
+
+// explain says where a failed run leaves the cluster.
+func (s *session) explain(err error) error {
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("interrupted")
+	}
+	if !s.wrote.Load() {
+		return fmt.Errorf("%w\nNothing was written", err)
+	}
+	return fmt.Errorf("%w\nPart of it may be written, and some documents may be hidden until it is finished: run the same command again", err)
+}
+
+// mostNamed bounds the examples in a warning.
+const mostNamed = 5
+
+// some lists the first few of count names.
+func some(names []string, count int) string {
+	names = names[:min(len(names), mostNamed)]
+	text := fmt.Sprintf("%q", names)
+	if text = text[1 : len(text)-1]; count > len(names) {
+		text += fmt.Sprintf(" and %d more", count-len(names))
+	}
+	return text
+}

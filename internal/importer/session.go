@@ -1,0 +1,214 @@
+package importer
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/client"
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/importer/rules"
+	"larkmoor.example/picket/internal/validate"
+)
+
+// Cluster is the part of the API that this package calls.
+type Cluster interface {
+	picketv1connect.ExportServiceClient
+	WritePermissions(context.Context, *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error)
+	PutDocuments(context.Context, *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error)
+	Search(context.Context, *picketv1.SearchRequest) (*picketv1.SearchResponse, error)
+}
+
+// Over returns the Cluster that a client reaches.
+func Over(c *client.Client) Cluster {
+	return struct {
+		*client.Client
+		picketv1connect.ExportServiceClient
+	}{c, client.Service(c, picketv1connect.NewExportServiceClient)}
+}
+
+// A session is one run's dealings with the cluster.
+type session struct {
+	cluster  Cluster
+	progress Progress
+	wrote    atomic.Bool
+	// permissionToken covers all that this run wrote or found in the permission store.
+	permissionToken string
+}
+
+func newSession(cluster Cluster, progress Progress) *session {
+	return &session{cluster: cluster, progress: progress}
+}
+
+// patiently repeats a call for as long as the cluster is overloaded. The client paces the repeats.
+func patiently[Req, Resp any](ctx context.Context, call func(context.Context, Req) (Resp, error), req Req) (Resp, error) {
+	for {
+		if resp, err := call(ctx, req); err == nil || connect.CodeOf(err) != connect.CodeResourceExhausted {
+			return resp, err
+		}
+	}
+}
+
+func isConflict(err error) bool { return connect.CodeOf(err) == connect.CodeFailedPrecondition }
+
+// write applies steps as one revision. It allows unknown names, since a wall goes up before what it guards arrives.
+func (s *session) write(ctx context.Context, steps []rules.Step) (changed int, err error) {
+	req := &picketv1.WritePermissionsRequest{RequestId: rand.Text(), AllowUnknown: true}
+	for _, step := range steps {
+		req.Changes = append(req.Changes, step.Change())
+	}
+	resp, err := patiently(ctx, s.cluster.WritePermissions, req)
+	s.noteWrite(err)
+	if err != nil {
+		return 0, err
+	}
+	s.permissionToken = resp.GetToken()
+	for _, did := range resp.GetChanged() {
+		if did {
+			changed++
+		}
+	}
+	return changed, nil
+}
+
+// noteWrite records a write unless it was certainly refused.
+func (s *session) noteWrite(err error) {
+	refusals := []connect.Code{connect.CodeFailedPrecondition, connect.CodeInvalidArgument, connect.CodeUnauthenticated, connect.CodePermissionDenied}
+	if !slices.Contains(refusals, connect.CodeOf(err)) {
+		s.wrote.Store(true)
+	}
+}
+
+// apply writes one batch after another, since their order is what makes them safe.
+func (s *session) apply(ctx context.Context, stage string, steps []rules.Step) error {
+	if len(steps) == 0 {
+		return nil
+	}
+	advance := s.progress.begin(stage, len(steps))
+	for batch := range slices.Chunk(steps, validate.MaxItems) {
+		if _, err := s.write(ctx, batch); err != nil {
+			return err
+		}
+		advance(len(batch))
+	}
+	return nil
+}
+
+// compare reads the cluster's permissions, and returns their difference from the wanted ones and their number.
+func (s *session) compare(ctx context.Context, wanted *rules.Set, mode rules.Mode) (*rules.Diff, int, error) {
+	current, err := s.readPermissions(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	diff, err := rules.Compare(current, wanted, mode)
+	return diff, current.Len(), err
+}
+
+// plan needs no order and no holds if one write can do it all, and nothing must happen halfway.
+func (s *session) plan(ctx context.Context, diff *rules.Diff, replacing bool) (rules.Plan, error) {
+	if steps := diff.AtOnce(); len(steps) == 0 || !replacing && len(steps) <= validate.MaxItems {
+		return rules.Plan{Open: steps}, nil
+	}
+	stored, err := s.readStored(ctx)
+	return diff.Plan(stored), err
+}
+
+// listingAttempts bounds how often a listing starts again after losing its replica.
+const listingAttempts = 4
+
+// list reads all pages, and returns the token of their revision. page gets "" for a first page.
+func list[Page interface {
+	GetNextPageToken() string
+	GetToken() string
+}](page func(token string) (Page, error)) (string, error) {
+	for next, attempt := "", 1; ; {
+		got, err := page(next)
+		if connect.CodeOf(err) == connect.CodeAborted && attempt < listingAttempts {
+			next, attempt = "", attempt+1
+		} else if next = got.GetNextPageToken(); err != nil || next == "" {
+			return got.GetToken(), err
+		}
+	}
+}
+
+func (s *session) readPermissions(ctx context.Context) (current *rules.Set, err error) {
+	advance := s.progress.begin("reading permissions", -1)
+	s.permissionToken, err = list(func(token string) (*picketv1.ListPermissionsResponse, error) {
+		if token == "" {
+			current = &rules.Set{}
+		}
+		page, err := patiently(ctx, s.cluster.ListPermissions, &picketv1.ListPermissionsRequest{PageToken: token})
+		for _, listed := range page.GetPermissions() {
+			rule, err := rules.Listed(listed)
+			if err != nil {
+				return nil, err
+			}
+			current.Put(rule)
+		}
+		advance(len(page.GetPermissions()))
+		return page, err
+	})
+	return current, err
+}
+
+// readStored lists the documents that have content, as "doc:id".
+func (s *session) readStored(ctx context.Context) (stored []string, err error) {
+	advance := s.progress.begin("listing documents", -1)
+	_, err = list(func(token string) (*picketv1.ListDocumentsResponse, error) {
+		if token == "" {
+			stored = nil
+		}
+		page, err := patiently(ctx, s.cluster.ListDocuments, &picketv1.ListDocumentsRequest{PageToken: token})
+		for _, doc := range page.GetDocuments() {
+			stored = append(stored, "doc:"+doc.GetId())
+		}
+		advance(len(page.GetDocuments()))
+		return page, err
+	})
+	return stored, err
+}
+
+// fetch returns the stored form of each id, and a token that covers them.
+func (s *session) fetch(ctx context.Context, ids []string, withoutContent bool) (stored []*picketv1.StoredDocument, token string, err error) {
+	for len(stored) < len(ids) {
+		resp, err := patiently(ctx, s.cluster.FetchDocuments, &picketv1.FetchDocumentsRequest{DocumentIds: ids[len(stored):], WithoutContent: withoutContent})
+		if err != nil {
+			return nil, "", err
+		}
+		stored, token = append(stored, resp.GetDocuments()...), resp.GetToken()
+	}
+	return stored, token, nil
+}
+
+// await returns once the index has taken in all that the tokens cover.
+func (s *session) await(ctx context.Context, tokens ...string) error {
+	tokens = slices.DeleteFunc(tokens, func(token string) bool { return token == "" })
+	if len(tokens) == 0 {
+		return nil
+	}
+	s.progress.begin("indexing", -1)
+	req := &picketv1.SearchRequest{User: "picket-import", Text: "import", Limit: 1, AtLeast: tokens, WaitForIndex: true, RequireComplete: true}
+	for deadline := time.Now().Add(indexPatience); ; {
+		_, err := s.cluster.Search(ctx, req)
+		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeResourceExhausted && code != connect.CodeDeadlineExceeded {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("all is saved, but is not searchable after %v (see picket status): %w", indexPatience, err)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+// indexPatience is how long the index gets to catch up.
+const indexPatience = 10 * time.Minute
