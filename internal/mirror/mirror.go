@@ -45,6 +45,10 @@ type Mirror struct {
 	progress Progress
 	moved    chan struct{} // closed and replaced whenever progress changes
 	control  [2]map[string][]byte
+
+	// needsStamp holds a signal for each store with unstamped changes.
+	needsStamp [2]chan struct{}
+	failed     chan struct{} // closed with the first error
 }
 
 // Progress is how far a mirror has got.
@@ -59,7 +63,10 @@ type Progress struct {
 
 // New returns an empty mirror.
 func New() *Mirror {
-	return &Mirror{state: newState(), moved: make(chan struct{}), control: [2]map[string][]byte{{}, {}}}
+	return &Mirror{
+		state: newState(), moved: make(chan struct{}), control: [2]map[string][]byte{{}, {}},
+		needsStamp: [2]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}, failed: make(chan struct{}),
+	}
 }
 
 // Load takes one page of a store's scan.
@@ -87,6 +94,9 @@ func (m *Mirror) Offer(s token.Store, batch *wire.Batch) {
 		fresh, err := m.pairing.Offer(s, batch)
 		for _, c := range fresh {
 			m.noteControl(s, c.Ops)
+			if c.Stamp == nil {
+				signal(m.needsStamp[s])
+			}
 		}
 		return err
 	})
@@ -129,6 +139,14 @@ func (m *Mirror) advance(tell func() error) {
 		m.closed = false
 		m.mu.Unlock()
 		m.publish(Progress{Err: err})
+		close(m.failed)
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 

@@ -34,6 +34,8 @@ func Caller(ctx context.Context) Identity {
 type Server struct {
 	// Allow, if set before Serve, says who may make which call.
 	Allow func(Identity, Method) bool
+	// Amend, if set before Serve, rewrites the successful replies of some methods.
+	Amend map[Method]func(resp []byte) []byte
 
 	config   *tls.Config
 	handlers [256]atomic.Pointer[InlineHandler]
@@ -60,14 +62,6 @@ func (s *Server) Handle(m Method, h func(ctx context.Context, req []byte) ([]byt
 	s.HandleInline(m, func(ctx context.Context, req []byte, reply Reply) {
 		go func() { reply(h(ctx, req)) }()
 	})
-}
-
-// Inline returns the handler of a method, or nil.
-func (s *Server) Inline(m Method) InlineHandler {
-	if h := s.handlers[m].Load(); h != nil {
-		return *h
-	}
-	return nil
 }
 
 // Handler adapts a typed function for Handle.
@@ -128,25 +122,27 @@ func (s *Server) serve(raw net.Conn) {
 	_ = l.run(raw, conn, func(f frame) { // the caller sees the failure, and dials again
 		reply := func([]byte, error) {}
 		if f.kind == kindCall {
-			reply = replyOn(l, f.id, cancel)
+			reply = replyOn(l, f.id, s.Amend[f.method], cancel)
 		}
-		switch h := s.Inline(f.method); {
+		switch h := s.handlers[f.method].Load(); {
 		case s.Allow != nil && !s.Allow(caller, f.method):
 			reply(nil, refusal.New(connect.CodePermissionDenied, refusal.NoRight, "%s may not make call %d", caller.Name, f.method))
 		case h == nil:
 			reply(nil, refusal.Unavailable(refusal.CatchingUp, "call %d is not served yet", f.method))
 		default:
-			h(ctx, f.body, reply)
+			(*h)(ctx, f.body, reply)
 		}
 	})
 }
 
 // replyOn hangs up rather than lose a reply, so that no caller waits for ever.
-func replyOn(l *link, id uint64, hangUp func()) Reply {
+func replyOn(l *link, id uint64, amend func([]byte) []byte, hangUp func()) Reply {
 	return func(resp []byte, err error) {
 		f := frame{kind: kindReply, id: id, body: resp}
 		if err != nil {
 			f.kind, f.body = kindError, encodeError(err)
+		} else if amend != nil {
+			f.body = amend(resp)
 		}
 		if l.queue(f) != nil {
 			hangUp()

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/node"
+)
+
+func init() { register(nodeCommand) }
+
+func nodeCommand() *cobra.Command {
+	var dir, name string
+	var wall clock.Clock
+	cmd := &cobra.Command{
+		Use:   "node --dir DIR --name NAME",
+		Short: "Run one node in the foreground",
+		Long:  "Run one node in the foreground, logging JSON to standard error.\nThe same command brings it back after a crash, also with an empty or older disk.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return node.Run(cmd.Context(), dir, name, wall, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the cluster's directory")
+	cmd.Flags().StringVar(&name, "name", "", "the node's name, such as index-0-1")
+	cmd.Flags().DurationVar(&wall.Offset, "clock-offset", 0, "shift this node's wall clock, for fault tests")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cobra.CheckErr(cmd.MarkFlagRequired("name"))
+	return cmd
+}

@@ -1,0 +1,94 @@
+package fanout
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+var errMissing = errors.New("the replica lacks some of the content")
+
+// Open sets Opened on each candidate whose passage can be had with its seal
+// intact, and returns the others.
+func (s *Search) Open(ctx context.Context, candidates []*Candidate) (missing []*Candidate) {
+	for _, c := range candidates {
+		if !s.open(c, c.Passage) {
+			missing = append(missing, c)
+		}
+	}
+	for before := len(missing) + 1; len(missing) > 0 && len(missing) < before; { // a reply may stop short
+		before = len(missing)
+		var calls []call
+		for i := range s.sources {
+			wanted := slices.DeleteFunc(slices.Clone(missing), func(c *Candidate) bool { return c.source != &s.sources[i] })
+			if len(wanted) > 0 {
+				calls = append(calls, s.fetchPassages(wanted))
+			}
+		}
+		s.index.gather(ctx, calls)
+		missing = slices.DeleteFunc(missing, func(c *Candidate) bool { return c.Opened != nil })
+	}
+	return missing
+}
+
+func (s *Search) open(c *Candidate, sealed []byte) bool {
+	if c.Opened == nil && len(sealed) > 0 {
+		if passage, err := s.index.sealer.OpenPassage(c.Key(), c.Chunk, sealed); err == nil {
+			c.Opened = &passage
+		}
+	}
+	return c.Opened != nil
+}
+
+func (s *Search) fetchPassages(wanted []*Candidate) call {
+	req := &wire.FetchRequest{}
+	for _, c := range wanted {
+		req.Refs = append(req.Refs, c.ref())
+	}
+	return fetchCall(wanted[0].source.shard, req, func(i int, item []byte) bool { return s.open(wanted[i], item) })
+}
+
+// fetchCall is accepted once take has been content with every item of a reply.
+func fetchCall(from *shard, req *wire.FetchRequest, take func(i int, item []byte) bool) call {
+	body, _ := req.MarshalVT() // encoding fails only on a short buffer
+	return call{shard: from, method: wire.MethodFetch, body: body, bulk: req.Whole, accept: func(resp []byte) error {
+		var reply wire.FetchResponse
+		err := reply.UnmarshalVT(resp)
+		for i, item := range reply.Items[:min(len(reply.Items), len(req.Refs))] {
+			if !take(i, item) {
+				err = errMissing
+			}
+		}
+		return err
+	}}
+}
+
+// Fetch returns a document's content, with its seals checked. It asks the
+// document's home, then the shard that its record names, then all the others.
+func (x *Index) Fetch(ctx context.Context, l *Layout, key content.Key, named int) (blob content.Blob, err error) {
+	req := &wire.FetchRequest{Whole: true, Refs: []*wire.ChunkRef{{Document: key.Doc, Content: key.ID}}}
+	take := func(_ int, item []byte) bool {
+		if b, err := content.Parse(item); err == nil && x.sealer.Verify(key, b) == nil {
+			blob = b
+		}
+		return blob != nil
+	}
+	likely := slices.Compact([]int{l.Home(key.Doc), named})
+	if x.shard(likely[0]).answering() == 0 {
+		slices.Reverse(likely)
+	}
+	for _, numbers := range append(slices.Collect(slices.Chunk(likely, 1)), x.cluster.Config().Shards()) {
+		var calls []call
+		for _, number := range numbers {
+			calls = append(calls, fetchCall(x.shard(number), req, take))
+		}
+		if x.gather(ctx, calls); blob != nil {
+			return blob, nil
+		}
+	}
+	return nil, refusal.Unavailable(refusal.Unreachable, "no replica that holds the document's content answered")
+}

@@ -1,0 +1,180 @@
+package fanout
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	// A call is hedged once it has taken twice as long as half of its siblings,
+	// and at least leastHedge longer. Before half have answered, it is after loneHedge.
+	leastHedge = 2 * time.Millisecond
+	loneHedge  = 10 * time.Millisecond
+	// freeHedge is when a call is hedged whatever the budget says.
+	freeHedge = 200 * time.Millisecond
+	// lastChance is how long a shard gets when all its replicas seem down.
+	lastChance = 50 * time.Millisecond
+)
+
+// A call wants one answer from any replica of a shard.
+type call struct {
+	shard  *shard
+	method wire.Method
+	body   []byte
+	bulk   bool
+	// need is the pair that the replica should have reached.
+	need token.Pair
+	// accept takes a reply, or returns why another replica must be asked.
+	accept func(resp []byte) error
+
+	// err is nil once a reply is accepted.
+	err            error
+	settled        bool
+	tried, pending uint64 // sets of replicas
+	lastSent       time.Duration
+}
+
+type answer struct {
+	call    *call
+	replica int
+	resp    []byte
+	err     error
+}
+
+// hedgeBudget lets about one call in ten be hedged, so that overload doesn't feed itself.
+type hedgeBudget struct{ spent atomic.Int64 }
+
+const hedgeCost, hedgeBurst = 10, 200
+
+func (b *hedgeBudget) earn(calls int) {
+	if b.spent.Load() > 0 {
+		b.spent.Add(-int64(calls))
+	}
+}
+
+func (b *hedgeBudget) spend() bool {
+	if b.spent.Load() >= hedgeCost*hedgeBurst {
+		return false
+	}
+	b.spent.Add(hedgeCost)
+	return true
+}
+
+// A gathering is the calls of one step, made side by side.
+type gathering struct {
+	*Index
+	began   time.Time
+	answers chan answer // has room for every reply, so that no reader blocks
+	open    int
+}
+
+// gather returns when every call is accepted or has no replica left to wait for.
+func (x *Index) gather(ctx context.Context, calls []call) {
+	room := 0
+	for i := range calls {
+		room += len(calls[i].shard.replicas)
+	}
+	g := gathering{Index: x, began: time.Now(), answers: make(chan answer, room), open: len(calls)}
+	x.budget.earn(len(calls))
+	for i := range calls {
+		calls[i].err = errSilent
+		g.askNext(&calls[i], 0)
+	}
+	patience := loneHedge
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	for halfway := false; g.open > 0; {
+		select {
+		case a := <-g.answers:
+			g.take(a)
+			if !halfway && 2*g.open <= len(calls) {
+				halfway = true
+				wait := max(time.Since(g.began), leastHedge)
+				patience = time.Since(g.began) + wait
+				timer.Reset(wait)
+			}
+		case <-timer.C:
+			for len(g.answers) > 0 { // this gateway was the slow one
+				g.take(<-g.answers)
+			}
+			for i := range calls {
+				g.press(&calls[i], patience)
+			}
+			timer.Reset(min(patience, loneHedge))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+var errSilent = refusal.Unavailable(refusal.Unreachable, "no replica answered")
+
+func (g *gathering) askNext(c *call, now time.Duration) {
+	i := c.shard.choose(c.tried, c.need)
+	if i < 0 {
+		if c.pending == 0 {
+			g.settle(c)
+		}
+		return
+	}
+	c.tried, c.pending, c.lastSent = c.tried|1<<i, c.pending|1<<i, now
+	r, answers := c.shard.replicas[i], g.answers
+	peer := r.quick
+	if c.bulk {
+		peer = r.bulk
+	}
+	r.inFlight.Add(1)
+	r.send(peer, c.method, c.body, callTimeout, func(resp []byte, err error) {
+		r.inFlight.Add(-1)
+		answers <- answer{c, i, resp, err}
+	})
+}
+
+func (g *gathering) settle(c *call) {
+	c.settled = true
+	g.open--
+}
+
+func (g *gathering) take(a answer) {
+	c := a.call
+	if c.settled {
+		return
+	}
+	c.pending &^= 1 << a.replica
+	if a.err == nil {
+		a.err = c.accept(a.resp)
+	}
+	if a.err == nil || refusal.ReasonOf(c.err) != refusal.Overload {
+		c.err = a.err
+	}
+	if a.err == nil {
+		g.settle(c)
+	} else {
+		g.askNext(c, time.Since(g.began))
+	}
+}
+
+// press hedges a slow call, or gives up on one that only silent replicas hold.
+func (g *gathering) press(c *call, patience time.Duration) {
+	if c.settled {
+		return
+	}
+	hopeful := false
+	for i, r := range c.shard.replicas {
+		hopeful = hopeful || c.pending>>i&1 != 0 && r.up()
+	}
+	now := time.Since(g.began)
+	waited := now - c.lastSent
+	switch untried := c.tried != 1<<len(c.shard.replicas)-1; {
+	case untried && (!hopeful || waited >= freeHedge || waited >= patience && g.budget.spend()):
+		g.Hedges.Add(1)
+		g.askNext(c, now)
+	case !hopeful && waited >= lastChance:
+		g.settle(c)
+	}
+}

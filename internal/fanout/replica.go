@@ -1,0 +1,123 @@
+package fanout
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	// callTimeout bounds a call to a replica that is slow but alive.
+	callTimeout = 5 * time.Second
+	// A replica that has answered nothing for this many probes is down.
+	silentProbes = 5
+)
+
+type replica struct {
+	// bulk carries content, so that no search waits behind a load.
+	quick, bulk *transport.Peer
+	inFlight    atomic.Int32
+	// unanswered counts the probes since its last reply of any kind.
+	unanswered atomic.Int32
+	// unready says that it answers, but refuses searches.
+	unready  atomic.Bool
+	progress atomic.Pointer[wire.Progress]
+}
+
+func (r *replica) up() bool { return r.unanswered.Load() < silentProbes }
+
+// send calls done on the connection's reader.
+func (r *replica) send(peer *transport.Peer, m wire.Method, req []byte, timeout time.Duration, done func([]byte, error)) {
+	peer.Go(m, req, timeout, func(resp []byte, err error) {
+		if refusal.ReasonOf(err) != refusal.Unreachable {
+			r.unanswered.Store(0)
+		} else if peer == r.quick {
+			r.unanswered.Store(silentProbes)
+		}
+		done(resp, err)
+	})
+}
+
+// askProgress signals news, if not nil, once the replica has answered.
+func (r *replica) askProgress(req *wire.ProgressRequest, news chan<- struct{}) {
+	body, _ := req.MarshalVT() // numbers always encode
+	r.send(r.quick, wire.MethodProgress, body, callTimeout, func(resp []byte, err error) {
+		var p wire.Progress
+		if err == nil && p.UnmarshalVT(resp) == nil {
+			r.progress.Store(&p)
+		}
+		r.unready.Store(count(p.Covers) == 0)
+		select {
+		case news <- struct{}{}:
+		default:
+		}
+	})
+}
+
+type shard struct {
+	number   int
+	replicas []*replica
+	// bar is what the freshest replica had a moment ago, and nextBar what it has had since.
+	bar     atomic.Pointer[wire.Progress]
+	nextBar *wire.Progress // only probe touches it
+}
+
+func (s *shard) probe(raiseBar bool) {
+	if raiseBar {
+		s.bar.Store(s.nextBar)
+		s.nextBar = nil
+	}
+	for _, r := range s.replicas {
+		if p := r.progress.Load(); raiseBar && r.up() && p.GetVersions()+p.GetPermissions() > s.nextBar.GetVersions()+s.nextBar.GetPermissions() {
+			s.nextBar = p
+		}
+		if r.unanswered.Load() < silentProbes {
+			r.unanswered.Add(1)
+		}
+		r.askProgress(&wire.ProgressRequest{}, nil)
+	}
+}
+
+func (s *shard) answering() (n int) {
+	for _, r := range s.replicas {
+		if r.up() {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *shard) reached(need token.Pair) bool {
+	return slices.ContainsFunc(s.replicas, func(r *replica) bool {
+		return r.up() && !r.unready.Load() && pairOf(r.progress.Load()).Covers(need)
+	})
+}
+
+// choose returns the best replica outside the tried set, or -1: one that is up,
+// ready, has what is needed and is fresh, and among those the least busy.
+func (s *shard) choose(tried uint64, need token.Pair) int {
+	best, bestCost, bar := -1, int64(0), pairOf(s.bar.Load())
+	for n, start := 0, rand.IntN(max(1, len(s.replicas))); n < len(s.replicas); n++ {
+		i := (start + n) % len(s.replicas)
+		if tried>>i&1 != 0 {
+			continue
+		}
+		r := s.replicas[i]
+		at, cost := pairOf(r.progress.Load()), int64(r.inFlight.Load())
+		for rank, flaw := range [...]bool{!at.Covers(bar), !at.Covers(need), r.unready.Load(), !r.up()} {
+			if flaw {
+				cost += 16 << (8 * rank)
+			}
+		}
+		if best < 0 || cost < bestCost {
+			best, bestCost = i, cost
+		}
+	}
+	return best
+}

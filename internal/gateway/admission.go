@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"io"
+	"runtime"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/refusal"
+)
+
+// maxRequest is the contract's limit on one request.
+const maxRequest = 64 << 20
+
+// A lane bounds the requests of one kind that are under way, and the bytes that
+// they have sent. Kinds share nothing, so no flood of searches or puts holds up a revocation.
+type lane struct {
+	name         string
+	maxRequests  int64
+	maxBytes     int64
+	calls, bytes atomic.Int64
+}
+
+// smallRequest is how much any admitted request may send, whatever the others have.
+const smallRequest = 64 << 10
+
+type lanes struct{ reads, puts, changes lane }
+
+func newLanes() *lanes {
+	return &lanes{
+		reads:   lane{name: "reads", maxRequests: int64(max(512, 64*runtime.GOMAXPROCS(0))), maxBytes: 2 * maxRequest},
+		puts:    lane{name: "puts", maxRequests: 512, maxBytes: 4 * maxRequest},
+		changes: lane{name: "permission changes and retractions", maxRequests: 2048, maxBytes: 2 * maxRequest},
+	}
+}
+
+func (l *lanes) of(procedure string) *lane {
+	switch procedure {
+	case picketv1connect.DocumentServicePutDocumentsProcedure:
+		return &l.puts
+	case picketv1connect.PermissionServiceWritePermissionsProcedure,
+		picketv1connect.DocumentServiceRetractDocumentsProcedure, picketv1connect.DocumentServiceSetExpiryProcedure:
+		return &l.changes
+	}
+	return &l.reads
+}
+
+func (l *lane) full() error {
+	return refusal.New(connect.CodeResourceExhausted, refusal.Overload, "this gateway has too many %s under way; nothing was done", l.name)
+}
+
+// An admission is one request's place in a lane. It meters the request's body.
+type admission struct {
+	io.ReadCloser
+	lane *lane
+	read int64
+}
+
+func (l *lane) admit(body io.ReadCloser, length int64) (*admission, error) {
+	if length > maxRequest {
+		return nil, errTooLarge()
+	}
+	if l.calls.Add(1) > l.maxRequests {
+		l.calls.Add(-1)
+		return nil, l.full()
+	}
+	return &admission{ReadCloser: body, lane: l}, nil
+}
+
+func errTooLarge() error {
+	return refusal.Invalid("the request is over the limit of %d MiB", maxRequest>>20)
+}
+
+func (a *admission) Read(p []byte) (int, error) {
+	const envelope = 5 // gRPC's
+	n, err := a.ReadCloser.Read(p)
+	a.read += int64(n)
+	switch held := a.lane.bytes.Add(int64(n)); {
+	case a.read > maxRequest+envelope:
+		return 0, errTooLarge()
+	case held > a.lane.maxBytes && a.read > smallRequest:
+		return 0, a.lane.full()
+	}
+	return n, err
+}
+
+func (a *admission) leave() {
+	a.lane.bytes.Add(-a.read)
+	a.lane.calls.Add(-1)
+}

@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/access"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/mirror"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/validate"
+)
+
+// GetDocument implements picketv1connect.SearchServiceHandler.
+func (g *gateway) GetDocument(ctx context.Context, req *picketv1.GetDocumentRequest) (*picketv1.GetDocumentResponse, error) {
+	if err := validate.GetDocument(req); err != nil {
+		return nil, err
+	}
+	bound, err := g.presented(req.AtLeast)
+	if err != nil {
+		return nil, err
+	}
+	var unfetched uint64 // the version whose content could not be had
+	for {
+		if bound, err = g.beginFence().bound(ctx, bound); err != nil {
+			return nil, err
+		}
+		var latest mirror.Version
+		var visible []bool
+		var found bool
+		if err := g.atSnapshot(ctx, bound, req.User, func(snap *mirror.Snapshot) {
+			bound = snap.Token
+			latest, visible, found = snap.Document(req.DocumentId)
+		}); err != nil {
+			return nil, err
+		}
+		if !found {
+			return nil, refusal.New(connect.CodeNotFound, refusal.Unknown, "no document %q that %q may see", req.DocumentId, req.User)
+		}
+		doc, err := g.fetchDocument(ctx, req.DocumentId, latest, visible)
+		if err == nil {
+			return &picketv1.GetDocumentResponse{Document: doc, Version: latest.Number, Snapshot: g.tokens.Encode(bound)}, nil
+		}
+		if unfetched == latest.Number {
+			return nil, err
+		}
+		unfetched = latest.Number // it may have been superseded and reclaimed meanwhile
+	}
+}
+
+func (g *gateway) fetchDocument(ctx context.Context, id string, latest mirror.Version, visible []bool) (*picketv1.Document, error) {
+	layout, err := g.currentLayout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	blob, err := g.index.Fetch(ctx, layout, content.Key{Doc: id, ID: latest.Content}, latest.Shard)
+	if err != nil {
+		return nil, err
+	}
+	doc := blob.Document()
+	for i := range doc.Chunks {
+		if i >= len(visible) || !visible[i] {
+			doc.Chunks[i] = &picketv1.Chunk{}
+		}
+	}
+	if latest.Expires != access.Never {
+		doc.ExpiresAt = timestamp(latest.Expires)
+	}
+	return doc, nil
+}
+
+func timestamp(micros int64) *timestamppb.Timestamp { return timestamppb.New(time.UnixMicro(micros)) }
+
+// DecodeToken implements picketv1connect.TokenServiceHandler.
+func (g *gateway) DecodeToken(_ context.Context, req *picketv1.DecodeTokenRequest) (*picketv1.DecodeTokenResponse, error) {
+	t, err := g.tokens.Decode(req.Token)
+	if err != nil {
+		return nil, err
+	}
+	resp := &picketv1.DecodeTokenResponse{PermissionRevision: t.Pair[token.Permissions].Revision, VersionRevision: t.Pair[token.Versions].Revision}
+	if t.Time != 0 {
+		resp.Time = timestamp(t.Time)
+	}
+	return resp, nil
+}

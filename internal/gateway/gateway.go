@@ -1,0 +1,72 @@
+// Package gateway serves the public API. A read is fenced, rechecked in the
+// mirror and only then given its text; a write is stamped and sent to its store.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/embed"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/mirror"
+	"larkmoor.example/picket/internal/store"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Config is what a gateway needs of its process.
+type Config struct {
+	Node    cluster.Node
+	Cluster *cluster.Live
+	Server  *transport.Server
+	// Dial returns a new connection each time.
+	Dial func(name string) *transport.Peer
+	// Stores is indexed by token.Store.
+	Stores   [2]*store.Client
+	Embedder embed.Embedder
+	Clock    clock.Clock
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+type gateway struct {
+	Config
+	tokens   token.Codec
+	sealer   *content.Sealer
+	follower *mirror.Follower
+	index    *fanout.Index
+	metrics  *metrics
+	placed   atomic.Pointer[placed]
+	health   atomic.Pointer[wire.NodeStatus]
+}
+
+// Run serves until ctx ends, and then finishes the requests under way.
+func Run(ctx context.Context, cfg Config) error {
+	secret, err := cfg.Cluster.Config().GatewaySecret()
+	if err != nil {
+		return err
+	}
+	g := &gateway{Config: cfg, tokens: token.NewCodec(secret), sealer: content.NewSealer(secret)}
+	g.follower = mirror.NewFollower(cfg.Stores, cfg.Clock, cfg.Log)
+	g.index = fanout.New(cfg.Cluster, cfg.Dial, g.sealer)
+	g.health.Store(&wire.NodeStatus{Problem: "starting"})
+	g.metrics = newMetrics(g)
+	cfg.Server.Handle(wire.MethodStatus, transport.Handler(g.status))
+
+	background, stop := context.WithCancel(context.WithoutCancel(ctx)) // it outlives the last request
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stop()
+	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.watchHealth, g.keepHouse} {
+		workers.Go(func() { work(background) })
+	}
+	return g.serve(ctx)
+}

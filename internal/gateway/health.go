@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"connectrpc.com/grpchealth"
+
+	"larkmoor.example/picket/internal/mirror"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// indexGrace is how long a new gateway waits for the whole index before it
+// calls itself ready to answer from a part.
+const indexGrace = 15 * time.Second
+
+// watchHealth finds out, again and again, whether a query would be served.
+func (g *gateway) watchHealth(ctx context.Context) {
+	graceEnds := time.Now().Add(indexGrace)
+	every(ctx, 100*time.Millisecond, func() {
+		f, err := g.beginFence().wait(ctx)
+		if err == nil {
+			err = g.atSnapshot(ctx, token.Token{Pair: f.Pair}, "", func(*mirror.Snapshot) {})
+		}
+		if err == nil && time.Now().Before(graceEnds) {
+			if layout, _ := g.currentLayout(ctx); layout != nil && layout.Reachable() {
+				graceEnds = time.Time{}
+			} else {
+				err = refusal.Unavailable(refusal.CatchingUp, "waiting for the index nodes")
+			}
+		}
+		health := &wire.NodeStatus{Ready: err == nil, UncertaintyMicros: f.Uncertainty.Microseconds()}
+		if err != nil {
+			health.Problem = refusal.Message(err)
+		}
+		if old := g.health.Swap(health); old.Ready != health.Ready && ctx.Err() == nil {
+			g.Log.Info("readiness changed", "ready", health.Ready, "problem", health.Problem)
+		}
+	})
+}
+
+func (g *gateway) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
+	health := g.health.Load()
+	status := &wire.NodeStatus{Ready: health.Ready, Problem: health.Problem, UncertaintyMicros: health.UncertaintyMicros, Clock: g.Clock.Now().UnixMicro()}
+	if m, err := g.follower.Mirror(); err == nil {
+		at := m.Progress().Closed
+		status.Permissions, status.Versions = at[token.Permissions].Revision, at[token.Versions].Revision
+	}
+	return status, nil
+}
+
+func (g *gateway) readyz(w http.ResponseWriter, _ *http.Request) {
+	if g.health.Load().Ready {
+		_, _ = w.Write([]byte("ready\n"))
+	} else { // it needs no credential, so it names no node
+		http.Error(w, "not ready: see picket status", http.StatusServiceUnavailable)
+	}
+}
+
+// Check implements grpchealth.Checker.
+func (g *gateway) Check(context.Context, *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	if g.health.Load().Ready {
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
+	}
+	return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
+}

@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+)
+
+// drainPatience is how long a stopping gateway lets its requests finish.
+const drainPatience = 5 * time.Second
+
+func (g *gateway) serve(ctx context.Context) error {
+	handler, err := g.routes()
+	if err != nil {
+		return err
+	}
+	tlsConfig, err := g.Cluster.Config().GatewayTLS(g.Node.Name)
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", g.Node.APIListenAddr())
+	if err != nil {
+		return err
+	}
+	server := &http.Server{
+		Handler: handler, TLSConfig: tlsConfig, Protocols: new(http.Protocols),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 4096, MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 1 << 20},
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 5 * time.Minute, IdleTimeout: 5 * time.Minute,
+		ErrorLog: slog.NewLogLogger(g.Log.Handler(), slog.LevelDebug),
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	failed := make(chan error, 1)
+	go func() {
+		if tlsConfig != nil {
+			failed <- server.ServeTLS(listener, "", "")
+		} else {
+			failed <- server.Serve(listener)
+		}
+	}()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainPatience)
+	defer cancel()
+	if server.Shutdown(draining) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+func (g *gateway) routes() (http.Handler, error) {
+	adminKey, err := g.Cluster.Config().AdminKey()
+	if err != nil {
+		return nil, err
+	}
+	door, lanes := &doorkeeper{admin: sha256.Sum256([]byte(adminKey))}, newLanes()
+	options := connect.WithHandlerOptions(
+		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
+		connect.WithReadMaxBytes(maxRequest), connect.WithCompressMinBytes(1<<20),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.metrics.observe)),
+	)
+	mux := http.NewServeMux()
+	var services []string
+	api := func(path string, service http.Handler) {
+		services = append(services, strings.Trim(path, "/"))
+		mux.Handle(path, g.guard(door, lanes, service))
+	}
+	api(picketv1connect.NewSearchServiceHandler(g, options))
+	api(picketv1connect.NewPermissionServiceHandler(g, options))
+	api(picketv1connect.NewDocumentServiceHandler(g, options))
+	api(picketv1connect.NewTokenServiceHandler(g, options))
+
+	// Health and the API's description tell nothing of the data, and need no credential.
+	small := connect.WithReadMaxBytes(smallRequest)
+	reflector := grpcreflect.NewStaticReflector(services...)
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, small))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, small))
+	mux.Handle(grpchealth.NewHandler(g, small))
+	mux.HandleFunc("GET /readyz", g.readyz)
+	return mux, nil
+}
+
+// guard checks the credential and admits the request, before its body is read.
+func (g *gateway) guard(door *doorkeeper, lanes *lanes, next http.Handler) http.Handler {
+	errors := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		who, err := door.authenticate(r)
+		var place *admission
+		if err == nil {
+			place, err = lanes.of(r.URL.Path).admit(r.Body, r.ContentLength)
+		}
+		if err != nil {
+			g.metrics.refused(r.Pattern, err)
+			_ = errors.Write(w, r, err) // the client has gone
+			return
+		}
+		defer place.leave()
+		r = r.WithContext(context.WithValue(r.Context(), callerKey{}, who))
+		r.Body = place
+		next.ServeHTTP(w, r)
+	})
+}
+
+// strictJSON is Connect's JSON, except that an unknown field is an error: a
+// misspelt "expiresAt" must not mean "never".
+type strictJSON string
+
+func (c strictJSON) Name() string { return string(c) }
+
+func (strictJSON) Marshal(v any) ([]byte, error) {
+	if m, ok := v.(proto.Message); ok {
+		return protojson.Marshal(m)
+	}
+	return nil, fmt.Errorf("%T is not a protobuf message", v)
+}
+
+func (strictJSON) Unmarshal(data []byte, v any) error {
+	if m, ok := v.(proto.Message); ok {
+		return protojson.Unmarshal(data, m)
+	}
+	return fmt.Errorf("%T is not a protobuf message", v)
+}

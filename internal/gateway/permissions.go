@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/store/permissions"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// WritePermissions implements picketv1connect.PermissionServiceHandler.
+func (g *gateway) WritePermissions(ctx context.Context, req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
+	if err := validate.WritePermissions(req); err != nil {
+		return nil, err
+	}
+	w, err := g.newWrite(ctx, token.Permissions, req)
+	if err != nil {
+		return nil, err
+	}
+	w.command.Bulk = len(req.Changes) >= bulkItems && !slices.ContainsFunc(req.Changes, revokes)
+	cmd := &wire.PermissionCommand{KnownDocuments: g.knownDocuments(ctx, req, w.command.Stamp)}
+	if cmd.Request, err = req.MarshalVT(); err != nil {
+		return nil, err
+	}
+	var result wire.PermissionResult
+	saved, err := w.commit(ctx, cmd, &result)
+	if err != nil {
+		return nil, err
+	}
+	return &picketv1.WritePermissionsResponse{Token: saved, Changed: result.Changed}, nil
+}
+
+func revokes(c *picketv1.PermissionChange) bool { return c.GetRemove() != nil || c.GetSuspend() != "" }
+
+// knownDocuments returns those that the request restricts and that have content.
+// The permission store may never have heard of them, yet they are no misspellings.
+func (g *gateway) knownDocuments(ctx context.Context, req *picketv1.WritePermissionsRequest, stamp *wire.Point) (known []string) {
+	if req.AllowUnknown {
+		return nil
+	}
+	m, _ := g.follower.Mirror() // a revocation doesn't wait for one
+	unsure := &wire.GetRequest{AtLeast: stamp.GetRevision()}
+	for _, change := range req.Changes {
+		for _, name := range permissions.Restricted(change) {
+			if doc, ok := strings.CutPrefix(name, "doc:"); ok && m != nil && m.HasVersion(doc) {
+				known = append(known, doc)
+			} else if ok {
+				unsure.Keys = append(unsure.Keys, record.VersionKey(doc))
+			}
+		}
+	}
+	if len(unsure.Keys) > 0 && stamp != nil {
+		brief, cancel := context.WithTimeout(ctx, 10*stampPatience)
+		defer cancel()
+		found, _ := g.Stores[token.Versions].Get(brief, unsure) // nor for the other store
+		for _, op := range found.GetOps() {
+			known = append(known, string(record.Name(op.Key)))
+		}
+	}
+	return known
+}

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"cmp"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/embed"
+	"larkmoor.example/picket/internal/mirror"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const defaultLimit = 10
+
+// A query is a valid search request.
+type query struct {
+	user            string
+	vector          [embed.Dimensions]float32
+	limit           int
+	filter          map[string]string
+	requireComplete bool
+	// indexed is what a replica must have taken in to be heard.
+	indexed token.Pair
+}
+
+func (g *gateway) parse(req *picketv1.SearchRequest) (q query, err error) {
+	if err := validate.Search(req); err != nil {
+		return q, err
+	}
+	q = query{user: req.User, limit: cmp.Or(int(req.Limit), defaultLimit), filter: req.Filter, requireComplete: req.RequireComplete}
+	if len(req.Vector) > 0 {
+		q.vector, err = embed.Normalize(req.Vector)
+		return q, err
+	}
+	var ok bool
+	if q.vector, ok = g.Embedder.Embed(req.Text); !ok {
+		return q, refusal.Invalid("the text has nothing to search for")
+	}
+	return q, nil
+}
+
+func (q *query) forShards(hints mirror.Hints, time int64) *wire.ShardSearchRequest {
+	req := &wire.ShardSearchRequest{Vector: q.vector[:], Limit: uint32(q.limit), Principals: hints.Principals, Level: uint32(hints.Level), Time: time}
+	for key, value := range q.filter {
+		req.Filter = append(req.Filter, record.HashPair(key, value))
+	}
+	return req
+}
+
+func (q *query) matches(metadata map[string]string) bool {
+	for key, want := range q.filter {
+		if value, ok := metadata[key]; !ok || value != want {
+			return false
+		}
+	}
+	return true
+}

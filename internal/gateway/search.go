@@ -1,0 +1,222 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/access"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/mirror"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
+)
+
+const (
+	// maxRounds bounds how often one search goes back to the index.
+	maxRounds = 6
+	// indexPatience bounds wait_for_index.
+	indexPatience = 30 * time.Second
+)
+
+// A search is one query on its way.
+type search struct {
+	*gateway
+	query
+	layout *fanout.Layout
+	// bound is the oldest snapshot that it may be answered at.
+	bound token.Token
+	// found came from asking the index with hints.
+	found *fanout.Search
+	hints mirror.Hints
+	// refenced says that bound has been raised since the index first answered.
+	refenced bool
+	// lostText says that a winner was left out for want of its text.
+	lostText bool
+}
+
+// A verdict is the outcome of rechecking all the candidates at one snapshot.
+type verdict struct {
+	snapshot token.Token
+	hints    mirror.Hints
+	winners  []*fanout.Candidate
+	versions []uint64
+	// floor is the score to beat, and dropped says that some candidate above it failed.
+	floor   float32
+	dropped bool
+}
+
+// Search implements picketv1connect.SearchServiceHandler.
+func (g *gateway) Search(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
+	s := &search{gateway: g}
+	if err := s.prepare(ctx, req); err != nil {
+		return nil, err
+	}
+	fence := g.beginFence()
+	err := s.askEarly(ctx) // while the fence is on its way
+	if err != nil {
+		return nil, err
+	}
+	if s.bound, err = fence.bound(ctx, s.bound); err != nil {
+		return nil, err
+	}
+	for round := 1; ; round++ {
+		v, err := s.recheck(ctx)
+		if err != nil {
+			return nil, err
+		}
+		again, err := s.improve(ctx, v, round < maxRounds)
+		if err != nil {
+			return nil, err
+		}
+		if !again {
+			return s.respond(v)
+		}
+	}
+}
+
+func (s *search) prepare(ctx context.Context, req *picketv1.SearchRequest) (err error) {
+	if s.query, err = s.parse(req); err != nil {
+		return err
+	}
+	if s.bound, err = s.presented(req.AtLeast); err != nil {
+		return err
+	}
+	if s.layout, err = s.currentLayout(ctx); err != nil || !req.WaitForIndex {
+		return err
+	}
+	s.indexed = s.bound.Pair
+	if _, err := s.beginFence().bound(ctx, s.bound); err != nil { // a token of another history must not be waited for
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, indexPatience)
+	defer cancel()
+	return s.index.Await(ctx, s.layout, s.indexed)
+}
+
+// askEarly asks the index with the hints of whatever snapshot the mirror has.
+func (s *search) askEarly(ctx context.Context) error {
+	early := token.Token{Time: max(s.bound.Time, s.Clock.Now().UnixMicro())}
+	err := s.atSnapshot(ctx, early, s.user, func(snap *mirror.Snapshot) { s.hints = snap.Hints() })
+	if refusal.ReasonOf(err) == refusal.Held { // the fenced snapshot will tell
+		err = nil
+	}
+	if err == nil {
+		s.ask(ctx, early.Time)
+	}
+	return err
+}
+
+func (s *search) ask(ctx context.Context, time int64) {
+	s.found = s.index.Search(ctx, s.layout, s.forShards(s.hints, time), s.indexed)
+}
+
+// recheck is the only way to a result: it takes the best candidates that one snapshot allows.
+func (s *search) recheck(ctx context.Context) (*verdict, error) {
+	v := &verdict{floor: fanout.NoFloor}
+	candidates := s.found.Candidates()
+	return v, s.atSnapshot(ctx, s.bound, s.user, func(snap *mirror.Snapshot) {
+		v.snapshot, v.hints = snap.Token, snap.Hints()
+		for c := range candidates {
+			version, ok := snap.Recheck(c.Document, access.Chunk{Content: c.Content, Position: c.Chunk})
+			if !ok {
+				v.dropped = true
+				s.drop(snap, c)
+				continue
+			}
+			v.winners, v.versions = append(v.winners, c), append(v.versions, version.Number)
+			if len(v.winners) == s.limit {
+				v.floor = c.Score
+				return
+			}
+		}
+	})
+}
+
+// drop tells a candidate's shard as much as the snapshot knows of why it failed.
+func (s *search) drop(snap *mirror.Snapshot, c *fanout.Candidate) {
+	if !s.refenced {
+		return // its shard may be ahead of this snapshot, not behind
+	}
+	s.metrics.dropped.Inc()
+	if latest, _, ok := snap.Document(c.Document); ok && latest.Content == c.Content {
+		c.DropChunk()
+		return
+	}
+	c.DropDocument()
+	if folder, closed := snap.ClosedFolder(c.Document); closed {
+		c.CloseFolder(folder)
+	}
+}
+
+// improve does the next thing that the verdict calls for, and reports whether
+// to recheck again. Otherwise every winner has its text.
+func (s *search) improve(ctx context.Context, v *verdict, mayAsk bool) (again bool, err error) {
+	switch {
+	case mayAsk && v.hints.Fingerprint() != s.hints.Fingerprint(): // the user's groups have changed
+		s.hints = v.hints
+		s.ask(ctx, v.snapshot.Time)
+		return true, nil
+	case !s.refenced && (v.dropped || len(v.winners) < s.limit):
+		return true, s.refence(ctx)
+	case mayAsk && s.found.TopUp(ctx, v.floor):
+		s.metrics.topUps.Inc()
+		return true, nil
+	}
+	missing := s.found.Open(ctx, v.winners)
+	if len(missing) > 0 && !s.refenced { // perhaps reclaimed, so a newer snapshot has no use for it
+		return true, s.refence(ctx)
+	}
+	for _, c := range v.winners {
+		if c.Opened == nil || !s.matches(c.Opened.Metadata) {
+			s.lostText = s.lostText || c.Opened == nil
+			c.DropDocument()
+			again = true
+		}
+	}
+	return again, ctx.Err()
+}
+
+// refence raises the bound past what the shards have seen. A shard that is
+// ahead of the snapshot has withdrawn chunks that the snapshot still allows.
+func (s *search) refence(ctx context.Context) (err error) {
+	s.refenced = true
+	if s.bound, err = s.beginFence().bound(ctx, s.bound); err != nil {
+		return err
+	}
+	ahead := s.bound.Pair
+	for store, revision := range s.found.Reflects() {
+		ahead[store].Revision = max(ahead[store].Revision, revision)
+	}
+	if m, err := s.follower.Mirror(); err == nil && ahead != s.bound.Pair {
+		brief, cancel := context.WithTimeout(ctx, stampPatience)
+		defer cancel()
+		s.beginFence()
+		_ = m.Wait(brief, func(p mirror.Progress) bool { return p.Closed.Covers(ahead) }) // a shard's word binds nobody
+	}
+	return nil
+}
+
+func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
+	resp := &picketv1.SearchResponse{
+		Snapshot: s.tokens.Encode(v.snapshot),
+		Partial:  s.lostText || !s.found.Complete(v.floor) || v.hints.Fingerprint() != s.hints.Fingerprint(),
+		Results:  make([]*picketv1.Result, len(v.winners)),
+	}
+	if resp.Partial {
+		if err := s.found.Overloaded(); err != nil {
+			return nil, err
+		}
+		if s.requireComplete {
+			return nil, refusal.Unavailable(refusal.Incomplete, "part of the index could not be searched, and require_complete is set")
+		}
+		s.metrics.partial.Inc()
+	}
+	for i, c := range v.winners {
+		resp.Results[i] = &picketv1.Result{
+			DocumentId: c.Document, Version: v.versions[i], Chunk: c.Chunk, Score: min(1, max(-1, c.Score)),
+			Text: c.Opened.Text, Title: c.Opened.Title, Metadata: c.Opened.Metadata, Snapshot: resp.Snapshot,
+		}
+	}
+	return resp, nil
+}

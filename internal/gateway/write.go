@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"larkmoor.example/picket/internal/fence"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	// stampPatience is how long a write waits for the other store before it goes in unstamped.
+	stampPatience = 100 * time.Millisecond
+	// writePatience is how long a write waits for its own store's majority.
+	writePatience = 10 * time.Second
+	// bulkItems is the size from which a write that only adds gives way to others.
+	bulkItems = 200
+)
+
+type writeRequest interface {
+	proto.Message
+	GetRequestId() string
+}
+
+// A write is one request on its way to a store.
+type write struct {
+	*gateway
+	store   token.Store
+	command *wire.Command
+}
+
+// newWrite must be called after the request has arrived, since it takes the stamp.
+func (g *gateway) newWrite(ctx context.Context, s token.Store, req writeRequest) (*write, error) {
+	cmd := &wire.Command{RequestId: req.GetRequestId(), Author: callerOf(ctx).name}
+	if cmd.RequestId == "" {
+		cmd.RequestId = rand.Text() // the gateway's own retries need one
+	} else {
+		body, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte(proto.MessageName(req)), req)
+		if err != nil {
+			return nil, refusal.Invalid("%v", err)
+		}
+		sum := sha256.Sum256(body)
+		cmd.Fingerprint = sum[:]
+	}
+	brief, cancel := context.WithTimeout(ctx, stampPatience)
+	defer cancel()
+	if stamp, err := g.follower.Stamp(brief, s.Other()); err == nil {
+		cmd.Stamp = fence.WirePoint(stamp)
+	}
+	return &write{gateway: g, store: s, command: cmd}, nil
+}
+
+// commit returns the write's token, once a majority has applied it.
+func (w *write) commit(ctx context.Context, body, result transport.Message) (_ string, err error) {
+	if w.command.Body, err = body.MarshalVT(); err != nil {
+		return "", err
+	}
+	patience, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	outcome, err := w.Stores[w.store].Write(patience, w.command)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		err = refusal.Unavailable(refusal.NoMajority, "no majority of the %s confirmed the write; it may or may not have happened", w.store)
+	}
+	if err != nil {
+		return "", err
+	}
+	return w.tokens.Encode(token.OfWrite(w.store, fence.PointOf(outcome.Point))), result.UnmarshalVT(outcome.Result)
+}

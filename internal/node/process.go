@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/procfs"
+
+	"larkmoor.example/picket/internal/wire"
+)
+
+// serveMetrics serves Prometheus, and to the node's own host a CPU profile, until ctx ends.
+func (p *process) serveMetrics(ctx context.Context) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", p.self.MetricsListenAddr())
+	if err != nil {
+		return err
+	}
+	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(p.metrics, promhttp.HandlerOpts{}))
+	mux.Handle("GET /debug/pprof/", localOnly(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", localOnly(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", localOnly(pprof.Trace))
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	go func() { _ = server.Serve(listener) }() // it ends only with Close
+	return nil
+}
+
+func localOnly(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if from, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !from.Addr().IsLoopback() {
+			http.Error(w, "profiles are served only on loopback", http.StatusForbidden)
+			return
+		}
+		next(w, r)
+	}
+}
+
+// appendUsage adds the process's own fields to an encoded wire.NodeStatus. Where there is no /proc it adds none.
+func appendUsage(status []byte) []byte {
+	self, err := procfs.Self()
+	if err != nil {
+		return status
+	}
+	stat, _ := self.Stat()
+	memory, _ := self.NewStatus()
+	usage, _ := (&wire.NodeStatus{CpuMicros: uint64(stat.CPUTime() * 1e6), ResidentBytes: memory.VmRSS, AnonymousBytes: memory.RssAnon}).MarshalVT()
+	return slices.Concat(status, usage)
+}
+
+// paceCollector lets the heap grow by a quarter between collections, or by
+// leastGarbage if that is more. The default of doubling wastes a gigabyte on
+// a full mirror, and collects many times a second on a small one.
+func paceCollector(ctx context.Context) {
+	const leastGarbage = 96 << 20
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	tick := time.NewTicker(250 * time.Millisecond)
+	defer tick.Stop()
+	for percent := 100; ; {
+		metrics.Read(live)
+		// Setting it stops the world, so small drifts are left alone.
+		if want := int(min(800, max(25, 100*leastGarbage/(live[0].Value.Uint64()+1)))); want > percent*3/2 || want < percent*2/3 {
+			percent = want
+			debug.SetGCPercent(percent)
+		}
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
