@@ -19,8 +19,9 @@ const (
 )
 
 // Stage makes each blob durable on a majority of one shard's replicas, and
-// returns that shard for each: its home, or another that stood in.
-func (x *Index) Stage(ctx context.Context, l *Layout, epoch uint64, blobs []content.Blob) (shards []int, err error) {
+// returns that shard for each: its home, or another that stood in. The epoch
+// is the version store's, in the given history.
+func (x *Index) Stage(ctx context.Context, l *Layout, history, epoch uint64, blobs []content.Blob) (shards []int, err error) {
 	byHome := map[int][]int{}
 	for i, b := range blobs {
 		home := l.Home(b.Key().Doc)
@@ -30,7 +31,7 @@ func (x *Index) Stage(ctx context.Context, l *Layout, epoch uint64, blobs []cont
 	group, ctx := errgroup.WithContext(ctx)
 	for home, members := range byHome {
 		group.Go(func() error {
-			req := &wire.StageRequest{Epoch: epoch}
+			req := &wire.StageRequest{History: history, Epoch: epoch}
 			for _, i := range members {
 				req.Blobs = append(req.Blobs, blobs[i])
 			}

@@ -12,21 +12,21 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// control returns a recent value of a control record, or nil. Without a mirror
-// it asks the store, so that one store takes writes while the other is down.
-func (g *gateway) control(ctx context.Context, s token.Store, key []byte) ([]byte, error) {
+// control returns a recent value of a control record, or nil, and its history.
+// Without a mirror it asks the store, so that one store takes writes while the other is down.
+func (g *gateway) control(ctx context.Context, s token.Store, key []byte) (value []byte, history uint64, err error) {
 	if m, err := g.follower.Mirror(); err == nil {
-		return m.Control(s, key), nil
+		return m.Control(s, key), m.Progress().Received[s].History, nil
 	}
 	latest, err := g.follower.Stamp(ctx, s)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	found, err := g.Stores[s].Get(ctx, &wire.GetRequest{Keys: [][]byte{key}, AtLeast: latest.Revision})
 	if len(found.GetOps()) == 0 {
-		return nil, err
+		return nil, latest.History, err
 	}
-	return found.Ops[0].Value, nil
+	return found.Ops[0].Value, latest.History, nil
 }
 
 // placed is a layout with the record that it was read from.
@@ -36,7 +36,7 @@ type placed struct {
 }
 
 func (g *gateway) currentLayout(ctx context.Context) (*fanout.Layout, error) {
-	value, err := g.control(ctx, token.Versions, record.PlacementKey)
+	value, _, err := g.control(ctx, token.Versions, record.PlacementKey)
 	if err != nil {
 		return nil, err
 	}

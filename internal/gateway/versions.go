@@ -47,11 +47,12 @@ func (g *gateway) PutDocuments(ctx context.Context, req *picketv1.PutDocumentsRe
 }
 
 func (g *gateway) stage(ctx context.Context, docs []*picketv1.Document) (*wire.VersionCommand, error) {
-	layout, err := g.currentLayout(ctx)
+	// The epoch is read first: once it closes, no put can still be using an older placement.
+	epoch, history, err := g.control(ctx, token.Versions, record.EpochKey)
 	if err != nil {
 		return nil, err
 	}
-	epoch, err := g.control(ctx, token.Versions, record.EpochKey)
+	layout, err := g.currentLayout(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func (g *gateway) stage(ctx context.Context, docs []*picketv1.Document) (*wire.V
 		}
 		blobs[i] = g.sealer.Encode(version.Content, doc)
 	}
-	shards, err := g.index.Stage(ctx, layout, *cmd.Epoch, blobs)
+	shards, err := g.index.Stage(ctx, layout, history, *cmd.Epoch, blobs)
 	if err != nil {
 		return nil, err
 	}

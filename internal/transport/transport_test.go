@@ -1,0 +1,93 @@
+package transport_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const echo, silent, forbidden transport.Method = 1, 2, 3
+
+func keys(t *testing.T) *cluster.Config {
+	config, err := cluster.Init(t.TempDir(), cluster.Options{})
+	require.NoError(t, err)
+	return config
+}
+
+func serve(t *testing.T, config *cluster.Config, addr string) (*transport.Server, string) {
+	tlsConfig, err := config.NodeTLS("versions-0")
+	require.NoError(t, err)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", addr)
+	require.NoError(t, err)
+	server := transport.NewServer(tlsConfig)
+	server.Allow = func(caller transport.Identity, m transport.Method) bool {
+		return m != forbidden && caller.Role == "gateway"
+	}
+	server.Handle(echo, transport.Handler(func(_ context.Context, op *wire.Op) (*wire.Op, error) { return op, nil }))
+	server.HandleInline(silent, func(context.Context, []byte, transport.Reply) {})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Close)
+	return server, listener.Addr().String()
+}
+
+func dial(t *testing.T, config *cluster.Config, name string, addr *string) *transport.Peer {
+	tlsConfig, err := config.NodeTLS("gateway-0")
+	require.NoError(t, err)
+	peer := transport.NewPeer(name, func() string { return *addr }, tlsConfig)
+	t.Cleanup(peer.Close)
+	return peer
+}
+
+func TestCallsGetTheirOwnReplies(t *testing.T) {
+	config := keys(t)
+	_, addr := serve(t, config, "127.0.0.1:0")
+	peer := dial(t, config, "versions-0", &addr)
+	var calls sync.WaitGroup
+	for i := range 200 {
+		calls.Go(func() {
+			req, resp := &wire.Op{Value: bytes.Repeat([]byte{byte(i)}, 1+i*i*5)}, &wire.Op{}
+			assert.NoError(t, peer.Call(t.Context(), echo, req, resp))
+			assert.Equal(t, req.Value, resp.Value)
+		})
+	}
+	calls.Wait()
+	err := peer.Call(t.Context(), forbidden, &wire.Op{}, &wire.Op{})
+	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
+	require.Equal(t, refusal.NoRight, refusal.ReasonOf(err))
+}
+
+func TestBothEndsMustProveWhoTheyAre(t *testing.T) {
+	config := keys(t)
+	_, addr := serve(t, config, "127.0.0.1:0")
+	for _, peer := range []*transport.Peer{dial(t, config, "versions-1", &addr), dial(t, keys(t), "versions-0", &addr)} {
+		require.Equal(t, refusal.Unreachable, refusal.ReasonOf(peer.Call(t.Context(), echo, &wire.Op{}, &wire.Op{})))
+	}
+}
+
+func TestACallEndsWithItsTimeoutOrConnection(t *testing.T) {
+	config := keys(t)
+	server, addr := serve(t, config, "127.0.0.1:0")
+	peer := dial(t, config, "versions-0", &addr)
+	failed := make(chan error)
+	peer.Go(silent, nil, time.Millisecond, func(_ []byte, err error) { failed <- err })
+	require.ErrorContains(t, <-failed, "did not answer")
+	peer.Go(silent, nil, 0, func(_ []byte, err error) { failed <- err })
+	require.NoError(t, peer.Call(t.Context(), echo, &wire.Op{}, &wire.Op{}))
+	server.Close()
+	require.Equal(t, refusal.Unreachable, refusal.ReasonOf(<-failed))
+
+	_, addr = serve(t, config, "127.0.0.1:0")
+	require.NoError(t, peer.Call(t.Context(), echo, &wire.Op{}, &wire.Op{}))
+}
