@@ -1,9 +1,11 @@
 package model
 
 import (
+	"math"
 	"slices"
 
 	"larkmoor.example/picket/internal/bench/larkmoor"
+	"larkmoor.example/picket/internal/index/kernel"
 )
 
 // recallDepth is the k of recall@k.
@@ -52,9 +54,12 @@ func (h *History) exact(surveys []survey, terms *Terms) []finding {
 			standings[folder*n+i] = s.view.inFolder(uint32(folder))
 		}
 	})
-	scanners := make([]scanner, workers())
+	scanners, codes := make([]scanner, workers()), roughQueries(surveys)
 	for i := range scanners {
-		scanners[i] = scanner{world: h.World, surveys: surveys, findings: newFindings(n)}
+		scanners[i] = scanner{
+			world: h.World, surveys: surveys, codes: codes, findings: newFindings(n),
+			floors: slices.Repeat([]int32{math.MinInt32}, n), products: make([]int32, n),
+		}
 	}
 	inParallel(h.World.Documents, func(worker, doc int) {
 		d := h.document(uint32(doc))
@@ -73,54 +78,90 @@ func (h *History) exact(surveys []survey, terms *Terms) []finding {
 	return total
 }
 
+// Byte-sized products spare nearly all exact ones. Rounding a query to 1/127 and cutting a
+// vector to 1/8192 moves their product by less than roughError, so no neighbour is passed over.
+const (
+	queryScale, vectorScale = 127, 8192
+	roughError              = 0.034
+)
+
+func roughQueries(surveys []survey) []kernel.Code {
+	codes := make([]kernel.Code, len(surveys))
+	for i, s := range surveys {
+		if s.query != nil {
+			for j, x := range s.query {
+				codes[i][j] = int8(math.Round(float64(x) * queryScale))
+			}
+		}
+	}
+	return codes
+}
+
 // A scanner is one worker's part of a pass.
 type scanner struct {
 	world    *larkmoor.World
 	surveys  []survey
+	codes    []kernel.Code
 	findings []finding
-	// The vectors of one edition of the document in hand, or empty.
-	vectors []larkmoor.Vector
-	edition uint64
-	_       [64]byte // keeps workers off each other's cache lines
+	// By survey, the rough product below which a chunk can't be among the best.
+	floors []int32
+
+	readers  []uint32 // the surveys that see the same chunks of the document in hand
+	products []int32
+	_        [64]byte // keeps workers off each other's cache lines
 }
 
 func (s *scanner) scan(d *document, standings []standing, admitted bool) {
-	s.vectors = s.vectors[:0]
 	grantsNothing := d.Viewers == [2]larkmoor.Principal{larkmoor.Nobody, larkmoor.Nobody} && len(d.toggles) == 0
+	var edition uint64
+	var chunks uint32
 	for i, inFolder := range standings {
 		if inFolder != granted && grantsNothing {
 			continue
 		}
-		chunks, version := s.surveys[i].view.sees(d, inFolder)
-		if chunks == 0 {
+		seen, version := s.surveys[i].view.sees(d, inFolder)
+		if seen == 0 {
 			continue
 		}
-		f := &s.findings[i]
-		f.visible += int(chunks)
+		s.findings[i].visible += int(seen)
 		if !admitted {
 			continue
 		}
-		f.admitted += int(chunks)
-		if query := s.surveys[i].query; query != nil {
-			vectors := s.vectorsOf(d, version.Edition)
-			for c := range vectors[:chunks] {
-				f.offer(dot(query, &vectors[c]))
+		s.findings[i].admitted += int(seen)
+		if s.surveys[i].query == nil {
+			continue
+		}
+		if seen != chunks || version.Edition != edition {
+			s.offer(d.ID, edition, chunks)
+			edition, chunks = version.Edition, seen
+		}
+		s.readers = append(s.readers, uint32(i))
+	}
+	s.offer(d.ID, edition, chunks)
+}
+
+// offer scores an edition's first chunks for the readers, and empties that list.
+func (s *scanner) offer(doc uint32, edition uint64, chunks uint32) {
+	var vector larkmoor.Vector
+	var rough kernel.Query
+	for c := range chunks {
+		s.world.Vector(doc, edition, c, &vector)
+		for j, x := range &vector {
+			rough[j] = int16(x * vectorScale)
+		}
+		kernel.Dots(s.codes, s.readers, &rough, s.products[:len(s.readers)])
+		for j, i := range s.readers {
+			if s.products[j] >= s.floors[i] {
+				f := &s.findings[i]
+				f.offer(dot(s.surveys[i].query, &vector))
+				s.floors[i] = int32((f.best[recallDepth-1] - roughError) * queryScale * vectorScale)
 			}
 		}
 	}
+	s.readers = s.readers[:0]
 }
 
-func (s *scanner) vectorsOf(d *document, edition uint64) []larkmoor.Vector {
-	if len(s.vectors) == 0 || s.edition != edition {
-		s.vectors, s.edition = slices.Grow(s.vectors[:0], int(d.Chunks))[:d.Chunks], edition
-		for c := range d.Chunks {
-			s.world.Vector(d.ID, edition, c, &s.vectors[c])
-		}
-	}
-	return s.vectors
-}
-
-// dot uses none of the index's kernels, so that it would expose a wrong one.
+// dot uses none of the index's kernels, so that checking a score would expose a wrong one.
 func dot(x, y *larkmoor.Vector) float32 {
 	var a, b, c, d float32
 	for i := 0; i < len(x); i += 8 {
