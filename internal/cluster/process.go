@@ -26,14 +26,19 @@ type Process struct {
 // LogFile is where Start appends a node's output.
 func LogFile(dir, name string) string { return filepath.Join(dir, "logs", name+".log") }
 
-// Start runs "binary node --dir dir --name name". On Linux the node dies with
-// this process.
-func Start(binary, dir, name string, extraArgs ...string) (*Process, error) {
+// OpenLog opens LogFile for appending.
+func OpenLog(dir, name string) (*os.File, error) {
 	path := LogFile(dir, name)
 	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
 		return nil, err
 	}
-	log, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+}
+
+// Start runs "binary node --dir dir --name name". On Linux the node dies with
+// this process.
+func Start(binary, dir, name string, extraArgs ...string) (*Process, error) {
+	log, err := OpenLog(dir, name)
 	if err != nil {
 		return nil, err
 	}
