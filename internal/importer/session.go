@@ -14,6 +14,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/importer/rules"
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/validate"
 )
 
@@ -196,6 +197,9 @@ func (s *session) await(ctx context.Context, tokens ...string) error {
 	req := &picketv1.SearchRequest{User: "picket-import", Text: "import", Limit: 1, AtLeast: tokens, WaitForIndex: true, RequireComplete: true}
 	for deadline := time.Now().Add(indexPatience); ; {
 		_, err := s.cluster.Search(ctx, req)
+		if refusal.ReasonOf(err) == refusal.Held {
+			return nil // after a restore, nothing is searchable until an operator says so
+		}
 		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeResourceExhausted && code != connect.CodeDeadlineExceeded {
 			return err
 		}

@@ -118,6 +118,10 @@ func SetExpiry(req *picketv1.SetExpiryRequest) error {
 	return invalid(
 		checkWrite(req, req.GetRequestId()),
 		checkExpiry(req.GetExpiresAt(), req.GetNeverExpires()),
-		each("document_ids", req.GetDocumentIds(), func(id string) error { return checkID("the id", id) }),
+		checkDocumentIDs(req.GetDocumentIds()),
 	)
+}
+
+func checkDocumentIDs(ids []string) error {
+	return each("document_ids", ids, func(id string) error { return checkID("the id", id) })
 }

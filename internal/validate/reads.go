@@ -36,6 +36,11 @@ func GetDocument(req *picketv1.GetDocumentRequest) error {
 	)
 }
 
+// FetchDocuments checks a request.
+func FetchDocuments(req *picketv1.FetchDocumentsRequest) error {
+	return invalid(checkKnown(req), checkDocumentIDs(req.GetDocumentIds()))
+}
+
 func checkCount(field string, count, limit int) error {
 	if count > limit {
 		return fmt.Errorf("%s has %d items; the limit is %d", field, count, limit)

@@ -38,6 +38,9 @@ const maxNamed = 10
 // ID checks the id of a user, group, folder or document, without its type.
 func ID(field, id string) error { return invalid(checkID(field, id)) }
 
+// Known checks that a message, though not those within it, has no unknown field.
+func Known(m proto.Message) error { return invalid(checkKnown(m)) }
+
 func invalid(problems ...error) error {
 	if problem := first(problems...); problem != nil {
 		return refusal.Invalid("%v", problem)
