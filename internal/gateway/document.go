@@ -53,12 +53,16 @@ func (g *gateway) GetDocument(ctx context.Context, req *picketv1.GetDocumentRequ
 	}
 }
 
-func (g *gateway) fetchDocument(ctx context.Context, id string, latest mirror.Version, visible []bool) (*picketv1.Document, error) {
+func (g *gateway) fetchContent(ctx context.Context, key content.Key, shard int) (content.Blob, error) {
 	layout, err := g.currentLayout(ctx)
 	if err != nil {
 		return nil, err
 	}
-	blob, err := g.index.Fetch(ctx, layout, content.Key{Doc: id, ID: latest.Content}, latest.Shard)
+	return g.index.Fetch(ctx, layout, key, shard)
+}
+
+func (g *gateway) fetchDocument(ctx context.Context, id string, latest mirror.Version, visible []bool) (*picketv1.Document, error) {
+	blob, err := g.fetchContent(ctx, content.Key{Doc: id, ID: latest.Content}, latest.Shard)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/export"
 )
 
 // drainPatience is how long a stopping gateway lets its requests finish.
@@ -86,6 +87,7 @@ func (g *gateway) routes() (http.Handler, error) {
 	api(picketv1connect.NewPermissionServiceHandler(g, options))
 	api(picketv1connect.NewDocumentServiceHandler(g, options))
 	api(picketv1connect.NewTokenServiceHandler(g, options))
+	api(picketv1connect.NewExportServiceHandler(export.New(g.Stores, g.tokens, g.fetchContent), options))
 
 	// Health and the API's description tell nothing of the data, and need no credential.
 	small := connect.WithReadMaxBytes(smallRequest)
