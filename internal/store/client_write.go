@@ -51,8 +51,7 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 			}
 		}
 		// Overload after an earlier attempt can't promise that nothing was done.
-		code := connect.CodeOf(err)
-		if code != connect.CodeUnavailable && ctx.Err() == nil && (giveUp == nil || code != connect.CodeResourceExhausted) {
+		if !transient(err) && ctx.Err() == nil && (giveUp == nil || connect.CodeOf(err) != connect.CodeResourceExhausted) {
 			return nil, err
 		}
 		if giveUp == nil {
@@ -67,6 +66,12 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 		return nil, refusal.Unavailable(refusal.NoMajority,
 			"the write may or may not have happened, so retry it with the same request_id: %s", refusal.Message(err))
 	}
+}
+
+// transient tells the store's own troubles from a machine's rejection, which may be an unavailable too.
+func transient(err error) bool {
+	reason := refusal.ReasonOf(err)
+	return reason == refusal.NoMajority || reason == refusal.Unreachable || reason == refusal.CatchingUp
 }
 
 func (c *Client) knownLeader() (leader int, known bool, moved <-chan struct{}) {
@@ -108,7 +113,7 @@ func (c *Client) offer(ctx context.Context, encoded []byte) (*wire.Outcome, erro
 
 func (c *Client) outcome(a answer[[]byte]) (*wire.Outcome, error) {
 	if a.err != nil {
-		if connect.CodeOf(a.err) == connect.CodeUnavailable {
+		if transient(a.err) {
 			c.askWhoLeads()
 		}
 		return nil, a.err

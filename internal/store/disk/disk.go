@@ -64,8 +64,6 @@ func (d Disk) Open(name string, options *pebble.Options) (*pebble.DB, error) {
 // detail, and their fatal errors are broken invariants, which stop the process.
 type Logger struct{ Log *slog.Logger }
 
-//revive:disable:exported The libraries' interfaces document these.
-
 func (Logger) Debug(...any)                  {}
 func (Logger) Debugf(string, ...any)         {}
 func (l Logger) Info(v ...any)               { l.Infof("%v", v) }
@@ -78,8 +76,6 @@ func (l Logger) Fatal(v ...any)              { l.Panic(v...) }
 func (l Logger) Fatalf(f string, v ...any)   { l.Panicf(f, v...) }
 func (Logger) Panic(v ...any)                { panic(fmt.Sprint(v...)) }
 func (Logger) Panicf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
-
-//revive:enable:exported
 
 // line is formatted only if it is logged.
 type line struct {
