@@ -108,7 +108,7 @@ func (b *benchFlags) open(cmd *cobra.Command) (*bench.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return bench.StartCluster(cmd.Context(), binary, b.data, b.shape, b.protocol)
+	return bench.StartCluster(cmd.Context(), binary, b.data, b.shape, b.protocol, cmd.ErrOrStderr())
 }
 
 func (b *benchFlags) run(cmd *cobra.Command) (err error) {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"larkmoor.example/picket/client"
@@ -31,7 +31,7 @@ type Cluster struct {
 	tokens  token.Codec
 	// Only for a cluster from StartCluster.
 	temporary string
-	processes []*cluster.Process
+	nodes     *cluster.Supervisor
 }
 
 // Connect opens the running cluster whose directory is dir.
@@ -44,13 +44,14 @@ func Connect(ctx context.Context, dir, protocol string) (*Cluster, error) {
 }
 
 // StartCluster runs a new cluster in a temporary directory under parent, which Close removes.
-func StartCluster(ctx context.Context, binary, parent string, shape cluster.Options, protocol string) (*Cluster, error) {
+// It tells out of nodes that die.
+func StartCluster(ctx context.Context, binary, parent string, shape cluster.Options, protocol string, out io.Writer) (*Cluster, error) {
 	dir, err := os.MkdirTemp(parent, "picket-bench-")
 	if err != nil {
 		return nil, err
 	}
 	c := &Cluster{temporary: dir}
-	if err = c.start(binary, shape); err == nil {
+	if err = c.start(ctx, binary, shape, out); err == nil {
 		err = c.connect(ctx, dir, protocol)
 	}
 	if err != nil {
@@ -59,7 +60,7 @@ func StartCluster(ctx context.Context, binary, parent string, shape cluster.Opti
 	return c, nil
 }
 
-func (c *Cluster) start(binary string, shape cluster.Options) (err error) {
+func (c *Cluster) start(ctx context.Context, binary string, shape cluster.Options, out io.Writer) (err error) {
 	if shape.BasePort, err = cluster.FreeBasePort(shape.Ports()); err != nil {
 		return err
 	}
@@ -67,14 +68,10 @@ func (c *Cluster) start(binary string, shape cluster.Options) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, node := range config.Nodes {
-		process, err := cluster.Start(binary, c.temporary, node.Name)
-		if err != nil {
-			return err
-		}
-		c.processes = append(c.processes, process)
+	if c.nodes, err = cluster.Supervise(ctx, binary, config, out); err != nil {
+		return err
 	}
-	return nil
+	return c.nodes.WaitReady()
 }
 
 func (c *Cluster) connect(ctx context.Context, dir, protocol string) error {
@@ -109,16 +106,14 @@ func (c *Cluster) Close() error {
 	if c.checker != nil {
 		c.checker.Close()
 	}
-	failures := make([]error, len(c.processes))
-	var stopping sync.WaitGroup
-	for i, process := range c.processes {
-		stopping.Go(func() { failures[i] = process.Kill() })
+	var err error
+	if c.nodes != nil {
+		err = c.nodes.Stop()
 	}
-	stopping.Wait()
-	if c.temporary == "" {
-		return nil
+	if c.temporary != "" {
+		err = errors.Join(err, os.RemoveAll(c.temporary))
 	}
-	return errors.Join(errors.Join(failures...), os.RemoveAll(c.temporary))
+	return err
 }
 
 // Decode implements System.
@@ -136,15 +131,6 @@ func (c *Cluster) AwaitSearchable(ctx context.Context) error {
 func (c *Cluster) awaitHealthy(ctx context.Context, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for _, process := range c.processes {
-		go func() {
-			select {
-			case <-process.Done():
-				cancel()
-			case <-ctx.Done():
-			}
-		}()
-	}
 	if report := c.checker.Wait(ctx); !report.Healthy() {
 		return fmt.Errorf("the cluster is not up and caught up:\n  %s", strings.Join(report.Problems, "\n  "))
 	}
