@@ -3,10 +3,9 @@ package shard
 import (
 	"flag"
 	"fmt"
-	"math/rand/v2"
+	"log/slog"
 	"runtime"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -40,8 +39,15 @@ func BenchmarkShard(b *testing.B) {
 		b.Run("groups10000", func(b *testing.B) { timeSearches(b, s, withGroups(c.requests(larkmoor.Staff, 1000, 5), 10_000)) })
 		defer churn(b, c, s, 25, 10)()
 		eachKind(b, c, s, "churn", 5)
+		b.Run("openLoop", func(b *testing.B) { openLoop(b, c, s, func() { time.Sleep(5 * time.Second) }) })
+		b.Run("openLoopMerging", func(b *testing.B) { openLoop(b, c, s, func() { mergeAll(s) }) })
 		defer churn(b, c, s, 475, 190)()
 		eachKind(b, c, s, "churn20x", 5)
+	})
+	b.Run("updates", func(b *testing.B) {
+		s := loadCorpus(b, c, b.TempDir(), usualRules)
+		defer s.Close()
+		timeUpdates(b, c, s)
 	})
 	b.Run("ownRules", func(b *testing.B) {
 		s := loadCorpus(b, c, b.TempDir(), ownRules(c))
@@ -88,7 +94,7 @@ func heapBytes() float64 {
 // loadCorpus opens a shard and fills it: as a restart does if dir has segments, else as an import does.
 func loadCorpus(b *testing.B, c *corpus, dir string, rules func(*larkmoor.Doc) larkmoor.Changes) *Shard {
 	heap, start := heapBytes(), time.Now()
-	s := open(dir, c, quiet, defaultTuning)
+	s := open(dir, c, slog.New(slog.NewTextHandler(b.Output(), nil)), defaultTuning)
 	inside, restart, size := time.Since(start), s.Stats().Segments > 0, 2000
 	if !restart {
 		s.Settle()
@@ -137,13 +143,17 @@ func timeSearches(b *testing.B, s *Shard, reqs []*wire.ShardSearchRequest) {
 		s.Search(reqs[len(times)%len(reqs)])
 		times = append(times, time.Since(start))
 	}
-	slices.Sort(times)
-	b.ReportMetric(float64(times[len(times)/2].Microseconds()), "p50-µs")
-	b.ReportMetric(float64(times[len(times)*99/100].Microseconds()), "p99-µs")
+	reportTimes(b, times)
 	reportPlans(b, s, reqs[:min(len(reqs), len(times))])
 	if *recallChecks > 0 {
 		b.ReportMetric(recall(s, reqs[:*recallChecks]), "recall")
 	}
+}
+
+func reportTimes(b *testing.B, times []time.Duration) {
+	slices.Sort(times)
+	b.ReportMetric(float64(times[len(times)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(times[len(times)*99/100].Microseconds()), "p99-µs")
 }
 
 // reportPlans times planning alone, and describes what it hands to the engine.
@@ -164,44 +174,4 @@ func reportPlans(b *testing.B, s *Shard, reqs []*wire.ShardSearchRequest) {
 	b.ReportMetric(float64(runs)/n, "runs")
 	b.ReportMetric(float64(rows)/n, "rows")
 	b.ReportMetric(float64(len(v.parts)), "segments")
-}
-
-// churn makes so many changes a second until it is stopped. Besides the
-// workload's toggles, one permission change in 10 moves a document, and one in 100 a folder.
-func churn(b *testing.B, c *corpus, s *Shard, rules, versions int) (stop func()) {
-	rng, done := rand.New(rand.NewPCG(uint64(rules), 0)), make(chan struct{})
-	step := func(edition int) error {
-		if rng.IntN(rules+versions) < versions {
-			s.SetVersions([]Update{c.update(rng.IntN(c.Documents), edition)})
-			return nil
-		}
-		leaf := func() int { return len(c.Folders) - 1 - rng.IntN(15_000) }
-		switch n := rng.IntN(100); {
-		case n == 0:
-			key := record.FactKey(fmt.Sprint("folder:f", leaf()), record.Parent, "")
-			return s.ApplyRules([]*wire.Op{{Key: key, Value: fmt.Append(nil, "f", c.Folders[leaf()].Parent)}})
-		case n <= 10:
-			key := record.FactKey(fmt.Sprint("doc:d", rng.IntN(c.Documents)), record.Parent, "")
-			return s.ApplyRules([]*wire.Op{{Key: key, Value: fmt.Append(nil, "f", leaf())}})
-		}
-		for {
-			if t := c.Toggles[rng.IntN(len(c.Toggles))]; t.Relation != larkmoor.Member {
-				return s.ApplyRules(opsOf(t.Change(rng.IntN(2) == 0)))
-			}
-		}
-	}
-	var churner sync.WaitGroup
-	churner.Go(func() {
-		for edition, tick := 1, time.Tick(time.Second/time.Duration(rules+versions)); ; edition++ {
-			select {
-			case <-done:
-				return
-			case <-tick:
-				if err := step(edition); err != nil {
-					b.Error(err)
-				}
-			}
-		}
-	})
-	return func() { close(done); churner.Wait() }
 }

@@ -130,14 +130,26 @@ func (f *folders) newFloors() []floor {
 	return floors
 }
 
+// sortByHash takes new folders into byHash.
+func (f *folders) sortByHash() {
+	compare := func(a, b folderID) int { return cmp.Compare(f.hash[a], f.hash[b]) }
+	var added []folderID
+	for id := len(f.byHash) + 1; id < len(f.hash); id++ {
+		added = append(added, folderID(id))
+	}
+	slices.SortFunc(added, compare)
+	end := len(f.byHash)
+	f.byHash = append(f.byHash, added...)
+	for i, id := range slices.Backward(added) {
+		at, _ := slices.BinarySearchFunc(f.byHash[:end], id, compare)
+		copy(f.byHash[at+i+1:], f.byHash[at:end])
+		f.byHash[at+i], end = id, at
+	}
+}
+
 func (f *folders) newOrder() *order {
 	n := len(f.hash)
-	if len(f.byHash) < n-1 {
-		for id := len(f.byHash) + 1; id < n; id++ {
-			f.byHash = append(f.byHash, folderID(id))
-		}
-		slices.SortFunc(f.byHash, func(a, b folderID) int { return cmp.Compare(f.hash[a], f.hash[b]) })
-	}
+	f.sortByHash()
 	child, sibling := make([]folderID, n), make([]folderID, n)
 	for _, id := range f.byHash {
 		sibling[id], child[f.parent[id]] = child[f.parent[id]], id

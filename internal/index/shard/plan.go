@@ -1,44 +1,68 @@
 package shard
 
+import "slices"
+
+// manyRuns is where sorting runs starts to cost more than it saves a user who sees most rows.
+const manyRuns = 1024
+
 // plan returns runs that hold every row of the part that the search may
-// return. They are valid until the next call.
+// return. They are valid until the next call, and must not be changed.
 func (q *searcher) plan() []run {
-	p, set := q.part, &q.set
+	q.filters = q.filters[:0]
 	for _, pair := range q.req.Filter {
-		if len(p.byPair.get(pair)) == 0 {
+		runs := q.part.byPair.get(pair)
+		if len(runs) == 0 {
 			return nil
 		}
+		q.filters = append(q.filters, runs)
 	}
-	set.runs = p.byFolder.appendRuns(set.runs[:0], q.open)
-	if rows := p.rows(); countRows(set.runs) >= rows-rows/4 {
-		set.runs = append(set.runs[:0], run{End: uint32(rows)})
-	} else {
-		q.addOwnGrants()
-		q.addBacklog()
-		set.normalize(rows)
+	slices.SortFunc(q.filters, func(a, b []run) int { return len(a) - len(b) })
+	runs := q.reachable()
+	for _, filter := range q.filters {
+		runs = q.set.intersect(runs, filter)
 	}
-	for _, pair := range q.req.Filter {
-		set.intersect(p.byPair.get(pair))
-	}
-	return set.runs
+	return runs
 }
 
-func (q *searcher) addOwnGrants() {
-	q.lists = q.part.byViewer.appendLists(q.lists[:0], &q.principals)
-	for _, runs := range q.lists {
-		q.set.runs = append(q.set.runs, runs...)
+// reachable returns runs that hold every row with the user as a viewer, other
+// than those in barred folders.
+func (q *searcher) reachable() []run {
+	p, runs := q.part, q.part.byFolder.appendRuns(q.set.runs[:0], q.open)
+	q.lists = p.byViewer.appendLists(q.lists[:0], &q.principals)
+	if q.wide(runs) {
+		q.set.runs = append(q.set.runs[:0], run{End: uint32(p.rows())})
+		return q.set.runs
 	}
-}
-
-func (q *searcher) addBacklog() {
-	for _, g := range q.part.granted {
+	for _, list := range q.lists {
+		runs = append(runs, list...)
+	}
+	for _, g := range p.granted {
 		if q.principals.has(g.principal) {
-			q.set.runs = append(q.set.runs, g.rows)
+			runs = append(runs, g.rows)
 		}
 	}
-	for _, g := range q.part.moved {
+	for _, g := range p.moved {
 		if q.granted.has(q.view.tree.subtree[g.folder].start) {
-			q.set.runs = append(q.set.runs, g.rows)
+			runs = append(runs, g.rows)
 		}
 	}
+	q.set.runs = runs
+	q.set.normalize(p.rows())
+	return q.set.runs
+}
+
+// wide reports whether to search the whole part rather than sort out its runs.
+func (q *searcher) wide(byFolder []run) bool {
+	count, longest := len(byFolder), []run(nil)
+	for _, list := range q.lists {
+		if count += len(list); len(list) > len(longest) {
+			longest = list
+		}
+	}
+	if count < manyRuns {
+		return false
+	}
+	// Lists overlap, so only one of them can be counted on.
+	most := q.part.rows() - q.part.rows()/4
+	return countRows(byFolder) >= most || countRows(longest) >= most
 }

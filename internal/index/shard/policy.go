@@ -8,11 +8,12 @@ import (
 
 // tuning holds the sizes that steer merges. Tests shrink them.
 type tuning struct {
-	batchRows int // SetVersions makes segments of about this many rows at most
-	tailRows  int // segments below this are always merged with each other
-	saveRows  int // segments below this are recomputed at a start, not saved
-	minorRows int // merges below this never wait for a larger one
-	backlog   int // entries that an index may append before it is made again
+	batchRows    int // SetVersions makes segments of about this many rows at most
+	tailRows     int // segments below this are always merged with each other
+	saveRows     int // segments below this are recomputed at a start, not saved
+	loadSaveRows int // the same during a load, when small segments don't last
+	minorRows    int // merges below this never wait for a larger one
+	backlog      int // entries that an index may append before it is made again
 
 	// A segment is merged with all smaller ones when it is no more than a ratio
 	// times their sum. Each size of segment then rewrites about ratio times the
@@ -22,13 +23,19 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
-	batchRows: 32 << 10, tailRows: 1 << 10, saveRows: 32 << 10, minorRows: 128 << 10, backlog: 1024,
-	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32,
+	batchRows: 32 << 10, tailRows: 256, saveRows: 32 << 10, loadSaveRows: 1 << 20, minorRows: 128 << 10,
+	backlog: 1024, rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32,
 }
 
-func (t tuning) ratio(inflow float64) float64 {
-	return max(t.loadRatio, min(t.quietRatio, t.rewriteRate/max(inflow, 1)))
+// ratio returns the merge ratio for the present inflow. It needs s.mu.
+func (s *Shard) ratio() float64 {
+	t := &s.tuning
+	return max(t.loadRatio, min(t.quietRatio, t.rewriteRate/max(s.inflow.rate(), 1)))
 }
+
+// ebbing reports whether a load seems to be ending. A large merge or save begun
+// now would only delay the one that takes in everything. It needs s.mu.
+func (s *Shard) ebbing() bool { return s.ratio() < s.tuning.quietRatio && s.inflow.falling() }
 
 // dueMerge picks idle segments to merge, of fewer than limit live rows in all.
 // It needs s.mu, and s.segments in order.
@@ -51,10 +58,19 @@ func (s *Shard) dueMerge(ratio float64, limit int) []*segment {
 	return due
 }
 
-// dueSave picks a segment to save, trying each once a minute. It needs s.mu.
+// dueSave picks a segment to save now. It needs s.mu.
 func (s *Shard) dueSave() *segment {
+	if s.ratio() < 1 || s.ebbing() {
+		return s.unsaved(s.tuning.loadSaveRows)
+	}
+	return s.unsaved(s.tuning.saveRows)
+}
+
+// unsaved returns a segment of at least so many rows that has no file, and has
+// not failed to get one in the last minute.
+func (s *Shard) unsaved(rows int) *segment {
 	for _, seg := range s.segments {
-		if seg.file == "" && !seg.busy && seg.liveRows >= s.tuning.saveRows && time.Since(seg.saveFailed) > time.Minute {
+		if seg.file == "" && !seg.busy && seg.liveRows >= rows && time.Since(seg.saveFailed) > time.Minute {
 			return seg
 		}
 	}
@@ -73,24 +89,26 @@ func (s *Shard) merging() bool {
 	for _, seg := range s.dueMerge(s.tuning.quietRatio, math.MaxInt) {
 		rows += seg.liveRows
 	}
-	return rows >= s.tuning.saveRows || s.dueSave() != nil
+	return rows >= s.tuning.saveRows || s.unsaved(s.tuning.saveRows) != nil
 }
 
-// A meter estimates events a second, over the last few seconds.
+// A meter estimates events a second. Its sums decay over a half and two seconds.
 type meter struct {
-	recent float64
-	at     time.Time
+	fast, slow float64
+	at         time.Time
 }
-
-const meterMemory = 2 * time.Second
 
 func (m *meter) add(events int) {
 	now := time.Now()
-	m.recent = m.recent*math.Exp(-float64(now.Sub(m.at))/float64(meterMemory)) + float64(events)
+	elapsed := now.Sub(m.at).Seconds()
+	m.fast = m.fast*math.Exp(-elapsed*2) + float64(events)*2
+	m.slow = m.slow*math.Exp(-elapsed/2) + float64(events)/2
 	m.at = now
 }
 
 func (m *meter) rate() float64 {
 	m.add(0)
-	return m.recent / meterMemory.Seconds()
+	return m.slow
 }
+
+func (m *meter) falling() bool { return m.rate() > 2*m.fast }

@@ -16,8 +16,10 @@ type postingCell struct {
 
 // newPostings reads entries twice. They must come in the order of their rows.
 func newPostings(entries iter.Seq2[uint64, run]) *postings {
+	var pace pacer
 	p := &postings{cells: make([]postingCell, 4)}
 	for key, r := range entries {
+		pace.step(4)
 		p.count(key, r)
 	}
 	// Each key's runs follow a spare one, which keeps used cells from ending at 0.
@@ -29,6 +31,7 @@ func newPostings(entries iter.Seq2[uint64, run]) *postings {
 	}
 	p.runs = make([]run, total)
 	for key, r := range entries {
+		pace.step(4)
 		if c := p.find(key); c.end > c.start && p.runs[c.end-1].End >= r.Start {
 			p.runs[c.end-1].End = r.End
 		} else {

@@ -17,7 +17,9 @@ func (s *Shard) ApplyRules(ops []*wire.Op) error {
 	defer s.publish()
 	defer s.commitRules()
 	s.inflow.add(len(ops))
+	var pace pacer
 	for _, op := range ops {
+		pace.step(16)
 		if len(op.Key) >= 2 && record.BucketOf(op.Key) > record.Folders {
 			continue
 		}
@@ -104,39 +106,4 @@ func (s *Shard) setDoc(key docKey, d doc) {
 	if seg := s.byNumber[d.segment]; seg != nil {
 		seg.slots[d.slot].packed.Store(uint64(s.stateOf(key, d)))
 	}
-}
-
-// A rank is where a document's rows belong in a new segment: by folder, and
-// then so that documents with the same rule of their own are together.
-type rank struct {
-	position uint32
-	rule     uint64
-	key      docKey
-}
-
-func (s *Shard) rankOf(key docKey, st state, o *order) rank {
-	r := rank{key: key}
-	if int(st.folder()) < o.size() {
-		r.position = o.subtree[st.folder()].start
-	}
-	if st.is(hasViewers) {
-		// The same first viewer, then the same last.
-		viewers := s.viewers.get(key)
-		if len(viewers) > 0 {
-			r.rule = viewers[0]&^(1<<24-1) | viewers[len(viewers)-1]>>40
-		}
-	}
-	return r
-}
-
-func (a rank) compare(b rank) int {
-	switch {
-	case a.position != b.position:
-		return int(a.position) - int(b.position)
-	case a.rule < b.rule, a.rule == b.rule && a.key < b.key:
-		return -1
-	case a == b:
-		return 0
-	}
-	return 1
 }

@@ -65,9 +65,13 @@ func (s *runSet) radixSort(width int) {
 	s.runs, s.spare = from, to
 }
 
-// intersect keeps the rows that are also in other. Both must be normal.
-func (s *runSet) intersect(other []run) {
-	out, mine := s.spare[:0], s.runs
+// intersect returns the rows in two normal lists, of which the first may be
+// the set's own, and the second is not empty.
+func (s *runSet) intersect(mine, other []run) []run {
+	if len(mine) == 1 && mine[0].Start <= other[0].Start && mine[0].End >= other[len(other)-1].End {
+		return other
+	}
+	out := s.spare[:0]
 	for len(mine) > 0 && len(other) > 0 {
 		a, b := mine[0], other[0]
 		switch {
@@ -85,6 +89,7 @@ func (s *runSet) intersect(other []run) {
 		}
 	}
 	s.runs, s.spare = out, s.runs
+	return out
 }
 
 // skipTo drops the runs that end by row, in time logarithmic in their number.

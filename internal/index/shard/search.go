@@ -65,8 +65,8 @@ type searcher struct {
 	barred  bitmap // a wall or a level keeps the user out
 	open    []span // granted and not barred
 
-	lists [][]run
-	set   runSet
+	lists, filters [][]run
+	set            runSet
 }
 
 func newSearcher(s *Shard) *searcher {
@@ -95,6 +95,7 @@ func (q *searcher) start(v *view, req *wire.ShardSearchRequest) {
 func (q *searcher) finish() {
 	q.view, q.req, q.part = nil, nil, nil
 	clear(q.lists[:cap(q.lists)])
+	clear(q.filters[:cap(q.filters)])
 }
 
 func chunkKey(key docKey, id uint64, chunk uint32) uint64 {

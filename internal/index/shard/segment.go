@@ -19,8 +19,9 @@ type segment struct {
 	number             uint32
 	index              index
 	liveDocs, liveRows int
-	regranted          int    // own grants made since its rows were ordered
-	file               string // its name on disk, once saved
+	regranted          int       // own grants made since its rows were ordered
+	file               string    // its name on disk, once saved
+	nextTrim           time.Time // its backlog waits until then
 	saveFailed         time.Time
 	loaded             bool // from disk, and the shard has not settled
 	busy               bool // a worker is merging or saving it

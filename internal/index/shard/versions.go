@@ -20,6 +20,7 @@ type Update struct {
 type arrival struct {
 	Update
 	rank
+	state state
 }
 
 func (u Update) content() content.Key { return content.Key{Doc: u.Doc, ID: u.Version.Content} }
@@ -42,7 +43,7 @@ func (s *Shard) SetVersions(updates []Update) (unreadable []content.Key) {
 	defer s.mu.Unlock()
 	defer s.publish()
 	arrivals := s.updateInPlace(updates)
-	slices.SortFunc(arrivals, func(a, b arrival) int { return a.compare(b.rank) })
+	s.sortArrivals(arrivals)
 	for len(arrivals) > 0 {
 		n, rows := 0, 0
 		for ; n < len(arrivals) && rows < s.tuning.batchRows; n++ {
@@ -59,7 +60,7 @@ func (s *Shard) SetVersions(updates []Update) (unreadable []content.Key) {
 
 // updateInPlace applies the updates that need no content, and returns the others.
 func (s *Shard) updateInPlace(updates []Update) (arrivals []arrival) {
-	seen, order := make(map[docKey]struct{}, len(updates)), s.folders.tree().order
+	seen := make(map[docKey]struct{}, len(updates))
 	for _, u := range slices.Backward(updates) {
 		key := keyOf(u.Doc)
 		if _, ok := seen[key]; ok {
@@ -78,10 +79,22 @@ func (s *Shard) updateInPlace(updates []Update) (arrivals []arrival) {
 		} else if at, ok := s.dormant[contentKey(key, u.Version.Content)]; ok {
 			s.revive(key, u, at)
 		} else {
-			arrivals = append(arrivals, arrival{u, s.rankOf(key, s.stateOf(key, d), order)})
+			arrivals = append(arrivals, arrival{u, rank{key: key}, s.stateOf(key, d)})
 		}
 	}
 	return arrivals
+}
+
+func (s *Shard) sortArrivals(arrivals []arrival) {
+	ranker := s.newRanker(s.folders.tree().order)
+	for _, a := range arrivals {
+		ranker.count(a.key, a.state)
+	}
+	ranker.settle()
+	for i, a := range arrivals {
+		arrivals[i].rank = ranker.rank(a.key, a.state)
+	}
+	slices.SortFunc(arrivals, func(a, b arrival) int { return a.compare(&b.rank) })
 }
 
 func (s *Shard) setRetractions(key docKey, v *wire.Version) {
@@ -128,7 +141,9 @@ func (s *Shard) revive(key docKey, u Update, at place) {
 func (s *Shard) add(arrivals []arrival, rows int) (unreadable []content.Key) {
 	catalog, vectors := newCatalogBuilder(len(arrivals)), nearest.NewBuilder(rows)
 	added := make([]arrival, 0, len(arrivals))
+	var pace pacer
 	for _, a := range arrivals {
+		pace.step(64 * int(a.Version.Chunks))
 		blob, err := s.source.Read(a.content())
 		if err != nil {
 			unreadable = append(unreadable, a.content())

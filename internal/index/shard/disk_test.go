@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"larkmoor.example/picket/internal/content"
+)
+
+// saved returns a twin with 40 rows in one saved segment.
+func saved(t *testing.T) *twin {
+	w := newTwin(t, 1, small)
+	w.grant("folder:f", "user:ana")
+	w.fill("d", 10, in("f"))
+	w.awaitMerges()
+	w.source.reads.Store(0)
+	return w
+}
+
+func (w *twin) files(suffix string) []string {
+	files, err := filepath.Glob(filepath.Join(w.dir, "*"+suffix))
+	require.NoError(w.t, err)
+	return files
+}
+
+func TestRestartReadsOnlyNewContent(t *testing.T) {
+	w := saved(t)
+	w.restart(func() {
+		delete(w.versions, "d0")
+		w.versions["d1"] = w.put("d1", 1, nil).Version
+	})
+	w.shard.Settle()
+	require.Equal(t, 33, w.count("user:ana"))
+	require.EqualValues(t, 1, w.source.reads.Load())
+}
+
+func TestDormantRowsAreRemoved(t *testing.T) {
+	w := saved(t)
+	w.restart(func() { clear(w.versions) })
+	require.Len(t, w.files(""), 2)
+	w.shard.Settle()
+	require.Eventually(t, func() bool { return len(w.files("")) == 0 }, time.Minute, time.Millisecond)
+}
+
+func TestDamagedFilesAreRecomputed(t *testing.T) {
+	damage := map[string]func(path string, data []byte) error{
+		"missing": func(path string, _ []byte) error { return os.Remove(path) },
+		"empty":   func(path string, _ []byte) error { return os.Truncate(path, 0) },
+		"short":   func(path string, data []byte) error { return os.Truncate(path, int64(len(data)-1)) },
+		"flipped": func(path string, data []byte) error {
+			data[len(data)/2] ^= 1
+			return os.WriteFile(path, data, 0o600)
+		},
+	}
+	for name, do := range damage {
+		for _, suffix := range []string{catalogSuffix, vectorsSuffix} {
+			t.Run(name+suffix, func(t *testing.T) {
+				w := saved(t)
+				w.restart(func() {
+					path := w.files(suffix)[0]
+					data, err := os.ReadFile(path)
+					require.NoError(t, err)
+					require.NoError(t, do(path, data))
+				})
+				w.shard.Settle()
+				require.Equal(t, 40, w.count("user:ana"))
+				require.EqualValues(t, 10, w.source.reads.Load())
+				w.awaitMerges()
+				require.Eventually(t, func() bool { return len(w.files("")) == 2 }, time.Minute, time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestServesWhenNothingCanBeSaved(t *testing.T) {
+	w := saved(t)
+	w.restart(func() {
+		w.dir = filepath.Join(t.TempDir(), "a file")
+		require.NoError(t, os.WriteFile(w.dir, nil, 0o600))
+	})
+	w.shard.Settle()
+	w.fill("e", 50, in("f"))
+	w.awaitMerges()
+	require.Equal(t, 240, w.count("user:ana"))
+}
+
+func FuzzCatalog(f *testing.F) {
+	b := newCatalogBuilder(2)
+	b.add(content.Key{Doc: "one", ID: 1}, 3, []uint64{7, 8})
+	b.add(content.Key{Doc: "two", ID: 2}, 1, nil)
+	encoded := b.finish().encode()
+	f.Add(encoded[:len(encoded)-8])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		data := le.AppendUint64(body, xxh3.Hash(body))
+		c, err := decodeCatalog(data)
+		if err != nil {
+			return
+		}
+		require.Equal(t, data, c.encode())
+		if c.rows() < 1<<20 {
+			c.seal()
+			for slot := range c.size() {
+				key, chunk := c.chunkAt(c.rowsOf(slot).Start)
+				require.Equal(t, c.key(slot), key)
+				require.Zero(t, chunk)
+			}
+		}
+	})
+}
