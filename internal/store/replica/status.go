@@ -81,3 +81,6 @@ func (r *Replica) electionProblem() string {
 	}
 	return "no leader: an election is under way"
 }
+
+// Leading returns the term that the replica leads, or 0.
+func (r *Replica) Leading() uint64 { return r.leading }

@@ -1,0 +1,207 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"larkmoor.example/picket/internal/fence"
+	"larkmoor.example/picket/internal/mirror"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/store/replica"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	callTimeout = 500 * time.Millisecond
+	idlePoll    = 250 * time.Millisecond
+	retryPause  = 30 * time.Millisecond
+)
+
+// A gateway is the production fencer and mirror, fed as mirror.Follower feeds them.
+type gateway struct {
+	process
+	fencer    *fence.Fencer
+	mirror    *mirror.Mirror // nil while loading
+	following [2]bool
+	waiting   []*query // for the mirror
+	leader    [2]int   // a guess
+	answered  int
+}
+
+func (g *gateway) start() {
+	if g.up {
+		return
+	}
+	g.up, g.mirror, g.following, g.waiting = true, nil, [2]bool{}, nil
+	g.fencer = fence.New(fence.Config{Replicas: g.w.voters, Poll: g.pollForFence,
+		Now: func() fence.Instant { return fence.Instant{Wall: g.Now().UnixMicro(), Elapsed: g.w.now} }})
+	g.load()
+	for _, s := range token.Stores {
+		g.keepFresh(s)
+	}
+}
+
+// A poller is a store.Poller.
+type poller struct {
+	*gateway
+	store token.Store
+}
+
+func (p poller) Replicas() int { return p.w.voters[p.store] }
+
+func (p poller) Poll(index int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
+	call(&p.process, p.w.stores[p.store][index], timeout, func(r *replica.Replica, reply func(*wire.PollResponse, error)) {
+		r.Poll(req, reply)
+	}, func(resp *wire.PollResponse, err error) {
+		if resp.GetLeader() > 0 {
+			p.leader[p.store] = int(resp.Leader) - 1
+		}
+		done(resp, err)
+	})
+}
+
+func (g *gateway) pollForFence(s token.Store, index int, done func(*wire.PollResponse, error)) {
+	m, req := g.mirror, &wire.PollRequest{}
+	if m != nil && g.w.chance(0.7) { // otherwise, as if the changes were too large to bring
+		req.BringAfter = fence.WirePoint(m.Progress().Received[s])
+	}
+	poller{g, s}.Poll(index, req, callTimeout, func(resp *wire.PollResponse, err error) {
+		done(resp, err)
+		if m == nil || err != nil {
+			return
+		}
+		if resp.Batch != nil {
+			g.offer(m, s, resp.Batch)
+		}
+		if resp.Point.Revision > m.Progress().Received[s].Revision && !g.following[s] {
+			g.follow(m, g.w.stores[s][index])
+		}
+	})
+}
+
+func (g *gateway) follow(m *mirror.Mirror, from *node) {
+	s := from.store
+	g.following[s] = true
+	req := &wire.FollowRequest{After: fence.WirePoint(m.Progress().Received[s])}
+	call(&g.process, from, callTimeout, func(r *replica.Replica, reply func(*wire.Batch, error)) {
+		reply(r.Changes(req))
+	}, func(batch *wire.Batch, err error) {
+		if g.following[s] = false; err == nil && batch.Through > batch.After {
+			g.offer(m, s, batch)
+			g.follow(m, from)
+		}
+	})
+}
+
+func (g *gateway) offer(m *mirror.Mirror, s token.Store, batch *wire.Batch) {
+	m.Offer(s, batch)
+	g.w.must(m.Progress().Err)
+	g.serveWaiting()
+}
+
+// stamp is the fencer's, with done run outside its lock.
+func (g *gateway) stamp(s token.Store, done func(token.Point, error)) {
+	g.fencer.Stamp(s, func(point token.Point, err error) { g.after(0, func() { done(point, err) }) })
+}
+
+// keepFresh fences a store now and then, and stamps the other's unstamped changes with it.
+func (g *gateway) keepFresh(s token.Store) {
+	m, through, unstamped := g.mirror, uint64(0), false
+	if m != nil {
+		through, unstamped = m.Unstamped(s.Other())
+	}
+	g.stamp(s, func(point token.Point, err error) {
+		if err == nil && unstamped {
+			m.Stamp(s.Other(), through, point)
+			g.w.must(m.Progress().Err)
+		}
+		g.serveWaiting()
+		g.after(g.w.about(idlePoll), func() { g.keepFresh(s) })
+	})
+}
+
+// load scans one store and then the other, from any replicas, however stale.
+func (g *gateway) load() {
+	m := mirror.New()
+	g.scan(m, token.Permissions, func(first *wire.Position) {
+		g.scan(m, token.Versions, func(second *wire.Position) {
+			m.Start([2]*wire.Position{first, second})
+			g.w.must(m.Progress().Err)
+			g.mirror = m
+		})
+	})
+}
+
+func (g *gateway) scan(m *mirror.Mirror, s token.Store, done func(*wire.Position)) {
+	call(&g.process, pick(g.w.rand, g.w.stores[s]...), callTimeout, func(r *replica.Replica, reply func(*wire.ScanResponse, error)) {
+		reply(scanAll(r))
+	}, func(all *wire.ScanResponse, err error) {
+		if err != nil {
+			g.after(g.w.about(4*retryPause), func() { g.scan(m, s, done) })
+			return
+		}
+		g.w.must(m.Load(s, all.Ops))
+		done(all.Position)
+	})
+}
+
+func scanAll(r *replica.Replica) (*wire.ScanResponse, error) {
+	view, err := r.View(0)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	all, req := &wire.ScanResponse{Position: view.Position}, &wire.ScanRequest{Buckets: record.NewSet()}
+	for b := range record.Control + 1 {
+		record.Set(req.Buckets).Add(b)
+	}
+	for {
+		page, err := r.Page(view, req)
+		if all.Ops, req.Start = append(all.Ops, page.Ops...), page.Next; err != nil || page.Next == nil {
+			return all, err
+		}
+	}
+}
+
+// fence finds the oldest snapshot that a query may have.
+func (g *gateway) fence(q *query, attempt int) {
+	g.fencer.Query(attempt, func(f fence.Fence, again bool, err error) {
+		if err == nil {
+			g.w.checkClock(g)
+		}
+		g.after(0, func() {
+			switch {
+			case again:
+				g.fence(q, attempt+1)
+			case err != nil:
+				g.w.counts.Refused++
+			default:
+				q.bound, _ = q.presented.Join(token.Token{Pair: f.Pair, Time: f.Time})
+				g.waiting = append(g.waiting, q)
+				g.serveWaiting()
+			}
+		})
+	})
+}
+
+func (g *gateway) serveWaiting() {
+	waiting := g.waiting
+	g.waiting = nil
+	for _, q := range waiting {
+		err := mirror.ErrBehind
+		if g.mirror != nil {
+			err = g.mirror.Read(q.bound, q.user, func(snapshot *mirror.Snapshot) { g.w.checkAnswer(q, snapshot) })
+		}
+		switch {
+		case err == nil:
+			g.answered++
+		case !errors.Is(err, mirror.ErrBehind):
+			g.w.must(err)
+		case g.w.now-q.began > 3*time.Second:
+			g.w.counts.Refused++
+		default:
+			g.waiting = append(g.waiting, q)
+		}
+	}
+}
