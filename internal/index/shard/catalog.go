@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"slices"
+	"strings"
+
 	"larkmoor.example/picket/internal/content"
 )
 
@@ -68,7 +71,7 @@ func (c *catalog) seal() *catalog {
 
 type catalogBuilder struct {
 	entries []entry
-	names   []byte
+	names   strings.Builder
 	pairs   []uint64
 }
 
@@ -76,12 +79,24 @@ func newCatalogBuilder(slots int) *catalogBuilder {
 	return &catalogBuilder{entries: make([]entry, 1, slots+1)}
 }
 
+// reserve makes room for the names and pairs of other catalogs, since growing
+// a large slice can't be interrupted.
+func (b *catalogBuilder) reserve(others []*segment) {
+	names, pairs := 0, 0
+	for _, c := range others {
+		names, pairs = names+len(c.names), pairs+len(c.pairs)
+	}
+	b.names.Grow(names)
+	b.pairs = slices.Grow(b.pairs, pairs)
+}
+
 func (b *catalogBuilder) add(key content.Key, chunks uint32, pairs []uint64) {
-	b.names, b.pairs = append(b.names, key.Doc...), append(b.pairs, pairs...)
+	b.names.WriteString(key.Doc)
+	b.pairs = append(b.pairs, pairs...)
 	rows := b.entries[len(b.entries)-1].rows + chunks
-	b.entries = append(b.entries, entry{key.ID, rows, uint32(len(b.names)), uint32(len(b.pairs))})
+	b.entries = append(b.entries, entry{key.ID, rows, uint32(b.names.Len()), uint32(len(b.pairs))})
 }
 
 func (b *catalogBuilder) finish() *catalog {
-	return (&catalog{entries: b.entries, names: string(b.names), pairs: b.pairs}).seal()
+	return (&catalog{entries: b.entries, names: b.names.String(), pairs: b.pairs}).seal()
 }

@@ -92,6 +92,7 @@ func build(ctx context.Context, inputs []*segment, origins []origin) (*segment, 
 	}
 	var pace pacer
 	builder := newCatalogBuilder(len(origins))
+	builder.reserve(inputs)
 	for _, o := range origins {
 		pace.step(8)
 		from := inputs[o.input]

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 )
@@ -41,11 +40,22 @@ func (r ranker) count(key docKey, st state) {
 }
 
 func (r ranker) settle() {
-	principals := slices.SortedFunc(maps.Keys(r.standing), func(a, b uint64) int {
-		return cmp.Or(r.standing[b]-r.standing[a], cmp.Compare(a, b))
+	type tally struct {
+		principal uint64
+		documents int
+	}
+	tallies := make([]tally, 0, len(r.standing))
+	for principal, documents := range r.standing {
+		tallies = append(tallies, tally{principal, documents})
+	}
+	var pace pacer
+	slices.SortFunc(tallies, func(a, b tally) int {
+		pace.step(1)
+		return cmp.Or(b.documents-a.documents, cmp.Compare(a.principal, b.principal))
 	})
-	for i, principal := range principals {
-		r.standing[principal] = min(i+1, math.MaxUint16)
+	for i, t := range tallies {
+		pace.step(2)
+		r.standing[t.principal] = min(i+1, math.MaxUint16)
 	}
 }
 

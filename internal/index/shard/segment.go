@@ -29,7 +29,9 @@ type segment struct {
 
 func newSegment(c *catalog, vectors *nearest.Segment) *segment {
 	seg := &segment{catalog: c, vectors: vectors, slots: make([]slot, c.size())}
+	var pace pacer
 	for i := range c.size() {
+		pace.step(2)
 		seg.slots[i].key = keyOf(c.key(i).Doc)
 	}
 	return seg
