@@ -166,13 +166,15 @@ func pairOf(p *wire.Progress) token.Pair {
 	}
 }
 
-// Await returns once each shard that answers at all has a replica that has taken in the pair.
+// Await returns once each owner that answers at all has a replica that has taken in the pair.
 func (x *Index) Await(ctx context.Context, l *Layout, need token.Pair) error {
 	const step = 100 * time.Millisecond
 	req := &wire.ProgressRequest{Permissions: need[0].Revision, Versions: need[1].Revision, WaitMs: uint32(step.Milliseconds())}
 	for first := true; ; first = false {
 		news := make(chan struct{}, 1)
-		behind := func(s *shard) bool { return !s.reached(need) && (first || s.answering() > 0) }
+		behind := func(s *shard) bool {
+			return !s.reached(need) && (first || s.answering() > 0) && slices.Contains(l.Placement.Owner, uint32(s.number))
+		}
 		for _, s := range l.shards {
 			if behind(s) {
 				for _, r := range s.replicas {

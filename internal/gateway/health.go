@@ -42,12 +42,15 @@ func (g *gateway) watchHealth(ctx context.Context) {
 	})
 }
 
-func (g *gateway) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
+func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, error) {
 	health := g.health.Load()
 	status := &wire.NodeStatus{Ready: health.Ready, Problem: health.Problem, UncertaintyMicros: health.UncertaintyMicros, Clock: g.Clock.Now().UnixMicro()}
 	if m, err := g.follower.Mirror(); err == nil {
 		at := m.Progress().Closed
 		status.Permissions, status.Versions = at[token.Permissions].Revision, at[token.Versions].Revision
+		if layout, err := g.currentLayout(ctx); err == nil && !layout.Whole() {
+			status.Problem = "cluster.json on this host lacks a shard of the placement: copy the new one here"
+		}
 	}
 	return status, nil
 }
