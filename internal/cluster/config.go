@@ -120,6 +120,11 @@ func (c *Config) check() error {
 			return fmt.Errorf("a cluster needs at least one %s node", role)
 		}
 	}
+	for _, store := range []Role{Permissions, Versions} {
+		if replicas := len(c.ByRole(store)); replicas%2 == 0 {
+			return fmt.Errorf("the %s store has %d replicas, and needs an odd number such as 3 or 5", store, replicas)
+		}
+	}
 	return c.Settings.check()
 }
 

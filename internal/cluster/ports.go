@@ -107,7 +107,7 @@ func claimPorts(base, n int) bool {
 		}
 		held = append(held, lock)
 	}
-	if len(held)*portsInBlock < n || !portsFree(base, n) {
+	if len(held)*portsInBlock < n || !PortsFree(base, n) {
 		for _, lock := range held {
 			_ = lock.Close()
 		}
@@ -119,7 +119,8 @@ func claimPorts(base, n int) bool {
 	return true
 }
 
-func portsFree(base, n int) bool {
+// PortsFree reports whether nothing listens on n loopback ports, from base up.
+func PortsFree(base, n int) bool {
 	for port := base; port < base+n; port++ {
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.ParseIP(loopback), Port: port})
 		if err != nil {

@@ -92,9 +92,9 @@ func (c *Cluster) CopyDisk(name string) (restore func()) {
 	}
 }
 
-// Damage replaces each file of a stopped node with what edit makes of its bytes,
-// and returns how many there were. Empty files are left out.
-func (c *Cluster) Damage(name string, edit func(path string, data []byte) []byte) (files int) {
+// Damage replaces each file of a stopped node with what edit makes of its bytes.
+// Empty files are left out.
+func (c *Cluster) Damage(name string, edit func(data []byte) []byte) {
 	c.t.Helper()
 	require.NoError(c.t, filepath.WalkDir(c.stoppedDisk(name), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
@@ -104,8 +104,6 @@ func (c *Cluster) Damage(name string, edit func(path string, data []byte) []byte
 		if err != nil || len(data) == 0 {
 			return err
 		}
-		files++
-		return os.WriteFile(path, edit(path, data), 0o600)
+		return os.WriteFile(path, edit(data), 0o600)
 	}))
-	return files
 }
