@@ -1,8 +1,8 @@
 package e2e
 
 import (
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -161,30 +161,29 @@ func TestCatchingUpFromBehindCompaction(t *testing.T) {
 	_, permissions := c.Leader(cluster.Permissions)
 	_, versions := c.Leader(cluster.Versions)
 	behind := []string{permissions[0], versions[0], "gateway-1", "index-0-0"}
+	logs := map[string]string{}
+	for _, name := range behind {
+		logs[name] = c.Log(name)
+	}
 	c.Cut(behind, c.All())
 
 	s.permit("-doc:revoked viewer user:ana")
 	s.retract("retracted")
 	s.put(doc("superseded", "a new text"))
 	want := []string{"a new text"}
-	for began := time.Now(); len(want) < 200 || (time.Since(began) < compactionTime && len(want) < 900); time.Sleep(20 * time.Millisecond) {
-		id := fmt.Sprintf("d%03d", len(want))
+	for _, id := range each(150, "d%03d") {
 		s.share("ana", doc(id, id))
 		want = append(want, id)
+		time.Sleep(20 * time.Millisecond) // three times as long, in all, as history is kept
 	}
 	c.Heal()
 	c.WaitReady()
 	for _, name := range behind {
-		require.Regexp(t, startedOver, cluster.LogTail(cluster.LogFile(c.Dir, name), 1000), "%s was not behind compaction", name)
+		since := strings.TrimPrefix(c.Log(name), logs[name])
+		require.Regexp(t, "installed the fetched state|loaded the mirror|loaded partitions", since, "%s was not behind compaction", name)
 	}
 
 	t.Log("each now serves where nothing else can")
 	c.Kill(permissions[1], versions[1], "gateway-0", "index-0-1", "index-0-2")
 	require.Equal(t, want, open(t, c, 1).texts("ana"))
 }
-
-const (
-	// compactionTime is long enough for the stores to drop history that is a second old.
-	compactionTime = 5 * time.Second
-	startedOver    = `XXX`
-)

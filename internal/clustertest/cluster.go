@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -91,9 +92,13 @@ func (c *Cluster) close() {
 		return
 	}
 	for _, name := range c.All() {
-		log := cluster.LogTail(cluster.LogFile(c.Dir, name), 1<<20)
-		c.t.Logf("log of %s:\n%s", name, excerpt(log))
+		c.t.Logf("log of %s:\n%s", name, excerpt(c.Log(name)))
 	}
+}
+
+// Log returns all that a node has written, in all its lives.
+func (c *Cluster) Log(name string) string {
+	return cluster.LogTail(cluster.LogFile(c.Dir, name), math.MaxInt)
 }
 
 // excerpt returns the start of a crash report if the log has one, and otherwise its end.
