@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/index/nearest"
@@ -48,45 +47,32 @@ func (s *Shard) merge(ctx context.Context, limit int) bool {
 	return true
 }
 
-// An origin is a slot that a merge copies.
-type origin struct {
-	rank
-	input, slot uint32
-}
-
 // survivors lists the live slots of the inputs in access order. It takes no
 // lock: rules that change meanwhile only make the order less good.
-func (s *Shard) survivors(inputs []*segment) []origin {
+func (s *Shard) survivors(inputs []*segment) []ranked {
 	size := 0
 	for _, seg := range inputs {
 		size += len(seg.slots)
 	}
-	origins, ranker := make([]origin, 0, size), s.newRanker(s.view.Load().tree.order)
+	origins := make([]ranked, 0, size)
 	var pace pacer
 	for i, seg := range inputs {
 		for at := range seg.size() {
 			if slot := &seg.slots[at]; slot.state().is(live) {
-				origins = append(origins, origin{rank{key: slot.key}, uint32(i), at})
-				ranker.count(slot.key, slot.state())
+				origins = append(origins, ranked{rank{key: slot.key}, uint32(i), at})
 			}
-			pace.step(8)
+			pace.step(1)
 		}
 	}
-	ranker.settle()
-	for i, o := range origins {
-		origins[i].rank = ranker.rank(o.key, inputs[o.input].slots[o.slot].state())
-		pace.step(8)
-	}
-	slices.SortFunc(origins, func(a, b origin) int {
-		pace.step(1)
-		return a.compare(&b.rank)
+	s.sortByRank(origins, s.view.Load().tree.order, func(o *ranked) (state, []uint64) {
+		return inputs[o.input].slots[o.slot].state(), inputs[o.input].pairsOf(o.slot)
 	})
 	return origins
 }
 
 // build copies slots into a new segment, in which they are all dead. It returns
 // nil if there are none.
-func build(ctx context.Context, inputs []*segment, origins []origin) (*segment, error) {
+func build(ctx context.Context, inputs []*segment, origins []ranked) (*segment, error) {
 	if len(origins) == 0 {
 		return nil, nil
 	}
@@ -115,7 +101,7 @@ func build(ctx context.Context, inputs []*segment, origins []origin) (*segment, 
 
 // install moves the documents that are still live into a merged segment. Their
 // old slots stay as they are, for searches of earlier views. It needs s.mu.
-func (s *Shard) install(merged *segment, inputs []*segment, origins []origin) {
+func (s *Shard) install(merged *segment, inputs []*segment, origins []ranked) {
 	s.adopt(merged)
 	var pace pacer
 	for i, o := range origins {

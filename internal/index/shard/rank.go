@@ -6,81 +6,108 @@ import (
 	"slices"
 )
 
-// A rank is where a document's rows belong in a new segment: by folder, and
-// then so that documents that share viewers of their own are together.
+// A rank is where a document's rows belong in a new segment: by folder, then so
+// that documents that share viewers of their own are together, then likewise
+// by metadata.
 type rank struct {
 	position uint32
-	viewers  [6]uint16 // the commonest, by their standing
+	traits   [viewerTraits + 2]uint16 // the standings of its commonest viewers, then pairs
 	key      docKey
 }
 
-// A ranker ranks the documents of one new segment.
-type ranker struct {
-	shard *Shard
-	order *order
-	// standing counts each principal's documents, and after settle numbers the
-	// principals from the commonest. Sorting by that gathers a division's
-	// documents, and within them a department's, with no folder to say so.
-	standing map[uint64]int
-}
-
-func (s *Shard) newRanker(o *order) ranker { return ranker{s, o, map[uint64]int{}} }
-
-func (r ranker) viewersOf(key docKey, st state) []uint64 {
-	if !st.is(hasViewers) {
-		return nil
-	}
-	return r.shard.viewers.get(key)
-}
-
-func (r ranker) count(key docKey, st state) {
-	for _, principal := range r.viewersOf(key, st) {
-		r.standing[principal]++
-	}
-}
-
-func (r ranker) settle() {
-	type tally struct {
-		principal uint64
-		documents int
-	}
-	tallies := make([]tally, 0, len(r.standing))
-	for principal, documents := range r.standing {
-		tallies = append(tallies, tally{principal, documents})
-	}
-	var pace pacer
-	slices.SortFunc(tallies, func(a, b tally) int {
-		pace.step(1)
-		return cmp.Or(b.documents-a.documents, cmp.Compare(a.principal, b.principal))
-	})
-	for i, t := range tallies {
-		pace.step(2)
-		r.standing[t.principal] = min(i+1, math.MaxUint16)
-	}
-}
-
-func (r ranker) rank(key docKey, st state) rank {
-	k := rank{key: key}
-	if int(st.folder()) < r.order.size() {
-		k.position = r.order.subtree[st.folder()].start
-	}
-	best := make([]uint16, 0, len(k.viewers)+1)
-	for _, principal := range r.viewersOf(key, st) {
-		standing := uint16(r.standing[principal])
-		at, _ := slices.BinarySearch(best, standing)
-		best = slices.Insert(best, at, standing)
-		best = best[:min(len(best), len(k.viewers))]
-	}
-	copy(k.viewers[:], best)
-	return k
-}
+const viewerTraits = 6
 
 func (a *rank) compare(b *rank) int {
 	switch {
 	case a.position != b.position:
 		return cmp.Compare(a.position, b.position)
-	case a.viewers != b.viewers:
-		return slices.Compare(a.viewers[:], b.viewers[:])
+	case a.traits != b.traits:
+		return slices.Compare(a.traits[:], b.traits[:])
 	}
 	return cmp.Compare(a.key, b.key)
+}
+
+// A ranked is a document on its way into a new segment, and where it is now.
+type ranked struct {
+	rank
+	input, slot uint32
+}
+
+// sortByRank completes ranks of which only the keys are set, and sorts by them.
+// describe gives a document's state and metadata.
+func (s *Shard) sortByRank(docs []ranked, o *order, describe func(*ranked) (state, []uint64)) {
+	viewersOf := func(key docKey, st state) []uint64 {
+		if !st.is(hasViewers) {
+			return nil
+		}
+		return s.viewers.get(key)
+	}
+	var pace pacer
+	viewers, metadata := standings{}, standings{}
+	for i := range docs {
+		pace.step(8)
+		r := &docs[i]
+		st, pairs := describe(r)
+		viewers.count(viewersOf(r.key, st))
+		metadata.count(pairs)
+	}
+	viewers.settle()
+	metadata.settle()
+	for i := range docs {
+		pace.step(8)
+		r := &docs[i]
+		st, pairs := describe(r)
+		if int(st.folder()) < o.size() {
+			r.position = o.subtree[st.folder()].start
+		}
+		viewers.best(r.traits[:viewerTraits], viewersOf(r.key, st))
+		metadata.best(r.traits[viewerTraits:], pairs)
+	}
+	slices.SortFunc(docs, func(a, b ranked) int {
+		pace.step(1)
+		return a.compare(&b.rank)
+	})
+}
+
+// standings count the documents of each hash, and after settle number the
+// hashes from the commonest. Sorting by that gathers a division's documents,
+// and within them a department's, even where no folder says so.
+type standings map[uint64]int
+
+func (s standings) count(hashes []uint64) {
+	for _, hash := range hashes {
+		s[hash]++
+	}
+}
+
+func (s standings) settle() {
+	type tally struct {
+		hash      uint64
+		documents int
+	}
+	tallies := make([]tally, 0, len(s))
+	for hash, documents := range s {
+		tallies = append(tallies, tally{hash, documents})
+	}
+	var pace pacer
+	slices.SortFunc(tallies, func(a, b tally) int {
+		pace.step(1)
+		return cmp.Or(b.documents-a.documents, cmp.Compare(a.hash, b.hash))
+	})
+	for i, t := range tallies {
+		pace.step(2)
+		s[t.hash] = min(i+1, math.MaxUint16)
+	}
+}
+
+// best fills into with the lowest standings among hashes, in order.
+func (s standings) best(into []uint16, hashes []uint64) {
+	n := 0
+	for _, hash := range hashes {
+		standing := uint16(s[hash])
+		if at, _ := slices.BinarySearch(into[:n], standing); at < len(into) {
+			copy(into[at+1:], into[at:n])
+			into[at], n = standing, min(n+1, len(into))
+		}
+	}
 }

@@ -16,13 +16,6 @@ type Update struct {
 	Version *wire.Version
 }
 
-// An arrival is a version whose content has no rows yet.
-type arrival struct {
-	Update
-	rank
-	state state
-}
-
 func (u Update) content() content.Key { return content.Key{Doc: u.Doc, ID: u.Version.Content} }
 
 func (u Update) expires() int64 {
@@ -43,14 +36,16 @@ func (s *Shard) SetVersions(updates []Update) (unreadable []content.Key) {
 	defer s.mu.Unlock()
 	defer s.publish()
 	arrivals := s.updateInPlace(updates)
-	s.sortArrivals(arrivals)
+	s.sortByRank(arrivals, s.folders.tree().order, func(a *ranked) (state, []uint64) {
+		return s.stateOf(a.key, s.docs[a.key]), nil // metadata waits for a merge
+	})
 	for len(arrivals) > 0 {
 		n, rows := 0, 0
 		for ; n < len(arrivals) && rows < s.tuning.batchRows; n++ {
-			rows += int(arrivals[n].Version.Chunks)
+			rows += int(updates[arrivals[n].input].Version.Chunks)
 		}
 		s.inflow.add(rows)
-		unreadable = append(unreadable, s.add(arrivals[:n], rows)...)
+		unreadable = append(unreadable, s.add(updates, arrivals[:n], rows)...)
 		if arrivals = arrivals[n:]; len(arrivals) > 0 {
 			s.publish()
 		}
@@ -58,10 +53,11 @@ func (s *Shard) SetVersions(updates []Update) (unreadable []content.Key) {
 	return unreadable
 }
 
-// updateInPlace applies the updates that need no content, and returns the others.
-func (s *Shard) updateInPlace(updates []Update) (arrivals []arrival) {
+// updateInPlace applies the updates that need no content, and returns the
+// others, each with its index as its input.
+func (s *Shard) updateInPlace(updates []Update) (arrivals []ranked) {
 	seen := make(map[docKey]struct{}, len(updates))
-	for _, u := range slices.Backward(updates) {
+	for i, u := range slices.Backward(updates) {
 		key := keyOf(u.Doc)
 		if _, ok := seen[key]; ok {
 			continue
@@ -79,22 +75,10 @@ func (s *Shard) updateInPlace(updates []Update) (arrivals []arrival) {
 		} else if at, ok := s.dormant[contentKey(key, u.Version.Content)]; ok {
 			s.revive(key, u, at)
 		} else {
-			arrivals = append(arrivals, arrival{u, rank{key: key}, s.stateOf(key, d)})
+			arrivals = append(arrivals, ranked{rank: rank{key: key}, input: uint32(i)})
 		}
 	}
 	return arrivals
-}
-
-func (s *Shard) sortArrivals(arrivals []arrival) {
-	ranker := s.newRanker(s.folders.tree().order)
-	for _, a := range arrivals {
-		ranker.count(a.key, a.state)
-	}
-	ranker.settle()
-	for i, a := range arrivals {
-		arrivals[i].rank = ranker.rank(a.key, a.state)
-	}
-	slices.SortFunc(arrivals, func(a, b arrival) int { return a.compare(&b.rank) })
 }
 
 func (s *Shard) setRetractions(key docKey, v *wire.Version) {
@@ -138,21 +122,22 @@ func (s *Shard) revive(key docKey, u Update, at place) {
 }
 
 // add makes a segment of arrivals, which have about so many rows.
-func (s *Shard) add(arrivals []arrival, rows int) (unreadable []content.Key) {
+func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (unreadable []content.Key) {
 	catalog, vectors := newCatalogBuilder(len(arrivals)), nearest.NewBuilder(rows)
-	added := make([]arrival, 0, len(arrivals))
+	added := make([]ranked, 0, len(arrivals))
 	var pace pacer
 	for _, a := range arrivals {
-		pace.step(64 * int(a.Version.Chunks))
-		blob, err := s.source.Read(a.content())
+		u := updates[a.input]
+		pace.step(64 * int(u.Version.Chunks))
+		blob, err := s.source.Read(u.content())
 		if err != nil {
-			unreadable = append(unreadable, a.content())
+			unreadable = append(unreadable, u.content())
 		}
 		if err != nil || blob.Chunks() == 0 {
 			s.forget(a.key)
 			continue
 		}
-		addBlob(catalog, vectors, a.content(), blob)
+		addBlob(catalog, vectors, u.content(), blob)
 		added = append(added, a)
 	}
 	if len(added) == 0 {
@@ -163,14 +148,14 @@ func (s *Shard) add(arrivals []arrival, rows int) (unreadable []content.Key) {
 		s.log.Error("cannot index new versions", "error", err)
 		for _, a := range added {
 			s.forget(a.key)
-			unreadable = append(unreadable, a.content())
+			unreadable = append(unreadable, updates[a.input].content())
 		}
 		return unreadable
 	}
 	seg := newSegment(catalog.finish(), built)
 	s.adopt(seg)
 	for i, a := range added {
-		s.assign(a.key, a.Update, seg, uint32(i))
+		s.assign(a.key, updates[a.input], seg, uint32(i))
 	}
 	s.reindex(seg)
 	return unreadable
