@@ -77,7 +77,7 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 			}
 		}
 	}
-	for size := range len(blob) {
+	for size := range blob {
 		_, err := Parse(blob[:size])
 		require.ErrorIs(t, err, ErrDamaged)
 	}

@@ -128,7 +128,9 @@ func TestOnlyAClosedEpochMakesContentDead(t *testing.T) {
 	w.advanceEpoch(1)
 	slow := w.stage("slow", shard0...)
 	w.advanceEpoch(1)
-	w.eventually(func() bool { return !w.holds(name, superseded) && !w.holds(name, retracted) && !w.holds(name, abandoned) })
+	w.eventually(func() bool {
+		return !w.holds(name, superseded) && !w.holds(name, retracted) && !w.holds(name, abandoned)
+	})
 	time.Sleep(5 * sweepEvery)
 	w.commit(slow, 0, false)
 	w.awaitSweeps(name)

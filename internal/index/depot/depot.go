@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/durable"
 	"larkmoor.example/picket/internal/record"
 )
 
@@ -76,7 +77,7 @@ func Open(dir string, options Options) (*Depot, error) {
 	if options.FileSize == 0 {
 		options.FileSize = 64 << 20
 	}
-	if err := makeDir(dir); err != nil {
+	if err := durable.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	d := &Depot{dir: dir, options: options, table: map[Slot]entry{}, files: map[uint32]*file{}}

@@ -91,32 +91,3 @@ func fileNumbers(dir string) ([]uint32, error) {
 	slices.Sort(numbers)
 	return numbers, err
 }
-
-// makeDir is a durable MkdirAll. The parents are synced even if they exist,
-// since whoever made them may not have.
-func makeDir(dir string) error {
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		if unix.Access(dir, unix.R_OK|unix.W_OK) != nil {
-			break // we made nothing in it or above it
-		}
-		if err := syncDir(dir); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func syncDir(dir string) error {
-	handle, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
-}

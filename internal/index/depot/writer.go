@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/durable"
 )
 
 const (
@@ -203,7 +204,7 @@ func (w *writer) makeRoom(size int64) error {
 	w.mu.Lock()
 	w.files[f.number] = f
 	w.mu.Unlock()
-	return syncDir(w.dir)
+	return durable.SyncDir(w.dir)
 }
 
 func (w *writer) flush() error {

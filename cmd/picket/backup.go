@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"larkmoor.example/picket/internal/backup"
+	"larkmoor.example/picket/internal/operator"
+)
+
+func init() {
+	register(backupCommand)
+	register(restoreCommand)
+	register(releaseCommand)
+}
+
+func backupCommand() *cobra.Command {
+	cmd := withSession(&cobra.Command{
+		Use:   "backup --dir DIR BACKUP",
+		Short: "Copy one snapshot of permissions and documents into a new directory, while serving",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, s *operator.Session, args []string) error { return backup.Take(ctx, s, args[0]) })
+	cmd.AddCommand(&cobra.Command{
+		Use:   "verify BACKUP",
+		Short: "Check every byte of a backup, without a cluster",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			manifest, err := backup.Verify(cmd.Context(), args[0])
+			if err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s is sound: %s.\n", args[0], manifest)
+			}
+			return err
+		},
+	})
+	return cmd
+}
+
+func restoreCommand() *cobra.Command {
+	return withSession(&cobra.Command{
+		Use:   "restore --dir DIR BACKUP",
+		Short: "Load a backup into a new, running cluster, which then refuses reads until picket release",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, s *operator.Session, args []string) error { return backup.Restore(ctx, s, args[0]) })
+}
+
+func releaseCommand() *cobra.Command {
+	return withSession(&cobra.Command{
+		Use:   "release --dir DIR",
+		Short: "Let a restored cluster serve, once later revocations and retractions have been repeated",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, s *operator.Session, _ []string) error { return backup.Release(ctx, s) })
+}

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/placement"
+)
+
+func init() { register(shardCommand) }
+
+func shardCommand() *cobra.Command {
+	var hosts []string
+	add := withSession(&cobra.Command{
+		Use:   "add --dir DIR [--hosts HOST,...]",
+		Short: "Add a shard and move its share of the documents to it",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, s *operator.Session, _ []string) error { return placement.Add(ctx, s, hosts) })
+	add.Flags().StringSliceVar(&hosts, "hosts", nil, "a host for each replica (not needed for a cluster on one machine)")
+
+	retire := withSession(&cobra.Command{
+		Use:   "retire --dir DIR SHARD",
+		Short: "Move a shard's documents to the others and remove it",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, s *operator.Session, args []string) error {
+		shard, err := strconv.Atoi(args[0])
+		if err != nil {
+			return fmt.Errorf("%q is not a shard's number: see picket shard list", args[0])
+		}
+		return placement.Retire(ctx, s, shard)
+	})
+
+	list := &cobra.Command{Use: "list --dir DIR", Short: "Show each shard's share of the partitions", Args: cobra.NoArgs}
+	withSession(list, func(ctx context.Context, s *operator.Session, _ []string) error {
+		return placement.List(ctx, s, list.OutOrStdout())
+	})
+
+	cmd := &cobra.Command{
+		Use:   "shard",
+		Short: "List, add and retire shards while the cluster serves",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(list, add, retire)
+	return cmd
+}

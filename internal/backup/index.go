@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/operator"
+)
+
+const reportEvery = 10 * time.Second
+
+// An index reaches the index nodes as a gateway does.
+type index struct {
+	*fanout.Index
+	session *operator.Session
+	sealer  *content.Sealer
+	// done counts documents, for the operator.
+	done atomic.Int64
+}
+
+// withIndex runs work, and meanwhile says how far it has got of total documents.
+func withIndex(ctx context.Context, s *operator.Session, total int64, work func(*index) error) error {
+	secret, err := s.Cluster.Config().GatewaySecret()
+	if err != nil {
+		return err
+	}
+	x := &index{session: s, sealer: content.NewSealer(secret)}
+	x.Index = fanout.New(s.Cluster, s.Dial, x.sealer)
+	ctx, cancel := context.WithCancel(ctx)
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer cancel()
+	helpers.Go(func() { x.Run(ctx) })
+	helpers.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(reportEvery):
+				s.Say("  %d of about %d documents", x.done.Load(), total)
+			}
+		}
+	})
+	return work(x)
+}
+
+func (x *index) layout(ctx context.Context) (operator.Layout, *fanout.Layout, error) {
+	stored, err := x.session.Layout(ctx)
+	if err != nil {
+		return stored, nil, err
+	}
+	layout, err := x.Layout(stored.Encoded)
+	return stored, layout, err
+}

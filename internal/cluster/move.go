@@ -1,0 +1,72 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+)
+
+// Move gives a node new ports on a host, saves the configuration, and returns
+// the node. Its name, and so its place in its store or shard, stays. A gateway
+// that speaks TLS gets a certificate for the host, which needs the CA's key.
+func (c *Config) Move(name, host string) (Node, error) {
+	at := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
+	if at < 0 {
+		return Node{}, fmt.Errorf("the cluster has no node %q", name)
+	}
+	old := c.Nodes[at]
+	if isLoopback(host) != isLoopback(old.Host()) {
+		return Node{}, errors.New("a node can't move between loopback and the network, since the others couldn't reach it")
+	}
+	// The old ports aren't given out again, since the old process may still hold them.
+	ports := newPortCounter(c.basePort(), c.Nodes)
+	moved := old
+	if err := checkHost(host); err != nil {
+		return Node{}, err
+	}
+	if old.Role == Gateway {
+		if moved.URL = "http://" + ports.take(host); old.SpeaksTLS() {
+			moved.URL = "https" + moved.URL[len("http"):]
+		}
+	}
+	moved.Addr, moved.MetricsAddr = ports.take(host), ports.take(host)
+	if err := ports.check(); err != nil {
+		return Node{}, err
+	}
+	if moved.SpeaksTLS() {
+		ca, err := c.loadAuthority()
+		if err == nil {
+			err = ca.issueAPI(c.keyPath(name, apiPair), host)
+		}
+		if err != nil {
+			return Node{}, err
+		}
+	}
+	c.Nodes[at] = moved
+	return moved, c.Save()
+}
+
+func (c *Config) basePort() int {
+	base := 1<<16 - 1
+	for _, node := range c.Nodes {
+		base = slices.Min(append(node.ports(), base))
+	}
+	return base
+}
+
+// RemoveShard takes a shard's nodes out of the configuration, saves it, and
+// deletes their keys. Their data stays.
+func (c *Config) RemoveShard(shard int) error {
+	removed := c.Shard(shard)
+	c.Nodes = c.where(func(node Node) bool { return !slices.Contains(removed, node) })
+	if err := c.Save(); err != nil {
+		return err
+	}
+	for _, node := range removed {
+		if err := os.RemoveAll(c.keyPath(node.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+// Package placement adds and retires shards while the cluster serves.
+//
+// A move is two writes of the placement. The first names the partitions' next
+// owners, which load them while the present owners go on searching. The second
+// makes them the owners, once all their replicas cover the partitions. Nothing
+// is deleted here: index nodes do that, by their own rule. So a command may be
+// interrupted anywhere and run again.
+package placement
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/wire"
+)
+
+var errRaced = errors.New("another command has changed the placement meanwhile: see picket shard list")
+
+func owners(p *wire.Placement) []int { return slices.Sorted(maps.Keys(Count(p.Owner))) }
+
+// Add makes a shard with a replica on each host, and gives it its share. If
+// cluster.json has a shard without partitions, it finishes adding that one instead.
+func Add(ctx context.Context, s *operator.Session, hosts []string) error {
+	l, err := s.Layout(ctx)
+	if err != nil {
+		return err
+	}
+	config, shards := s.Cluster.Config().Clone(), owners(l.Placement)
+	if len(shards) >= record.Partitions {
+		return fmt.Errorf("a cluster has at most %d shards", record.Partitions)
+	}
+	idle := slices.DeleteFunc(config.Shards(), func(shard int) bool { return slices.Contains(shards, shard) })
+	shard := slices.Max(slices.Concat(shards, config.Shards())) + 1
+	if len(idle) > 0 {
+		shard = idle[0]
+		if err := checkHosts(config.Shard(shard), hosts); err != nil {
+			return err
+		}
+		s.Say("Shard %d is in cluster.json and has no partitions yet, so this finishes adding it.", shard)
+	} else if err := addNodes(s, config, shard, hosts); err != nil {
+		return err
+	}
+	if _, err := move(ctx, s, l, append(shards, shard)); err != nil {
+		return err
+	}
+	s.Say("Shard %d is in service. The other shards free their disks over the next few minutes.", shard)
+	return nil
+}
+
+func checkHosts(replicas []cluster.Node, hosts []string) error {
+	if len(hosts) == 0 || slices.EqualFunc(replicas, hosts, func(node cluster.Node, host string) bool { return node.Host() == host }) {
+		return nil
+	}
+	return fmt.Errorf("shard %d, on other hosts, has no partitions yet: finish adding it by leaving out --hosts, or retire it", replicas[0].Shard)
+}
+
+func addNodes(s *operator.Session, config *cluster.Config, shard int, hosts []string) error {
+	model := config.Shard(config.Shards()[0])
+	if len(hosts) == 0 {
+		if host := model[0].Host(); len(config.OnHost(host)) == len(config.Nodes) {
+			hosts = slices.Repeat([]string{host}, len(model))
+		}
+	}
+	if len(hosts) != len(model) {
+		return fmt.Errorf("a shard has %d replicas, so --hosts must name %d hosts", len(model), len(model))
+	}
+	nodes := make([]cluster.Node, len(hosts))
+	for replica, host := range hosts {
+		nodes[replica] = cluster.NewNode(cluster.Index, shard, replica, host)
+	}
+	added, err := config.Add(nodes...)
+	if err != nil {
+		return err
+	}
+	s.Say("Added shard %d to cluster.json. Copy that file to any other hosts. Unless picket up runs them, start its nodes:", shard)
+	for _, node := range added {
+		s.Say("  picket node --dir %s --name %s    # on %s", config.Dir, node.Name, node.Host())
+	}
+	return nil
+}
+
+// Retire gives a shard's partitions to the others, and removes it from
+// cluster.json once they hold all committed content.
+func Retire(ctx context.Context, s *operator.Session, shard int) error {
+	replicas := s.Cluster.Config().Shard(shard)
+	if len(replicas) == 0 {
+		return fmt.Errorf("the cluster has no shard %d; its shards are %v", shard, s.Cluster.Config().Shards())
+	}
+	l, err := s.Layout(ctx)
+	if err != nil {
+		return err
+	}
+	rest := slices.DeleteFunc(owners(l.Placement), func(other int) bool { return other == shard })
+	if len(rest) == 0 {
+		return fmt.Errorf("shard %d is the only one in service: add another first", shard)
+	}
+	if l, err = move(ctx, s, l, rest); err != nil {
+		return err
+	}
+	if err := drain(ctx, s, l.Placement); err != nil {
+		return err
+	}
+	if err := s.Cluster.Config().Clone().RemoveShard(shard); err != nil {
+		return err
+	}
+	s.Say("Shard %d is retired and out of cluster.json. Copy that file to any other hosts. Stop its nodes, unless picket up runs them, and remove their data:", shard)
+	for _, node := range replicas {
+		s.Say("  %s    # on %s", node.DataDir, node.Host())
+	}
+	return nil
+}
+
+// move shares the partitions among the shards, and replaces any move that is under way.
+func move(ctx context.Context, s *operator.Session, l operator.Layout, shards []int) (_ operator.Layout, err error) {
+	present, next := l.Placement.Owner, balance(l.Placement.Owner, shards)
+	moving := map[int][]record.Bucket{}
+	count := 0
+	for partition, shard := range next {
+		if shard != present[partition] {
+			moving[int(shard)] = append(moving[int(shard)], record.Bucket(partition))
+			count++
+		}
+	}
+	if count > 0 {
+		s.Say("Moving %d of %d partitions.", count, record.Partitions)
+		if l, err = replace(ctx, s, l, &wire.Placement{Owner: present, Next: next}); err != nil {
+			return l, err
+		}
+		if err := awaitCover(ctx, s, l, moving); err != nil {
+			return l, err
+		}
+	}
+	return replace(ctx, s, l, &wire.Placement{Owner: next})
+}
+
+// replace writes the next generation of the placement, unless it would be the same.
+func replace(ctx context.Context, s *operator.Session, l operator.Layout, p *wire.Placement) (operator.Layout, error) {
+	if slices.Equal(p.Owner, l.Placement.Owner) && slices.Equal(p.Next, l.Placement.Next) {
+		return l, nil
+	}
+	p.Generation = l.Placement.Generation + 1
+	encoded, err := p.MarshalVT()
+	if err != nil {
+		return l, err
+	}
+	at, err := s.Write(ctx, token.Versions, operator.Swap(record.PlacementKey, l.Encoded, encoded))
+	if operator.Changed(err) {
+		err = errRaced
+	}
+	return operator.Layout{At: at, Epoch: l.Epoch, Encoded: encoded, Placement: p}, err
+}
+
+// drain returns once no shard outside the placement can hold the only copy of anything.
+//
+// A put that still uses an older placement may yet stage on such a shard. It
+// read its epoch before that placement, so closing the present epoch stops its
+// commit. Then it is enough that every owner covers all that is committed.
+func drain(ctx context.Context, s *operator.Session, p *wire.Placement) error {
+	l, err := s.Layout(ctx)
+	for open := l.Epoch; err == nil && !record.EpochClosed(open, l.Epoch); {
+		_, err = s.Write(ctx, token.Versions, operator.Swap(record.EpochKey, record.EpochValue(l.Epoch), record.EpochValue(open+2)))
+		if err == nil || operator.Changed(err) {
+			l, err = s.Layout(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if l.Placement.Generation != p.Generation {
+		return errRaced
+	}
+	owned := map[int][]record.Bucket{}
+	for partition, shard := range p.Owner {
+		owned[int(shard)] = append(owned[int(shard)], record.Bucket(partition))
+	}
+	return awaitCover(ctx, s, l, owned)
+}
