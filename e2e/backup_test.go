@@ -99,11 +99,11 @@ func TestBackupAndRestore(t *testing.T) {
 var backedUp = []string{"revised", "withdrawn", "partly", "expired", "sourced", "walled", "secret", "vectors"}
 
 func fillForBackup(t *testing.T, s session) (token string) {
-	lines := []string{"group:claims member user:ana", "group:claims member user:cy", "folder:all viewer group:claims", "doc:walled blocked user:ana", "doc:secret level 2"}
+	lines := []string{"group:claims member user:ana", "group:claims member user:cy", "folder:all viewer group:claims"}
 	for _, id := range slices.Concat(backedUp, each(200, "filler%d")) {
 		lines = append(lines, "doc:"+id+" parent folder:all")
 	}
-	s.permit(lines...)
+	s.permit(append(lines, "doc:walled blocked user:ana", "doc:secret level 2")...)
 	expired, sourced, vectors := doc("expired", "lapsed cover"), doc("sourced", "from the source"), doc("vectors", "own vector")
 	expired.ExpiresAt, sourced.SourceVersion = timestamppb.New(time.Now().Add(-time.Hour)), new(uint64(41))
 	vectors.Title, vectors.Metadata, vectors.Chunks[0].Vector = "Flood", map[string]string{"line": "home"}, randomVector(seeded(1))

@@ -159,7 +159,7 @@ func TestAnyNodeIsReplacedAtANewAddressUnderLoad(t *testing.T) {
 		require.NotEqual(t, old.Addr, moved.Addr)
 		c.Start(name)
 		c.WaitReady()
-		time.Sleep(2 * time.Second) // as the manual says: gateways must have found it before the next one goes
+		time.Sleep(time.Second) // the time that nodes have to notice a change to cluster.json
 	}
 	load.finish(t, c, s)
 }

@@ -21,7 +21,9 @@ func backupCommand() *cobra.Command {
 		Use:   "backup --dir DIR BACKUP",
 		Short: "Copy one snapshot of permissions and documents into a new directory, while serving",
 		Args:  cobra.ExactArgs(1),
-	}, func(ctx context.Context, s *operator.Session, args []string) error { return backup.Take(ctx, s, args[0]) })
+	}, func(ctx context.Context, s *operator.Session, args []string) error {
+		return backup.Take(ctx, s, args[0])
+	})
 	cmd.AddCommand(&cobra.Command{
 		Use:   "verify BACKUP",
 		Short: "Check every byte of a backup, without a cluster",
@@ -42,7 +44,9 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore --dir DIR BACKUP",
 		Short: "Load a backup into a new, running cluster, which then refuses reads until picket release",
 		Args:  cobra.ExactArgs(1),
-	}, func(ctx context.Context, s *operator.Session, args []string) error { return backup.Restore(ctx, s, args[0]) })
+	}, func(ctx context.Context, s *operator.Session, args []string) error {
+		return backup.Restore(ctx, s, args[0])
+	})
 }
 
 func releaseCommand() *cobra.Command {

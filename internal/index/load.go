@@ -148,7 +148,7 @@ func (r *replica) load(l *load) {
 		r.beginServing()
 		r.tasks.Go(func() { r.scrub(r.ctx) })
 	}
-	r.Log.Info("loaded partitions", "took", time.Since(began).Round(time.Millisecond))
+	r.Log.Info("loaded partitions", "took", time.Since(began).Round(time.Millisecond).String())
 }
 
 func (r *replica) applyLoaded(f *feed, ops []*wire.Op) error {
