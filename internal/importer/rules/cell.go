@@ -22,7 +22,7 @@ var formula = regexp.MustCompile(`[;,|"\s][=+\-@]`)
 // its type, so no cell begins like a formula.
 func escape(name string) string {
 	last, _ := utf8.DecodeLastRuneInString(name)
-	if !unicode.IsSpace(last) && !strings.ContainsFunc(name, unicode.IsControl) &&
+	if !unicode.IsSpace(last) && !strings.ContainsFunc(name, invisible) &&
 		(!strings.ContainsAny(name, `;,|" `) || !formula.MatchString(name)) {
 		return name
 	}
@@ -30,8 +30,15 @@ func escape(name string) string {
 	return kind + "%:" + url.PathEscape(id)
 }
 
+func invisible(r rune) bool {
+	return unicode.IsControl(r) || r >= utf8.RuneSelf && unicode.Is(unicode.Cf, r)
+}
+
 // parseName undoes escape, and forgives the case of the type but never of the id.
 func parseName(cell string) (string, error) {
+	if strings.ContainsFunc(cell, invisible) { // a wall against such a name would look right and stop nobody
+		return "", fmt.Errorf("%+q holds an invisible character; remove it, or write %s if it is meant", cell, escape(cell))
+	}
 	kind, id, ok := strings.Cut(cell, ":")
 	lower, escaped := strings.CutSuffix(strings.ToLower(kind), "%")
 	if !ok || lower == kind {

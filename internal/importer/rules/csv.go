@@ -84,7 +84,7 @@ func whyNoTable(head []byte) error {
 	case bytes.IndexByte(head, 0) >= 0:
 		return textfile.ErrEncoding
 	case bytes.ContainsRune(head, '\r') && !bytes.ContainsRune(head, '\n'):
-		return errors.New("lines end in a bare carriage return; save the file as CSV UTF-8")
+		return textfile.ErrLineEnds
 	}
 	return errors.New("no header with the columns object, relation and subject")
 }

@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"larkmoor.example/picket/internal/importer/textfile"
@@ -72,6 +73,25 @@ func (s *Set) Get(r Rule) (Rule, bool) {
 func (s *Set) parentOf(object string) string {
 	r, _ := s.Get(Rule{Object: object, Relation: Parent})
 	return r.Subject
+}
+
+// Strangers lists who is walled or suspended, but named by no other kind of rule.
+func (s *Set) Strangers() (strangers []string) {
+	restricted := map[string]bool{}
+	for _, r := range s.rules {
+		if r.Relation == Blocked {
+			restricted[r.Subject] = true
+		} else if r.Relation == Suspended && r.Value != 0 {
+			restricted[r.Object] = true
+		}
+	}
+	for _, r := range s.rules {
+		if r.Relation != Blocked && r.Relation != Suspended {
+			delete(restricted, r.Object)
+			delete(restricted, r.Subject)
+		}
+	}
+	return slices.Sorted(maps.Keys(restricted))
 }
 
 // CheckFolders refuses a set that, laid over base, puts a folder inside itself.

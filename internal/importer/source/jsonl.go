@@ -60,6 +60,9 @@ func decodeLine(line []byte) (*picketv1.Document, error) {
 		return nil, err
 	}
 	if err := json.Unmarshal(line, &struct{}{}); err != nil {
+		if bytes.ContainsRune(line, '\r') {
+			return nil, textfile.ErrLineEnds
+		}
 		return nil, fmt.Errorf("each line must be one whole JSON object: %w", plainJSONError(err))
 	}
 	line, err := respellExpiry(line)

@@ -17,6 +17,9 @@ import (
 // ErrEncoding is for bytes that are no text. Guessing a code page could turn one id into another.
 var ErrEncoding = errors.New("the text is not UTF-8, nor UTF-16 with a byte-order mark; save the file as UTF-8")
 
+// ErrLineEnds is for files as the classic Mac OS saved them.
+var ErrLineEnds = errors.New("lines end in a bare carriage return; save the file with Unix or Windows line ends")
+
 // Decode follows and drops a byte-order mark. Other bytes pass as they are.
 func Decode(r io.Reader) io.Reader {
 	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
