@@ -92,6 +92,9 @@ func (c *call) final(got outcome) bool {
 	code := connect.CodeUnavailable
 	if got.err == nil {
 		code = retryCode(got.resp)
+	} else {
+		// Left to itself, Connect takes a reset connection for a cancelled call.
+		got.err = connect.NewError(code, got.err)
 	}
 	c.gateways[got.gateway].avoided.Store(code == connect.CodeUnavailable)
 	// A gateway's own refusal says more than a broken connection does.

@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -169,6 +171,25 @@ func TestNoGatewayIsUnavailable(t *testing.T) {
 	dead.Close()
 	_, err := dial(t, client.Config{RetryFor: 50 * time.Millisecond}, dead).Search(t.Context(), &picketv1.SearchRequest{})
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+}
+
+func TestAResetConnectionIsUnavailable(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		for {
+			conn, err := listener.AcceptTCP()
+			if err != nil {
+				return
+			}
+			_, _ = conn.Read(make([]byte, 4096))
+			_ = errors.Join(conn.SetLinger(0), conn.Close())
+		}
+	}()
+	c := dial(t, client.Config{URLs: []string{"http://" + listener.Addr().String()}, RetryFor: -1})
+	_, err = c.Search(t.Context(), &picketv1.SearchRequest{})
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "%v", err)
 }
 
 func TestBadConfigs(t *testing.T) {

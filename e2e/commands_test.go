@@ -42,7 +42,7 @@ func picketFails(t *testing.T, why string, args ...string) string {
 }
 
 func freeBasePort(t *testing.T) string {
-	port, err := cluster.FreeBasePort(cluster.Options{}.Ports())
+	port, err := cluster.FreeBasePort(cluster.Options{Gateways: 3}.Ports())
 	require.NoError(t, err)
 	return strconv.Itoa(port)
 }
@@ -156,6 +156,14 @@ func TestUp(t *testing.T) {
 	up = inBackground(t, "/", "up", "--dir", dir)
 	up.await("Ctrl-C")
 	require.Contains(t, picket(t, "search", "--dir", dir, "--user", "ana", "hail"), "hail on crops")
+
+	t.Log("it starts a node that is added, and stops one that is removed")
+	grown := config.Clone()
+	added, err := grown.Add(cluster.NewNode(cluster.Gateway, 0, 2, "127.0.0.1"))
+	require.NoError(t, err)
+	require.Contains(t, picket(t, "status", "--dir", dir, "--wait", "60s"), added[0].URL)
+	require.NoError(t, config.Save())
+	clustertest.Eventually(t, "it has stopped", func() bool { return len(listening(grown)) == len(config.Nodes) })
 	if runtime.GOOS != "linux" {
 		return
 	}

@@ -136,7 +136,7 @@ func TestPromiseExpiry(t *testing.T) {
 			c.Stop(name)
 			c.StartWith(name, "--clock-offset", offset)
 			clustertest.Eventually(t, name+" is back", func() bool {
-				status := c.Statuses()[name]
+				status := c.Status(name)
 				return status.GetReady() || (status != nil && name == "gateway-1")
 			})
 		}

@@ -72,7 +72,7 @@ func TestAnOlderDiskCannotUndoARevocation(t *testing.T) {
 					require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "%v", err)
 				}
 			}
-			require.Contains(t, c.Statuses()[b].GetProblem(), a, "the replica says whom it waits for")
+			require.Contains(t, c.Status(b).GetProblem(), a, "the replica says whom it waits for")
 
 			c.Start(a)
 			open(t, c, 1).sees("ana", id, false)
@@ -175,6 +175,12 @@ func TestCatchingUpFromBehindCompaction(t *testing.T) {
 		s.share("ana", doc(id, id))
 		want = append(want, id)
 		time.Sleep(20 * time.Millisecond) // three times as long, in all, as history is kept
+	}
+	// Replicas also serve recent changes from memory, which a restart empties.
+	for _, name := range except(storeNodes(c), behind...) {
+		c.Stop(name)
+		c.Start(name)
+		clustertest.Eventually(t, name+" is back", func() bool { return c.Status(name).GetReady() })
 	}
 	c.Heal()
 	c.WaitReady()

@@ -129,9 +129,10 @@ func (c *Config) LocalNodes(ctx context.Context) ([]Node, error) {
 			return ok && network.IP.Equal(ip)
 		})
 	}
-	return c.where(func(node Node) bool {
+	local := c.where(func(node Node) bool {
 		// A name that doesn't resolve here is another machine's.
 		ips, _ := net.DefaultResolver.LookupIP(ctx, "ip", node.Host())
 		return slices.ContainsFunc(ips, isOwn)
-	}), nil
+	})
+	return local, ctx.Err()
 }

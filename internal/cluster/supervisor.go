@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -60,10 +61,51 @@ func Supervise(ctx context.Context, binary string, config *Config, out io.Writer
 	s := &Supervisor{binary: binary, config: config, out: out, lock: lock}
 	s.startup, s.fail = context.WithCancelCause(ctx)
 	ctx, s.stop = context.WithCancel(ctx)
-	for _, node := range nodes {
-		s.running.Go(func() { s.keep(ctx, node.Name) })
-	}
+	live := Fixed(config)
+	go live.follow(ctx)
+	s.running.Go(func() { s.follow(ctx, live, nodes) })
 	return s, nil
+}
+
+// follow runs the given nodes, and then whichever ones cluster.json puts on this
+// machine, as shards come and go and nodes move.
+func (s *Supervisor) follow(ctx context.Context, live *Live, local []Node) {
+	stops := map[Node]func(){}
+	for config := s.config; ctx.Err() == nil; {
+		// A node that has moved is stopped before its successor takes its data.
+		for node, stop := range stops {
+			if !slices.Contains(local, node) {
+				s.say("%s has moved or been retired; stopping it.", node.Name)
+				stop()
+				delete(stops, node)
+			}
+		}
+		for _, node := range local {
+			if stops[node] == nil {
+				stops[node] = s.start(ctx, node.Name)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(watchEvery):
+		}
+		if latest := live.Config(); latest != config {
+			if nodes, err := latest.LocalNodes(ctx); err == nil {
+				config, local = latest, nodes
+			}
+		}
+	}
+}
+
+// start keeps a node running until ctx ends or stop is called.
+func (s *Supervisor) start(ctx context.Context, name string) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	s.running.Go(func() {
+		defer close(stopped)
+		s.keep(ctx, name)
+	})
+	return func() { cancel(); <-stopped }
 }
 
 // lockDir keeps a second Supervisor out until the file is closed.

@@ -65,8 +65,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	c := &Cluster{t: t, processes: map[string]*cluster.Process{}, dirs: map[string]string{}}
 	c.Config, err = cluster.Init(t.TempDir(), options.Options)
 	require.NoError(t, err)
-	c.checker, err = cluster.NewChecker(c.Config)
-	require.NoError(t, err)
+	c.Reload()
 	if options.Links {
 		c.routeThroughProxies()
 	}
@@ -170,7 +169,23 @@ func (c *Cluster) WaitReady() {
 	}
 }
 
-// Statuses returns what each node that Start made says of itself now. It is nil
+// Reload reads cluster.json again, after a command has changed it.
+func (c *Cluster) Reload() {
+	c.t.Helper()
+	config, err := cluster.Load(c.Dir)
+	require.NoError(c.t, err)
+	checker, err := cluster.NewChecker(config)
+	require.NoError(c.t, err)
+	if c.checker != nil {
+		c.checker.Close()
+	}
+	c.Config, c.checker = config, checker
+}
+
+// Status is one node's part of Statuses.
+func (c *Cluster) Status(name string) *wire.NodeStatus { return c.Statuses()[name] }
+
+// Statuses returns what each node says of itself now. It is nil
 // for a node that doesn't answer.
 func (c *Cluster) Statuses() map[string]*wire.NodeStatus {
 	statuses := map[string]*wire.NodeStatus{}
