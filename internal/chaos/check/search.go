@@ -19,7 +19,9 @@ const (
 	recallDepth  = 10
 	scoreError   = 0.02
 	tie          = 1e-6
-	// One full answer in recallSample is compared with an exact search.
+	// Every complete answer at the start of a run is compared with an exact
+	// search, so that short runs have enough, and later one in recallSample.
+	recallAllFor = time.Minute
 	recallSample = 16
 )
 
@@ -65,7 +67,8 @@ func (c *Checker) judgeSearch(e *history.Event, req *picketv1.SearchRequest, res
 	}
 
 	short := len(results) < limit
-	sampled := s.length > 0 && limit >= recallDepth && xxhash.Sum64(e.Request)%recallSample == 0
+	sampled := s.length > 0 && limit >= recallDepth && !e.ReadBack &&
+		(e.Start.Sub(c.report.start) < recallAllFor || xxhash.Sum64(e.Request)%recallSample == 0)
 	var visible []chunk
 	if short || sampled {
 		visible = s.visible()
