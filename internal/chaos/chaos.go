@@ -46,6 +46,8 @@ type Options struct {
 	Shape  cluster.Options
 	// Faults names the kinds to inject. Empty means all.
 	Faults []string
+	// Gap is the least time between the starts of two faults, and half of the usual most.
+	Gap time.Duration
 
 	Seed            uint64
 	Duration        time.Duration
@@ -68,8 +70,8 @@ func (o Options) validate() error {
 		}
 	}
 	switch {
-	case o.Duration <= 0 || o.ClockSlack < 0:
-		return errors.New("--duration must be positive, and --clock-slack not negative")
+	case o.Duration <= 0 || o.Gap <= 0 || o.ClockSlack < 0:
+		return errors.New("--duration and --gap must be positive, and --clock-slack not negative")
 	case o.Documents < 20:
 		return errors.New("--documents must be at least 20")
 	case !(o.Queries >= 1 && o.Queries <= 1e5 && o.Writes >= 1 && o.Writes <= 1e5):
@@ -147,7 +149,7 @@ func (o Options) drive(ctx context.Context, config *cluster.Config, recorder *hi
 			return err
 		}
 		defer rig.Close()
-		inject = func(ctx context.Context) error { return rig.Run(ctx, o.Seed, o.Faults) }
+		inject = func(ctx context.Context) error { return rig.Run(ctx, o.Seed, o.Gap, o.Faults) }
 	}
 	loadConfig, err := o.loadConfig(config)
 	if err != nil {

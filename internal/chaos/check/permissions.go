@@ -64,7 +64,8 @@ func (p permissions) refusals(req *picketv1.WritePermissionsRequest, revision ui
 		if r.GetRelation() != "parent" || child == nil || folder == nil {
 			continue
 		}
-		for above := folder; above != nil; above = parent(above) {
+		// The count ends the walk if the store has let a cycle in before.
+		for above, left := folder, len(p); above != nil && left > 0; above, left = parent(above), left-1 {
 			if above == child {
 				return append(codes, connect.CodeFailedPrecondition)
 			}

@@ -31,11 +31,11 @@ var kinds = []kind{
 	}},
 	{"lossy", 1, func(t *turn) plan { return t.degrade(condition{loss: 0.05}) }},
 	{"slow-store", 1, (*turn).slowStore},
-	{"empty-disk", 2, func(t *turn) plan { return t.onDisk(t.one(), t.emptyDisk) }},
-	{"old-disk", 2, func(t *turn) plan { return t.onDisk(t.one(), t.oldDisk) }},
+	{"empty-disk", 2, func(t *turn) plan { return t.onDisk(t.withDisk(), t.emptyDisk) }},
+	{"old-disk", 2, func(t *turn) plan { return t.onDisk(t.withDisk(), t.oldDisk) }},
 	{"forgotten-write", 1, (*turn).forgottenWrite},
 	{"damaged-file", 1, func(t *turn) plan { return t.onDisk(t.stateful(), t.damagedFile) }},
-	{"full-disk", 1, func(t *turn) plan { return t.onDisk(t.one(), t.fullDisk) }},
+	{"full-disk", 1, func(t *turn) plan { return t.onDisk(t.withDisk(), t.fullDisk) }},
 	{"small-skew", 1, (*turn).smallSkew},
 	{"clock-jump", 1, (*turn).clockJump},
 	{"large-skew", 1, (*turn).largeSkew},
@@ -52,6 +52,14 @@ func Names() (names []string) {
 func (t *turn) long() time.Duration { return t.between(20*time.Second, 26*time.Second) }
 
 func (t *turn) stateful() *node { return t.one(cluster.Permissions, cluster.Versions, cluster.Index) }
+
+// withDisk seldom picks a gateway, whose answers don't depend on its disk.
+func (t *turn) withDisk() *node {
+	if t.r.IntN(10) == 0 {
+		return t.one(cluster.Gateway)
+	}
+	return t.stateful()
+}
 
 func (t *turn) down(nodes []*node, how func(*node), d time.Duration) plan {
 	return plan{nodes: nodes, run: func() {

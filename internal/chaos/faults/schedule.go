@@ -13,11 +13,8 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 )
 
-const (
-	minGap, maxGap = 5 * time.Second, 10 * time.Second
-	// settleTime lets a signal or a cut take hold before queries must be refused.
-	settleTime = 250 * time.Millisecond
-)
+// settleTime lets a signal or a cut take hold before queries must be refused.
+const settleTime = 250 * time.Millisecond
 
 // schedule starts faults, which may overlap but never share a node.
 type schedule struct {
@@ -55,8 +52,9 @@ type plan struct {
 }
 
 // Run injects the named faults, or all kinds if there are none, until ctx ends.
-// Every kind is dealt once before any is dealt again. All are undone on return.
-func (r *Rig) Run(ctx context.Context, seed uint64, only []string) error {
+// One starts one to two gaps after the last, or later if its nodes are busy.
+// Every kind is dealt before any is dealt again. All are undone on return.
+func (r *Rig) Run(ctx context.Context, seed uint64, gap time.Duration, only []string) error {
 	s := &schedule{Rig: r, claimed: map[*node]bool{}, badDisk: map[*node]bool{}, damaged: map[*node]bool{}}
 	defer s.running.Wait()
 	random := rand.New(rand.NewPCG(seed, 1<<63))
@@ -68,7 +66,7 @@ func (r *Rig) Run(ctx context.Context, seed uint64, only []string) error {
 		next := deck[0]
 		deck = deck[1:]
 		t := &turn{schedule: s, ctx: ctx, r: rand.New(rand.NewPCG(seed, random.Uint64())), name: next.name}
-		if !t.hold(time.Until(last.Add(t.between(minGap, maxGap)))) {
+		if !t.hold(time.Until(last.Add(t.between(gap, 2*gap)))) {
 			return nil
 		}
 		if err := t.begin(next); err != nil && ctx.Err() == nil {
