@@ -1,7 +1,11 @@
 export GOEXPERIMENT := simd
 export CGO_ENABLED := 0
 
-.PHONY: build test demo proto
+GOLANGCI_LINT := bin/golangci-lint-v2.15.0
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
+RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+
+.PHONY: build test demo lint release proto
 
 build:
 	go build -o bin/picket ./cmd/picket
@@ -11,6 +15,24 @@ test:
 
 demo: build
 	bin/picket demo
+
+# Between them, the two passes see both sides of each build tag.
+lint: $(GOLANGCI_LINT)
+	$(GOLANGCI_LINT) run --allow-parallel-runners
+	GOEXPERIMENT= $(GOLANGCI_LINT) run --allow-parallel-runners --build-tags planted
+
+$(GOLANGCI_LINT):
+	GOBIN="$(CURDIR)/bin" go install github.com/golangci/golangci-lint/v2/cmd/$(subst -v,@v,$(notdir $@))
+	mv bin/golangci-lint $@
+
+release:
+	rm -rf dist/$(RELEASE)
+	go build -trimpath -ldflags '-X main.version=$(VERSION)' -o dist/$(RELEASE)/picket ./cmd/picket
+	cp -R LICENSE *.md docs packaging dist/$(RELEASE)/
+	mkdir -p dist/$(RELEASE)/proto/picket
+	cp -R proto/picket/v1 dist/$(RELEASE)/proto/picket/
+	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
+	@echo dist/$(RELEASE).tar.gz
 
 proto:
 	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate

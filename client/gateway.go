@@ -104,7 +104,8 @@ func (g *gateway) ready() bool {
 	if err != nil {
 		return false
 	}
-	_, err = readBody(resp.Body, resp.ContentLength)
+	defer resp.Body.Close()
+	_, err = io.Copy(io.Discard, resp.Body)
 	g.heard.Store(int64(now()))
 	return err == nil && resp.StatusCode == http.StatusOK
 }

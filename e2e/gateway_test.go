@@ -186,7 +186,7 @@ func TestAnotherClustersTokenIsRefused(t *testing.T) {
 			for _, token := range tokens {
 				requireBadToken(t, s, token)
 			}
-			tokens = append(own, s.get("tom", "t1").GetSnapshot())
+			tokens = []string{own[0], own[1], s.get("tom", "t1").GetSnapshot()}
 		})
 	}
 }

@@ -53,14 +53,14 @@ func TestIndexReplicas(t *testing.T) {
 	c.WaitReady()
 
 	t.Log("replicas that crash in the middle of a batch end up equal")
-	for round, delay := range []time.Duration{10, 40, 120} {
+	for round, delay := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond, 120 * time.Millisecond} {
 		batch := docs(scattered(uint64(round), each(5000, fmt.Sprint("batch", round, "-%d")))...)
 		saved, ctx := make(chan error, 1), s.ctx()
 		go func() {
 			_, err := s.PutDocuments(ctx, batch)
 			saved <- err
 		}()
-		time.Sleep(delay * time.Millisecond)
+		time.Sleep(delay)
 		c.Kill(replicas[round])
 		c.Start(replicas[round])
 		require.NoError(t, <-saved)

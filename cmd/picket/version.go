@@ -10,6 +10,9 @@ import (
 	"larkmoor.example/picket/internal/index/kernel"
 )
 
+// version is set by make release. Other builds show the module's version.
+var version string
+
 func init() { register(versionCommand) }
 
 func versionCommand() *cobra.Command {
@@ -18,8 +21,7 @@ func versionCommand() *cobra.Command {
 		Short: "Show the version, and the search kernel that this processor gets",
 		Args:  cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			version := "(unknown)"
-			if build, ok := debug.ReadBuildInfo(); ok {
+			if build, ok := debug.ReadBuildInfo(); ok && version == "" {
 				version = build.Main.Version
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "picket %s\nbuilt with %s for %s/%s\nkernel %s\n",
