@@ -113,8 +113,10 @@ func (s *session) compare(ctx context.Context, wanted *rules.Set, mode rules.Mod
 
 // plan needs no order and no holds if one write can do it all, and nothing must happen halfway.
 func (s *session) plan(ctx context.Context, diff *rules.Diff, replacing bool) (rules.Plan, error) {
-	if steps := diff.AtOnce(); len(steps) == 0 || !replacing && len(steps) <= validate.MaxItems {
-		return rules.Plan{Open: steps}, nil
+	if len(diff.Steps) <= validate.MaxItems {
+		if steps := diff.AtOnce(); len(steps) == 0 || !replacing && len(steps) <= validate.MaxItems {
+			return rules.Plan{Open: steps}, nil
+		}
 	}
 	stored, err := s.readStored(ctx)
 	return diff.Plan(stored), err

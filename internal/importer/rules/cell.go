@@ -37,7 +37,7 @@ func invisible(r rune) bool {
 // parseName undoes escape, and forgives the case of the type but never of the id.
 func parseName(cell string) (string, error) {
 	if strings.ContainsFunc(cell, invisible) { // a wall against such a name would look right and stop nobody
-		return "", fmt.Errorf("%+q holds an invisible character; remove it, or write %s if it is meant", cell, escape(cell))
+		return "", fmt.Errorf("%+q holds an invisible character; remove it, or write %q if it is meant", cell, escape(cell))
 	}
 	kind, id, ok := strings.Cut(cell, ":")
 	lower, escaped := strings.CutSuffix(strings.ToLower(kind), "%")

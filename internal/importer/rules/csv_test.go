@@ -46,7 +46,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		"a,b,c\n":                                 "f.csv:1: no header",
 		header + "\ndoc:1,owner,user:a":           `f.csv:3: the relation "owner"`,
 		header + "doc:1,viewer,ana":               `f.csv:2: viewer: subject "ana" must begin`,
-		header + "doc:1,blocked,user:a\u200b":     "write user%:a%E2%80%8B if it is meant",
+		header + "doc:1,blocked,user:a\u200b":     `write "user%:a%E2%80%8B" if it is meant`,
 		header + "doc:1,level":                    "f.csv:2: the row has no subject",
 		header + "doc:1,level,256":                `f.csv:2: the level "256"`,
 		header + "doc:1,level,1.000":              `f.csv:2: the level "1.000"`,

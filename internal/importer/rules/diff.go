@@ -40,9 +40,9 @@ func Compare(current, wanted *Set, mode Mode) (*Diff, error) {
 	for r := range wanted.All() {
 		switch now, ok := current.Get(r); {
 		case ok && r.isDefault():
-			d.Steps = append(d.Steps, Step{Rule: now, Remove: true})
+			d.Steps = push(d.Steps, Step{Rule: now, Remove: true})
 		case !r.isDefault() && now != r:
-			d.Steps = append(d.Steps, Step{Rule: r})
+			d.Steps = push(d.Steps, Step{Rule: r})
 		}
 	}
 	for r := range current.All() {
@@ -55,7 +55,7 @@ func Compare(current, wanted *Set, mode Mode) (*Diff, error) {
 		case hold != "":
 			d.foreignHolds++
 		case mode == Drop:
-			d.Steps = append(d.Steps, Step{Rule: r, Remove: true})
+			d.Steps = push(d.Steps, Step{Rule: r, Remove: true})
 		}
 	}
 	return d, nil

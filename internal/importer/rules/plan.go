@@ -54,15 +54,15 @@ func (d *Diff) Plan(stored []string) Plan {
 	for _, s := range d.Steps {
 		switch {
 		case s.Relation == Parent:
-			moves = append(moves, s)
+			moves = push(moves, s)
 		case s.Relation == Member && s.Remove:
-			leaving = append(leaving, s)
+			leaving = push(leaving, s)
 		case s.Relation == Member:
-			joining = append(joining, s)
+			joining = push(joining, s)
 		case d.closes(s):
-			closing = append(closing, s)
+			closing = push(closing, s)
 		default:
-			opening = append(opening, s)
+			opening = push(opening, s)
 		}
 	}
 	holds := &Set{}

@@ -23,6 +23,14 @@ type Set struct {
 	from []textfile.Position
 }
 
+// push is append that always doubles. With millions of rules, append's smaller steps spend more on copying than on reading.
+func push[T any](list []T, item T) []T {
+	if len(list) == cap(list) {
+		list = slices.Grow(list, len(list))
+	}
+	return append(list, item)
+}
+
 // Len returns the number of rules.
 func (s *Set) Len() int { return len(s.rules) }
 
@@ -45,7 +53,7 @@ func (s *Set) Put(r Rule) (place int) {
 		s.index = map[slot]int{}
 	}
 	s.index[r.slot()] = len(s.rules)
-	s.rules = append(s.rules, r)
+	s.rules = push(s.rules, r)
 	return len(s.rules) - 1
 }
 
@@ -54,7 +62,7 @@ func (s *Set) Put(r Rule) (place int) {
 func (s *Set) Add(r Rule, at textfile.Position) error {
 	place := s.Put(r)
 	if place == len(s.from) {
-		s.from = append(s.from, at)
+		s.from = push(s.from, at)
 	}
 	if earlier := s.rules[place]; earlier != r {
 		return fmt.Errorf("%s: %q contradicts %q at %s", at, r, earlier, s.from[place])

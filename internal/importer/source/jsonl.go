@@ -52,6 +52,9 @@ func JSONLines(path string) Source {
 var protoPrefix = regexp.MustCompile(`^proto:.(syntax error )?\(line 1:\d+\): `)
 
 func decodeLine(line []byte) (*picketv1.Document, error) {
+	if doc, ok := decodePlain(line); ok {
+		return doc, nil
+	}
 	doc := &picketv1.Document{}
 	if protojson.Unmarshal(line, doc) == nil {
 		return doc, nil
