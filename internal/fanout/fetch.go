@@ -29,7 +29,7 @@ func (s *Search) Open(ctx context.Context, candidates []*Candidate) (missing []*
 				calls = append(calls, s.fetchPassages(wanted))
 			}
 		}
-		s.index.gather(ctx, calls)
+		s.index.gather(ctx, nil, calls)
 		missing = slices.DeleteFunc(missing, func(c *Candidate) bool { return c.Opened != nil })
 	}
 	return missing
@@ -86,7 +86,7 @@ func (x *Index) Fetch(ctx context.Context, l *Layout, key content.Key, named int
 		for _, number := range numbers {
 			calls = append(calls, fetchCall(x.shard(number), req, take))
 		}
-		if x.gather(ctx, calls); blob != nil {
+		if x.gather(ctx, nil, calls); blob != nil {
 			return blob, nil
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -74,7 +75,8 @@ type gathering struct {
 }
 
 // gather returns when every call is accepted or has no replica left to wait for.
-func (x *Index) gather(ctx context.Context, calls []call) {
+// With a pacer, the first calls wait for its beat.
+func (x *Index) gather(ctx context.Context, pacer *transport.Pacer, calls []call) {
 	room := 0
 	for i := range calls {
 		room += len(calls[i].shard.replicas)
@@ -82,8 +84,15 @@ func (x *Index) gather(ctx context.Context, calls []call) {
 	g := gathering{Index: x, began: time.Now(), answers: make(chan answer, room), open: len(calls)}
 	x.budget.earn(len(calls))
 	for i := range calls {
-		calls[i].err = errSilent
-		g.askNext(&calls[i], 0)
+		c := &calls[i]
+		if c.err = errSilent; pacer != nil {
+			g.ask(c, c.shard.chooseForBeat(pacer.Beat(), c.need), pacer, 0)
+		} else {
+			g.askNext(c, 0)
+		}
+	}
+	if pacer != nil {
+		pacer.Release()
 	}
 	patience := loneHedge
 	timer := time.NewTimer(patience)
@@ -115,7 +124,10 @@ func (x *Index) gather(ctx context.Context, calls []call) {
 var errSilent = refusal.Unavailable(refusal.Unreachable, "no replica answered")
 
 func (g *gathering) askNext(c *call, now time.Duration) {
-	i := c.shard.choose(c.tried, c.need)
+	g.ask(c, c.shard.choose(c.tried, c.need), nil, now)
+}
+
+func (g *gathering) ask(c *call, i int, pacer *transport.Pacer, now time.Duration) {
 	if i < 0 {
 		if c.pending == 0 {
 			g.settle(c)
@@ -129,7 +141,7 @@ func (g *gathering) askNext(c *call, now time.Duration) {
 		peer = r.bulk
 	}
 	r.inFlight.Add(1)
-	r.send(peer, c.method, c.body, callTimeout, func(resp []byte, err error) {
+	r.send(peer, pacer, c.method, c.body, callTimeout, func(resp []byte, err error) {
 		r.inFlight.Add(-1)
 		answers <- answer{c, i, resp, err}
 	})

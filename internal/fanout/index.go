@@ -21,6 +21,8 @@ import (
 )
 
 const (
+	// beatGap is the longest that a search waits for others to share its calls' writes.
+	beatGap    = 2 * time.Millisecond
 	probeEvery = 250 * time.Millisecond
 	// A replica is stale if it lacks what another of its shard had this many probes ago.
 	staleProbes = 2
@@ -35,6 +37,7 @@ type Index struct {
 	dial    func(name string) *transport.Peer
 	sealer  *content.Sealer
 	budget  hedgeBudget
+	pacer   *transport.Pacer
 
 	mu     sync.Mutex
 	shards map[int]*shard
@@ -42,7 +45,7 @@ type Index struct {
 
 // New returns an Index. dial must return a new connection each time. Call Run too.
 func New(live *cluster.Live, dial func(name string) *transport.Peer, sealer *content.Sealer) *Index {
-	return &Index{cluster: live, dial: dial, sealer: sealer, shards: map[int]*shard{}}
+	return &Index{cluster: live, dial: dial, sealer: sealer, pacer: transport.NewPacer(beatGap), shards: map[int]*shard{}}
 }
 
 // shard returns a shard without replicas for a number that the configuration doesn't list yet.
@@ -105,12 +108,12 @@ func FirstPlacement(shards []int) *wire.Placement {
 }
 
 // Layout reads the value of record.PlacementKey. With none, it is the first placement.
-func (x *Index) Layout(value []byte) (*Layout, error) {
-	l := &Layout{Placement: &wire.Placement{}}
+func (x *Index) Layout(value []byte) (l *Layout, err error) {
+	l = &Layout{}
 	if len(value) == 0 {
 		l.Placement = FirstPlacement(x.cluster.Config().Shards())
-	} else if err := l.Placement.UnmarshalVT(value); err != nil || len(l.Placement.Owner) != record.Partitions {
-		return nil, refusal.Unavailable(refusal.Incomplete, "the placement is damaged")
+	} else if l.Placement, err = record.ParsePlacement(value); err != nil {
+		return nil, err
 	}
 	numbers := slices.Concat(l.Placement.Owner, l.Placement.Next)
 	slices.Sort(numbers)

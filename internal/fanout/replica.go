@@ -33,8 +33,8 @@ type replica struct {
 func (r *replica) up() bool { return r.unanswered.Load() < silentProbes }
 
 // send calls done on the connection's reader.
-func (r *replica) send(peer *transport.Peer, m wire.Method, req []byte, timeout time.Duration, done func([]byte, error)) {
-	peer.Go(m, req, timeout, func(resp []byte, err error) {
+func (r *replica) send(peer *transport.Peer, pacer *transport.Pacer, m wire.Method, req []byte, timeout time.Duration, done func([]byte, error)) {
+	peer.GoPaced(pacer, m, req, timeout, func(resp []byte, err error) {
 		if refusal.ReasonOf(err) != refusal.Unreachable {
 			r.unanswered.Store(0)
 		} else if peer == r.quick {
@@ -47,7 +47,7 @@ func (r *replica) send(peer *transport.Peer, m wire.Method, req []byte, timeout 
 // askProgress signals news, if not nil, once the replica has answered.
 func (r *replica) askProgress(req *wire.ProgressRequest, news chan<- struct{}) {
 	body, _ := req.MarshalVT() // numbers always encode
-	r.send(r.quick, wire.MethodProgress, body, callTimeout, func(resp []byte, err error) {
+	r.send(r.quick, nil, wire.MethodProgress, body, callTimeout, func(resp []byte, err error) {
 		var p wire.Progress
 		if err == nil && p.UnmarshalVT(resp) == nil {
 			r.progress.Store(&p)
@@ -66,6 +66,8 @@ type shard struct {
 	// bar is what the freshest replica had a moment ago, and nextBar what it has had since.
 	bar     atomic.Pointer[wire.Progress]
 	nextBar *wire.Progress // only probe touches it
+	// chosen is a beat's number, shifted, with the replica that its searches go to.
+	chosen atomic.Uint64
 }
 
 func (s *shard) probe(raiseBar bool) {
@@ -97,6 +99,18 @@ func (s *shard) reached(need token.Pair) bool {
 	return slices.ContainsFunc(s.replicas, func(r *replica) bool {
 		return r.up() && !r.unready.Load() && pairOf(r.progress.Load()).Covers(need)
 	})
+}
+
+// chooseForBeat is choose, made once for all the searches of one beat.
+func (s *shard) chooseForBeat(beat uint64, need token.Pair) int {
+	if c := s.chosen.Load(); c>>8 == beat+1 && need == (token.Pair{}) {
+		return int(c & 0xff)
+	}
+	i := s.choose(0, need)
+	if i >= 0 {
+		s.chosen.Store((beat+1)<<8 | uint64(i))
+	}
+	return i
 }
 
 // choose returns the best replica outside the tried set, or -1: one that is up,

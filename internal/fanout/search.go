@@ -66,7 +66,7 @@ func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRe
 		s.sources[i] = source{shard: shard, ceiling: NoFloor}
 		calls[i] = s.call(&s.sources[i], body, ask, NoFloor)
 	}
-	x.gather(ctx, calls)
+	x.gather(ctx, x.pacer, calls)
 	for i := range calls {
 		s.sources[i].err = calls[i].err
 	}
@@ -179,7 +179,7 @@ func (s *Search) TopUp(ctx context.Context, floor float32) bool {
 	if len(calls) == 0 {
 		return false
 	}
-	s.index.gather(ctx, calls)
+	s.index.gather(ctx, nil, calls)
 	for i, from := range asked {
 		from.err = calls[i].err
 	}

@@ -104,7 +104,7 @@ func (x *Index) stage(ctx context.Context, l *Layout, home int, req *wire.StageR
 func beginStaging(s *shard, body []byte, replies chan<- stageReply) *staging {
 	st := &staging{shard: s, began: time.Now()}
 	for _, r := range s.replicas {
-		r.send(r.bulk, wire.MethodStage, body, stageTimeout, func(_ []byte, err error) { replies <- stageReply{st, err} })
+		r.send(r.bulk, nil, wire.MethodStage, body, stageTimeout, func(_ []byte, err error) { replies <- stageReply{st, err} })
 	}
 	return st
 }

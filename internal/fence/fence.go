@@ -37,6 +37,8 @@ type Config struct {
 	// Poll asks one replica, and calls done exactly once, with an error if no reply comes in time.
 	Poll func(store token.Store, replica int, done func(*wire.PollResponse, error))
 	Now  func() Instant
+	// After calls do once wait has passed. With it, a store's rounds begin at least roundGap apart.
+	After func(wait time.Duration, do func())
 }
 
 func (c *Config) majority(s token.Store) int { return c.Replicas[s]/2 + 1 }

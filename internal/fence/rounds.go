@@ -13,6 +13,9 @@ import (
 // overdue is how long a round may hold up the next one.
 const overdue = 20 * time.Millisecond
 
+// roundGap gathers queries: a round costs the same however many share it.
+const roundGap = 2 * time.Millisecond
+
 // A tally is what one round has heard from one store.
 type tally struct {
 	// point is the highest that the first majority reported.
@@ -36,7 +39,10 @@ type rounds struct {
 	mu      sync.Mutex
 	running *round // the newest, until it has its majority
 	waiting []waiter
-	last    tally // kept only for a planted bug
+	// notBefore ends the gap after the newest round, and alarmed says that After will tell.
+	notBefore time.Duration
+	alarmed   bool
+	last      tally // kept only for a planted bug
 }
 
 type round struct {
@@ -68,10 +74,26 @@ func (r *rounds) begin() *round {
 	if r.running != nil && now-r.running.began < overdue {
 		return nil
 	}
+	if now < r.notBefore && r.cfg.After != nil {
+		if !r.alarmed {
+			r.alarmed = true
+			r.cfg.After(r.notBefore-now, r.alarm)
+		}
+		return nil
+	}
+	r.notBefore = now + roundGap
 	replicas := r.cfg.Replicas[r.store]
 	r.running = &round{began: now, unanswered: replicas, waiters: r.waiting, tally: tally{readings: make([]reading, 0, replicas)}}
 	r.waiting = nil
 	return r.running
+}
+
+func (r *rounds) alarm() {
+	r.mu.Lock()
+	r.alarmed = false
+	next := r.begin()
+	r.mu.Unlock()
+	r.send(next)
 }
 
 func (r *rounds) send(next *round) {

@@ -47,6 +47,7 @@ func NewFollower(stores [2]*store.Client, wall clock.Clock, log *slog.Logger) *F
 	f.Fencer = fence.New(fence.Config{
 		Replicas: [2]int{stores[0].Replicas(), stores[1].Replicas()},
 		Poll:     f.poll,
+		After:    func(wait time.Duration, do func()) { time.AfterFunc(wait, do) },
 		Now:      func() fence.Instant { return fence.Instant{Wall: wall.Now().UnixMicro(), Elapsed: time.Since(origin)} },
 	})
 	return f

@@ -34,7 +34,7 @@ func (g *gateway) start() {
 		return
 	}
 	g.up, g.mirror, g.following, g.waiting = true, nil, [2]bool{}, nil
-	g.fencer = fence.New(fence.Config{Replicas: g.w.voters, Poll: g.pollForFence,
+	g.fencer = fence.New(fence.Config{Replicas: g.w.voters, Poll: g.pollForFence, After: g.after,
 		Now: func() fence.Instant { return fence.Instant{Wall: g.Now().UnixMicro(), Elapsed: g.w.now} }})
 	g.load()
 	for _, s := range token.Stores {

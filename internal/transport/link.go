@@ -113,26 +113,31 @@ type link struct {
 
 func newLink() *link { return &link{wake: make(chan struct{}, 1)} }
 
-// queue never blocks.
+// send never blocks.
+func (l *link) send(f frame) error {
+	defer l.flush()
+	return l.queue(f)
+}
+
+// flush has the writer send all that is queued.
+func (l *link) flush() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// queue leaves the frame for the next flush.
 func (l *link) queue(f frame) error {
 	if len(f.body) > maxBody {
 		return refusal.Invalid("a message of %d bytes is over the limit of %d", len(f.body), maxBody)
 	}
 	l.mu.Lock()
-	waiting := len(l.backlog)
-	if waiting < maxBacklog {
-		l.backlog = f.appendTo(l.backlog)
+	defer l.mu.Unlock()
+	if len(l.backlog) >= maxBacklog {
+		return refusal.Unavailable(refusal.Unreachable, "the peer is %d MiB behind in reading", len(l.backlog)>>20)
 	}
-	l.mu.Unlock()
-	switch {
-	case waiting >= maxBacklog:
-		return refusal.Unavailable(refusal.Unreachable, "the peer is %d MiB behind in reading", waiting>>20)
-	case waiting == 0:
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
-	}
+	l.backlog = f.appendTo(l.backlog)
 	return nil
 }
 
@@ -187,7 +192,7 @@ func (l *link) watch(raw net.Conn, done <-chan struct{}) {
 		case <-done:
 			return
 		}
-		_ = l.queue(frame{kind: kindBeat}) // a full backlog speaks for itself
+		_ = l.send(frame{kind: kindBeat}) // a full backlog speaks for itself
 		if l.heard.Swap(false) {
 			silent = -1
 		}

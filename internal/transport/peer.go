@@ -60,7 +60,7 @@ func (p *Peer) Call(ctx context.Context, m Method, req, resp Message) error {
 		return err
 	}
 	failed := make(chan error, 1)
-	id := p.start(m, body, 0, func(reply []byte, err error) {
+	id := p.start(nil, m, body, 0, func(reply []byte, err error) {
 		body = reply
 		failed <- err
 	})
@@ -80,7 +80,12 @@ func (p *Peer) Call(ctx context.Context, m Method, req, resp Message) error {
 // returns and usually on the connection's reader, so it must not block. A
 // timeout of 0 is none.
 func (p *Peer) Go(m Method, req []byte, timeout time.Duration, done func(resp []byte, err error)) {
-	p.start(m, req, timeout, done)
+	p.start(nil, m, req, timeout, done)
+}
+
+// GoPaced is Go, except that the call may wait for the pacer's Release. A nil pacer holds nothing.
+func (p *Peer) GoPaced(pacer *Pacer, m Method, req []byte, timeout time.Duration, done func(resp []byte, err error)) {
+	p.start(pacer, m, req, timeout, done)
 }
 
 // Send queues a message that gets no reply, and reports whether it could.
@@ -89,10 +94,10 @@ func (p *Peer) Send(m Method, req []byte) bool {
 	p.mu.Lock()
 	l, err := p.connect()
 	p.mu.Unlock()
-	return err == nil && l.queue(frame{kind: kindOneWay, method: m, body: req}) == nil
+	return err == nil && l.send(frame{kind: kindOneWay, method: m, body: req}) == nil
 }
 
-func (p *Peer) start(m Method, req []byte, timeout time.Duration, done func([]byte, error)) uint64 {
+func (p *Peer) start(pacer *Pacer, m Method, req []byte, timeout time.Duration, done func([]byte, error)) uint64 {
 	p.mu.Lock()
 	l, err := p.connect()
 	if err != nil {
@@ -111,6 +116,11 @@ func (p *Peer) start(m Method, req []byte, timeout time.Duration, done func([]by
 	p.mu.Unlock()
 	if err := l.queue(frame{kind: kindCall, method: m, id: id, body: req}); err != nil {
 		p.finish(id, nil, err)
+	}
+	if pacer != nil {
+		pacer.hold(l)
+	} else {
+		l.flush()
 	}
 	return id
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,9 @@ type Server struct {
 	Allow func(Identity, Method) bool
 	// Amend, if set before Serve, rewrites the successful replies of some methods.
 	Amend map[Method]func(resp []byte) []byte
+	// Shared, if set before Serve, is a quick method whose replies on one
+	// connection wait a moment for each other, to leave in one write.
+	Shared Method
 
 	config   *tls.Config
 	handlers [256]atomic.Pointer[InlineHandler]
@@ -118,11 +122,11 @@ func (s *Server) serve(raw net.Conn) {
 		caller.Role = subject.OrganizationalUnit[0]
 	}
 	ctx = context.WithValue(ctx, callerKey{}, caller)
-	l := newLink()
-	_ = l.run(raw, conn, func(f frame) { // the caller sees the failure, and dials again
+	c := &session{link: newLink(), server: s, hangUp: cancel}
+	_ = c.run(raw, conn, func(f frame) { // the caller sees the failure, and dials again
 		reply := func([]byte, error) {}
 		if f.kind == kindCall {
-			reply = replyOn(l, f.id, s.Amend[f.method], cancel)
+			reply = c.replyTo(f.method, f.id)
 		}
 		switch h := s.handlers[f.method].Load(); {
 		case s.Allow != nil && !s.Allow(caller, f.method):
@@ -135,17 +139,59 @@ func (s *Server) serve(raw net.Conn) {
 	})
 }
 
-// replyOn hangs up rather than lose a reply, so that no caller waits for ever.
-func replyOn(l *link, id uint64, amend func([]byte) []byte, hangUp func()) Reply {
+// A session answers the calls of one connection.
+type session struct {
+	*link
+	server *Server
+	hangUp func()
+	// unanswered counts the unanswered calls of the Shared method.
+	unanswered atomic.Int32
+
+	lingerMu sync.Mutex
+	linger   *time.Timer // set while replies wait
+}
+
+// longestLinger bounds how long a reply waits for others to share its write.
+const longestLinger = time.Millisecond
+
+func (c *session) releaseSoon() {
+	c.lingerMu.Lock()
+	defer c.lingerMu.Unlock()
+	if c.linger == nil {
+		c.linger = time.AfterFunc(longestLinger, c.release)
+	}
+}
+
+func (c *session) release() {
+	c.lingerMu.Lock()
+	defer c.lingerMu.Unlock()
+	if c.linger != nil {
+		c.linger.Stop()
+		c.linger = nil
+	}
+	c.flush()
+}
+
+// replyTo hangs up rather than lose a reply, so that no caller waits for ever.
+func (c *session) replyTo(m Method, id uint64) Reply {
+	shared := m == c.server.Shared
+	if shared {
+		c.unanswered.Add(1)
+	}
 	return func(resp []byte, err error) {
 		f := frame{kind: kindReply, id: id, body: resp}
 		if err != nil {
 			f.kind, f.body = kindError, encodeError(err)
-		} else if amend != nil {
+		} else if amend := c.server.Amend[m]; amend != nil {
 			f.body = amend(resp)
 		}
-		if l.queue(f) != nil {
-			hangUp()
+		if c.queue(f) != nil {
+			c.hangUp()
+		}
+		if !shared || c.unanswered.Add(-1) == 0 {
+			c.release()
+		} else {
+			c.releaseSoon()
 		}
 	}
 }

@@ -1,0 +1,60 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Pacer lets calls that come close together share their writes, which cost
+// both ends far more than the bytes do. Calls leave on beats at least a gap
+// apart, so a call after a quiet spell leaves at once.
+type Pacer struct {
+	gap  time.Duration
+	beat atomic.Uint64
+
+	mu      sync.Mutex
+	last    time.Time
+	armed   bool
+	waiting map[*link]struct{}
+}
+
+// NewPacer returns a Pacer that holds no call for longer than gap.
+func NewPacer(gap time.Duration) *Pacer { return &Pacer{gap: gap, waiting: map[*link]struct{}{}} }
+
+// Beat numbers the coming beat. Calls share a write only if they choose the same peer for it.
+func (p *Pacer) Beat() uint64 { return p.beat.Load() }
+
+func (p *Pacer) hold(l *link) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.waiting[l] = struct{}{}
+}
+
+// Release must follow every group of Peer.GoPaced calls. It sends them on the next beat.
+func (p *Pacer) Release() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if wait := p.gap - time.Since(p.last); wait <= 0 {
+		p.flush()
+	} else if !p.armed {
+		p.armed = true
+		beat := p.beat.Load()
+		time.AfterFunc(wait, func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if p.beat.Load() == beat {
+				p.flush()
+			}
+		})
+	}
+}
+
+func (p *Pacer) flush() {
+	p.beat.Add(1)
+	p.last, p.armed = time.Now(), false
+	for l := range p.waiting {
+		l.flush()
+	}
+	clear(p.waiting)
+}
