@@ -22,7 +22,7 @@ const (
 	// Every complete answer at the start of a run is compared with an exact
 	// search, so that short runs have enough, and later one in recallSample.
 	recallAllFor = time.Minute
-	recallSample = 16
+	recallSample = 32
 )
 
 // chunk is one chunk of one version, with its exact score for a query.

@@ -26,7 +26,12 @@ func (l *Load) write(request proto.Message) *reply {
 	r := l.untilKnown(e, request)
 	l.memory.learn(request, r.response, sent)
 	switch {
-	case r.Code != 0:
+	case r.Code != 0: // a refusal must outlast its cause, or a delayed attempt could still succeed
+		l.pending.Go(func() {
+			if sleep(l.ctx, time.Second) {
+				l.replay(request)
+			}
+		})
 	case kind == history.Permissions:
 		l.lastPermissions.Store(r)
 	default:
