@@ -49,11 +49,24 @@ func BenchmarkShard(b *testing.B) {
 		defer s.Close()
 		timeUpdates(b, c, s)
 	})
+	b.Run("classified", func(b *testing.B) {
+		s := loadCorpus(b, c, b.TempDir(), classified)
+		defer s.Close()
+		eachKind(b, c, s, "limit5", 5)
+	})
 	b.Run("ownRules", func(b *testing.B) {
 		s := loadCorpus(b, c, b.TempDir(), ownRules(c))
 		defer s.Close()
 		eachKind(b, c, s, "limit5", 5)
 	})
+}
+
+// classified gives all but one document in 1,000 a level of its own that nobody has.
+func classified(d *larkmoor.Doc) larkmoor.Changes {
+	if d.ID%1000 != 0 {
+		d.Level = 4
+	}
+	return d.AppendRules(nil)
 }
 
 // ownRules puts documents in no folder, and gives each its section's and department's viewers besides its own.

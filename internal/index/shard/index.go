@@ -7,12 +7,14 @@ package shard
 // row. What has been granted or moved since then is appended to two lists,
 // beyond the lengths that earlier views hold.
 type index struct {
-	groups   []group // in the order of their rows
-	byFolder *folderMap
-	byViewer *postings // documents' own viewers
+	groups     []group // in the order of their rows
+	byFolder   *folderMap
+	byViewer   *postings // documents' own viewers
+	clearances []clearance
 
 	granted []grant
 	moved   []group
+	levels  int // changes of documents' levels
 }
 
 type grant struct {
@@ -20,14 +22,15 @@ type grant struct {
 	rows      run
 }
 
-func (x *index) backlog() int { return len(x.granted) + len(x.moved) }
+func (x *index) backlog() int { return len(x.granted) + len(x.moved) + x.levels }
 
 // reindex makes a segment's index from its slots. It needs s.mu.
 func (s *Shard) reindex(seg *segment) {
 	groups := groupsOf(seg)
 	seg.index = index{
-		groups:   groups,
-		byFolder: newFolderMap(groups, s.folders.tree().order),
+		groups:     groups,
+		clearances: clearancesOf(seg),
+		byFolder:   newFolderMap(groups, s.folders.tree().order),
 		byViewer: newPostings(func(yield func(uint64, run) bool) {
 			for i := range seg.size() {
 				if !seg.slots[i].state().is(hasViewers) {

@@ -10,13 +10,15 @@ const manyRuns = 1024
 func (q *searcher) plan() []run {
 	q.filters = q.filters[:0]
 	for _, pair := range q.req.Filter {
-		runs := q.part.byPair.get(pair)
-		if len(runs) == 0 {
-			return nil
-		}
+		q.filters = append(q.filters, q.part.byPair.get(pair))
+	}
+	if runs, known := q.part.cleared(q.req.Level); known {
 		q.filters = append(q.filters, runs)
 	}
 	slices.SortFunc(q.filters, func(a, b []run) int { return len(a) - len(b) })
+	if len(q.filters) > 0 && len(q.filters[0]) == 0 {
+		return nil
+	}
 	runs := q.reachable()
 	for _, filter := range q.filters {
 		runs = q.set.intersect(runs, filter)

@@ -16,6 +16,7 @@ import (
 type world struct {
 	*twin
 	docs, folders, people int
+	classified            bool // most documents have a level of their own
 }
 
 func (w world) name(prefix string, n int) string { return fmt.Sprint(prefix, w.rng.IntN(n)) }
@@ -32,7 +33,7 @@ func (w world) changeRule() {
 	case n < 10:
 		w.set(object, record.Blocked, w.name("group:g", w.people), w.oneIn(4))
 	case n < 12:
-		w.set(object, record.Level, string(rune(1+w.rng.IntN(3))), w.oneIn(3))
+		w.set(object, record.Level, string(rune(1+w.rng.IntN(3))), w.oneIn(3) != (w.classified && object[0] == 'd'))
 	default:
 		if parent := w.name("f", w.folders); !slices.Contains(w.chain("folder:"+parent), object) {
 			w.set(object, record.Parent, parent, !w.oneIn(8))
@@ -112,7 +113,7 @@ func TestAgreesWithNaiveTwin(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := world{newTwin(t, seed, small), 20 << (seed % 4), 3 + int(seed%3)*40, 3 + int(seed%5)*3}
+			w := world{newTwin(t, seed, small), 20 << (seed % 4), 3 + int(seed%3)*40, 3 + int(seed%5)*3, seed%7 < 3}
 			found, best := 0, 0
 			search := func() {
 				hits, n := w.check(w.randomQuery())

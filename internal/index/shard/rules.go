@@ -77,7 +77,14 @@ func (s *Shard) applyToDoc(fact record.Fact, present bool) {
 			seg.index.moved = append(seg.index.moved, group{d.folder, seg.rowsOf(d.slot)})
 		}
 	case record.Level:
-		d.level = levelIn(fact, present)
+		level := levelIn(fact, present)
+		if seg != nil {
+			seg.index.levels++
+			if level < d.level {
+				seg.lowered = append(seg.lowered, seg.rowsOf(d.slot))
+			}
+		}
+		d.level = level
 		s.setDoc(key, d)
 	}
 }

@@ -19,6 +19,7 @@ type segment struct {
 	number             uint32
 	index              index
 	liveDocs, liveRows int
+	lowered            []run     // documents whose levels fell since the last view
 	regranted          int       // own grants made since its rows were ordered
 	file               string    // its name on disk, once saved
 	nextTrim           time.Time // its backlog waits until then

@@ -111,6 +111,22 @@ func TestWideUserStillMeetsWalls(t *testing.T) {
 	require.Equal(t, 1000, w.count("user:ana"))
 }
 
+func TestLevelsOfDocumentsNarrowTheScan(t *testing.T) {
+	w := newTwin(t, 1, defaultTuning)
+	w.grant("folder:f", "user:ana")
+	for i := 1; i < 1000; i++ {
+		w.set(fmt.Sprint("doc:d", i), record.Level, "\x02", true)
+	}
+	w.fill("d", 1000, in("f"))
+	w.set("doc:d7", record.Level, "\x01", true)
+	w.flush()
+	q := w.query(100, "user:ana")
+	q.Level = 1
+	hits, _ := w.check(q)
+	_, rows := w.planned(q)
+	require.Equal(t, []int{8, 8}, []int{len(hits), rows})
+}
+
 func TestPassingFolderCycle(t *testing.T) {
 	w := newTwin(t, 1, small)
 	w.set("folder:leaf", record.Parent, "a", true)
@@ -207,7 +223,7 @@ func TestBadInput(t *testing.T) {
 // Whatever happens to other documents, and however the rows are merged
 // meanwhile, every search finds all of the untouched ones.
 func TestSearchesDuringChanges(t *testing.T) {
-	w := world{newTwin(t, 1, small), 100, 30, 8}
+	w := world{newTwin(t, 1, small), 100, 30, 8, true}
 	w.set("folder:steady", record.Viewer, "user:ana", true)
 	w.set("doc:own0", record.Viewer, "user:ana", true)
 	w.fill("steady", 20, in("steady"))
