@@ -5,7 +5,7 @@ GOLANGCI_LINT := bin/golangci-lint-v2.15.0
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build test demo lint release proto
+.PHONY: build test demo lint release docs proto
 
 build:
 	go build -o bin/picket ./cmd/picket
@@ -33,6 +33,9 @@ release:
 	cp -R proto/picket/v1 dist/$(RELEASE)/proto/picket/
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
 	@echo dist/$(RELEASE).tar.gz
+
+docs:
+	go test ./cmd/picket -run Reference -update
 
 proto:
 	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate

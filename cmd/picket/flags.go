@@ -9,9 +9,11 @@ import (
 	"larkmoor.example/picket/client"
 )
 
+const dirUsage = "the cluster's directory (required)"
+
 // dirFlag adds the required flag --dir.
 func dirFlag(cmd *cobra.Command, dir *string) {
-	cmd.Flags().StringVar(dir, "dir", "", "the cluster's directory (required)")
+	cmd.Flags().StringVar(dir, "dir", "", dirUsage)
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 }
 
