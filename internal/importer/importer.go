@@ -53,11 +53,12 @@ type Report struct {
 // It keeps no record of its own: it compares the files with what the cluster
 // holds and writes the difference, so a repeat finishes an interrupted run.
 func Import(ctx context.Context, cluster Cluster, paths []string, options Options) (*Report, error) {
+	s := newSession(cluster, options.Progress)
 	in, err := check(ctx, paths, options)
 	if err != nil {
-		return nil, fmt.Errorf("%w\nNothing was written", err)
+		return nil, s.explain(err)
 	}
-	l := &loader{session: newSession(cluster, options.Progress), input: in, reinstate: options.Reinstate}
+	l := &loader{session: s, input: in, reinstate: options.Reinstate}
 	l.report = Report{Permissions: in.rules.Len(), Warnings: in.warnings}
 	if err := l.load(ctx); err != nil {
 		return nil, l.explain(err)

@@ -44,8 +44,11 @@ func findColumns(schema *parquet.Schema, ignored []string) ([]column, error) {
 		}
 		source[name] = path[0]
 		leaf, _ := schema.Lookup(path...)
+		leaf.Path = path // Lookup keeps only its last part
 		c, takes := columnFor(name, leaf)
 		switch {
+		case holdsOnlyNulls(leaf.Node.Type()):
+			c = nil
 		case takes == "":
 			return nil, fmt.Errorf("the column %q is unknown; remove it, or pass --ignore-column %q", path[0], path[0])
 		case c == nil:
@@ -57,6 +60,14 @@ func findColumns(schema *parquet.Schema, ignored []string) ([]column, error) {
 		return nil, errors.New(`the file has no column "id"`)
 	}
 	return columns, nil
+}
+
+// holdsOnlyNulls recognises the type that Arrow gives a column without values.
+func holdsOnlyNulls(t parquet.Type) (only bool) {
+	if logical := t.LogicalType(); logical != nil {
+		_, only = logical.Value.(*format.NullType)
+	}
+	return only
 }
 
 // columnFor says what a known column takes, and returns nil if the leaf holds something else.

@@ -26,7 +26,7 @@ func Parquet(path string, ignored []string) Source {
 		g := &gatherer{at: textfile.Position{File: path}, yield: yield}
 		table, err := openParquet(file)
 		if err != nil {
-			return g.at.Wrap(err)
+			return g.at.Wrap(fmt.Errorf("this is no whole Parquet file: %w", err))
 		}
 		if g.columns, err = findColumns(table.Schema(), ignored); err != nil {
 			return g.at.Wrap(err)

@@ -156,6 +156,17 @@ func TestParquet(t *testing.T) {
 	require.ErrorContains(t, err, `--ignore-column "owner"`)
 }
 
+func TestParquetMetadataAsAStruct(t *testing.T) {
+	type structRow struct {
+		ID       int64
+		Metadata struct{ Kind, Year string }
+	}
+	row := structRow{ID: 17}
+	row.Metadata.Kind, row.Metadata.Year = "home", "2030"
+	requireDocs(t, Parquet(writeParquet(t, row), nil),
+		&picketv1.Document{Id: "17", Metadata: map[string]string{"Kind": "home", "Year": "2030"}, Chunks: []*picketv1.Chunk{{}}})
+}
+
 func TestParquetErrors(t *testing.T) {
 	type vectorAsText struct{ ID, Vector string }
 	for want, path := range map[string]string{
