@@ -58,13 +58,14 @@ func dotsAVX2(codes []Code, rows []uint32, q *Query, out []int32) {
 	archsimd.ClearAVXUpperBits()
 }
 
-func multiplyAVX2(panels []Panel, c *Code, out []Products) int16 {
-	start, best := archsimd.BroadcastInt16x16(unbias(c)), archsimd.BroadcastInt16x16(math.MinInt16)
-	pairs := (*[Dim / 2]int16)(unsafe.Pointer(c))
+func multiplyAVX2(panels []Panel, f *Factor, out []Products) int16 {
+	start, best := archsimd.BroadcastInt16x16(f.unbias), archsimd.BroadcastInt16x16(math.MinInt16)
+	pairs := (*[Dim / 2]int16)(unsafe.Pointer(&f.code))
 	for i := range panels {
 		s0, s1, s2, s3, s4, s5, s6, s7 := start, start, start, start, start, start, start, start
+		panel := &panels[i]
 		for d := range pairs {
-			x, p := archsimd.BroadcastInt16x16(pairs[d]).AsInt8x32(), &panels[i][d]
+			x, p := archsimd.BroadcastInt16x16(pairs[d]).AsInt8x32(), &panel[d]
 			s0 = s0.Add(archsimd.LoadUint8x32Slice(p[0:]).DotProductPairsSaturated(x))
 			s1 = s1.Add(archsimd.LoadUint8x32Slice(p[32:]).DotProductPairsSaturated(x))
 			s2 = s2.Add(archsimd.LoadUint8x32Slice(p[64:]).DotProductPairsSaturated(x))

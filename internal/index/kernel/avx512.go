@@ -45,13 +45,14 @@ func aboveAVX512(sums []Sums, cuts []int8, masks []uint64) {
 	archsimd.ClearAVXUpperBits()
 }
 
-func multiplyAVX512(panels []Panel, c *Code, out []Products) int16 {
-	start, best := archsimd.BroadcastInt16x32(unbias(c)), archsimd.BroadcastInt16x32(math.MinInt16)
-	pairs := (*[Dim / 2]int16)(unsafe.Pointer(c))
+func multiplyAVX512(panels []Panel, f *Factor, out []Products) int16 {
+	start, best := archsimd.BroadcastInt16x32(f.unbias), archsimd.BroadcastInt16x32(math.MinInt16)
+	pairs := (*[Dim / 2]int16)(unsafe.Pointer(&f.code))
 	for i := range panels {
 		s0, s1, s2, s3 := start, start, start, start
+		panel := &panels[i]
 		for d := range pairs {
-			x, p := archsimd.BroadcastInt16x32(pairs[d]).AsInt8x64(), &panels[i][d]
+			x, p := archsimd.BroadcastInt16x32(pairs[d]).AsInt8x64(), &panel[d]
 			s0 = s0.Add(archsimd.LoadUint8x64Slice(p[0:]).DotProductPairsSaturated(x))
 			s1 = s1.Add(archsimd.LoadUint8x64Slice(p[64:]).DotProductPairsSaturated(x))
 			s2 = s2.Add(archsimd.LoadUint8x64Slice(p[128:]).DotProductPairsSaturated(x))

@@ -53,13 +53,13 @@ func above(sums []Sums, cuts []int8, masks []uint64) {
 	}
 }
 
-func multiply(panels []Panel, c *Code, out []Products) int16 {
+func multiply(panels []Panel, f *Factor, out []Products) int16 {
 	switch active {
 	case avx512:
-		return multiplyAVX512(panels, c, out)
+		return multiplyAVX512(panels, f, out)
 	case avx2:
-		return multiplyAVX2(panels, c, out)
+		return multiplyAVX2(panels, f, out)
 	default:
-		return multiplyPortable(panels, c, out)
+		return multiplyPortable(panels, f, out)
 	}
 }

@@ -78,21 +78,24 @@ func TestScan(t *testing.T) {
 	})
 }
 
-func TestAboveAndExpand(t *testing.T) {
+func TestPick(t *testing.T) {
 	eachKernel(t, func(t *testing.T, rng *rand.Rand) {
-		cuts := []int8{-128, 127, 120, int8(rng.Int()), 0, -1}
-		list := []uint32{9, 4, 7, 1, 0, 1000}
-		sums, masks := make([]Sums, len(list)), make([]uint64, len(list))
-		var want []uint32
+		n := []int{0, 1, 7, PickBlocks}[rng.IntN(4)]
+		blocks, sums, cuts := make([]uint32, n), make([]Sums, n), make([]int8, n)
+		pending, left, want := make([]uint64, n), make([]uint64, n), []uint32{}
 		for i := range sums {
+			blocks[i], cuts[i] = rng.Uint32N(1000), []int8{-128, 127, 120, int8(rng.Int())}[rng.IntN(4)]
+			pending[i] = rng.Uint64() | rng.Uint64()
+			left[i] = pending[i]
 			for r := range sums[i] {
-				if sums[i][r] = int8(rng.Int()); sums[i][r] > cuts[i] {
-					want = append(want, list[i]*BlockRows+uint32(r))
+				if sums[i][r] = int8(rng.Int()); sums[i][r] > cuts[i] && pending[i]>>r&1 != 0 {
+					want = append(want, blocks[i]*BlockRows+uint32(r))
+					left[i] &^= 1 << r
 				}
 			}
 		}
-		Above(sums, cuts, masks)
-		require.Equal(t, want, Expand(list, masks, make([]uint32, len(list)), make([]uint32, len(want)+ExpandSlack)))
+		require.Equal(t, want, new(Picker).Pick(blocks, sums, cuts, pending))
+		require.Equal(t, left, pending)
 	})
 }
 
@@ -129,7 +132,9 @@ func TestMultiplyAndBetween(t *testing.T) {
 				inside = append(inside, uint32(i))
 			}
 		}
-		require.Equal(t, best, Multiply(panels, &c, got))
+		var f Factor
+		f.Set(&c)
+		require.Equal(t, best, Multiply(panels, &f, got))
 		require.Equal(t, want, got)
 		require.Equal(t, inside, Between(got, lo, hi, nil))
 	})

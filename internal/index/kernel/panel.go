@@ -28,27 +28,34 @@ func (p *Panel) Set(row int, c *Code) {
 // Products holds the inner products with one Panel.
 type Products [PanelRows]int16
 
-// Multiply sets out[i] to the inner products of c with panels[i], which must fit an int16,
-// and returns the largest.
-func Multiply(panels []Panel, c *Code, out []Products) int16 {
-	return multiply(panels, c, out[:len(panels)])
+// Factor is a Code made ready for Multiply.
+type Factor struct {
+	code   Code
+	unbias int16 // takes panelBias out of a product. Sums wrap on the way, and come out right
 }
 
-// unbias returns what takes panelBias out of a product with c. Sums wrap on the way, and come out right.
-func unbias(c *Code) int16 {
+// Set makes f stand for c.
+func (f *Factor) Set(c *Code) {
 	var sum int16
 	for _, x := range c {
 		sum += int16(x)
 	}
-	return -sum * panelBias
+	f.code, f.unbias = *c, -sum*panelBias
 }
 
-func multiplyPortable(panels []Panel, c *Code, out []Products) int16 {
+// Multiply sets out[i] to the inner products of f with panels[i], which must fit an int16,
+// and returns the largest.
+func Multiply(panels []Panel, f *Factor, out []Products) int16 {
+	return multiply(panels, f, out[:len(panels)])
+}
+
+func multiplyPortable(panels []Panel, f *Factor, out []Products) int16 {
 	const (
 		ones = 1 + 1<<16 + 1<<32 + 1<<48
 		low  = 0xff * ones
 	)
 	// Four 16-bit lanes to a word. Each ends as its product plus 2^15, so no borrow between them remains.
+	c := &f.code
 	start, best := uint64(1<<15)*ones, int16(math.MinInt16)
 	for _, x := range c {
 		start -= uint64(x) * panelBias * ones

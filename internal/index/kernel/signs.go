@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"unsafe"
 )
 
@@ -64,6 +63,34 @@ func (t *Table) Fill(w *Weights) {
 	}
 }
 
+// Fetch brings scattered blocks into the cache, sooner than Scan would by itself.
+//
+// Go has no prefetch instruction, so it loads a byte of each cache line in a tight loop, and returns their
+// sum to keep the loads alive. It takes turns among distant parts of the list, so that the processor's own
+// prefetcher has time to run ahead in each.
+//
+//go:noinline
+func Fetch(blocks []Block, list []uint32) (sum uint8) {
+	breaks := 0
+	for i := 1; i < len(list); i++ {
+		breaks += int(min(list[i]-list[i-1]-1, 1))
+	}
+	if len(list) >= 64*(breaks+1) {
+		return 0 // long runs need no help
+	}
+	stride := (len(list) + 15) / 16
+	if len(list) > 8*breaks {
+		stride = (len(list) + 7) / 8
+	}
+	for start := range stride {
+		for i := start; i < len(list); i += stride {
+			b := &blocks[list[i]]
+			sum += b[0][0] + b[1][0] + b[2][0] + b[3][0] + b[4][0] + b[5][0] + b[6][0] + b[7][0]
+		}
+	}
+	return sum
+}
+
 // Scan sets out[i] to the inner products of the table's weights with the signs in blocks[list[i]].
 func Scan(blocks []Block, list []uint32, t *Table, out []Sums) {
 	scan(blocks, list, t, out[:len(list)])
@@ -78,55 +105,4 @@ func scanPortable(blocks []Block, list []uint32, t *Table, out []Sums) {
 				w[4][b[4][r]] + w[5][b[5][r]] + w[6][b[6][r]] + w[7][b[7][r]]
 		}
 	}
-}
-
-// Above sets bit r of masks[i] to whether sums[i][r] exceeds cuts[i].
-func Above(sums []Sums, cuts []int8, masks []uint64) {
-	above(sums, cuts[:len(sums)], masks[:len(sums)])
-}
-
-func abovePortable(sums []Sums, cuts []int8, masks []uint64) {
-	const (
-		ones = 0x0101010101010101
-		tops = 0x80 * ones
-	)
-	for i := range sums {
-		row := (*[BlockRows]byte)(unsafe.Pointer(&sums[i]))
-		// Eight lanes at once: sum > cut exactly when (sum+128) + (127-cut) carries out of its byte.
-		y, mask := uint64(127-int(cuts[i]))*ones, uint64(0)
-		for r := 0; r < BlockRows; r += 8 {
-			x := binary.LittleEndian.Uint64(row[r:]) ^ tops
-			carries := (x&y | (x|y)&(x&^tops+y&^tops)) & tops
-			mask |= carries >> 7 * 0x0102040810204080 >> 56 << r
-		}
-		masks[i] = mask
-	}
-}
-
-// ExpandSlack is how many elements past its answer Expand may overwrite.
-const ExpandSlack = 4
-
-// Expand writes 64*list[i]+r to out for each bit r of masks[i], and returns the part written.
-// It overwrites masks, and uses kept, which is as long, as scratch.
-func Expand(list []uint32, masks []uint64, kept, out []uint32) []uint32 {
-	// A mispredicted branch costs more than a block's scan, so empty masks are dropped without one,
-	// and bits are written four at a time whether or not there are that many.
-	live := 0
-	for i, mask := range masks {
-		masks[live], kept[live] = mask, list[i]
-		live += int((mask | -mask) >> 63)
-	}
-	n := 0
-	for i, mask := range masks[:live] {
-		base, end := kept[i]*BlockRows, n+bits.OnesCount64(mask)
-		for ; n < end; n += ExpandSlack {
-			four := (*[ExpandSlack]uint32)(out[n:])
-			four[0], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
-			four[1], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
-			four[2], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
-			four[3], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
-		}
-		n = end
-	}
-	return out[:n]
 }

@@ -2,60 +2,157 @@ package nearest
 
 import (
 	"math"
+	"slices"
 
 	"larkmoor.example/picket/internal/index/kernel"
 )
 
-// batchBlocks is how many blocks are scanned before any of their rows is scored.
-const batchBlocks = 256
+const (
+	// windowBlocks is how many blocks are scanned at a time.
+	windowBlocks = kernel.PickBlocks
+	// firstBlocks is that for a walk's first window, which sets the bar that decides what else to scan.
+	firstBlocks = 32
+)
+
+// batchBlocks is how many blocks' sums are kept for a second look.
+var batchBlocks = 16384
 
 // batch is some blocks of signs, their sums, and which of their rows may still be picked.
+//
+// Scoring a row costs a cache miss, and the higher the bar, the fewer rows need it. So as each window is
+// scanned, only its likeliest rows are scored. They bring the bar close to where it will end, and the
+// doubtful rows are then picked against that.
 type batch struct {
-	n       int
-	sums    [batchBlocks]kernel.Sums
-	blocks  [batchBlocks]uint32
-	pending [batchBlocks]uint64
-	cuts    [batchBlocks]int8
-	masks   [batchBlocks]uint64
-	kept    [batchBlocks]uint32
-	picked  [batchBlocks*blockRows + kernel.ExpandSlack]uint32
+	blocks  []uint32
+	pending []uint64
+	sums    []kernel.Sums
+	parts   []part
+	open    int // parts[open:] are the window being filled
+	limit   int // of that window's blocks
+
+	cuts   [windowBlocks]int8
+	picker kernel.Picker
 }
 
-// pick returns the positions of the pending rows whose sums exceed their block's cut. They stop being pending.
-func (b *batch) pick() []uint32 {
-	masks := b.masks[:b.n]
-	kernel.Above(b.sums[:b.n], b.cuts[:], masks)
-	for i := range masks {
-		masks[i] &= b.pending[i]
-		b.pending[i] &^= masks[i]
-	}
-	return kernel.Expand(b.blocks[:], masks, b.kept[:], b.picked[:])
+// part is consecutive blocks of a batch that share a cut: a shell, or a window in row order.
+type part struct {
+	span
+	start, end int32
+	along      float32
+	perTable   float32 // one over the length of the part of the query that the table stands for
 }
 
-// Under a random rotation, the signs of a unit vector at cosine c to the query give a sum that is nearly
-// normal, with mean signGain*c and deviation signNoise*sqrt(1-c²), whatever the data.
-const (
-	signGain  = 0.801 * 8 * kernel.SumScale
-	signNoise = 0.61 * kernel.SumScale
-)
+func (b *batch) add(block uint32, rows uint64) {
+	b.blocks, b.pending = append(b.blocks, block), append(b.pending, rows)
+}
 
-// A row that just reaches the bar is missed if its sum falls this many deviations short.
-var (
-	margin      float32 = 2.0
-	floorMargin float32 = 2.8 // while the bar is the caller's floor, and the result is short
-)
+// addRows adds the first so many rows from a block on, at most a shell.
+func (b *batch) addRows(block, rows uint32) {
+	const all = math.MaxUint64
+	n := len(b.blocks) + blocksFor(int(rows))
+	b.blocks = append(b.blocks, block, block+1, block+2, block+3)[:n]
+	b.pending = append(b.pending, all, all, all, all)[:n]
+	b.pending[n-1] = lowBits(rows)
+}
 
-// cutFor returns the sum that a row at the given cosine very probably exceeds.
-func (s *Searcher) cutFor(cosine float32) int8 {
-	if cosine <= -1 {
-		return math.MinInt8
+// window returns the number of blocks that are not yet scanned.
+func (b *batch) window() int { return len(b.blocks) - len(b.sums) }
+
+// lowBits returns a mask of n%64 bits, or of 64 in place of none.
+func lowBits(n uint32) uint64 { return math.MaxUint64 >> ((64 - n) % 64) }
+
+// edgeStep is the width of a band of sums: about 0.6 of their deviation over unrelated rows.
+const edgeStep = 9
+
+// scanWindow sums the blocks added since it last did, and scores their likeliest rows.
+func (s *Searcher) scanWindow() {
+	b := &s.batch
+	start, parts := len(b.sums), b.parts[b.open:]
+	if len(parts) == 0 {
+		return
 	}
-	m := margin
-	if !s.top.full() {
-		m = floorMargin
+	b.sums = slices.Grow(b.sums, b.window())[:len(b.blocks)]
+	if s.walk.cells != nil {
+		s.walk.scan(b, start, &s.query)
+	} else {
+		kernel.Fetch(s.seg.signs, b.blocks[start:])
+		kernel.Scan(s.seg.signs, b.blocks[start:], &s.query.table, b.sums[start:])
 	}
-	// Near 1 the deviation vanishes, but the spread of the gain and the table's rounding remain.
-	cosine = min(cosine, 1)
-	sum := signGain*cosine - m*signNoise*sqrt(1.08-cosine*cosine)
-	return int8(max(math.MinInt8, round(sum-0.5)))
+	s.spend((len(b.blocks) - start) * scanCost)
+
+	// While the bar is low, take the sums in bands from the top: most of the rest then fall short.
+	edge := math.MinInt8
+	if b.limit == firstBlocks || !s.top.full() {
+		edge = s.firstEdge(len(b.blocks) - start)
+	}
+	for !s.pick(parts, likelyCuts, edge) {
+		if edge -= edgeStep; edge < -3*edgeStep {
+			edge = math.MinInt8
+		}
+	}
+	b.open, b.limit = len(b.parts), min(2*b.limit, windowBlocks)
+	if len(b.blocks) >= batchBlocks {
+		s.finishBatch()
+	}
+}
+
+// finishBatch scores every row of the batch that may yet reach the bar, and empties it.
+func (s *Searcher) finishBatch() {
+	b := &s.batch
+	for parts := b.parts; len(parts) > 0; {
+		n := 1
+		for n < len(parts) && parts[n].end-parts[0].start <= windowBlocks {
+			n++
+		}
+		if s.top.full() {
+			s.pick(parts[:n], finalCuts, math.MinInt8)
+		} else {
+			s.pick(parts[:n], floorCuts, math.MinInt8)
+		}
+		parts = parts[n:]
+	}
+	b.blocks, b.pending, b.sums, b.parts, b.open = b.blocks[:0], b.pending[:0], b.sums[:0], b.parts[:0], 0
+}
+
+// firstEdge returns a sum that about 2k visible rows in so many blocks would exceed, were they unrelated to the query.
+func (s *Searcher) firstEdge(blocks int) int {
+	ratio := float64(blocks*blockRows) * float64(s.share) / float64(2*s.top.k)
+	return int(kernel.SumScale * (math.Sqrt(2*math.Log(max(ratio, 1))) - 0.8))
+}
+
+// pick scores the pending rows of a window whose sums exceed both their cut and edge.
+// It reports whether edge made no difference.
+func (s *Searcher) pick(parts []part, cuts *cutTable, edge int) bool {
+	b, start, end, all := &s.batch, parts[0].start, parts[len(parts)-1].end, true
+	for i := range parts {
+		p := &parts[i]
+		cut := cuts.at(p.need(p.along, s.top.bar) * p.perTable)
+		if edge > cut+edgeStep/2 {
+			cut, all = edge, false
+		}
+		for j := p.start; j < p.end; j++ {
+			b.cuts[j-start] = int8(cut)
+		}
+	}
+	picked := b.picker.Pick(b.blocks[start:end], b.sums[start:end], b.cuts[:], b.pending[start:end])
+	s.score(s.rowsAt(picked))
+	return all
+}
+
+// rowsAt turns positions into rows, in place, and drops most that are not visible.
+func (s *Searcher) rowsAt(positions []uint32) []uint32 {
+	if s.walk.cells == nil {
+		return positions
+	}
+	rows := s.walk.cells.rows
+	for i, at := range positions {
+		positions[i] = rows[at]
+	}
+	s.spend(len(positions) * pickCost)
+	if s.share == 1 {
+		return positions
+	}
+	kept := s.sketch.keep(positions)
+	s.walk.seeShare(float32(len(kept)) / float32(len(positions)+32)) // a few rows say little
+	return kept
 }

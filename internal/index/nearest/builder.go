@@ -68,11 +68,15 @@ func (b *Builder) Finish(ctx context.Context) (*Segment, error) {
 }
 
 func (s *Segment) index(ctx context.Context) error {
-	return inSteps(ctx, s.Rows(), 1024, func(start, end int) {
+	err := inSteps(ctx, s.Rows(), 1024, func(start, end int) {
 		for row := start; row < end; row++ {
 			s.signs[row/blockRows].Set(row%blockRows, signsOf(&s.codes[row], &s.tails[row]))
 		}
 	})
+	if err != nil || s.Rows() < minCellsRows {
+		return err
+	}
+	return s.buildCells(ctx)
 }
 
 // inSteps does n items of work a step at a time, letting other goroutines run between steps.

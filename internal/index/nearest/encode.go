@@ -101,14 +101,15 @@ func signsOf(code *kernel.Code, t *tail) (signs uint64) {
 
 // query is a search's vector, rotated, in the forms that the kernels take.
 type query struct {
-	words kernel.Query
-	sum   int32 // of words
-	table kernel.Table
+	rotated Vector
+	words   kernel.Query
+	sum     int32 // of words
+	table   kernel.Table
 }
 
 func (q *query) set(rotated *Vector) {
 	var w kernel.Weights
-	q.sum = 0
+	q.rotated, q.sum = *rotated, 0
 	for d, x := range rotated {
 		q.words[d] = int16(round(x * queryScale))
 		q.sum += int32(q.words[d])
@@ -132,9 +133,10 @@ func round(x float32) int32 { return int32(x+(1<<16+0.5)) - 1<<16 }
 
 func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }
 
-func dot(a, b *Vector) (sum float32) {
-	for d := range a {
-		sum += a[d] * b[d]
+func dot(a, b *Vector) float32 {
+	var s0, s1, s2, s3 float32
+	for d := 0; d < dim; d += 4 {
+		s0, s1, s2, s3 = s0+a[d]*b[d], s1+a[d+1]*b[d+1], s2+a[d+2]*b[d+2], s3+a[d+3]*b[d+3]
 	}
-	return sum
+	return s0 + s1 + (s2 + s3)
 }

@@ -20,13 +20,14 @@ import (
 // A segment's file is a header, its arrays as they lie in memory, and a CRC-32C of all that. It is in the
 // byte order of the machine that wrote it; under the other order, the format number doesn't match.
 type header struct {
-	Magic  [8]byte
-	Format uint32
-	Rows   uint32
+	Magic       [8]byte
+	Format      uint32
+	Rows        uint32
+	cellsHeader // zero without cells
 }
 
 const (
-	format    = 1
+	format    = 3
 	ioBytes   = 1 << 20
 	crcLength = 4
 )
@@ -39,14 +40,21 @@ var (
 	ErrDamaged = errors.New("damaged segment")
 )
 
+func sizeOf[T any](n uint32) int64 { return int64(n) * int64(unsafe.Sizeof(*new(T))) }
+
 func (h *header) fileSize() int64 {
-	rows := int64(h.Rows)
-	return int64(binary.Size(h)) + rows*int64(unsafe.Sizeof(kernel.Code{})+unsafe.Sizeof(tail{})) +
-		int64(blocksFor(int(rows)))*int64(unsafe.Sizeof(kernel.Block{})) + crcLength
+	rows := sizeOf[kernel.Code](h.Rows) + sizeOf[tail](h.Rows) + sizeOf[kernel.Block](uint32(blocksFor(int(h.Rows))))
+	cells := sizeOf[kernel.Panel](h.Cells/kernel.PanelRows) + sizeOf[kernel.Code](h.Cells) + sizeOf[cell](h.Cells) +
+		sizeOf[span](h.Shells) + sizeOf[kernel.Block](h.Blocks) + sizeOf[[blockRows]uint32](h.Blocks)
+	return int64(binary.Size(h)) + rows + cells + crcLength
 }
 
 func (s *Segment) arrays() [][]byte {
-	return [][]byte{bytesOf(s.codes), bytesOf(s.tails), bytesOf(s.signs)}
+	arrays := [][]byte{bytesOf(s.codes), bytesOf(s.tails), bytesOf(s.signs)}
+	if c := s.cells; c != nil {
+		arrays = append(arrays, bytesOf(c.panels), bytesOf(c.directions), bytesOf(c.list), bytesOf(c.shells), bytesOf(c.signs), bytesOf(c.rows))
+	}
+	return arrays
 }
 
 // Save writes the segment durably, and replaces path in one step.
@@ -66,7 +74,11 @@ func (s *Segment) write(to io.Writer) error {
 	defer runtime.KeepAlive(s)
 	sum := crc32.New(castagnoli)
 	w := io.MultiWriter(to, sum)
-	if err := binary.Write(w, binary.NativeEndian, header{Magic: magic, Format: format, Rows: uint32(s.Rows())}); err != nil {
+	h := header{Magic: magic, Format: format, Rows: uint32(s.Rows())}
+	if s.cells != nil {
+		h.cellsHeader = s.cells.cellsHeader
+	}
+	if err := binary.Write(w, binary.NativeEndian, h); err != nil {
 		return err
 	}
 	if err := s.eachPiece(w.Write); err != nil {
@@ -113,10 +125,16 @@ func read(from io.Reader, size int64) (*Segment, error) {
 		return nil, fmt.Errorf("%w: reading its header: %w", ErrDamaged, err)
 	case h.Magic != magic || h.Format != format:
 		return nil, fmt.Errorf("%w: not a segment of format %d", ErrDamaged, format)
+	case h.Cells == 0 && h.cellsHeader != cellsHeader{}:
+		return nil, fmt.Errorf("%w: parts of cells, but no cells", ErrDamaged)
 	case h.fileSize() != size:
 		return nil, fmt.Errorf("%w: %d bytes, where its header implies %d", ErrDamaged, size, h.fileSize())
 	}
 	seg, err := newSegment(int(h.Rows))
+	if err == nil && h.Cells > 0 {
+		seg.cells = newCells(seg.memory, h.cellsHeader)
+		err = seg.memory.err
+	}
 	if err == nil {
 		err = seg.eachPiece(func(piece []byte) (int, error) { return io.ReadFull(r, piece) })
 	}
@@ -127,9 +145,25 @@ func read(from io.Reader, size int64) (*Segment, error) {
 	if err == nil && stored != sum.Sum32() {
 		err = fmt.Errorf("%w: wrong checksum", ErrDamaged)
 	}
+	if err == nil && seg.cells != nil && !seg.cells.valid(h.Rows) {
+		err = fmt.Errorf("%w: its cells don't add up", ErrDamaged)
+	}
 	if err != nil {
 		seg.Close()
 		return nil, err
 	}
 	return seg, nil
+}
+
+// valid reports whether every index in the cells is in range.
+func (cs *cells) valid(rows uint32) bool {
+	var blocks, shells int
+	for _, c := range cs.list {
+		if int(c.block) != blocks || int(c.shell) != shells {
+			return false
+		}
+		blocks, shells = blocks+blocksFor(int(c.rows)), shells+shellsFor(int(c.rows))
+	}
+	return cs.Cells%kernel.PanelRows == 0 && blocks == len(cs.signs) && shells == len(cs.shells) &&
+		!slices.ContainsFunc(cs.rows, func(row uint32) bool { return row >= rows })
 }

@@ -92,10 +92,7 @@ func checked(t *testing.T, s *Searcher, seg *Segment, rows []Vector, q *Vector, 
 	t.Helper()
 	want, got := exact(rows, q, f, k), search(s, seg, q, f, k)
 	require.Len(t, got, len(want))
-	if len(want) == 0 {
-		return 1
-	}
-	seen, found := map[uint32]bool{}, 0
+	seen := map[uint32]bool{}
 	for i, h := range got {
 		score := dot(q, &rows[h.Row])
 		inRuns := slices.ContainsFunc(f.Runs, func(r Run) bool { return r.Start <= h.Row && h.Row < r.End })
@@ -104,11 +101,8 @@ func checked(t *testing.T, s *Searcher, seg *Segment, rows []Vector, q *Vector, 
 		require.InDelta(t, score, h.Score, 0.002)
 		require.LessOrEqual(t, h.Score, got[max(i-1, 0)].Score)
 		seen[h.Row] = true
-		if score >= want[len(want)-1].Score-1e-6 {
-			found++
-		}
 	}
-	return float64(found) / float64(len(want))
+	return recall(rows, q, got, want)
 }
 
 func TestEverySizeAndFilter(t *testing.T) {
@@ -116,15 +110,15 @@ func TestEverySizeAndFilter(t *testing.T) {
 	for _, n := range []int{0, 1, 2, 63, 64, 65, 1000, 20000} {
 		rows := uniform(rng, n)
 		seg := build(t, rows)
-		var recall float64
+		var mean float64
 		for i, q := range uniform(rng, 60) {
 			f := someRuns(rng, n, []float64{0.02, 0.3, 1}[i%3], []int{1, 14, 300, 5000}[i%4])
 			if i%2 == 0 {
 				f.Allow = func(row uint32) bool { return row%uint32(i+1) == 0 }
 			}
-			recall += checked(t, s, seg, rows, &q, f, []int{1, 5, 10, 100, 1000}[i%5]) / 60
+			mean += checked(t, s, seg, rows, &q, f, []int{1, 5, 10, 100, 1000}[i%5]) / 60
 		}
-		require.Greater(t, recall, 0.95, "%d rows", n)
+		require.Greater(t, mean, 0.95, "%d rows", n)
 	}
 }
 
@@ -193,7 +187,7 @@ func TestFinishHonoursContext(t *testing.T) {
 
 func TestSaveAndLoad(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 1))
-	seg, path := build(t, uniform(rng, 1000)), filepath.Join(t.TempDir(), "segment")
+	seg, path := buildWithCells(t, uniform(rng, 1000)), filepath.Join(t.TempDir(), "segment")
 	require.NoError(t, seg.Save(path))
 	loaded, err := Load(path)
 	require.NoError(t, err)

@@ -17,31 +17,41 @@ type Searcher struct {
 	top             top
 	batch           batch
 	dots            [scoreRows]int32
-	work            int // blocks scanned, or their worth, since the last yield
+	walk            walk
+	visible         int // rows in the filters so far
+	spent, yielded  int // the cost so far, and at the last yield
+	rowBlockCost    int // tests raise it, to walk the cells of small segments
 
 	// The current call of Search.
-	seg    *Segment
-	filter Filter
-	tag    uint32
+	seg     *Segment
+	filter  Filter
+	tag     uint32
+	share   float32 // of the rows being scanned, how many are in the filter's runs
+	sketch  sketch
+	already []uint32 // rows that an abandoned walk put in the result, sorted
 }
 
 const (
 	// scoreRows is how many codes are fetched from memory together.
 	scoreRows = 128
-	// yieldBlocks is about 0.3 ms of scanning.
-	yieldBlocks = 8192
+	// yieldCost is how long a search runs before it lets other goroutines.
+	yieldCost = 250_000
 )
 
 // NewSearcher returns a searcher for one goroutine.
-func NewSearcher() *Searcher { return &Searcher{} }
+func NewSearcher() *Searcher { return &Searcher{rowBlockCost: rowBlockCost} }
 
 // Start begins a search for the k best rows that score at least floor. A floor of -2 or less is none.
 //
 // With no floor, a search returns k rows whenever the filters allow that many. A floor lets it skip
 // rows that are unlikely to reach the floor, so then a row just above it is missed once in a few hundred.
 func (s *Searcher) Start(q *Vector, k int, floor float32) {
-	s.original, s.work = *q, 0
-	rotated := rotate(q)
+	s.original = *q
+	s.start(rotate(q), k, floor)
+}
+
+func (s *Searcher) start(rotated Vector, k int, floor float32) {
+	s.visible, s.spent, s.yielded = 0, 0, 0
 	s.query.set(&rotated)
 	s.top.reset(max(k, 0), floor)
 }
@@ -52,7 +62,7 @@ func (s *Searcher) Search(seg *Segment, filter Filter, tag uint32) {
 		return
 	}
 	s.seg, s.filter, s.tag = seg, filter, tag
-	s.scanRuns()
+	s.plan()
 	s.top.settle(&s.query, seg.tails)
 	s.seg, s.filter = nil, Filter{}
 }
@@ -86,18 +96,14 @@ func (s *Searcher) score(rows []uint32) {
 		if s.top.crowded() {
 			s.top.settle(&s.query, s.seg.tails)
 		}
-		s.spend(len(part) / 4)
+		s.spend(len(part) * scoreCost)
 	}
 }
 
-func (s *Searcher) allows(row uint32) bool {
-	return s.filter.Allow == nil || s.filter.Allow(row)
-}
-
 // spend counts work, and keeps a wide search from delaying narrow ones.
-func (s *Searcher) spend(blocks int) {
-	if s.work += blocks; s.work >= yieldBlocks {
-		s.work = 0
+func (s *Searcher) spend(cost int) {
+	if s.spent += cost; s.spent-s.yielded >= yieldCost {
+		s.yielded = s.spent
 		runtime.Gosched()
 	}
 }

@@ -33,6 +33,7 @@ type Segment struct {
 	codes  []kernel.Code
 	tails  []tail
 	signs  []kernel.Block // in row order
+	cells  *cells         // nil in a small segment
 }
 
 func newSegment(rows int) (*Segment, error) {

@@ -1,0 +1,117 @@
+package nearest
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/index/kernel"
+)
+
+// buildWithCells gives a segment cells however small it is.
+func buildWithCells(t testing.TB, rows []Vector) *Segment {
+	t.Helper()
+	seg := build(t, rows)
+	require.NoError(t, seg.buildCells(context.Background()))
+	return seg
+}
+
+// What row order is said to cost, to steer the planner on small segments.
+const (
+	neverWalk   = 0
+	oftenGiveUp = 400
+	alwaysWalk  = 1 << 30
+)
+
+func TestRecallOnEveryKindOfData(t *testing.T) {
+	for _, kind := range corpora {
+		t.Run(kind.name, func(t *testing.T) {
+			t.Parallel()
+			c := kind.make(t, 70_000, 100)
+			seg, s := buildWithCells(t, c.rows), c.searcher()
+			for _, v := range c.viewers() {
+				filters := c.filters(v)
+				truth := c.truth(filters, 10)
+				for _, s.rowBlockCost = range []int{neverWalk, oftenGiveUp, alwaysWalk} {
+					var mean float64
+					for i, q := range c.queries {
+						mean += recall(c.rows, &q, search(s, seg, &q, filters[i], 10), truth[i]) / float64(len(truth))
+					}
+					require.GreaterOrEqual(t, mean, 0.95, "seeing %s, with row order costing %d", v.name, s.rowBlockCost)
+				}
+			}
+		})
+	}
+}
+
+func TestEveryPlanKeepsToTheFilter(t *testing.T) {
+	rng, c := rand.New(rand.NewPCG(6, 1)), clusteredCorpus(t, 30_000, 105)
+	seg, s := buildWithCells(t, c.rows), c.searcher()
+	for _, s.rowBlockCost = range []int{100, oftenGiveUp, 2000, alwaysWalk} {
+		var mean float64
+		for i, q := range c.queries {
+			f := someRuns(rng, len(c.rows), []float64{0.01, 0.3, 1}[i%3], []int{1, 14, 300, 5000}[i%4])
+			if every := []uint32{1, 1, 1, 2, 10, 1000, 1 << 20}[i%7]; every > 1 {
+				f.Allow = func(row uint32) bool { return row%every == 1 }
+			}
+			mean += checked(t, s, seg, c.rows, &q, f, []int{1, 5, 10, 100, 1000}[i%5]) / float64(len(c.queries))
+		}
+		require.Greater(t, mean, 0.95)
+	}
+}
+
+func TestIdenticalRows(t *testing.T) {
+	rows := slices.Repeat([]Vector{{3: 1}}, 20_000)
+	seg, s := buildWithCells(t, rows), NewSearcher()
+	s.rowBlockCost = alwaysWalk
+	for _, q := range []Vector{{3: 1}, {3: -1}, {4: 1}} {
+		require.InDelta(t, 1, checked(t, s, seg, rows, &q, everything(len(rows)), 10), 0)
+	}
+	require.Less(t, cap(s.top.pool), 4000, "ties must not pile up")
+}
+
+func TestKernelsGiveTheSameHits(t *testing.T) {
+	c := clusteredCorpus(t, 20_000, 50)
+	defer func(was string) { require.NoError(t, kernel.Use(was)) }(kernel.Name())
+	answers := map[string][]Hit{}
+	for _, name := range kernel.Available() {
+		require.NoError(t, kernel.Use(name))
+		seg, s := buildWithCells(t, c.rows), NewSearcher()
+		for _, s.rowBlockCost = range []int{neverWalk, alwaysWalk} {
+			for _, q := range c.queries {
+				answers[name] = append(answers[name], search(s, seg, &q, everything(len(c.rows)), 10)...)
+			}
+		}
+		require.Equal(t, answers["portable"], answers[name], name)
+	}
+}
+
+// FuzzRead changes a saved segment and mends its checksum. Whatever loads must be safe to search.
+func FuzzRead(f *testing.F) {
+	rows := uniform(rand.New(rand.NewPCG(7, 1)), 300)
+	whole := serialised(f, buildWithCells(f, rows))
+	for at := 0; at < len(whole); at += 1 + at/64 {
+		f.Add(uint32(at), []byte{0xff, 0xff, 0xff, 0x7f})
+	}
+	f.Fuzz(func(t *testing.T, at uint32, patch []byte) {
+		body := slices.Clone(whole[:len(whole)-crcLength])
+		copy(body[int(at)%len(body):], patch)
+		file := binary.NativeEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))
+		seg, err := read(bytes.NewReader(file), int64(len(file)))
+		if err != nil {
+			require.ErrorIs(t, err, ErrDamaged)
+			return
+		}
+		s := NewSearcher()
+		s.rowBlockCost = alwaysWalk
+		for _, h := range search(s, seg, &rows[0], everything(seg.Rows()), 10) {
+			require.Less(t, int(h.Row), seg.Rows())
+		}
+	})
+}

@@ -1,0 +1,41 @@
+package nearest
+
+import (
+	"math"
+
+	"larkmoor.example/picket/internal/index/kernel"
+)
+
+// Under a random rotation, the signs of a unit vector at cosine c to the query give a sum that is nearly
+// normal, with mean signGain*c and deviation signNoise*sqrt(1-c²), whatever the data.
+const (
+	signGain  = 0.801 * 8 * kernel.SumScale
+	signNoise = 0.61 * kernel.SumScale
+)
+
+// A row that just reaches the bar is passed over if its sum falls more than so many deviations short.
+var (
+	likelyCuts = newCutTable(0.5) // at the first look
+	finalCuts  = newCutTable(1.9)
+	floorCuts  = newCutTable(2.8) // while the bar is the caller's floor, and the result is short
+)
+
+// cutTable holds, for cosines from -1 to 1, the sum that is some margin below what such a row expects.
+type cutTable [2*cutSteps + 1]int8
+
+const cutSteps = 256
+
+func newCutTable(margin float32) *cutTable {
+	t := &cutTable{math.MinInt8} // any row at all may be needed
+	for i := 1; i < len(t); i++ {
+		// Near 1 the deviation vanishes, but the spread of the gain and the table's rounding remain.
+		cosine := float32(i)/cutSteps - 1
+		sum := signGain*cosine - margin*signNoise*sqrt(1.08-cosine*cosine)
+		t[i] = int8(max(math.MinInt8, round(sum-0.5)))
+	}
+	return t
+}
+
+func (t *cutTable) at(cosine float32) int {
+	return int(t[max(0, min(len(t)-1, int(cosine*cutSteps+(cutSteps+0.5))))])
+}

@@ -1,0 +1,138 @@
+package nearest
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"larkmoor.example/picket/internal/index/kernel"
+)
+
+// directions is the state of spherical k-means.
+type directions struct {
+	codes  []kernel.Code
+	panels []kernel.Panel
+}
+
+// add appends the direction of v, at the length of a code.
+func (ds *directions) add(v *Vector) {
+	var code kernel.Code
+	scale := codeScale / max(sqrt(dot(v, v)), 1e-9)
+	for d, x := range v {
+		code[d] = int8(max(-kernel.PanelLimit, min(kernel.PanelLimit, round(x*scale))))
+	}
+	if code == (kernel.Code{}) {
+		code[0] = kernel.PanelLimit // rows that cancel out leave any direction as good as another
+	}
+	n := len(ds.codes)
+	if n%kernel.PanelRows == 0 {
+		ds.panels = append(ds.panels, kernel.Panel{})
+	}
+	ds.codes = append(ds.codes, code)
+	ds.panels[n/kernel.PanelRows].Set(n%kernel.PanelRows, &code)
+}
+
+// choice is a row's nearest direction, and its product with it.
+type choice struct {
+	cell uint16
+	fit  int16
+}
+
+// assign finds each row's nearest direction.
+func (ds *directions) assign(ctx context.Context, rows []kernel.Code, each func(row int, c choice)) error {
+	const (
+		step = 128
+		tile = 2 // panels that stay in the first-level cache while a step's rows pass them
+	)
+	var (
+		products [tile]kernel.Products
+		factors  [step]kernel.Factor
+		best     [step]choice
+		found    []uint32
+	)
+	return inSteps(ctx, len(rows), step, func(start, end int) {
+		for i := range end - start {
+			best[i].fit = math.MinInt16
+			factors[i].Set(&rows[start+i])
+		}
+		for p := 0; p < len(ds.panels); p += tile {
+			panels := ds.panels[p:min(p+tile, len(ds.panels))]
+			for i := range end - start {
+				if fit := kernel.Multiply(panels, &factors[i], products[:]); fit > best[i].fit {
+					found = kernel.Between(products[:len(panels)], fit-1, fit, found[:0])
+					best[i] = choice{cell: uint16(p*kernel.PanelRows) + uint16(found[0]), fit: fit}
+				}
+			}
+		}
+		for i := range end - start {
+			each(start+i, best[i])
+		}
+	})
+}
+
+// improve moves each direction to the mean of its rows, and returns the twentieth of them that fitted worst.
+func (ds *directions) improve(ctx context.Context, rows []kernel.Code) (worst []kernel.Code, err error) {
+	sums := make([]Vector, len(ds.codes))
+	order := make([]int64, min(len(rows), 1<<15)) // the rows are a random sample, so the first will do
+	if err := ds.assign(ctx, rows, func(row int, c choice) {
+		for d, x := range &rows[row] {
+			sums[c.cell][d] += float32(x)
+		}
+		if row < len(order) {
+			order[row] = int64(c.fit)<<32 | int64(row)
+		}
+	}); err != nil {
+		return nil, err
+	}
+	old := ds.codes
+	*ds = directions{}
+	for c := range sums {
+		if sums[c] == (Vector{}) {
+			sums[c] = widen(&old[c]) // a direction without rows stays
+		}
+		ds.add(&sums[c])
+	}
+	slices.Sort(order)
+	for _, key := range order[:len(order)/20+1] {
+		worst = append(worst, rows[uint32(key)])
+	}
+	return worst, nil
+}
+
+func widen(code *kernel.Code) (v Vector) {
+	for d, x := range code {
+		v[d] = float32(x)
+	}
+	return v
+}
+
+var (
+	samplePerCell = 96
+	growRounds    = 8
+	settleRounds  = 4
+)
+
+// train picks count directions, a multiple of kernel.PanelRows, for the rows.
+//
+// Random seeds leave small topics without a direction of their own, and their rows are then scattered where
+// no search looks. So only half are random, and the rest are added in rounds, from the rows that fit worst.
+func train(ctx context.Context, rows []kernel.Code, count int) (*directions, error) {
+	rng := rand.New(rand.NewPCG(uint64(len(rows)), 0))
+	sample := make([]kernel.Code, min(count*samplePerCell, len(rows)/8))
+	err := inSteps(ctx, len(sample), 4096, func(start, end int) {
+		for i := start; i < end; i++ {
+			sample[i] = rows[rng.IntN(len(rows))]
+		}
+	})
+	ds, seeds, panels := &directions{}, sample, count/kernel.PanelRows
+	for round := 0; err == nil && round <= growRounds+settleRounds; round++ {
+		want := (panels + 1 + (panels-1)*min(round, growRounds)/growRounds) / 2 * kernel.PanelRows
+		for len(ds.codes) < want {
+			seed := widen(&seeds[rng.IntN(len(seeds))])
+			ds.add(&seed)
+		}
+		seeds, err = ds.improve(ctx, sample)
+	}
+	return ds, err
+}

@@ -1,0 +1,59 @@
+package nearest
+
+import "slices"
+
+// grainRows is how many rows share a bit of a sketch: few enough to tell short runs apart, and enough that
+// the bits of a large segment stay in cache.
+const grainRows = 16
+
+// sketch has a bit set for each grain of rows that a filter's runs touch.
+type sketch []uint64
+
+func (s *sketch) set(runs []Run, rows int) {
+	n := rows/grainRows/64 + 1
+	words := slices.Grow((*s)[:0], n)[:n]
+	clear(words)
+	for _, run := range runs {
+		if run.Start >= run.End {
+			continue
+		}
+		first, last := run.Start/grainRows, (run.End-1)/grainRows
+		mask := ^uint64(0) << (first % 64)
+		for w := first / 64; w < last/64; w++ {
+			words[w] |= mask
+			mask = ^uint64(0)
+		}
+		words[last/64] |= mask & (^uint64(0) >> (63 - last%64))
+	}
+	*s = words
+}
+
+// keep drops, in place and without a branch, the rows that are certainly outside the runs.
+func (s sketch) keep(rows []uint32) []uint32 {
+	n := 0
+	for _, row := range rows {
+		rows[n] = row
+		n += int(s[row/grainRows/64] >> (row / grainRows % 64) & 1)
+	}
+	return rows[:n]
+}
+
+func inRuns(runs []Run, row uint32) bool {
+	// Without branches: the search is over data that no predictor has seen.
+	at := 0
+	for n := len(runs); n > 1; n -= n / 2 {
+		at += n / 2 & int((int64(runs[at+n/2].Start)-int64(row)-1)>>63)
+	}
+	return runs[at].Start <= row && row < runs[at].End
+}
+
+// extent returns the rows in runs, and about how many blocks they touch.
+func extent(runs []Run) (rows, blocks int) {
+	var end uint32
+	for _, run := range runs {
+		rows += int(run.End - run.Start)
+		blocks += int(min(run.Start-end, blockRows))
+		end = run.End
+	}
+	return rows, (rows + blocks) / blockRows
+}
