@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
@@ -81,22 +82,38 @@ func Judge(answers []Answer, goal Revisions) Report {
 			report.Problems = append(report.Problems, problem)
 		}
 	}
-	for _, node := range report.Nodes {
-		if node.State != Ready {
-			report.Problems = append(report.Problems, node.Node.Name+": "+node.Problem)
-		} else if node.Problem != "" {
-			report.Warnings = append(report.Warnings, node.Node.Name+": "+node.Problem)
-		}
-	}
+	report.Problems = append(report.Problems, complaints(report.Nodes, false)...)
+	report.Warnings = complaints(report.Nodes, true)
 	return report
+}
+
+// complaints gives each problem of the ready nodes, or of the others, once, after
+// the names of all that have it.
+func complaints(nodes []NodeReport, ready bool) []string {
+	var lines []string
+	names := map[string][]string{}
+	for _, node := range nodes {
+		if node.Problem == "" || (node.State == Ready) != ready {
+			continue
+		}
+		if names[node.Problem] == nil {
+			lines = append(lines, node.Problem)
+		}
+		names[node.Problem] = append(names[node.Problem], node.Node.Name)
+	}
+	for i, problem := range lines {
+		lines[i] = strings.Join(names[problem], ", ") + ": " + problem
+	}
+	return lines
 }
 
 func judgeNode(answer Answer, goal Revisions) (State, string) {
 	node, status := answer.Node, answer.Status
 	switch {
 	case status == nil:
-		return Down, fmt.Sprintf("no answer (%s); if it has stopped, run picket node --name %s on %s",
-			refusal.Message(answer.Err), node.Name, node.Host())
+		// The innermost cause is the same for nodes that are down for one reason.
+		causes := strings.Split(refusal.Message(answer.Err), ": ")
+		return Down, "no answer (" + causes[len(causes)-1] + "); picket node or picket up starts a node that has stopped"
 	case !status.GetReady() && status.GetProblem() != "":
 		return NotReady, status.GetProblem()
 	case !status.GetReady():
