@@ -1,34 +1,84 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
-	"net/http"
-	"strings"
 
 	"connectrpc.com/connect"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/credential"
+	"larkmoor.example/picket/internal/mirror"
 	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/wire"
 )
 
-// A caller is whose credential a request carries.
-type caller struct{ name string }
-
-type callerKey struct{}
-
-func callerOf(ctx context.Context) caller {
-	c, _ := ctx.Value(callerKey{}).(caller)
-	return c
+// authorize fences a credential as a query is fenced, so that revoking it takes effect at once.
+func (g *gateway) authorize(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		who := credential.Of(ctx)
+		if user := askerOf(req.Any()); user != nil { // the read's own fence refreshes the records
+			if err := who.AskAs(user); err != nil {
+				return nil, err
+			}
+			resp, err := next(ctx, req)
+			if err = cmp.Or(g.door.Confirm(ctx, who), err); err != nil {
+				return nil, err
+			}
+			return resp, nil
+		}
+		if who.Revocable() {
+			// A retraction only hides, and must not wait for the permission store.
+			_, retracts := req.Any().(*picketv1.RetractDocumentsRequest)
+			if err := (credentialRecords{g}).Refresh(ctx); err != nil && !retracts {
+				return nil, err
+			}
+			if err := g.door.Confirm(ctx, who); err != nil {
+				return nil, err
+			}
+		}
+		return next(ctx, req)
+	}
 }
 
-type doorkeeper struct{ admin [sha256.Size]byte }
-
-func (d *doorkeeper) authenticate(r *http.Request) (caller, error) {
-	scheme, key, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	sum := sha256.Sum256([]byte(strings.TrimSpace(key)))
-	if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare(sum[:], d.admin[:]) != 1 {
-		return caller{}, refusal.New(connect.CodeUnauthenticated, refusal.NoCredential, "send a valid key as Authorization: Bearer KEY")
+// askerOf returns the user of a fenced read, or nil for any other request.
+func askerOf(req any) *string {
+	switch req := req.(type) {
+	case *picketv1.SearchRequest:
+		return &req.User
+	case *picketv1.GetDocumentRequest:
+		return &req.User
 	}
-	return caller{name: "admin"}, nil
+	return nil
+}
+
+// credentialRecords implements credential.Records.
+type credentialRecords struct{ g *gateway }
+
+func (r credentialRecords) Control(ctx context.Context, key []byte) ([]byte, error) {
+	value, _, err := r.g.control(ctx, token.Permissions, key)
+	return value, err
+}
+
+func (r credentialRecords) Refresh(ctx context.Context) error {
+	latest, err := r.g.follower.Stamp(ctx, token.Permissions)
+	m, _ := r.g.follower.Mirror()
+	if err != nil || m == nil { // without a mirror, Control asks the store
+		return err
+	}
+	patience, cancel := context.WithTimeout(ctx, mirrorPatience)
+	defer cancel()
+	if m.Wait(patience, func(p mirror.Progress) bool { return p.Received[token.Permissions].Covers(latest) }) != nil {
+		return refusal.Unavailable(refusal.CatchingUp, "this gateway has not caught up with the permission store")
+	}
+	return nil
+}
+
+func (g *gateway) writeCredential(ctx context.Context, entry *wire.RawWrite_Entry) (string, error) {
+	w, err := g.newWrite(ctx, token.Permissions, &picketv1.WritePermissionsRequest{})
+	if err != nil {
+		return "", err
+	}
+	return w.commit(ctx, &wire.PermissionCommand{Raw: &wire.RawWrite{Entries: []*wire.RawWrite_Entry{entry}}}, &wire.PermissionResult{})
 }

@@ -13,6 +13,7 @@ import (
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/credential"
 	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/mirror"
@@ -39,6 +40,8 @@ type Config struct {
 
 type gateway struct {
 	Config
+	secret   []byte
+	door     *credential.Door
 	tokens   token.Codec
 	sealer   *content.Sealer
 	follower *mirror.Follower
@@ -54,7 +57,12 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	g := &gateway{Config: cfg, tokens: token.NewCodec(secret), sealer: content.NewSealer(secret)}
+	adminKey, err := cfg.Cluster.Config().AdminKey()
+	if err != nil {
+		return err
+	}
+	g := &gateway{Config: cfg, secret: secret, tokens: token.NewCodec(secret), sealer: content.NewSealer(secret)}
+	g.door = credential.NewDoor(adminKey, credentialRecords{g})
 	g.follower = mirror.NewFollower(cfg.Stores, cfg.Clock, cfg.Log)
 	g.index = fanout.New(cfg.Cluster, cfg.Dial, g.sealer)
 	g.health.Store(&wire.NodeStatus{Problem: "starting"})

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"net"
@@ -17,17 +16,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/credential"
 	"larkmoor.example/picket/internal/export"
+	"larkmoor.example/picket/internal/token"
 )
 
 // drainPatience is how long a stopping gateway lets its requests finish.
 const drainPatience = 5 * time.Second
 
 func (g *gateway) serve(ctx context.Context) error {
-	handler, err := g.routes()
-	if err != nil {
-		return err
-	}
 	tlsConfig, err := g.Cluster.Config().GatewayTLS(g.Node.Name)
 	if err != nil {
 		return err
@@ -37,7 +34,7 @@ func (g *gateway) serve(ctx context.Context) error {
 		return err
 	}
 	server := &http.Server{
-		Handler: handler, TLSConfig: tlsConfig, Protocols: new(http.Protocols),
+		Handler: g.routes(), TLSConfig: tlsConfig, Protocols: new(http.Protocols),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 4096, MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 1 << 20},
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 5 * time.Minute, IdleTimeout: 5 * time.Minute,
 		ErrorLog: slog.NewLogLogger(g.Log.Handler(), slog.LevelDebug),
@@ -66,28 +63,25 @@ func (g *gateway) serve(ctx context.Context) error {
 	return nil
 }
 
-func (g *gateway) routes() (http.Handler, error) {
-	adminKey, err := g.Cluster.Config().AdminKey()
-	if err != nil {
-		return nil, err
-	}
-	door, lanes := &doorkeeper{admin: sha256.Sum256([]byte(adminKey))}, newLanes()
+func (g *gateway) routes() http.Handler {
+	lanes := newLanes()
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 		connect.WithReadMaxBytes(maxRequest), connect.WithCompressMinBytes(1<<20),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.metrics.observe)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.metrics.observe), connect.UnaryInterceptorFunc(g.authorize)),
 	)
 	mux := http.NewServeMux()
 	var services []string
 	api := func(path string, service http.Handler) {
 		services = append(services, strings.Trim(path, "/"))
-		mux.Handle(path, g.guard(door, lanes, service))
+		mux.Handle(path, g.guard(lanes, service))
 	}
 	api(picketv1connect.NewSearchServiceHandler(g, options))
 	api(picketv1connect.NewPermissionServiceHandler(g, options))
 	api(picketv1connect.NewDocumentServiceHandler(g, options))
 	api(picketv1connect.NewTokenServiceHandler(g, options))
 	api(picketv1connect.NewExportServiceHandler(export.New(g.Stores, g.tokens, g.fetchContent), options))
+	api(picketv1connect.NewCredentialServiceHandler(&credential.Service{Permissions: g.Stores[token.Permissions], Write: g.writeCredential, Secret: g.secret}, options))
 
 	// Health and the API's description tell nothing of the data, and need no credential.
 	small := connect.WithReadMaxBytes(smallRequest)
@@ -96,14 +90,17 @@ func (g *gateway) routes() (http.Handler, error) {
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, small))
 	mux.Handle(grpchealth.NewHandler(g, small))
 	mux.HandleFunc("GET /readyz", g.readyz)
-	return mux, nil
+	return mux
 }
 
 // guard checks the credential and admits the request, before its body is read.
-func (g *gateway) guard(door *doorkeeper, lanes *lanes, next http.Handler) http.Handler {
+func (g *gateway) guard(lanes *lanes, next http.Handler) http.Handler {
 	errors := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		who, err := door.authenticate(r)
+		who, err := g.door.Open(r.Context(), r.Header.Get("Authorization"))
+		if err == nil {
+			err = who.May(r.URL.Path)
+		}
 		var place *admission
 		if err == nil {
 			place, err = lanes.of(r.URL.Path).admit(r.Body, r.ContentLength)
@@ -114,7 +111,7 @@ func (g *gateway) guard(door *doorkeeper, lanes *lanes, next http.Handler) http.
 			return
 		}
 		defer place.leave()
-		r = r.WithContext(context.WithValue(r.Context(), callerKey{}, who))
+		r = r.WithContext(credential.With(r.Context(), who))
 		r.Body = place
 		next.ServeHTTP(w, r)
 	})

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larkmoor.example/picket/internal/credential"
 	"larkmoor.example/picket/internal/fence"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/token"
@@ -39,7 +40,7 @@ type write struct {
 
 // newWrite must be called after the request has arrived, since it takes the stamp.
 func (g *gateway) newWrite(ctx context.Context, s token.Store, req writeRequest) (*write, error) {
-	cmd := &wire.Command{RequestId: req.GetRequestId(), Author: callerOf(ctx).name}
+	cmd := &wire.Command{RequestId: req.GetRequestId(), Author: credential.Of(ctx).Name}
 	if cmd.RequestId == "" {
 		cmd.RequestId = rand.Text() // the gateway's own retries need one
 	} else {

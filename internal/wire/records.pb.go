@@ -464,6 +464,77 @@ func (x *VersionResult) GetVersions() []uint64 {
 	return nil
 }
 
+// A named key, in the permission store.
+type KeyRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// SHA-256 of the secret.
+	Hash   []byte   `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Scopes []string `protobuf:"bytes,2,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	// Microseconds since 1970.
+	Created       int64 `protobuf:"varint,3,opt,name=created,proto3" json:"created,omitempty"`
+	Revoked       bool  `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRecord) Reset() {
+	*x = KeyRecord{}
+	mi := &file_picket_wire_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRecord) ProtoMessage() {}
+
+func (x *KeyRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
+func (*KeyRecord) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeyRecord) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *KeyRecord) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *KeyRecord) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *KeyRecord) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
 type RawWrite_Entry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -477,7 +548,7 @@ type RawWrite_Entry struct {
 
 func (x *RawWrite_Entry) Reset() {
 	*x = RawWrite_Entry{}
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +560,7 @@ func (x *RawWrite_Entry) String() string {
 func (*RawWrite_Entry) ProtoMessage() {}
 
 func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +618,7 @@ type VersionCommand_Put struct {
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +630,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +692,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +704,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +751,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +763,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +855,12 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\b_expiresB\b\n" +
 	"\x06_epoch\"+\n" +
 	"\rVersionResult\x12\x1a\n" +
-	"\bversions\x18\x01 \x03(\x04R\bversionsB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
+	"\bversions\x18\x01 \x03(\x04R\bversions\"k\n" +
+	"\tKeyRecord\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
+	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x18\n" +
+	"\acreated\x18\x03 \x01(\x03R\acreated\x12\x18\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevokedB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
 
 var (
 	file_picket_wire_records_proto_rawDescOnce sync.Once
@@ -798,7 +874,7 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 	return file_picket_wire_records_proto_rawDescData
 }
 
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_picket_wire_records_proto_goTypes = []any{
 	(*Version)(nil),                // 0: picket.wire.Version
 	(*Placement)(nil),              // 1: picket.wire.Placement
@@ -807,17 +883,18 @@ var file_picket_wire_records_proto_goTypes = []any{
 	(*PermissionResult)(nil),       // 4: picket.wire.PermissionResult
 	(*VersionCommand)(nil),         // 5: picket.wire.VersionCommand
 	(*VersionResult)(nil),          // 6: picket.wire.VersionResult
-	(*RawWrite_Entry)(nil),         // 7: picket.wire.RawWrite.Entry
-	(*VersionCommand_Put)(nil),     // 8: picket.wire.VersionCommand.Put
-	(*VersionCommand_Retract)(nil), // 9: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),  // 10: picket.wire.VersionCommand.Expire
+	(*KeyRecord)(nil),              // 7: picket.wire.KeyRecord
+	(*RawWrite_Entry)(nil),         // 8: picket.wire.RawWrite.Entry
+	(*VersionCommand_Put)(nil),     // 9: picket.wire.VersionCommand.Put
+	(*VersionCommand_Retract)(nil), // 10: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),  // 11: picket.wire.VersionCommand.Expire
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
-	7,  // 0: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	8,  // 0: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	2,  // 1: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	8,  // 2: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	9,  // 3: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	10, // 4: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	9,  // 2: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	10, // 3: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	11, // 4: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
 	2,  // 5: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
 	0,  // 6: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
 	7,  // [7:7] is the sub-list for method output_type
@@ -834,17 +911,17 @@ func file_picket_wire_records_proto_init() {
 	}
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[5].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[7].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[8].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[9].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[10].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

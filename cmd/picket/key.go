@@ -1,0 +1,113 @@
+package main
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"larkmoor.example/picket/client"
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+)
+
+func init() {
+	register(keyCommand)
+	register(signInCommand)
+}
+
+type credentials = picketv1connect.CredentialServiceClient
+
+// withCredentials gives a command the client flags, and runs it against the credential service.
+func withCredentials(cmd *cobra.Command, run func(service credentials, args []string) error) *cobra.Command {
+	target := addClientFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		c, err := target.dial()
+		if err != nil {
+			return err
+		}
+		return run(client.Service(c, picketv1connect.NewCredentialServiceClient), args)
+	}
+	return cmd
+}
+
+func keyCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "key", Short: "Create, list and revoke named keys"}
+	cmd.AddCommand(createKeyCommand(), listKeysCommand(), revokeKeyCommand())
+	return cmd
+}
+
+func createKeyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "create --dir DIR --scope SCOPE NAME", Short: "Make a key, and print its secret once",
+		Example: "  picket key create --dir DIR --scope search assistant", Args: cobra.ExactArgs(1),
+	}
+	scopes := cmd.Flags().StringSlice("scope", nil, "search, permissions, documents, audit or admin; may be repeated (required)")
+	cobra.CheckErr(cmd.MarkFlagRequired("scope"))
+	return withCredentials(cmd, func(service credentials, args []string) error {
+		made, err := service.CreateKey(cmd.Context(), &picketv1.CreateKeyRequest{Name: args[0], Scopes: *scopes, RequestId: rand.Text()})
+		if err == nil {
+			fmt.Fprintln(cmd.OutOrStdout(), made.Secret)
+		}
+		return err
+	})
+}
+
+func listKeysCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list --dir DIR", Short: "List the keys, and the provider that staff sign in with", Args: cobra.NoArgs}
+	return withCredentials(cmd, func(service credentials, _ []string) error {
+		list, err := service.ListKeys(cmd.Context(), &picketv1.ListKeysRequest{})
+		if err != nil {
+			return err
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NAME\tSCOPES\tCREATED\tSTATE")
+		for _, key := range list.Keys {
+			state := "live"
+			if key.Revoked {
+				state = "revoked"
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", key.Name, strings.Join(key.Scopes, ","), key.Created.AsTime().Format(time.RFC3339), state)
+		}
+		if s := list.SignIn; s != nil {
+			fmt.Fprintf(table, "\nStaff sign in at %q, for the audience %q, as their claim %q.\n", s.Issuer, s.Audience, s.UserClaim)
+		}
+		return table.Flush()
+	})
+}
+
+func revokeKeyCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke --dir DIR NAME", Short: "Revoke a key, at once and for good", Args: cobra.ExactArgs(1)}
+	return withCredentials(cmd, func(service credentials, args []string) error {
+		saved, err := service.RevokeKey(cmd.Context(), &picketv1.RevokeKeyRequest{Name: args[0]})
+		if err == nil {
+			fmt.Fprintln(cmd.OutOrStdout(), "Revoked. Token:", saved.Token)
+		}
+		return err
+	})
+}
+
+func signInCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "sign-in --dir DIR --issuer URL --audience CLIENT", Short: "Let staff search as themselves with OIDC tokens", Args: cobra.NoArgs}
+	settings := &picketv1.SignIn{}
+	cmd.Flags().StringVar(&settings.Issuer, "issuer", "", "the provider's URL")
+	cmd.Flags().StringVar(&settings.Audience, "audience", "", "the client id that tokens must be issued for")
+	cmd.Flags().StringVar(&settings.UserClaim, "user-claim", "sub", "the claim that holds a user's id")
+	off := cmd.Flags().Bool("off", false, "accept no more OIDC tokens")
+	cmd.MarkFlagsRequiredTogether("issuer", "audience")
+	cmd.MarkFlagsOneRequired("issuer", "off")
+	cmd.MarkFlagsMutuallyExclusive("issuer", "off")
+	return withCredentials(cmd, func(service credentials, _ []string) error {
+		if *off {
+			settings = nil
+		}
+		saved, err := service.SetSignIn(cmd.Context(), &picketv1.SetSignInRequest{SignIn: settings})
+		if err == nil {
+			fmt.Fprintln(cmd.OutOrStdout(), "Saved. Token:", saved.Token)
+		}
+		return err
+	})
+}

@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/client"
+	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/clustertest"
+)
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func TestKeys(t *testing.T) {
+	c, admin := start(t, clustertest.Options{})
+	admin.sees("ana", "memo", true, admin.share("ana", doc("memo", "flood"), doc("draft", "fire"))...)
+	create := func(name, scope string) string {
+		secret, err := clustertest.Run(t, "key", "create", "--dir", c.Dir, "--scope", scope, name)
+		require.NoError(t, err)
+		return strings.TrimSpace(secret)
+	}
+	with := func(key string) *client.Client {
+		return c.Client(client.Config{Key: key, URLs: []string{c.URL(1)}, RetryFor: clustertest.Patience})
+	}
+	calls := func(as *client.Client) map[string]error {
+		ctx, keys := admin.ctx(), client.Service(as, picketv1connect.NewCredentialServiceClient)
+		return map[string]error{
+			"search":      errorOf(as.Search(ctx, everything("ana"))),
+			"search get":  errorOf(as.GetDocument(ctx, &pb.GetDocumentRequest{User: "ana", DocumentId: "memo"})),
+			"permissions": errorOf(as.WritePermissions(ctx, changes("doc:memo viewer user:bo"))),
+			"documents":   errorOf(as.PutDocuments(ctx, docs(doc("note", "hail")))),
+			"admin":       errorOf(keys.ListKeys(ctx, &pb.ListKeysRequest{})),
+			"admin fetch": errorOf(client.Service(as, picketv1connect.NewExportServiceClient).FetchDocuments(ctx, &pb.FetchDocumentsRequest{DocumentIds: []string{"memo"}})),
+		}
+	}
+
+	for _, scope := range []string{"search", "permissions", "documents", "audit", "admin"} {
+		secret := create("only-"+scope, scope)
+		for call, err := range calls(with(secret)) {
+			if scope == "admin" || strings.HasPrefix(call, scope) {
+				require.NoError(t, err, "%s with %s", call, scope)
+			} else {
+				require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err), "%s with %s", call, scope)
+			}
+		}
+		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(errorOf(with(secret+"0").Search(admin.ctx(), everything("ana")))))
+	}
+
+	// A gateway that slept through the revocation must not serve even the first call after it.
+	secret := create("leaver", "admin")
+	require.NoError(t, calls(with(secret))["search"])
+	c.Pause("gateway-1")
+	_, err := client.Service(open(t, c, 0).Client, picketv1connect.NewCredentialServiceClient).RevokeKey(admin.ctx(), &pb.RevokeKeyRequest{Name: "leaver"})
+	require.NoError(t, err)
+	c.Resume("gateway-1")
+	for call, err := range calls(with(secret)) {
+		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), call)
+	}
+	_, err = clustertest.Run(t, "key", "create", "--dir", c.Dir, "--scope", "search", "leaver")
+	require.ErrorContains(t, err, "never reused")
+	list, err := clustertest.Run(t, "key", "list", "--dir", c.Dir)
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(strings.Split(list, "\n"), func(line string) bool {
+		return strings.HasPrefix(line, "leaver ") && strings.HasSuffix(line, "revoked")
+	}), list)
+
+	// Without the permission store a key can't be confirmed, and may only retract.
+	loader := c.Client(client.Config{Key: create("loader", "documents"), URLs: []string{c.URL(1)}, RetryFor: -1})
+	require.NoError(t, errorOf(loader.PutDocuments(admin.ctx(), docs(doc("note", "hail")))))
+	c.Kill(c.Role(cluster.Permissions)[:2]...)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(errorOf(loader.PutDocuments(admin.ctx(), docs(doc("note", "sleet"))))))
+	require.NoError(t, errorOf(loader.RetractDocuments(admin.ctx(), retractions("draft"))))
+}

@@ -1,0 +1,187 @@
+// Package credential says who a bearer credential belongs to, and what they may call.
+// Named keys and the sign-in settings are control records of the permission store.
+package credential
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	api "larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// The scopes. Admin includes the others.
+const (
+	Search      = "search"
+	Permissions = "permissions"
+	Documents   = "documents"
+	Audit       = "audit"
+	Admin       = "admin"
+)
+
+var scopes = []string{Search, Permissions, Documents, Audit, Admin}
+
+// opens lists the scopes that may call each procedure. One that is missing here needs Admin.
+var opens = map[string][]string{
+	api.SearchServiceSearchProcedure:               {Search},
+	api.SearchServiceGetDocumentProcedure:          {Search},
+	api.PermissionServiceWritePermissionsProcedure: {Permissions},
+	api.DocumentServicePutDocumentsProcedure:       {Documents},
+	api.DocumentServiceRetractDocumentsProcedure:   {Documents},
+	api.DocumentServiceSetExpiryProcedure:          {Documents},
+	api.ExportServiceListPermissionsProcedure:      {Permissions, Audit},
+	api.ExportServiceListDocumentsProcedure:        {Documents, Audit},
+	api.TokenServiceDecodeTokenProcedure:           scopes,
+	api.CredentialServiceWhoAmIProcedure:           scopes,
+}
+
+// A Caller is the owner of a valid credential.
+type Caller struct {
+	// Name is "admin", "key:NAME" or "staff:USER".
+	Name   string
+	Scopes []string
+	// User is set for staff, who may ask only as themselves.
+	User string
+	// record and value are what the credential was judged by. The admin key has none.
+	record, value []byte
+}
+
+type callerKey struct{}
+
+// With returns a context that carries the caller.
+func With(ctx context.Context, c *Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+// Of returns the caller of a request. Outside of one it is nobody.
+func Of(ctx context.Context) *Caller {
+	if c, ok := ctx.Value(callerKey{}).(*Caller); ok {
+		return c
+	}
+	return &Caller{}
+}
+
+// May refuses a procedure that the caller has no scope for.
+func (c *Caller) May(procedure string) error {
+	enough := append([]string{Admin}, opens[procedure]...)
+	if slices.ContainsFunc(c.Scopes, func(s string) bool { return slices.Contains(enough, s) }) {
+		return nil
+	}
+	return refusal.New(connect.CodePermissionDenied, refusal.NoRight, "%s may not call %s, which needs the scope %s", c.Name, procedure, strings.Join(enough, " or "))
+}
+
+// AskAs fills in a request's user for staff, and refuses them anyone else's.
+func (c *Caller) AskAs(user *string) error {
+	if *user == "" {
+		*user = c.User
+	}
+	if c.User != "" && *user != c.User {
+		return refusal.New(connect.CodePermissionDenied, refusal.NoRight, "%s may not ask as %q", c.Name, *user)
+	}
+	return nil
+}
+
+// Revocable reports whether the credential rests on a record.
+func (c *Caller) Revocable() bool { return c.record != nil }
+
+// Records reads the permission store's control records.
+type Records interface {
+	// Control returns a recent value, or nil.
+	Control(ctx context.Context, key []byte) ([]byte, error)
+	// Refresh returns once Control reflects every write acknowledged before the call.
+	Refresh(ctx context.Context) error
+}
+
+// A Door checks credentials. It is safe for concurrent use.
+type Door struct {
+	admin   [sha256.Size]byte
+	records Records
+	staff   staffDoor
+}
+
+// NewDoor returns a Door.
+func NewDoor(adminKey string, records Records) *Door {
+	return &Door{admin: sha256.Sum256([]byte(adminKey)), records: records}
+}
+
+// A named key's secret is the prefix, its name, a dot and a random part.
+const (
+	secretPrefix = "picket."
+	keyPrefix    = "key/"
+)
+
+var signInRecord = record.Control.Key("sign-in")
+
+func keyRecord(name string) []byte { return record.Control.Key(keyPrefix + name) }
+
+func errInvalid(why string) error {
+	return refusal.New(connect.CodeUnauthenticated, refusal.NoCredential, "%s; send a valid one as Authorization: Bearer KEY", why)
+}
+
+// Open judges an Authorization header by recent records. Confirm must follow, once they are fresh.
+func (d *Door) Open(ctx context.Context, header string) (*Caller, error) {
+	scheme, secret, _ := strings.Cut(header, " ")
+	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return nil, errInvalid("no credential")
+	}
+	hash := sha256.Sum256([]byte(secret))
+	if subtle.ConstantTimeCompare(hash[:], d.admin[:]) == 1 {
+		return &Caller{Name: Admin, Scopes: []string{Admin}}, nil
+	}
+	if rest, ok := strings.CutPrefix(secret, secretPrefix); ok {
+		name, _, _ := strings.Cut(rest, ".")
+		return d.openKey(ctx, name, hash[:])
+	}
+	if strings.Count(secret, ".") == 2 {
+		return d.openStaff(ctx, secret)
+	}
+	return nil, errInvalid("unknown key")
+}
+
+// lookUp asks again with fresh records before it calls one absent.
+func (d *Door) lookUp(ctx context.Context, key []byte) ([]byte, error) {
+	value, err := d.records.Control(ctx, key)
+	if err != nil || value != nil {
+		return value, err
+	}
+	if err := d.records.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	return d.records.Control(ctx, key)
+}
+
+func (d *Door) openKey(ctx context.Context, name string, hash []byte) (*Caller, error) {
+	c := &Caller{Name: "key:" + name, record: keyRecord(name)}
+	var key wire.KeyRecord
+	var err error
+	if c.value, err = d.lookUp(ctx, c.record); err != nil {
+		return nil, err
+	}
+	if key.UnmarshalVT(c.value) != nil || subtle.ConstantTimeCompare(key.Hash, hash) != 1 {
+		return nil, errInvalid("unknown key")
+	}
+	if key.Revoked {
+		return nil, errInvalid("the key is revoked")
+	}
+	c.Scopes = key.Scopes
+	return c, nil
+}
+
+// Confirm refuses a caller whose record has changed since Open.
+func (d *Door) Confirm(ctx context.Context, c *Caller) error {
+	if !c.Revocable() {
+		return nil
+	}
+	value, err := d.records.Control(ctx, c.record)
+	if err == nil && string(value) != string(c.value) {
+		return errInvalid("the credential is revoked")
+	}
+	return err
+}

@@ -1,0 +1,166 @@
+package credential
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/store"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Service implements picketv1connect.CredentialServiceHandler.
+type Service struct {
+	Permissions *store.Client
+	// Write saves one control record of the permission store, and returns the token.
+	Write func(context.Context, *wire.RawWrite_Entry) (string, error)
+	// Secret is the gateways'.
+	Secret []byte
+}
+
+var keyName = regexp.MustCompile(`^[a-z0-9-]{1,64}$`)
+
+// leastRequestID keeps an id that stands for a secret from being guessed.
+const leastRequestID = 16
+
+func checkKey(req *picketv1.CreateKeyRequest) error {
+	switch {
+	case !keyName.MatchString(req.Name):
+		return refusal.Invalid("the name %.80q must be 1 to 64 of a-z, 0-9 and -", req.Name)
+	case len(req.Scopes) == 0 || slices.ContainsFunc(req.Scopes, func(s string) bool { return !slices.Contains(scopes, s) }):
+		return refusal.Invalid("the scopes %.80q must be one or more of %s", req.Scopes, strings.Join(scopes, ", "))
+	case req.RequestId != "" && len(req.RequestId) < leastRequestID:
+		return refusal.Invalid("request_id must be random, and at least %d characters", leastRequestID)
+	}
+	return nil
+}
+
+// CreateKey derives the secret from the request id, so that a repeat finds its own key.
+func (s *Service) CreateKey(ctx context.Context, req *picketv1.CreateKeyRequest) (*picketv1.CreateKeyResponse, error) {
+	if err := checkKey(req); err != nil {
+		return nil, err
+	}
+	mac := hmac.New(sha256.New, s.Secret)
+	mac.Write([]byte(keyPrefix + req.Name + "/" + cmp.Or(req.RequestId, rand.Text())))
+	secret := secretPrefix + req.Name + "." + hex.EncodeToString(mac.Sum(nil)[:24])
+	hash := sha256.Sum256([]byte(secret))
+	key := &wire.KeyRecord{Hash: hash[:], Scopes: slices.Compact(slices.Sorted(slices.Values(req.Scopes))), Created: time.Now().UnixMicro()}
+
+	old, stored, err := s.key(ctx, req.Name)
+	switch {
+	case err != nil:
+		return nil, err
+	case old != nil && (old.Revoked || !hmac.Equal(old.Hash, key.Hash) || !slices.Equal(old.Scopes, key.Scopes)):
+		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "there has been a key named %q, and names are never reused", req.Name)
+	}
+	saved, err := s.save(ctx, req.Name, cmp.Or(old, key), stored)
+	return &picketv1.CreateKeyResponse{Secret: secret, Token: saved}, err
+}
+
+// RevokeKey keeps the record, so that the name stays taken.
+func (s *Service) RevokeKey(ctx context.Context, req *picketv1.RevokeKeyRequest) (*picketv1.RevokeKeyResponse, error) {
+	key, _, err := s.key(ctx, req.Name)
+	if err != nil {
+		return nil, err
+	}
+	if key == nil {
+		return nil, refusal.New(connect.CodeNotFound, refusal.Unknown, "no key is named %.80q", req.Name)
+	}
+	key.Revoked = true
+	saved, err := s.save(ctx, req.Name, key, nil)
+	return &picketv1.RevokeKeyResponse{Token: saved}, err
+}
+
+// key returns a nil record and an empty value if there is none.
+func (s *Service) key(ctx context.Context, name string) (key *wire.KeyRecord, stored []byte, err error) {
+	ops, err := s.get(ctx, &wire.GetRequest{Keys: [][]byte{keyRecord(name)}})
+	if len(ops) == 0 {
+		return nil, []byte{}, err
+	}
+	key = &wire.KeyRecord{}
+	return key, ops[0].Value, key.UnmarshalVT(ops[0].Value)
+}
+
+func (s *Service) get(ctx context.Context, req *wire.GetRequest) ([]*wire.Op, error) {
+	latest, err := s.Permissions.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	req.AtLeast = latest.Revision
+	found, err := s.Permissions.Get(ctx, req)
+	return found.GetOps(), err
+}
+
+func (s *Service) save(ctx context.Context, name string, key *wire.KeyRecord, expected []byte) (string, error) {
+	value, err := key.MarshalVT()
+	if err != nil {
+		return "", err
+	}
+	return s.Write(ctx, &wire.RawWrite_Entry{Key: keyRecord(name), Value: value, Expected: expected})
+}
+
+// ListKeys lists the keys by name.
+func (s *Service) ListKeys(ctx context.Context, _ *picketv1.ListKeysRequest) (*picketv1.ListKeysResponse, error) {
+	ops, err := s.get(ctx, &wire.GetRequest{Keys: [][]byte{signInRecord}, Prefixes: [][]byte{keyRecord("")}})
+	resp := &picketv1.ListKeysResponse{}
+	for _, op := range ops {
+		if name, isKey := strings.CutPrefix(string(record.Name(op.Key)), keyPrefix); isKey {
+			var key wire.KeyRecord
+			err = cmp.Or(err, key.UnmarshalVT(op.Value))
+			resp.Keys = append(resp.Keys, &picketv1.Key{Name: name, Scopes: key.Scopes, Created: timestamppb.New(time.UnixMicro(key.Created)), Revoked: key.Revoked})
+		} else {
+			resp.SignIn = &picketv1.SignIn{}
+			err = cmp.Or(err, resp.SignIn.UnmarshalVT(op.Value))
+		}
+	}
+	return resp, err
+}
+
+// SetSignIn tries the provider first, so that a mistyped issuer locks nobody out.
+func (s *Service) SetSignIn(ctx context.Context, req *picketv1.SetSignInRequest) (_ *picketv1.SetSignInResponse, err error) {
+	entry := &wire.RawWrite_Entry{Key: signInRecord, Delete: req.SignIn == nil}
+	if settings := req.SignIn; settings != nil {
+		if !secure(settings.Issuer) || settings.Audience == "" {
+			return nil, refusal.Invalid("sign-in needs an audience, and an issuer that is https or on loopback")
+		}
+		settings.UserClaim = cmp.Or(settings.UserClaim, "sub")
+		if entry.Value, err = settings.MarshalVT(); err == nil {
+			_, err = discover(ctx, entry.Value)
+		}
+		if err != nil {
+			return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Unreachable, "no OIDC provider at %q: %v", settings.Issuer, err)
+		}
+	}
+	saved, err := s.Write(ctx, entry)
+	return &picketv1.SetSignInResponse{Token: saved}, err
+}
+
+func secure(issuer string) bool {
+	u, err := url.Parse(issuer)
+	if err != nil {
+		return false
+	}
+	addr, _ := netip.ParseAddr(u.Hostname())
+	return u.Scheme == "https" || u.Scheme == "http" && (addr.IsLoopback() || u.Hostname() == "localhost")
+}
+
+// WhoAmI describes the caller.
+func (*Service) WhoAmI(ctx context.Context, _ *picketv1.WhoAmIRequest) (*picketv1.WhoAmIResponse, error) {
+	c := Of(ctx)
+	return &picketv1.WhoAmIResponse{Caller: c.Name, Scopes: c.Scopes, User: c.User}, nil
+}
