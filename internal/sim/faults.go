@@ -178,7 +178,9 @@ func (w *world) loseDisk(n *node, onto *vfs.MemFS, what string) {
 	}
 }
 
-func (w *world) wipe() { w.loseDisk(w.anyNode(), vfs.NewCrashableMem(), "empty disk") }
+func (w *world) wipe() { w.wipeNode(w.anyNode()) }
+
+func (w *world) wipeNode(n *node) { w.loseDisk(n, vfs.NewCrashableMem(), "empty disk") }
 
 func (w *world) rollBack() {
 	if n := w.anyNode(); n.backup != nil {

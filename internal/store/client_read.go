@@ -110,8 +110,8 @@ const AnyReplica = -1
 // Asking for a page again gives the same page, while the cursor lasts.
 func (c *Client) ScanPage(ctx context.Context, replica int, req *wire.ScanRequest) (*wire.ScanResponse, int, error) {
 	ask := func(ctx context.Context, replica int) (*wire.ScanResponse, error) {
-		page := new(wire.ScanResponse)
-		return page, c.bulk[replica].Call(ctx, wire.MethodScan, req, page)
+		page := scanPage{new(wire.ScanResponse)}
+		return page.ScanResponse, c.bulk[replica].Call(ctx, wire.MethodScan, req, page)
 	}
 	if replica == AnyReplica {
 		return hedged(ctx, c, hedgeLate, readLimit, ask)
@@ -129,7 +129,8 @@ func (c *Client) ScanPage(ctx context.Context, replica int, req *wire.ScanReques
 }
 
 // Scan calls each with every page of one revision, at least once, and fetches
-// the next pages meanwhile. After an error, a scan can only start again.
+// the next pages meanwhile. After an error, a scan can only start again. A
+// page's keys and values share one allocation, so copy those that are kept.
 func (c *Client) Scan(ctx context.Context, req *wire.ScanRequest, each func(*wire.Position, []*wire.Op) error) (*wire.Position, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

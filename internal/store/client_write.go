@@ -74,20 +74,31 @@ func transient(err error) bool {
 	return reason == refusal.NoMajority || reason == refusal.Unreachable || reason == refusal.CatchingUp
 }
 
-func (c *Client) knownLeader() (leader int, known bool, moved <-chan struct{}) {
+// knownLeader returns the leader of the newest term heard of, which is 0 if there is none.
+func (c *Client) knownLeader() (leader int, term uint64, moved <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.leader, c.term != 0, c.moved
+	return c.leader, c.term, c.moved
+}
+
+// doubt forgets a leader that has failed, so that the next one needn't be of a higher term.
+func (c *Client) doubt(term uint64) {
+	c.mu.Lock()
+	if c.term == term {
+		c.term = 0
+	}
+	c.mu.Unlock()
+	c.askWhoLeads()
 }
 
 // offer sends a command to the leader once, and waits for as long as it leads.
 func (c *Client) offer(ctx context.Context, encoded []byte) (*wire.Outcome, error) {
-	leader, known, moved := c.knownLeader()
-	if !known {
+	leader, term, moved := c.knownLeader()
+	if term == 0 {
 		if _, err := c.Latest(ctx); err != nil {
 			return nil, err
 		}
-		leader, _, moved = c.knownLeader()
+		leader, term, moved = c.knownLeader()
 	}
 	peer := c.quick[leader]
 	if len(encoded) > quickBytes {
@@ -100,7 +111,10 @@ func (c *Client) offer(ctx context.Context, encoded []byte) (*wire.Outcome, erro
 	for {
 		select {
 		case a := <-answered:
-			return c.outcome(a)
+			if transient(a.err) {
+				c.doubt(term)
+			}
+			return outcomeOf(a)
 		case <-moved:
 			return nil, errLeaderLost
 		case <-ctx.Done():
@@ -111,11 +125,8 @@ func (c *Client) offer(ctx context.Context, encoded []byte) (*wire.Outcome, erro
 	}
 }
 
-func (c *Client) outcome(a answer[[]byte]) (*wire.Outcome, error) {
+func outcomeOf(a answer[[]byte]) (*wire.Outcome, error) {
 	if a.err != nil {
-		if transient(a.err) {
-			c.askWhoLeads()
-		}
 		return nil, a.err
 	}
 	outcome := new(wire.Outcome)

@@ -25,16 +25,20 @@ import (
 
 const patience = 60 * time.Second
 
-// opsMachine applies the ops of a wire.Change, and rejects it at an op whose value is "reject".
-type opsMachine struct{}
+// opsMachine applies the ops of a wire.Change, but for a few special values.
+type opsMachine struct{ gate chan struct{} }
 
-func (opsMachine) Apply(tx store.Txn, body []byte) ([]byte, error) {
+func (m opsMachine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	var change wire.Change
 	err := change.UnmarshalVT(body)
 	for i := 0; err == nil && i < len(change.Ops); i++ {
 		switch op := change.Ops[i]; {
 		case string(op.Value) == "reject":
 			err = refusal.Invalid("rejected")
+		case string(op.Value) == "too late":
+			err = refusal.Unavailable(refusal.EpochClosed, "too late")
+		case string(op.Value) == "wait":
+			<-m.gate
 		case op.Deleted:
 			err = tx.Delete(op.Key)
 		default:
@@ -60,20 +64,28 @@ type group struct {
 	names   []string
 	members map[string]*member
 	logKeep uint64
+	machine opsMachine
 	client  *store.Client
 }
 
 type member struct {
-	addr atomic.Value
-	dir  string
-	fs   vfs.FS
-	stop func() error
+	addr  atomic.Value
+	dir   string
+	fs    vfs.FS
+	stop  func() error
+	ended func() bool
 }
 
 func newGroup(t testing.TB, replicas int, logKeep uint64) *group {
 	config, err := cluster.Init(filepath.Join(t.TempDir(), "cluster"), cluster.Options{Shards: 1, Replicas: 1, Gateways: 1, StoreReplicas: replicas})
 	require.NoError(t, err)
-	g := &group{t: t, config: config, names: cluster.Names(config.ByRole(cluster.Permissions)), members: map[string]*member{}, logKeep: logKeep}
+	g := groupOf(t, config)
+	g.logKeep = logKeep
+	return g
+}
+
+func groupOf(t testing.TB, config *cluster.Config) *group {
+	g := &group{t: t, config: config, names: cluster.Names(config.ByRole(cluster.Permissions)), members: map[string]*member{}}
 	for _, node := range config.ByRole(cluster.Permissions) {
 		g.members[node.Name] = &member{dir: node.DataDir}
 		g.members[node.Name].addr.Store("127.0.0.1:0")
@@ -129,7 +141,7 @@ func (g *group) start(i int) {
 	m.addr.Store(listener.Addr().String())
 	server := transport.NewServer(g.tls(name))
 	go func() { _ = server.Serve(listener) }()
-	config := store.Config{Name: name, Voters: g.names, Dir: m.dir, Machine: opsMachine{}, Server: server, Dial: g.dialer(name),
+	config := store.Config{Name: name, Voters: g.names, Dir: m.dir, Machine: g.machine, Server: server, Dial: g.dialer(name),
 		LogKeep: g.logKeep, FS: m.fs, Log: slog.New(slog.NewTextHandler(g.t.Output(), nil)).With("node", name)}
 	if _, timed := g.t.(*testing.B); timed {
 		config.Log = nil
@@ -137,6 +149,7 @@ func (g *group) start(i int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	go func() { ended <- store.Run(ctx, config) }()
+	m.ended = func() bool { return len(ended) > 0 }
 	m.stop = func() error {
 		defer server.Close()
 		defer m.addr.Store("127.0.0.1:0") // the port may go to someone else

@@ -66,6 +66,11 @@ func (l *life) loop(ctx context.Context) error {
 		case err := <-l.faults:
 			return err
 		}
+		// A leader that can't flush its state might still sync its log, and so
+		// keep a lead that it can do nothing with. Going quiet gives it up.
+		for l.server.fs.Full() && ctx.Err() == nil {
+			time.Sleep(replica.TickEvery)
+		}
 		l.runInputs(false)
 		l.replica.Settle()
 	}

@@ -59,6 +59,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	return s.serve(ctx)
+}
+
+func (s *server) serve(ctx context.Context) error {
 	s.register()
 	ended := make(chan error, 1)
 	go func() { ended <- s.run(ctx) }()
@@ -71,7 +75,7 @@ func Run(ctx context.Context, cfg Config) error {
 	case err := <-ended:
 		return err
 	case <-time.After(stopLimit):
-		return fmt.Errorf("%s could not stop cleanly in %v: is its disk full?", cfg.Name, stopLimit)
+		return fmt.Errorf("%s could not stop cleanly in %v: is its disk full?", s.cfg.Name, stopLimit)
 	}
 }
 

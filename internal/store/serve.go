@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/store/feed"
 	"larkmoor.example/picket/internal/store/replica"
 	"larkmoor.example/picket/internal/store/state"
@@ -63,6 +64,9 @@ func (s *server) write(_ context.Context, req []byte, reply transport.Reply) {
 		replyWith(reply, outcome, err)
 	}
 	w, err := replica.NewWrite(req, done)
+	if s.fs.Full() {
+		err = refusal.Unavailable(refusal.NoMajority, "the disk of %s is full", s.cfg.Name)
+	}
 	if err != nil {
 		done(nil, err)
 		return

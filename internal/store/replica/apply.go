@@ -21,6 +21,8 @@ type applier struct {
 	applied  uint64 // as of the last job that ended
 	applying bool
 	flushing bool
+	// unflushed counts the bytes of entries applied since the last compaction.
+	unflushed int
 }
 
 func (r *Replica) applyNext() {
@@ -32,6 +34,9 @@ func (r *Replica) applyNext() {
 		return
 	}
 	through := entries[len(entries)-1].GetIndex()
+	for _, entry := range entries {
+		r.unflushed += len(entry.Data)
+	}
 	n := 0
 	for n < len(r.proposed) && r.proposed[n].index <= through {
 		n++
@@ -68,7 +73,9 @@ func (r *Replica) apply(s *state.State, entries []*raftpb.Entry, writes []*Write
 // has made the dropped entries' effects durable.
 func (r *Replica) compact() {
 	base := r.log.Base().GetIndex()
-	long, large := r.applied-base >= 2*r.cfg.LogKeep, r.log.Bytes() >= 2*logKeepBytes
+	long := r.applied-base >= 2*r.cfg.LogKeep
+	// A log that is large because it isn't applied yet gains nothing from a flush.
+	large := r.log.Bytes() >= 2*logKeepBytes && r.unflushed >= logKeepBytes/2
 	if !long && !large || r.flushing || r.err != nil || r.silent || r.sendingState() && r.log.Bytes() < maxHeldBytes {
 		return
 	}
@@ -76,7 +83,7 @@ func (r *Replica) compact() {
 	if through <= base {
 		return
 	}
-	r.flushing = true
+	r.flushing, r.unflushed = true, 0
 	r.background(r.state.Load().Flush, func() {
 		r.flushing = false
 		if !r.silent {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3"
@@ -37,6 +38,8 @@ type consensus struct {
 	serving   bool
 	readIndex uint64
 	askAt     int
+	// reads awaits ReadIndex answers, by nonce. Raft drops them silently when the leader changes.
+	reads map[uint64]func(index uint64)
 }
 
 func (r *Replica) startRaft() {
@@ -48,7 +51,7 @@ func (r *Replica) startRaft() {
 	if r.fail(err) {
 		return
 	}
-	r.node, r.leaderSeen = node, r.ticks
+	r.node, r.leaderSeen, r.reads = node, r.ticks, map[uint64]func(uint64){}
 	// Standing early disturbs nobody, thanks to PreVote.
 	r.standAt = r.ticks + 1 + r.cfg.Rand.IntN(electionSpread/2)
 	if len(r.peers) == 0 {
@@ -136,8 +139,10 @@ func (r *Replica) drain() {
 		}
 		r.committed = max(r.committed, ready.GetCommit())
 		for _, read := range ready.ReadStates {
-			if r.readIndex == 0 && binary.LittleEndian.Uint64(read.RequestCtx) == r.life {
-				r.readIndex = read.Index
+			nonce := binary.LittleEndian.Uint64(read.RequestCtx)
+			if done := r.reads[nonce]; done != nil {
+				delete(r.reads, nonce)
+				done(read.Index)
 			}
 		}
 		r.node.Advance(ready)
@@ -161,6 +166,7 @@ func (r *Replica) noteLeader(ready raft.Ready) {
 	}
 	if status.Lead != r.leader || term != r.log.Header().Term {
 		r.leader = status.Lead
+		clear(r.reads)
 		r.feed.SetLeader(uint32(r.leader), term)
 		if r.leader != raft.None {
 			r.cfg.Disk.Log.Info("leader known", "leader", r.cfg.Voters[r.leader-1], "term", term)
@@ -197,6 +203,17 @@ func (r *Replica) forgetProgress(p *peer) {
 	}
 }
 
+// ReadIndex asks for the leader's commit position, confirmed by a majority after
+// this call. done runs on the loop, or never.
+func (r *Replica) ReadIndex(done func(index uint64)) {
+	if r.node == nil || r.leader == raft.None {
+		return
+	}
+	nonce := r.nonce()
+	r.reads[nonce] = done
+	r.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, nonce))
+}
+
 // catchUp starts serving once the replica has applied everything that was
 // committed before its start, and so all that an earlier life reported.
 func (r *Replica) catchUp() {
@@ -205,7 +222,7 @@ func (r *Replica) catchUp() {
 	}
 	if r.readIndex == 0 && r.leader != raft.None && r.ticks >= r.askAt {
 		r.askAt = r.ticks + readIndexRetry
-		r.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.life))
+		r.ReadIndex(func(index uint64) { r.readIndex = cmp.Or(r.readIndex, index) })
 		r.drain()
 	}
 	if r.err == nil && r.readIndex != 0 && r.applied >= r.readIndex && r.history != 0 {

@@ -79,7 +79,7 @@ func Open(cfg Config) (*Replica, error) {
 		return nil, fmt.Errorf("a store needs an odd number of replicas, not %d", len(cfg.Voters))
 	}
 	if cfg.LogKeep == 0 {
-		cfg.LogKeep = 10_000
+		cfg.LogKeep = 100_000 // minutes at peak, so that a short outage needs no transfer
 	}
 	if cfg.PageBytes == 0 {
 		cfg.PageBytes = 1 << 20

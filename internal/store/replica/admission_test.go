@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"larkmoor.example/picket/internal/wire"
+)
+
+type result struct {
+	revision uint64
+	err      error
+}
+
+func (s *script) write(command *wire.Command) *result {
+	command.Author = "script"
+	encoded, _ := command.MarshalVT()
+	r := new(result)
+	w, err := NewWrite(encoded, func(outcome *wire.Outcome, err error) { *r = result{outcome.GetPoint().GetRevision(), err} })
+	require.NoError(s.t, err)
+	s.Write(w)
+	return r
+}
+
+func TestUnstampedWritesGoInBatches(t *testing.T) {
+	s := newScript(t, 1)
+	s.settle()
+	batches := 0
+	for range 40 { // two seconds
+		before := s.applied
+		s.write(&wire.Command{})
+		s.tick(1)
+		if s.applied > before {
+			batches++
+		}
+		stamped := s.write(&wire.Command{Stamp: &wire.Point{}})
+		s.settle()
+		require.NotZero(t, stamped.revision, "stamped writes don't wait")
+	}
+	require.Equal(t, 8, batches)
+}
+
+func TestASmallWriteIsBehindOneBulkWriteAtMost(t *testing.T) {
+	s := newScript(t, 1)
+	s.settle()
+	var bulk []*result
+	for range 5 {
+		bulk = append(bulk, s.write(&wire.Command{Stamp: &wire.Point{}, Bulk: true}))
+		s.Settle()
+	}
+	small := s.write(&wire.Command{Stamp: &wire.Point{}})
+	s.settle()
+	require.Equal(t, bulk[0].revision+1, small.revision)
+	require.Equal(t, small.revision+4, bulk[4].revision)
+}
+
+func TestADeposedLeaderDoesNotAnswerWithAnothersEntry(t *testing.T) {
+	s := newScript(t, 3)
+	s.hearAll(0, nil)
+	s.lead()
+	lost := s.write(&wire.Command{Stamp: &wire.Point{}})
+	s.settle()
+	last := s.log.Last().Index
+	command, _ := (&wire.Command{Author: "another"}).MarshalVT()
+	data, _ := (&wire.LogEntry{Command: command}).MarshalVT()
+	s.deliver(1, raftFrom(1, raftpb.MsgApp, 2, &raftpb.Message{LogTerm: new(uint64(1)), Index: new(last - 1), Commit: &last,
+		Entries: []*raftpb.Entry{{Term: new(uint64(2)), Index: &last, Data: data}}}))
+	require.Equal(t, last, s.applied)
+	require.Equal(t, &result{err: ErrNotLeader}, lost)
+}
+
+// FuzzEnvelope: nothing but Raft's own messages, which Raft trusts, can stop a replica.
+func FuzzEnvelope(f *testing.F) {
+	for _, m := range []*wire.Envelope{
+		{Life: 2, Greeting: &wire.Greeting{Starting: true, WantsReply: true, Last: place(1, 1)}},
+		{TransferRequest: &wire.TransferRequest{Id: 1}}, {TransferPage: &wire.TransferPage{Id: 1}}, {Parting: 1}, {Receipt: 1},
+	} {
+		encoded, _ := m.MarshalVT()
+		f.Add(encoded, true)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte, joined bool) {
+		m := new(wire.Envelope)
+		if m.UnmarshalVT(encoded) != nil {
+			return
+		}
+		s := newScript(t, 3)
+		if s.hear(1, 0, nil); joined {
+			s.hear(2, 0, nil)
+		}
+		if m.Raft = nil; m.Greeting != nil {
+			m.Greeting.Echo = s.peers[1].challenge
+		}
+		s.deliver(2, m)
+		s.tick(2)
+	})
+}
