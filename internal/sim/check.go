@@ -47,6 +47,8 @@ func (w *world) checkHistory(n *node, batch *wire.Batch) {
 			w.violate("durability: revision %d was %+v, but at %s it is %+v", revision, known, n.name, shown)
 		case revision > l.through && shown != nil && shown.revision != 0:
 			w.violate("write %d took effect twice, at revisions %d and %d", shown.number, shown.revision, revision)
+		case revision > l.through && shown != nil && shown.rejected:
+			w.violate("write %d was rejected, and then took effect at revision %d", shown.number, revision)
 		case revision > l.through && shown != nil:
 			shown.revision = revision
 			l.append(revision, shown)
@@ -76,6 +78,13 @@ func (w *world) checkAcknowledgment(wr *write, at token.Point) {
 	wr.settled = true
 	w.model.acknowledged[wr.store] = max(w.model.acknowledged[wr.store], at.Revision)
 	w.counts.Acknowledged++
+}
+
+func (w *world) checkRejection(wr *write) {
+	if wr.revision != 0 {
+		w.violate("write %d took effect at revision %d, and then was rejected", wr.number, wr.revision)
+	}
+	wr.settled, wr.rejected = true, true
 }
 
 // checkClock is called when a fence succeeds. A majority of each store includes a true clock.

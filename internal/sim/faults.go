@@ -211,7 +211,8 @@ func (w *world) jumpClock() {
 	if n := w.anyNode(); n.index < w.voters[n.store]/2 && w.chance(0.7) {
 		p = &n.process
 	}
-	p.clockError = pick[time.Duration](w.rand, -1, 1) * w.about(pick(w.rand, 200*time.Millisecond, 200*time.Millisecond, time.Hour))
+	size := w.about(pick(w.rand, 200*time.Millisecond, 200*time.Millisecond, time.Hour))
+	p.clockError = pick(w.rand, size, -size)
 	w.say("%s: clock off by %v", p.name, p.clockError)
 	w.after(w.about(2*time.Second), func() { p.clockError = 0 })
 }

@@ -41,7 +41,8 @@ type write struct {
 	// after is the last revision of each store acknowledged before it was sent.
 	after    [2]uint64
 	revision uint64 // once seen in a history
-	settled  bool   // acknowledged or rejected
+	rejected bool
+	settled  bool // acknowledged or rejected
 }
 
 type edge struct {
@@ -158,7 +159,7 @@ func (g *gateway) offerWrite(wr *write, encoded []byte, pause time.Duration) {
 	}, func(outcome *wire.Outcome, err error) {
 		switch {
 		case connect.CodeOf(err) == connect.CodeNotFound:
-			wr.settled = true
+			w.checkRejection(wr)
 		case err != nil:
 			retry()
 		default:

@@ -103,7 +103,7 @@ func (s *server) run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("lock %s (is %s running already?): %w", s.cfg.Dir, s.cfg.Name, err)
 	}
-	defer lock.Close() //nolint:errcheck // the file is empty
+	defer lock.Close()
 	for _, name := range s.cfg.Voters {
 		peer := s.cfg.Dial(name)
 		defer peer.Close()

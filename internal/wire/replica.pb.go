@@ -695,10 +695,14 @@ func (x *StateHeader) GetMarks() []*StateHeader_Mark {
 
 // What is remembered under a request id.
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fingerprint   []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Result        []byte                 `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Revision    uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Result      []byte                 `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	// Set instead of a revision if the command was rejected: a Connect code.
+	Code          uint32 `protobuf:"varint,4,opt,name=code,proto3" json:"code,omitempty"`
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Message       string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +756,27 @@ func (x *Receipt) GetResult() []byte {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *Receipt) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Receipt) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Receipt) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
 }
 
 type StateHeader_Mark struct {
@@ -869,11 +894,14 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x05marks\x18\x04 \x03(\v2\x1d.picket.wire.StateHeader.MarkR\x05marks\x1a9\n" +
 	"\x04Mark\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"_\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xa5\x01\n" +
 	"\aReceipt\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
-	"\x06result\x18\x03 \x01(\fR\x06resultB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
+	"\x06result\x18\x03 \x01(\fR\x06result\x12\x12\n" +
+	"\x04code\x18\x04 \x01(\rR\x04code\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x18\n" +
+	"\amessage\x18\x06 \x01(\tR\amessageB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
 
 var (
 	file_picket_wire_replica_proto_rawDescOnce sync.Once

@@ -80,7 +80,8 @@ func (x *Point) GetRevision() uint64 {
 // One write, as a gateway proposes it.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Repeats within an hour get the first outcome, revision included.
+	// Repeats within an hour get the first outcome, revision included, or the
+	// first rejection, unless that was an unavailable.
 	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A digest of the client's request. A repeat with another is invalid_argument.
 	Fingerprint []byte `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`

@@ -75,7 +75,7 @@ func (r *Replica) tickConsensus() {
 		r.postponeElection()
 		return
 	}
-	r.node.TickQuiesced() //nolint:staticcheck // it runs out the old leader's lease, and does nothing else
+	r.node.TickQuiesced() // runs out the old leader's lease, and does nothing else
 	if r.ticks < r.standAt {
 		return
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -98,6 +99,14 @@ func (s *State) command(machine Machine, batch *pebble.Batch, entry *wire.LogEnt
 	if effect, found, err := s.repeat(&command); found || err != nil {
 		return effect, err
 	}
+	effect, err := s.execute(machine, batch, &command, entry.Time)
+	if err != nil {
+		return effect, err
+	}
+	return effect, s.remember(batch, &command, effect)
+}
+
+func (s *State) execute(machine Machine, batch *pebble.Batch, command *wire.Command, wall int64) (Effect, error) {
 	position := s.header.Position
 	if theirs, ours := command.Stamp.GetHistory(), position.HighestStamp.GetHistory(); theirs != 0 && ours != 0 && theirs != ours {
 		return Effect{Rejection: refusal.New(connect.CodeFailedPrecondition, refusal.Conflict,
@@ -123,13 +132,23 @@ func (s *State) command(machine Machine, batch *pebble.Batch, entry *wire.LogEnt
 	} else if command.Stamp.History != 0 && command.Stamp.Revision >= position.HighestStamp.GetRevision() {
 		position.HighestStamp = command.Stamp
 	}
-	change := &wire.Change{Revision: revision, Stamp: command.Stamp, Ops: tx.ops, Time: entry.Time, Author: command.Author}
-	err := errors.Join(tx.writeTo(batch), encode(batch, historyKey(revision), change))
-	if command.RequestId != "" {
-		receipt := &wire.Receipt{Fingerprint: command.Fingerprint, Revision: revision, Result: result}
-		err = errors.Join(err, encode(batch, receiptKey(s.header.AgeMs/receiptPeriod, command.RequestId), receipt))
+	change := &wire.Change{Revision: revision, Stamp: command.Stamp, Ops: tx.ops, Time: wall, Author: command.Author}
+	return Effect{Change: change, Outcome: s.outcome(revision, result)}, errors.Join(tx.writeTo(batch), encode(batch, historyKey(revision), change))
+}
+
+// remember keeps the answer for repeats. That goes for rejections too, or an
+// attempt that was held up could take effect after its writer was told no.
+// Only an unavailable, which says to try again, is forgotten.
+func (s *State) remember(batch *pebble.Batch, command *wire.Command, effect Effect) error {
+	receipt := &wire.Receipt{Fingerprint: command.Fingerprint, Revision: effect.Outcome.GetPoint().GetRevision(), Result: effect.Outcome.GetResult()}
+	if err := effect.Rejection; err != nil {
+		receipt.Code, receipt.Reason = uint32(connect.CodeOf(err)), string(refusal.ReasonOf(err))
+		receipt.Message = strings.ToValidUTF8(refusal.Message(err), "\uFFFD")
 	}
-	return Effect{Change: change, Outcome: s.outcome(revision, result)}, err
+	if command.RequestId == "" || connect.Code(receipt.Code) == connect.CodeUnavailable {
+		return nil
+	}
+	return encode(batch, receiptKey(s.header.AgeMs/receiptPeriod, command.RequestId), receipt)
 }
 
 // repeat answers a command whose request id has been served.
@@ -145,10 +164,12 @@ func (s *State) repeat(command *wire.Command) (effect Effect, found bool, err er
 	}
 	switch {
 	case !found:
-	case bytes.Equal(receipt.Fingerprint, command.Fingerprint):
-		effect.Outcome = s.outcome(receipt.Revision, receipt.Result)
-	default:
+	case !bytes.Equal(receipt.Fingerprint, command.Fingerprint):
 		effect.Rejection = refusal.Invalid("request_id %q was already used for a different request", command.RequestId)
+	case receipt.Code != 0:
+		effect.Rejection = refusal.New(connect.Code(receipt.Code), refusal.Reason(receipt.Reason), "%s", receipt.Message)
+	default:
+		effect.Outcome = s.outcome(receipt.Revision, receipt.Result)
 	}
 	return effect, found, err
 }

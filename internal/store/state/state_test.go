@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -138,6 +139,20 @@ func TestRequestIDsLastAnHourWhateverClocksSay(t *testing.T) {
 		pairs, _, err := f.view().Raw([]byte{spaceReceipts}, 1)
 		require.NoError(t, err)
 		require.Empty(t, pairs, "receipts don't pile up")
+	}
+}
+
+func TestARejectedRequestStaysRejected(t *testing.T) {
+	for code, stays := range map[connect.Code]bool{connect.CodeFailedPrecondition: true, connect.CodeNotFound: true, connect.CodeUnavailable: false} {
+		f, command := newFixture(t), &wire.Command{RequestId: "r", Body: []byte("key")}
+		rejection := refusal.New(code, refusal.Conflict, "not now")
+		f.apply(machineFunc(func(Txn, []byte) ([]byte, error) { return nil, rejection }), &wire.LogEntry{}, command)
+		again := f.apply(setKey, &wire.LogEntry{}, command)
+		require.Equal(t, stays, again.Change == nil)
+		if stays {
+			require.EqualError(t, again.Rejection, rejection.Error())
+			require.Equal(t, refusal.Conflict, refusal.ReasonOf(again.Rejection))
+		}
 	}
 }
 
