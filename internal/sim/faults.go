@@ -196,7 +196,9 @@ func (w *world) forget() {
 	if leader == nil || stale == leader || stale == forgetful {
 		return
 	}
-	forgetful.copyDisk()
+	if forgetful.backup == nil || w.chance(0.5) {
+		forgetful.copyDisk()
+	}
 	w.cut([]*process{&leader.process}, []*process{&stale.process}, 3*time.Second)
 	w.after(w.about(500*time.Millisecond), func() {
 		if !w.calm {

@@ -54,6 +54,7 @@ type edge struct {
 type versionChange struct {
 	doc             string
 	retract, expire bool
+	timid           bool     // the put is rejected if the document is retracted
 	chunks          []uint32 // to retract; none: all
 	expires         *int64
 }
@@ -74,7 +75,8 @@ func (w *world) startWorkload() {
 func (w *world) drawWrite(s token.Store) *write {
 	r := w.rand
 	if s == token.Versions {
-		change := &versionChange{doc: pick(r, documents...), retract: w.chance(0.2), expire: w.chance(0.2), chunks: pick(r, nil, []uint32{1})}
+		change := &versionChange{doc: pick(r, documents...), retract: w.chance(0.2), expire: w.chance(0.2),
+			timid: w.chance(0.5), chunks: pick(r, nil, []uint32{1})}
 		if w.chance(0.4) {
 			change.expires = new(w.trueTime() + w.about(time.Second).Microseconds())
 		}
@@ -113,7 +115,7 @@ func (wr *write) body() ([]byte, error) {
 	case v.expire:
 		command.Expire = &wire.VersionCommand_Expire{Ids: []string{v.doc}, Expires: v.expires}
 	default:
-		command.Puts = []*wire.VersionCommand_Put{{Id: v.doc, Reinstate: true, NeverExpires: v.expires == nil,
+		command.Puts = []*wire.VersionCommand_Put{{Id: v.doc, Reinstate: !v.timid, NeverExpires: v.expires == nil,
 			Version: &wire.Version{Content: uint64(wr.number), Chunks: chunks, Expires: v.expires}}}
 	}
 	return command.MarshalVT()
@@ -158,7 +160,7 @@ func (g *gateway) offerWrite(wr *write, encoded []byte, pause time.Duration) {
 		to.settleSoon()
 	}, func(outcome *wire.Outcome, err error) {
 		switch {
-		case connect.CodeOf(err) == connect.CodeNotFound:
+		case connect.CodeOf(err) == connect.CodeNotFound || connect.CodeOf(err) == connect.CodeFailedPrecondition:
 			w.checkRejection(wr)
 		case err != nil:
 			retry()
