@@ -12,10 +12,9 @@ const (
 	windowBlocks = kernel.PickBlocks
 	// firstBlocks is that for a walk's first window, which sets the bar that decides what else to scan.
 	firstBlocks = 32
+	// batchBlocks is how many blocks' sums are kept for a second look.
+	batchBlocks = 16384
 )
-
-// batchBlocks is how many blocks' sums are kept for a second look.
-var batchBlocks = 16384
 
 // batch is some blocks of signs, their sums, and which of their rows may still be picked.
 //

@@ -100,7 +100,7 @@ func atLeast(x, least float32) float32 {
 
 // rarity sets how far a search reaches: a shell is skipped if, were all visible rows like its own, they would
 // be expected to hold less than this share of the result. Most skipped shells are far below that.
-var rarity = 0.25
+const rarity = 0.25
 
 // reachFor returns the cosine that rarity*k of so many independent residuals would exceed.
 func reachFor(k, visible int) float32 {

@@ -12,9 +12,8 @@ const (
 	// minCellsRows is the size from which a segment has cells. Below it, row order is always quick.
 	minCellsRows = 1 << 20
 	minCellRows  = 512
+	maxCells     = 4096
 )
-
-var maxCells = 4096
 
 func cellsFor(rows int) int {
 	most := maxCells

@@ -107,7 +107,7 @@ func widen(code *kernel.Code) (v Vector) {
 	return v
 }
 
-var (
+const (
 	samplePerCell = 96
 	growRounds    = 8
 	settleRounds  = 4

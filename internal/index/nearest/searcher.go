@@ -35,7 +35,7 @@ const (
 	// scoreRows is how many codes are fetched from memory together.
 	scoreRows = 128
 	// yieldCost is how long a search runs before it lets other goroutines.
-	yieldCost = 250_000
+	yieldCost = 400_000
 )
 
 // NewSearcher returns a searcher for one goroutine.

@@ -4,7 +4,7 @@ import "slices"
 
 // grainRows is how many rows share a bit of a sketch: few enough to tell short runs apart, and enough that
 // the bits of a large segment stay in cache.
-const grainRows = 16
+const grainRows = 32
 
 // sketch has a bit set for each grain of rows that a filter's runs touch.
 type sketch []uint64
@@ -18,12 +18,13 @@ func (s *sketch) set(runs []Run, rows int) {
 			continue
 		}
 		first, last := run.Start/grainRows, (run.End-1)/grainRows
-		mask := ^uint64(0) << (first % 64)
-		for w := first / 64; w < last/64; w++ {
-			words[w] |= mask
-			mask = ^uint64(0)
+		from, upTo := ^uint64(0)<<(first%64), ^uint64(0)>>(63-last%64)
+		apart := uint64((int64(first/64) - int64(last/64)) >> 63) // all ones if they are in different words
+		words[first/64] |= from & (upTo | apart)
+		words[last/64] |= upTo & apart
+		for w := first/64 + 1; w < last/64; w++ {
+			words[w] = ^uint64(0)
 		}
-		words[last/64] |= mask & (^uint64(0) >> (63 - last%64))
 	}
 	*s = words
 }

@@ -17,6 +17,8 @@ type walk struct {
 	tables            []tableRun // of the window being filled
 	k, topicRows      int
 	topicShare        float32
+	stride            int16
+	touched           float32
 	blockCost         int
 	band              []uint32
 	ahead             []uint32
@@ -40,7 +42,7 @@ func (w *walk) aim(cs *cells, q *query) {
 	w.cells, w.products = cs, slices.Grow(w.products[:0], len(cs.panels))[:len(cs.panels)]
 	w.factor.Set(&code)
 	w.next = kernel.Multiply(cs.panels, &w.factor, w.products)
-	w.best = float32(w.next) / productScale
+	w.best, w.band, w.stride = float32(w.next)/productScale, w.band[:0], bandWidth/2
 }
 
 // along returns about the cosine between the query and a cell's direction.
@@ -100,9 +102,29 @@ func (w *walk) step(bar float32) ([]uint32, bool) {
 	if w.over(w.next, bar) {
 		return nil, false
 	}
-	w.band = kernel.Between(w.products, w.next-bandWidth, w.next, w.band[:0])
-	w.next -= bandWidth
+	// The gap between the query's topic and all others is crossed in growing strides.
+	if w.stride = min(2*w.stride, 4*bandWidth); len(w.band) > 0 {
+		w.stride = bandWidth
+	}
+	w.band = kernel.Between(w.products, w.next-w.stride, w.next, w.band[:0])
+	w.next -= w.stride
+	w.touch()
 	return w.band, true
+}
+
+// touch loads the band's descriptions in tight loops, so that their cache misses overlap.
+func (w *walk) touch() {
+	cs := w.cells
+	w.ahead = w.ahead[:0]
+	for _, index := range w.band {
+		w.ahead = append(w.ahead, cs.list[index].shell)
+	}
+	var sum float32
+	for _, shell := range w.ahead {
+		last := uint32(len(cs.shells) - 1)
+		sum += cs.shells[min(shell, last)].Lo.A + cs.shells[min(shell+4, last)].Lo.A + cs.shells[min(shell+7, last)].Lo.A
+	}
+	w.touched = sum
 }
 
 // blocksAhead estimates, from a sample of the cells, how many blocks the rest of the walk would scan at this bar.
@@ -137,6 +159,9 @@ func (s *Searcher) walkCells(budget int) bool {
 		band, more := w.step(s.top.bar)
 		if !more {
 			return true
+		}
+		if len(band) == 0 {
+			s.scanWindow() // what lies beyond a gap is judged against a bar that is up to date
 		}
 		for _, index := range band {
 			if w.promising(&w.cells.list[index].span, w.along(index), s.top.bar) {
