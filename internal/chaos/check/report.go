@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -92,7 +93,7 @@ func (r *Report) count(e *history.Event) {
 		r.faultsRun[name]++
 	case e.Kind != history.Search && e.Kind != history.Get && !e.Kind.IsWrite(), e.ReadBack, e.Replay:
 	case !e.Known():
-		r.refusedQueries[e.Reason]++
+		r.refusedQueries[cmp.Or(e.Reason, e.Code.String())]++
 	case e.Kind == history.Search:
 		r.searches++
 	case e.Kind == history.Get:
