@@ -10,8 +10,10 @@ RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 build:
 	go build -o bin/picket ./cmd/picket
 
+# The tests of whole clusters come last, with the processors to themselves.
 test:
-	go test -timeout 60m ./...
+	go test -timeout 60m $$(go list ./... | grep -v '/e2e$$')
+	go test -timeout 60m ./e2e
 
 demo: build
 	bin/picket demo

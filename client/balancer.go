@@ -93,6 +93,8 @@ func (b *balancer) Do(req *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	req.Header["Authorization"] = b.authorization
+	// Never sent. It lets net/http repeat a call whose idle connection had just been closed.
+	req.Header["Idempotency-Key"] = nil
 	return newCall(b, b.policyOf(req.URL.Path), req, body).run()
 }
 

@@ -90,3 +90,27 @@ func (a *admission) leave() {
 	a.lane.bytes.Add(-a.read)
 	a.lane.calls.Add(-1)
 }
+
+// wideSearches bounds the results that large searches are gathering, since the
+// lane counts a search for 1,000 like one for ten. A queue of them would keep
+// the fence's replies off the processor, and overload would pass for a lost majority.
+type wideSearches struct{ results atomic.Int64 }
+
+// narrowLimit is the largest limit that the lane alone bounds well enough.
+const narrowLimit = 20
+
+var maxWideResults = int64(8000 * runtime.GOMAXPROCS(0))
+
+// admit must be followed by leave, even if it refuses.
+func (w *wideSearches) admit(limit int) error {
+	if limit > narrowLimit && w.results.Add(int64(limit)) > maxWideResults {
+		return refusal.New(connect.CodeResourceExhausted, refusal.Overload, "this gateway has too many large searches under way; nothing was done")
+	}
+	return nil
+}
+
+func (w *wideSearches) leave(limit int) {
+	if limit > narrowLimit {
+		w.results.Add(-int64(limit))
+	}
+}

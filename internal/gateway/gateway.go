@@ -49,6 +49,7 @@ type gateway struct {
 	metrics  *metrics
 	placed   atomic.Pointer[placed]
 	health   atomic.Pointer[wire.NodeStatus]
+	wide     wideSearches
 }
 
 // Run serves until ctx ends, and then finishes the requests under way.

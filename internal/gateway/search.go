@@ -52,6 +52,10 @@ func (g *gateway) Search(ctx context.Context, req *picketv1.SearchRequest) (*pic
 	if err := s.prepare(ctx, req); err != nil {
 		return nil, err
 	}
+	defer g.wide.leave(s.limit)
+	if err := g.wide.admit(s.limit); err != nil {
+		return nil, err
+	}
 	fence := g.beginFence()
 	err := s.askEarly(ctx) // while the fence is on its way
 	if err != nil {

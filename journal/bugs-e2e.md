@@ -1,0 +1,20 @@
+# Bugs found by the tests against real processes
+
+- **A reset connection looked like a cancelled call.** `TestEveryNodeIsKilledUnderLoad` got `canceled` from a call that
+  nobody had cancelled: Connect gives that code to a connection reset. A caller would not have repeated such a write. The
+  client now says `unavailable`. Regression test: `TestAResetConnectionIsUnavailable`.
+- **Overload passed for a lost majority.** With 2,000 callers asking for 1,000 results each, on two cores shared with other
+  work, `TestOverloadIsShedAndRevocationsGetThrough` failed 5 runs of 5 with "no majority of the store answered". It passed
+  on 32 cores. The gateway admitted 512 reads whatever their size, and we infer that the fence's replies waited behind them
+  for the processor. Large searches now share a budget of results. After that, 5 runs of 7 passed on the same two cores (load
+  average near 90), and 10 of 10 with the test given priority over the other work.
+  - One of the two failures was a refusal for clock uncertainty (928 ms, from slow round trips). It is not fixed: a gateway
+    that is starved of the processor can still refuse that way.
+  - The other was a connection closed under a call, with the gateway alive. The likely cause is its 10 s limit on a
+    connection that has sent no request. The client now lets `net/http` repeat such a call. This was not reproduced alone.
+
+## Tests that were wrong
+
+- `TestCatchingUpFromBehindCompaction` first cut a gateway off for longer than history is kept, and it caught up without
+  reloading: replicas also serve their last 20,000 changes from memory. The test now restarts those replicas, and checks in
+  the logs that each node really loaded a whole state.
