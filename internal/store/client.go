@@ -29,6 +29,7 @@ type Client struct {
 	term    uint64
 	moved   chan struct{} // closed and replaced when a new term's leader is learned of
 	askedAt time.Time
+	doubted bool // the leader has failed a write
 }
 
 // NewClient returns a client of the named replicas. dial returns a new connection each time.
@@ -81,7 +82,11 @@ func (c *Client) learn(resp *wire.PollResponse) {
 	} else if resp.Point.GetRevision() > c.newest.GetRevision() {
 		c.newest = resp.Point
 	}
-	if resp.Term > c.term && resp.Leader > 0 && int(resp.Leader) <= len(c.quick) {
+	if resp.Leader == 0 || int(resp.Leader) > len(c.quick) {
+		return
+	}
+	doubted := c.doubted
+	if c.doubted = false; resp.Term > c.term || doubted && resp.Term < c.term {
 		c.leader, c.term = int(resp.Leader)-1, resp.Term
 		close(c.moved)
 		c.moved = make(chan struct{})

@@ -81,12 +81,11 @@ func (c *Client) knownLeader() (leader int, term uint64, moved <-chan struct{}) 
 	return c.leader, c.term, c.moved
 }
 
-// doubt forgets a leader that has failed, so that the next one needn't be of a higher term.
+// doubt lets the next poll name another leader even in a lower term, as after
+// all of a store's disks have been put back.
 func (c *Client) doubt(term uint64) {
 	c.mu.Lock()
-	if c.term == term {
-		c.term = 0
-	}
+	c.doubted = c.doubted || c.term == term
 	c.mu.Unlock()
 	c.askWhoLeads()
 }

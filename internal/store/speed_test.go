@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,7 +41,7 @@ func (w *waits) report(b *testing.B, prefix string) {
 // openLoop calls do on a schedule, whether or not earlier calls have ended, until stop says so.
 func openLoop(perSecond int, stop func(elapsed time.Duration) bool, do func(i int, due time.Time)) {
 	var calls sync.WaitGroup
-	for i, began := 0, time.Now(); !stop(time.Since(began)); i++ {
+	for i, began := 0, time.Now(); i == 0 || !stop(time.Since(began)); i++ {
 		due := began.Add(time.Duration(i) * time.Second / time.Duration(perSecond))
 		time.Sleep(time.Until(due))
 		calls.Go(func() { do(i, due) })
@@ -96,6 +97,39 @@ func BenchmarkLoad(b *testing.B) {
 	require.GreaterOrEqual(b, keys, b.N*perCommand)
 	b.ReportMetric(time.Since(began).Seconds(), "scan-s")
 	require.NoError(b, g.stop(0))
+	b.ReportMetric(float64(dirSize(b, g.member(0).dir))/1e6, "disk-MB")
+}
+
+// BenchmarkTransfer times the repair of an empty replica, with writes going on.
+// Each of the b.N commands adds 8 MB to the state, half of it history.
+func BenchmarkTransfer(b *testing.B) {
+	g, random := startGroup(b, 3, 2), rand.NewChaCha8([32]byte{})
+	g.wipe(0)
+	for n := range b.N {
+		ops := make([]*wire.Op, 4000)
+		for i := range ops {
+			ops[i] = &wire.Op{Key: record.Control.Key(fmt.Sprintf("%06d/%d", n, i)), Value: make([]byte, 1000)}
+			_, _ = random.Read(ops[i].Value) // it never fails
+		}
+		g.write(ops...)
+	}
+	at, began := g.write(), time.Now()
+	g.start(0)
+	var repaired atomic.Bool
+	small := make(chan *waits)
+	go func() { small <- g.smallWrites(100, func(time.Duration) bool { return repaired.Load() }) }()
+	var heap uint64
+	for ; !g.status(0).Ready; time.Sleep(100 * time.Millisecond) {
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(live)
+		heap = max(heap, live[0].Value.Uint64())
+	}
+	b.ReportMetric(time.Since(began).Seconds(), "transfer-s")
+	repaired.Store(true)
+	(<-small).report(b, "small-")
+	require.GreaterOrEqual(b, g.status(0).Permissions, at.Revision)
+	require.NoError(b, g.stop(0))
+	b.ReportMetric(float64(heap)/1e6, "three-heaps-MB")
 	b.ReportMetric(float64(dirSize(b, g.member(0).dir))/1e6, "disk-MB")
 }
 

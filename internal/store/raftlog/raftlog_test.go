@@ -1,0 +1,82 @@
+package raftlog
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"larkmoor.example/picket/internal/store/disk"
+	"larkmoor.example/picket/internal/wire"
+)
+
+func open(fs vfs.FS) (*Log, error) {
+	return Open(disk.Disk{FS: fs, Dir: "/", Log: slog.New(slog.DiscardHandler)}, 3)
+}
+
+// TestPowerLossKeepsWhatWasSaved appends, overwrites and truncates at random.
+func TestPowerLossKeepsWhatWasSaved(t *testing.T) {
+	fs, r := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	l, err := open(fs)
+	require.NoError(t, err)
+	sizes, base := []int{0}, 0 // by index
+	for term := uint64(1); term < 100; term++ {
+		base += r.IntN(len(sizes) - base)
+		require.NoError(t, l.Truncate(uint64(base)))
+		sizes = sizes[:base+1+r.IntN(len(sizes)-base)]
+		var entries []*raftpb.Entry
+		for range 1 + r.IntN(10) {
+			entries = append(entries, &raftpb.Entry{Term: new(term), Index: new(uint64(len(sizes))), Data: make([]byte, r.IntN(100))})
+			sizes = append(sizes, len(entries[len(entries)-1].Data))
+		}
+		require.NoError(t, l.Save(&raftpb.HardState{Term: new(term), Vote: new(term % 3), Commit: new(uint64(base))}, entries))
+		if r.IntN(2) == 0 {
+			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+			require.NoError(t, l.Close())
+			l, err = open(fs)
+			require.NoError(t, err)
+		}
+		total := 0
+		for _, entry := range l.span(uint64(base)+1, l.Last().Index) {
+			require.Len(t, entry.Data, sizes[entry.GetIndex()])
+			total += len(entry.Data)
+		}
+		require.Equal(t, []uint64{term, uint64(len(sizes) - 1), term % 3, uint64(total)}, []uint64{l.Last().Term, l.Last().Index, l.Header().Vote, uint64(l.Bytes())})
+	}
+	require.NoError(t, l.Close())
+}
+
+// stored returns a disk whose log database holds these records.
+func stored(t *testing.T, header, entry []byte) vfs.FS {
+	fs := vfs.NewMem()
+	l, err := open(fs)
+	require.NoError(t, err)
+	require.NoError(t, l.db.Set(headerKey, header, pebble.Sync))
+	require.NoError(t, l.db.Set(entryKey(1), entry, pebble.Sync))
+	require.NoError(t, l.Close())
+	return fs
+}
+
+func TestANewerFormatIsNotTakenForDamage(t *testing.T) {
+	header, _ := (&wire.LogHeader{Format: format + 1}).MarshalVT()
+	_, err := open(stored(t, header, nil))
+	require.ErrorContains(t, err, "run a newer release")
+	require.False(t, disk.IsDamage(err))
+}
+
+func FuzzOpen(f *testing.F) {
+	header, _ := (&wire.LogHeader{Format: format, Commit: 5, Base: &wire.LogPlace{Term: 1, Index: 4}}).MarshalVT()
+	entry, _ := proto.Marshal(&raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(5))})
+	f.Add(header, entry)
+	f.Fuzz(func(t *testing.T, header, entry []byte) {
+		if l, err := open(stored(t, header, entry)); err == nil {
+			require.Equal(t, l.Base().GetIndex()+1, l.Last().Index)
+			require.NoError(t, l.Close())
+		}
+	})
+}

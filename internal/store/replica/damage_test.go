@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/store/disk"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// FuzzDamagedFile: whatever happens to one file, a replica either calls it
+// damage or finds a state that it once had, as an older disk would hold.
+func FuzzDamagedFile(f *testing.F) {
+	s := newScript(f, 1)
+	s.settle()
+	for i := range 40 {
+		s.write(&wire.Command{Stamp: &wire.Point{}, RequestId: fmt.Sprint(i)})
+		if s.settle(); i%15 == 0 {
+			require.NoError(f, s.Flush())
+			s.startOn(s.synced())
+			s.settle()
+		}
+	}
+	whole, r := s.synced(), rand.New(rand.NewPCG(1, 1))
+	changes, err := s.Changes(&wire.FollowRequest{After: &wire.Point{History: s.history}, Audit: true})
+	require.NoError(f, err)
+	for range 300 {
+		f.Add(r.Uint32(), r.Uint32(), byte(r.IntN(8)))
+	}
+	f.Fuzz(func(t *testing.T, file, offset uint32, flip byte) {
+		fs := whole.CrashClone(vfs.CrashCloneCfg{})
+		damageFile(t, fs, file, offset, flip)
+		found, err := reopen(t, fs)
+		require.True(t, err == nil || disk.IsDamage(err), "%v", err)
+		for i := 0; err == nil && i < len(found); i++ {
+			require.Equal(t, changes.Changes[i].String(), found[i].String())
+		}
+	})
+}
+
+// damageFile flips some bits of a file, or cuts it short (flip 0), or removes it (flip 1).
+func damageFile(t *testing.T, fs vfs.FS, file, offset uint32, flip byte) {
+	var paths []string
+	for _, dir := range []string{"/d/log", "/d/state-0"} {
+		names, err := fs.List(dir)
+		require.NoError(t, err)
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			paths = append(paths, fs.PathJoin(dir, name))
+		}
+	}
+	path := paths[int(file)%len(paths)]
+	t.Log(path)
+	in, err := fs.Open(path)
+	require.NoError(t, err)
+	data, err := io.ReadAll(in)
+	require.NoError(t, err)
+	if flip == 1 || len(data) == 0 {
+		require.NoError(t, fs.Remove(path))
+		return
+	}
+	at := int(offset) % len(data)
+	if data[at] ^= flip; flip == 0 {
+		data = data[:at]
+	}
+	out, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = out.Write(data)
+	require.NoError(t, err)
+}
+
+// reopen returns the history that a replica finds on a disk.
+func reopen(t *testing.T, fs vfs.FS) ([]*wire.Change, error) {
+	r, err := Open(Config{Voters: []string{"a", "b", "c"}, Machine: nothing{}, Host: &script{t: t}, Rand: rand.New(rand.NewPCG(2, 2)),
+		Disk: disk.Disk{FS: fs, Dir: "/d", Log: slog.New(slog.DiscardHandler), OnFault: func(error) {}}})
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	view, err := r.state.Load().View()
+	if err != nil {
+		return nil, err
+	}
+	batch, err := view.Changes(&wire.Point{History: r.history}, math.MaxInt)
+	return batch.GetChanges(), err
+}
