@@ -113,7 +113,7 @@ func testRetractions(t *testing.T, s session) {
 
 	require.NoError(t, chunks(new(uint64(1)), 1))
 	require.NoError(t, chunks(new(uint64(1)), 1))
-	require.Equal(t, []string{"a", "c", "d"}, s.texts("rita"))
+	require.Equal(t, []string{"a", "c", "d"}, s.texts("rita", tokens...))
 	kept := s.get("rita", "r1").GetDocument().GetChunks()
 	require.Len(t, kept, 3)
 	require.Equal(t, []string{"a", "", "c"}, []string{kept[0].GetText(), kept[1].GetText(), kept[2].GetText()})
@@ -149,11 +149,12 @@ func testExpiry(t *testing.T, s session) {
 	past, future := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
 	s.sees("eve", "e1", false, s.share("eve", with(doc("e1", "text"), func(d *pb.Document) { d.ExpiresAt = timestamppb.New(past) }))...)
 	s.sees("eve", "e1", false, s.put(doc("e1", "the previous expiry stays")))
-	s.sees("eve", "e1", true, s.expire(future, "e1"))
+	revived := s.expire(future, "e1")
+	s.sees("eve", "e1", true, revived)
 	require.WithinDuration(t, future, s.get("eve", "e1").GetDocument().GetExpiresAt().AsTime(), time.Millisecond)
 	_, err := s.SetExpiry(s.ctx(), &pb.SetExpiryRequest{DocumentIds: []string{"e1", "e-never"}, ExpiresAt: timestamppb.New(past)})
 	refused(t, err, connect.CodeNotFound, "e-never")
-	s.sees("eve", "e1", true)
+	s.sees("eve", "e1", true, revived)
 	for _, long := range []time.Time{time.Unix(0, 0), time.Date(1, 1, 1, 0, 0, 0, 0, time.UTC)} {
 		s.sees("eve", "e1", false, s.expire(long, "e1"))
 	}

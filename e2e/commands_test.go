@@ -208,6 +208,7 @@ func testCommands(t *testing.T, config *cluster.Config) {
 	picket(t, in("grant", "doc:farm", "viewer", "user:ana")...)
 	granted := strings.Fields(picket(t, in("grant", "doc:home", "viewer", "user:ana")...))
 	require.Len(t, search("--wait-for-index", "--at-least", put, "--at-least", granted[len(granted)-1]), 3)
+	picket(t, in("status", "--wait", "60s")...)
 	require.Equal(t, []string{unruly}, search("--limit", "1"))
 	require.Equal(t, []string{unruly}, search("--filter", "kind=a=b"))
 	table := picket(t, in("search", "--user", "ana", "flood")...)

@@ -59,16 +59,17 @@ const (
 )
 
 // record starts two readers on each client.
-func record(s session, clients ...*client.Client) *history {
+func record(c *clustertest.Cluster, s session, clients ...*client.Client) *history {
 	h := &history{session: s}
 	h.sees(reader, constant, true, s.share(reader, doc(constant, "never changes"))...)
+	c.WaitReady() // every replica has it, so no answer may lack it
 	h.publish("public")
 	h.grant()
 	ctx, stop := context.WithCancel(s.t.Context())
 	h.stop = func() { stop(); h.readers.Wait() }
 	s.t.Cleanup(h.stop)
-	for _, c := range append(clients, clients...) {
-		h.readers.Go(func() { h.readUntil(ctx, c) })
+	for _, asker := range append(clients, clients...) {
+		h.readers.Go(func() { h.readUntil(ctx, asker) })
 	}
 	return h
 }

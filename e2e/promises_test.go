@@ -56,7 +56,7 @@ func requireIncludes(t *testing.T, snapshot, write *pb.DecodeTokenResponse) {
 // Promises 2 and 3, with one gateway hearing from each store late in turn.
 func TestPromiseOneSnapshotOfStoresThatAgree(t *testing.T) {
 	c, _ := start(t, clustertest.Options{Links: true})
-	h := record(open(t, c, 0), once(c, 0), once(c, 1))
+	h := record(c, open(t, c, 0), once(c, 0), once(c, 1))
 	for i := range 60 {
 		if i%3 < len(stores) {
 			c.Hold([]string{"gateway-1"}, c.Role(stores[i%3]))
@@ -131,6 +131,7 @@ func (s session) expire(at time.Time, ids ...string) string {
 func TestPromiseExpiry(t *testing.T) {
 	c, s := start(t, clustertest.Options{})
 	s.sees("ana", "d", true, s.share("ana", doc("d", "text"))...)
+	c.WaitReady()
 	skew := func(offset string, names ...string) {
 		for _, name := range names {
 			c.Stop(name)
@@ -197,6 +198,7 @@ func TestPromiseLateNeverWrong(t *testing.T) {
 	}
 	c.Heal()
 	clustertest.Eventually(t, "searches with no token find them", func() bool { return len(s.texts("ana")) == 10 })
+	c.WaitReady()
 
 	t.Log("a gateway that is cut off from a majority refuses, though the stores are well")
 	for _, store := range stores {

@@ -47,7 +47,7 @@ func TestANewVersionSurvivesACrashAndAWipedReplica(t *testing.T) {
 
 func TestEveryNodeIsKilledUnderLoad(t *testing.T) {
 	c, s := start(t, clustertest.Options{})
-	h := record(s, once(c, 0), once(c, 1))
+	h := record(c, s, once(c, 0), once(c, 1))
 	ctx, stop := context.WithCancel(t.Context())
 	var writers sync.WaitGroup
 	defer writers.Wait()
@@ -130,7 +130,7 @@ func TestDamagedFiles(t *testing.T) {
 // The readers' client may turn to the other gateway, but asks neither twice.
 func TestARollingRestartRefusesNoSearch(t *testing.T) {
 	c, s := start(t, clustertest.Options{})
-	h := record(s, c.Client(client.Config{RetryFor: -1}))
+	h := record(c, s, c.Client(client.Config{RetryFor: -1}))
 	for _, name := range c.All() {
 		c.Stop(name)
 		h.cycle()

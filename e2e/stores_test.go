@@ -85,7 +85,7 @@ func TestAnOlderDiskCannotUndoARevocation(t *testing.T) {
 func TestAPausedLeaderWakesAfterBeingDeposed(t *testing.T) {
 	forEachStore(t, clustertest.Options{Links: true}, func(t *testing.T, c *clustertest.Cluster, s session, store cluster.Role) {
 		s.sees("ana", "d", true, s.share("ana", doc("d", "text"))...)
-		h := record(open(t, c, 0), once(c, 0), once(c, 1))
+		h := record(c, open(t, c, 0), once(c, 0), once(c, 1))
 		old, others := c.Leader(store)
 		c.Pause(old)
 		c.Cut([]string{old}, others)
@@ -114,7 +114,7 @@ func TestAPausedLeaderWakesAfterBeingDeposed(t *testing.T) {
 
 func TestOneStoreLosesItsMajority(t *testing.T) {
 	forEachStore(t, clustertest.Options{}, func(t *testing.T, c *clustertest.Cluster, s session, store cluster.Role) {
-		h := record(s, once(c, 0), once(c, 1))
+		h := record(c, s, once(c, 0), once(c, 1))
 		lost := c.Role(store)[:2]
 		for _, fault := range [][2]func(...string){{c.Kill, c.Start}, {c.Pause, c.Resume}} {
 			// The last write to the lost store is the one that makes the other store's safe.

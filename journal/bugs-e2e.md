@@ -18,3 +18,8 @@
 - `TestCatchingUpFromBehindCompaction` first cut a gateway off for longer than history is kept, and it caught up without
   reloading: replicas also serve their last 20,000 changes from memory. The test now restarts those replicas, and checks in
   the logs that each node really loaded a whole state.
+- `TestAPI` failed once on two busy cores. It waited for a revived document with its token, and then expected a search
+  *without* a token to find it too. `wait_for_index` waits for one replica of each shard, and the next search may go to
+  another that is a moment behind, which promise 5 allows. Checks that something is *present* now bring the token or wait
+  for every replica first, and so does the demo. The checks that something is *absent* still don't bring the token of
+  the write that removed it.

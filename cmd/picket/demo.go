@@ -24,11 +24,11 @@ func demoCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		story := &demo.Demo{Program: os.Args[0], Dir: *dir, Out: cmd.OutOrStdout()}
+		story := &demo.Demo{Program: os.Args[0], Dir: *dir, Config: config, Out: cmd.OutOrStdout()}
 		return runNodes(cmd.Context(), config, story.Out, func() error {
 			err := story.Run(cmd.Context())
 			if err == nil && !*exit {
-				story.Next(config)
+				story.Next()
 			}
 			return err
 		}, !*exit)

@@ -87,6 +87,13 @@ func (c *Cluster) close() {
 			}
 		}
 	}
+	// With GOFLAGS=-race the nodes are built with the race detector too.
+	for _, name := range c.All() {
+		if _, report, found := strings.Cut(c.Log(name), "WARNING: DATA RACE"); found {
+			report, _, _ = strings.Cut(report, "=====")
+			c.t.Errorf("%s has a data race:%s", name, report)
+		}
+	}
 	if !c.t.Failed() {
 		return
 	}

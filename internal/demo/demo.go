@@ -60,6 +60,7 @@ func Prepare(dir string, basePort int) (*cluster.Config, error) {
 type Demo struct {
 	// Program and Dir are spelt as the user would type them.
 	Program, Dir string
+	Config       *cluster.Config
 	Out          io.Writer
 
 	client *client.Client
@@ -95,7 +96,8 @@ func (d *Demo) load(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprint(d.Out, report)
-	return nil
+	// Import waits for one replica of each shard, and the story's searches may go to any.
+	return cluster.WaitReady(ctx, d.Config)
 }
 
 func (d *Demo) showSearch(ctx context.Context) error {
@@ -157,8 +159,8 @@ func (d *Demo) search(ctx context.Context) ([]string, error) {
 }
 
 // Next prints what to try while the cluster stays up.
-func (d *Demo) Next(config *cluster.Config) {
-	url := config.ByRole(cluster.Gateway)[0].URL
+func (d *Demo) Next() {
+	url := d.Config.ByRole(cluster.Gateway)[0].URL
 	d.say("The cluster is still up. Ben underwrites, Cleo is a lawyer, and Eli is a contractor with one file.\nTry these in another terminal:",
 		d.command("search", "--user", "cleo", "--limit", "3", "flood exclusion"),
 		d.command("search", "--user", "eli", "flood exclusion"),
