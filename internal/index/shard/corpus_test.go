@@ -131,34 +131,47 @@ func (c *corpus) requests(kind larkmoor.Kind, n int, limit uint32) (reqs []*wire
 
 // recall compares searches with exact ones over the rows that the shard allows.
 func recall(s *Shard, reqs []*wire.ShardSearchRequest) float64 {
-	v, q := s.acquire(), newSearcher(s)
+	v := s.acquire()
 	defer v.release()
 	found, wanted := 0, 0
-	for _, req := range reqs {
-		var best []float32 // ascending
-		var vector [64]float32
-		score := func(key content.Key, chunk uint32) float32 {
-			s.source.Vector(key, chunk, &vector)
-			return dot(vector[:], req.Vector)
-		}
-		q.start(v, req)
-		for i := range v.parts {
-			q.part = &v.parts[i]
-			for row := range uint32(q.part.rows()) {
-				if q.allows(row) {
-					x := score(q.part.chunkAt(row))
-					at, _ := slices.BinarySearch(best, x)
-					best = slices.Insert(best, at, x)
-					best = slices.Delete(best, 0, max(0, len(best)-int(req.Limit)))
-				}
-			}
-		}
+	var vector [64]float32
+	for i, best := range exactScores(s, v, reqs) {
 		wanted += len(best)
-		for _, h := range s.Search(req) {
-			if score(h.Key, h.Chunk) >= best[0] {
+		for _, h := range s.Search(reqs[i]) {
+			if s.source.Vector(h.Key, h.Chunk, &vector); dot(vector[:], reqs[i].Vector) >= best[0] {
 				found++
 			}
 		}
 	}
 	return float64(found) / float64(max(wanted, 1))
+}
+
+// exactScores returns each search's best scores, lowest first, reading each row once.
+func exactScores(s *Shard, v *view, reqs []*wire.ShardSearchRequest) [][]float32 {
+	best, searchers := make([][]float32, len(reqs)), make([]*searcher, len(reqs))
+	for i, req := range reqs {
+		searchers[i] = newSearcher(s)
+		searchers[i].start(v, req)
+	}
+	var vector [64]float32
+	for p := range v.parts {
+		for row := range uint32(v.parts[p].rows()) {
+			read := false
+			for i, q := range searchers {
+				if q.part = &v.parts[p]; !q.allows(row) {
+					continue
+				}
+				if !read {
+					key, chunk := q.part.chunkAt(row)
+					read = s.source.Vector(key, chunk, &vector)
+				}
+				if score, full := dot(vector[:], q.req.Vector), len(best[i]) == int(q.req.Limit); !full || score > best[i][0] {
+					at, _ := slices.BinarySearch(best[i], score)
+					best[i] = slices.Insert(best[i], at, score)
+					best[i] = best[i][max(0, len(best[i])-int(q.req.Limit)):]
+				}
+			}
+		}
+	}
+	return best
 }

@@ -10,10 +10,7 @@ import (
 // merge runs one merge of fewer than limit rows, if one is due.
 func (s *Shard) merge(ctx context.Context, limit int) bool {
 	s.mu.Lock()
-	if s.ebbing() {
-		limit = min(limit, s.tuning.minorRows)
-	}
-	inputs := s.dueMerge(s.ratio(), limit)
+	inputs := s.dueMerge(s.ratio(), min(limit, s.mergeLimit()))
 	for _, seg := range inputs {
 		seg.busy = true
 	}

@@ -8,12 +8,13 @@ import (
 
 // tuning holds the sizes that steer merges. Tests shrink them.
 type tuning struct {
-	batchRows    int // SetVersions makes segments of about this many rows at most
-	tailRows     int // segments below this are always merged with each other
-	saveRows     int // segments below this are recomputed at a start, not saved
-	loadSaveRows int // the same during a load, when small segments don't last
-	minorRows    int // merges below this never wait for a larger one
-	backlog      int // entries that an index may append before it is made again
+	batchRows int // SetVersions makes segments of about this many rows at most
+	tailRows  int // segments below this are always merged with each other
+	saveRows  int // segments below this are recomputed at a start, not saved
+	minorRows int // merges below this never wait for a larger one
+	// From this size the engine clusters a segment, at many times the cost a row.
+	costlyRows int
+	backlog    int // entries that an index may append before it is made again
 
 	// A segment is merged with all smaller ones when it is no more than a ratio
 	// times their sum. Each size of segment then rewrites about ratio times the
@@ -23,7 +24,7 @@ type tuning struct {
 }
 
 var defaultTuning = tuning{
-	batchRows: 32 << 10, tailRows: 256, saveRows: 32 << 10, loadSaveRows: 1 << 20, minorRows: 128 << 10,
+	batchRows: 32 << 10, tailRows: 256, saveRows: 32 << 10, minorRows: 128 << 10, costlyRows: 1 << 20,
 	backlog: 1024, rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32,
 }
 
@@ -33,16 +34,28 @@ func (s *Shard) ratio() float64 {
 	return max(t.loadRatio, min(t.quietRatio, t.rewriteRate/max(s.inflow.rate(), 1)))
 }
 
-// ebbing reports whether a load seems to be ending. A large merge or save begun
-// now would only delay the one that takes in everything. It needs s.mu.
-func (s *Shard) ebbing() bool { return s.ratio() < s.tuning.quietRatio && s.inflow.falling() }
+// loading reports whether rows are pouring in, or were a moment ago. It needs s.mu.
+func (s *Shard) loading() bool {
+	ratio := s.ratio()
+	return ratio < s.tuning.quietRatio && (ratio < 4 || s.inflow.falling())
+}
+
+// mergeLimit bounds the rows of a merge. A costly one waits for the end of a
+// load, which would undo it, unless the load goes on and on. It needs s.mu.
+func (s *Shard) mergeLimit() int {
+	const mostWaiting = 32
+	if s.loading() && (len(s.segments) <= mostWaiting || s.segments[mostWaiting].liveRows < s.tuning.costlyRows/4) {
+		return s.tuning.costlyRows
+	}
+	return math.MaxInt
+}
 
 // dueMerge picks idle segments to merge, of fewer than limit live rows in all.
 // It needs s.mu, and s.segments in order.
 func (s *Shard) dueMerge(ratio float64, limit int) []*segment {
 	idle := slices.DeleteFunc(slices.Clone(s.segments), func(seg *segment) bool { return seg.busy || seg.loaded })
 	var due []*segment
-	smaller := 0
+	smaller, loading := 0, s.loading()
 	for i, seg := range slices.Backward(idle) {
 		if smaller+seg.liveRows >= limit {
 			break
@@ -50,7 +63,7 @@ func (s *Shard) dueMerge(ratio float64, limit int) []*segment {
 		switch {
 		case smaller > 0 && (seg.liveRows < s.tuning.tailRows || float64(seg.liveRows) <= ratio*float64(smaller)),
 			5*seg.liveRows < 4*seg.rows(),
-			ratio > 1 && seg.scattered():
+			!loading && seg.scattered():
 			due = idle[i:]
 		}
 		smaller += seg.liveRows
@@ -60,8 +73,8 @@ func (s *Shard) dueMerge(ratio float64, limit int) []*segment {
 
 // dueSave picks a segment to save now. It needs s.mu.
 func (s *Shard) dueSave() *segment {
-	if s.ratio() < 1 || s.ebbing() {
-		return s.unsaved(s.tuning.loadSaveRows)
+	if s.loading() {
+		return s.unsaved(s.tuning.costlyRows / 2) // smaller ones don't last
 	}
 	return s.unsaved(s.tuning.saveRows)
 }

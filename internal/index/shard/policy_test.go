@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A model runs the merge policy on sizes alone.
+type model struct {
+	Shard
+	rewritten, costly, most int
+}
+
+func (m *model) add(rows int) {
+	m.segments = append(m.segments, &segment{
+		catalog: &catalog{entries: []entry{{}, {rows: uint32(rows)}}}, liveRows: rows,
+		index: index{byFolder: &folderMap{first: []uint32{0}}},
+	})
+	slices.SortFunc(m.segments, func(a, b *segment) int { return b.liveRows - a.liveRows })
+	m.most = max(m.most, len(m.segments))
+}
+
+// merge does all that is due at an inflow, in rows a second.
+func (m *model) merge(inflow float64) {
+	for {
+		m.inflow = meter{fast: inflow, slow: inflow, at: time.Now()}
+		due, rows := m.dueMerge(m.ratio(), m.mergeLimit()), 0
+		if len(due) == 0 {
+			return
+		}
+		for _, seg := range due {
+			rows += seg.liveRows
+		}
+		m.segments = m.segments[:len(m.segments)-len(due)]
+		m.add(rows)
+		if m.rewritten += rows; rows >= m.tuning.costlyRows {
+			m.costly++
+		}
+	}
+}
+
+func TestLoadIsClusteredOnce(t *testing.T) {
+	for _, inflow := range []float64{8_000, 25_000, 400_000} {
+		m := &model{Shard: Shard{tuning: defaultTuning}}
+		for range 5000 {
+			m.add(1500)
+			m.merge(inflow)
+		}
+		require.Zero(t, m.costly)
+		m.merge(0)
+		require.Len(t, m.segments, 1)
+		require.Equal(t, 1, m.costly)
+		require.Less(t, m.most, 32)
+		require.Less(t, m.rewritten, 16*7_500_000)
+	}
+}
+
+func TestEndlessLoadKeepsSegmentsBounded(t *testing.T) {
+	m := &model{Shard: Shard{tuning: defaultTuning}}
+	for range 5000 {
+		m.add(30_000)
+		m.merge(25_000)
+	}
+	require.Less(t, m.most, 48)
+}
+
+func TestTrickleKeepsFewSegments(t *testing.T) {
+	m := &model{Shard: Shard{tuning: defaultTuning}}
+	m.add(7_500_000)
+	for range 36_000 { // an hour of a shard's share of new versions
+		m.add(14)
+		m.merge(140)
+	}
+	require.LessOrEqual(t, m.most, 6)
+	require.LessOrEqual(t, m.costly, 2)
+	require.Empty(t, m.dueMerge(m.tuning.quietRatio, math.MaxInt))
+}
