@@ -90,20 +90,29 @@ func (t *turn) forgottenWrite() plan {
 	})
 }
 
+// damagedFile spoils a file after a crash, after a clean stop, or under a running node.
 func (t *turn) damagedFile(n *node) plan {
 	t.damaged[n] = true
+	when, before, after, running := "after a crash", (*node).kill, (*node).start, false
+	switch t.r.IntN(3) {
+	case 0:
+		when, before = "after a clean stop", (*node).stop
+	case 1:
+		when, before, after, running = "while it runs", (*node).pause, (*node).resume, true
+	}
 	return plan{nodes: []*node{n}, run: func() {
-		n.kill()
 		n.ailing.Store(true)
-		what, err := t.damage(n.DataDir)
+		before(n)
+		time.Sleep(settleTime)
+		what, err := t.damage(n.DataDir, !running && t.r.IntN(4) == 0)
 		t.must(err)
-		t.announce([]*node{n}, "%s", what)
-		n.start()
+		t.announce([]*node{n}, "%s %s", what, when)
+		after(n)
 	}}
 }
 
-// damage flips a few bits in one of the files under dir, or cuts its end off.
-func (t *turn) damage(dir string) (what string, err error) {
+// damage flips a few bits in one of the files under dir, and may cut its end off.
+func (t *turn) damage(dir string, shorten bool) (what string, err error) {
 	var files []string
 	err = fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
@@ -125,7 +134,7 @@ func (t *turn) damage(dir string) (what string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if what = "has bits flipped in "; t.r.IntN(4) == 0 {
+	if what = "has bits flipped in "; shorten {
 		what, data = "loses the end of ", data[:t.r.IntN(len(data))]
 	}
 	for range min(len(data), 4) {

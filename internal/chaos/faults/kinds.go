@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/chaos/history"
@@ -21,6 +22,7 @@ var kinds = []kind{
 	{"pause", 2, func(t *turn) plan { return t.pause([]*node{t.one()}, t.awhile()) }},
 	{"long-pause", 1, func(t *turn) plan { return t.pause([]*node{t.one()}, t.long()) }},
 	{"pause-shard", 1, func(t *turn) plan { return t.pause(t.group(t.one(cluster.Index)), t.long()) }},
+	{"lone-replica", 2, (*turn).loneReplica},
 	{"lose-majority", 1, (*turn).loseMajority},
 	{"partition", 2, (*turn).partition},
 	{"one-way", 2, (*turn).oneWay},
@@ -77,6 +79,18 @@ func (t *turn) pause(nodes []*node, d time.Duration) plan {
 		t.hold(d)
 		each(nodes, (*node).resume)
 	}}
+}
+
+// loneReplica leaves one replica to answer for its shard, so that the others
+// can't hide what it lacks. One that has had a bad disk is preferred.
+func (t *turn) loneReplica() plan {
+	left := t.one(cluster.Index)
+	for _, n := range t.role(cluster.Index) {
+		if t.badDisk[n] || t.damaged[n] {
+			left = n
+		}
+	}
+	return t.down(slices.DeleteFunc(t.group(left), func(n *node) bool { return n == left }), (*node).kill, t.awhile())
 }
 
 func (t *turn) loseMajority() plan {
