@@ -96,13 +96,6 @@ func mustRun(t *testing.T, args ...string) string {
 	return out
 }
 
-func reload(t *testing.T, c *clustertest.Cluster) {
-	t.Helper()
-	config, err := cluster.Load(c.Dir)
-	require.NoError(t, err)
-	c.Config = config
-}
-
 func TestShardsAreAddedAndRetiredUnderLoad(t *testing.T) {
 	c, s := start(t, clustertest.Options{Options: cluster.Options{
 		Shards: 2, Replicas: 2, StoreReplicas: 1, Gateways: 1, Settings: cluster.Settings{StagingEpoch: 500 * time.Millisecond},
@@ -116,7 +109,7 @@ func TestShardsAreAddedAndRetiredUnderLoad(t *testing.T) {
 	clustertest.Eventually(t, "the move has begun", func() bool { return strings.Contains(shares(), " 2 0, moving to 341 ") })
 	require.NoError(t, first.Process.Kill())
 	require.Error(t, first.Wait())
-	reload(t, c)
+	c.Reload()
 	c.Start(c.Replicas(2)...)
 	require.Contains(t, mustRun(t, "shard", "add", "--dir", c.Dir), "Shard 2 is in service")
 	require.Regexp(t, ` 0 342 .* 1 341 .* 2 341 `, shares())
@@ -133,7 +126,7 @@ func TestShardsAreAddedAndRetiredUnderLoad(t *testing.T) {
 	mustRun(t, "shard", "retire", "--dir", c.Dir, "0")
 	c.Kill(retired...)
 	c.Wipe(retired...)
-	reload(t, c)
+	c.Reload()
 	require.Regexp(t, `REPLICAS 1 512 \S+ \S+ 2 512 `, shares())
 	load.finish(t, c, s)
 
@@ -154,7 +147,7 @@ func TestAnyNodeIsReplacedAtANewAddressUnderLoad(t *testing.T) {
 		c.Kill(name)
 		c.Wipe(name)
 		mustRun(t, "move", "--dir", c.Dir, "--name", name, "--host", old.Host())
-		reload(t, c)
+		c.Reload()
 		moved, _ := c.Node(name)
 		require.NotEqual(t, old.Addr, moved.Addr)
 		c.Start(name)

@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"math"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,13 @@ const (
 	// inlinePassage is the largest passage that comes with a candidate.
 	inlinePassage = 8 << 10
 	maxPassage    = math.MaxInt32
+
+	// Go looks at the network only from an idle thread, or every 10 ms. On two
+	// cores, one wide search beside a merge would hold up every other call for
+	// that long. With more threads than cores, the kernel lets short work in.
+	leastThreads = 6
+	// spareThreads are left by the pool, for the network and for merges.
+	spareThreads = 2
 )
 
 type call struct {
@@ -43,13 +51,21 @@ type pool struct {
 
 func (n *node) serveSearches(ctx context.Context, tasks *sync.WaitGroup) {
 	p := &pool{
-		node: n, queue: make(chan call, queueSize), workers: 2 * runtime.GOMAXPROCS(0),
+		node: n, queue: make(chan call, queueSize), workers: max(leastThreads, threads()) - spareThreads,
 		overload: refusal.New(connect.CodeResourceExhausted, refusal.Overload, "%s has too many searches waiting", n.Node.Name),
 	}
 	for range p.workers {
 		tasks.Go(func() { p.work(ctx) })
 	}
 	n.Server.HandleInline(wire.MethodSearch, p.admit)
+}
+
+// threads raises GOMAXPROCS to leastThreads, unless the operator has set it, and returns it.
+func threads() int {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < leastThreads {
+		runtime.GOMAXPROCS(leastThreads)
+	}
+	return runtime.GOMAXPROCS(0)
 }
 
 func (p *pool) admit(_ context.Context, body []byte, reply transport.Reply) {
