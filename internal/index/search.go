@@ -49,11 +49,15 @@ type pool struct {
 	overload error
 }
 
-func (n *node) serveSearches(ctx context.Context, tasks *sync.WaitGroup) {
-	p := &pool{
-		node: n, queue: make(chan call, queueSize), workers: max(leastThreads, threads()) - spareThreads,
+func newPool(n *node, workers int) *pool {
+	return &pool{
+		node: n, queue: make(chan call, queueSize), workers: workers,
 		overload: refusal.New(connect.CodeResourceExhausted, refusal.Overload, "%s has too many searches waiting", n.Node.Name),
 	}
+}
+
+func (n *node) serveSearches(ctx context.Context, tasks *sync.WaitGroup) {
+	p := newPool(n, max(leastThreads, threads())-spareThreads)
 	for range p.workers {
 		tasks.Go(func() { p.work(ctx) })
 	}

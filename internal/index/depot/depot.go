@@ -6,6 +6,7 @@
 package depot
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -204,15 +205,16 @@ func (d *Depot) each(visit func([]item)) {
 type Stats struct {
 	Blobs, Files     int
 	Bytes, LiveBytes int64
-	// Failure is why the last write failed, if it did.
+	// Failure is why the next write is likely to fail, if it is.
 	Failure error
 }
 
 // Stats returns the totals.
 func (d *Depot) Stats() Stats {
+	full := d.checkRoom()
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	s := Stats{Blobs: len(d.table), Files: len(d.files), Failure: d.writer.failure}
+	s := Stats{Blobs: len(d.table), Files: len(d.files), Failure: cmp.Or(full, d.writer.failure)}
 	for _, f := range d.files {
 		s.Bytes += f.size
 		s.LiveBytes += f.live

@@ -19,6 +19,9 @@ const (
 	groupSize = 32 << 20
 )
 
+// errReserve is the ErrFull of a disk that still has the room that compaction needs.
+var errReserve = fmt.Errorf("%w", ErrFull)
+
 // An addition is one record to append. If it has a place, it moves the blob from there.
 type addition struct {
 	item
@@ -100,7 +103,9 @@ func (w *writer) run() {
 				err = fmt.Errorf("%w: %w", ErrFull, err)
 			}
 			w.mu.Lock()
-			w.failure = err
+			if w.failure = err; errors.Is(err, errReserve) {
+				w.failure = nil // Stats looks for itself
+			}
 			w.mu.Unlock()
 			for _, r := range group {
 				r.done <- err
@@ -173,14 +178,14 @@ func (w *writer) needed(a addition) bool {
 }
 
 // checkRoom keeps enough of the disk free for compaction to make more.
-func (w *writer) checkRoom() error {
+func (d *Depot) checkRoom() error {
 	var fs unix.Statfs_t
-	if err := unix.Statfs(w.dir, &fs); err != nil {
+	if err := unix.Statfs(d.dir, &fs); err != nil {
 		return err
 	}
 	block := uint64(fs.Bsize)
-	if free := fs.Bavail * block; free < min(2*uint64(w.options.FileSize), fs.Blocks*block/16) {
-		return fmt.Errorf("%w: %d MiB are left under %s", ErrFull, free>>20, w.dir)
+	if free := fs.Bavail * block; free < min(2*uint64(d.options.FileSize), fs.Blocks*block/16) {
+		return fmt.Errorf("%w: %d MiB are left under %s", errReserve, free>>20, d.dir)
 	}
 	return nil
 }

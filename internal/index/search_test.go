@@ -1,0 +1,27 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSearchesAreShedOnceTheyWouldWaitTooLong(t *testing.T) {
+	for cost, admitted := range map[time.Duration]int{0: queueSize, longestWait / 10: 41} {
+		n := &node{}
+		n.metrics = newMetrics(n)
+		p := newPool(n, 4) // whose workers never start
+		p.cost.Store(int64(cost))
+		shed := 0
+		for range 2 * queueSize {
+			p.admit(t.Context(), nil, func(_ []byte, err error) {
+				require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
+				shed++
+			})
+		}
+		require.Len(t, p.queue, admitted)
+		require.Equal(t, 2*queueSize-admitted, shed)
+	}
+}
