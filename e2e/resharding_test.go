@@ -102,13 +102,16 @@ func TestShardsAreAddedAndRetiredUnderLoad(t *testing.T) {
 	}})
 	load := startTraffic(t, c, s)
 	shares := func() string { return strings.Join(strings.Fields(mustRun(t, "shard", "list", "--dir", c.Dir)), " ") }
+	interrupt := func(share string, args ...string) {
+		command := exec.CommandContext(t.Context(), clustertest.Binary(t), args...)
+		require.NoError(t, command.Start())
+		clustertest.Eventually(t, "the move has begun", func() bool { return strings.Contains(shares(), share) })
+		require.NoError(t, command.Process.Kill())
+		require.Error(t, command.Wait())
+	}
 
 	t.Log("an add that is killed while it waits for its nodes can be run again")
-	first := exec.CommandContext(t.Context(), clustertest.Binary(t), "shard", "add", "--dir", c.Dir)
-	require.NoError(t, first.Start())
-	clustertest.Eventually(t, "the move has begun", func() bool { return strings.Contains(shares(), " 2 0, moving to 341 ") })
-	require.NoError(t, first.Process.Kill())
-	require.Error(t, first.Wait())
+	interrupt(" 2 0, moving to 341 ", "shard", "add", "--dir", c.Dir)
 	c.Reload()
 	c.Start(c.Replicas(2)...)
 	require.Contains(t, mustRun(t, "shard", "add", "--dir", c.Dir), "Shard 2 is in service")
@@ -129,6 +132,13 @@ func TestShardsAreAddedAndRetiredUnderLoad(t *testing.T) {
 	c.Reload()
 	require.Regexp(t, `REPLICAS 1 512 \S+ \S+ 2 512 `, shares())
 	load.finish(t, c, s)
+
+	t.Log("a retirement waits for a receiving replica that is down, and can be undone")
+	c.Kill("index-2-0")
+	interrupt(" 1 512, moving to 0 ", "shard", "retire", "--dir", c.Dir, "1")
+	mustRun(t, "shard", "balance", "--dir", c.Dir)
+	require.NotContains(t, shares(), "moving")
+	c.Start("index-2-0")
 
 	mustRun(t, "shard", "retire", "--dir", c.Dir, "1")
 	_, err := clustertest.Run(t, "shard", "retire", "--dir", c.Dir, "2")

@@ -27,7 +27,7 @@ was ready in 8.5 s, with a warm page cache. A cold one wasn't measured.
 A damaged blob stays until it is replaced, since its other chunks still serve and it may be the last copy.
 
 **Full disk,** tried by hand on a tmpfs of 100 MB: staging was refused, what was saved stayed searchable, and
-the load finished with no violation once the disk had grown. The warning in `picket status` outlived the cause,
+a new load ran with no violation once the disk had grown. The warning in `picket status` outlived the cause,
 as it came from the last write. It now comes from the disk.
 
 **A wrong guess:** that compaction could copy an unreadable blob as zeros, since the checksums would still tell.

@@ -34,6 +34,12 @@ func shardCommand() *cobra.Command {
 		return placement.Retire(ctx, s, shard)
 	})
 
+	balance := withSession(&cobra.Command{
+		Use:   "balance --dir DIR",
+		Short: "Give every shard an equal share, which undoes an unfinished retirement",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, s *operator.Session, _ []string) error { return placement.Balance(ctx, s) })
+
 	list := &cobra.Command{Use: "list --dir DIR", Short: "Show each shard's share of the partitions", Args: cobra.NoArgs}
 	withSession(list, func(ctx context.Context, s *operator.Session, _ []string) error {
 		return placement.List(ctx, s, list.OutOrStdout())
@@ -45,6 +51,6 @@ func shardCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(list, add, retire)
+	cmd.AddCommand(list, add, retire, balance)
 	return cmd
 }

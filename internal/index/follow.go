@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"time"
 
@@ -15,8 +14,7 @@ import (
 )
 
 const (
-	followWait   = time.Second
-	storeTimeout = 5 * time.Second
+	followWait = time.Second
 	// followEvery makes a busy store answer each node once for many writes.
 	followEvery = 20 * time.Millisecond
 )
@@ -38,9 +36,7 @@ func (r *replica) follow(f *feed) {
 		r.mu.Lock()
 		req := &wire.FollowRequest{After: f.at, Buckets: r.subscribed, WaitMs: uint32(followWait.Milliseconds())}
 		r.mu.Unlock()
-		ctx, cancel := context.WithTimeout(r.ctx, storeTimeout)
-		batch, err := f.store.Follow(ctx, req)
-		cancel()
+		batch, err := f.store.Follow(r.ctx, req)
 		if err != nil {
 			going = sleep(r.ctx, retryPause)
 			continue

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -18,8 +17,6 @@ const (
 	stallAfter = 3 * time.Second
 	// loadSlice is how many ops a load applies before it lets the feeds in.
 	loadSlice = 2048
-	// scanTimeout bounds the wait for one page.
-	scanTimeout = 30 * time.Second
 )
 
 // A load brings in buckets that the replica hasn't been following. The feeds
@@ -189,15 +186,10 @@ func (r *replica) scan(f *feed, buckets record.Set) (ops []*wire.Op, revision ui
 	r.mu.Unlock()
 	for {
 		ops = nil
-		ctx, cancel := context.WithCancel(r.ctx)
-		stalled := time.AfterFunc(scanTimeout, cancel)
-		position, err := f.store.Scan(ctx, &wire.ScanRequest{Buckets: buckets, AtLeast: from.Revision}, func(_ *wire.Position, page []*wire.Op) error {
-			stalled.Reset(scanTimeout)
+		position, err := f.store.Scan(r.ctx, &wire.ScanRequest{Buckets: buckets, AtLeast: from.Revision}, func(_ *wire.Position, page []*wire.Op) error {
 			ops = append(ops, page...)
 			return nil
 		})
-		stalled.Stop()
-		cancel()
 		if err == nil {
 			if position.GetPoint().GetHistory() != from.History {
 				r.fail(fmt.Errorf("%w: the %s store's", errStartOver, f.name))

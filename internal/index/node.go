@@ -23,7 +23,7 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// Store is what an index node needs of a store.Client.
+// Store is what an index node needs of a store.Client, which puts a time limit on each call.
 type Store interface {
 	Latest(context.Context) (*wire.Point, error)
 	Follow(context.Context, *wire.FollowRequest) (*wire.Batch, error)

@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"context"
 	"slices"
 	"time"
 
@@ -112,9 +111,7 @@ func (r *replica) consult(keys [][]byte) (v verdict, ok bool) {
 		Keys:     append(slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return key == nil }), record.EpochKey),
 		Prefixes: [][]byte{record.PinPrefix}, AtLeast: r.view.Load().applied.GetRevision(),
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, storeTimeout)
-	defer cancel()
-	resp, err := r.Versions.Get(ctx, req)
+	resp, err := r.Versions.Get(r.ctx, req)
 	if err != nil {
 		return v, false
 	}

@@ -102,14 +102,12 @@ func (r *replica) begin() bool {
 }
 
 func (r *replica) fences() (permissions *wire.Point, control *wire.GetResponse, err error) {
-	ctx, cancel := context.WithTimeout(r.ctx, storeTimeout)
-	defer cancel()
-	if permissions, err = r.Permissions.Latest(ctx); err != nil {
+	if permissions, err = r.Permissions.Latest(r.ctx); err != nil {
 		return nil, nil, fmt.Errorf("waiting for a majority of the permission store: %w", err)
 	}
-	versions, err := r.Versions.Latest(ctx)
+	versions, err := r.Versions.Latest(r.ctx)
 	if err == nil {
-		control, err = r.Versions.Get(ctx, &wire.GetRequest{Keys: [][]byte{record.PlacementKey, record.EpochKey}, AtLeast: versions.Revision})
+		control, err = r.Versions.Get(r.ctx, &wire.GetRequest{Keys: [][]byte{record.PlacementKey, record.EpochKey}, AtLeast: versions.Revision})
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("waiting for a majority of the version store: %w", err)

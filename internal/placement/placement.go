@@ -117,6 +117,18 @@ func Retire(ctx context.Context, s *operator.Session, shard int) error {
 	return nil
 }
 
+// Balance shares the partitions among all the shards in cluster.json. It undoes an unfinished Retire.
+func Balance(ctx context.Context, s *operator.Session) error {
+	l, err := s.Layout(ctx)
+	if err == nil {
+		_, err = move(ctx, s, l, s.Cluster.Config().Shards())
+	}
+	if err == nil {
+		s.Say("Every shard has an equal share.")
+	}
+	return err
+}
+
 // move shares the partitions among the shards, and replaces any move that is under way.
 func move(ctx context.Context, s *operator.Session, l operator.Layout, shards []int) (_ operator.Layout, err error) {
 	present, next := l.Placement.Owner, balance(l.Placement.Owner, shards)
