@@ -23,10 +23,10 @@ sleep 10
 
 for churn in "0 0" "500 200"; do
   read -r permissions documents <<<"$churn"
-  flags=("${corpus[@]}" $load --permission-rate "$permissions" --document-rate "$documents" --warmup 2s --duration 15s)
+  flags=("${corpus[@]}" $load --permission-rate "$permissions" --document-rate "$documents" --warmup 2s --duration "${DURATION:-15s}")
   "$work/pgvector" "${flags[@]}" --url "postgres://postgres@127.0.0.1:$port/postgres" \
-    --rate 20,40,60,80,100,125,150,175,200,250,300,350,400 | tee "$work/postgres-$permissions.txt" | grep RESULT
+    --rate "${PG_RATES:-20,40,60,80,100,125,150,175,200,250,300,350,400}" | tee "$work/postgres-$permissions.txt" | grep RESULT
   "$picket" bench "${flags[@]}" --dir "$work/picket" \
-    --rate 1000,2000,3000,4000,5000,6000,8000,10000,12000,14000,16000 | tee "$work/picket-$permissions.txt" | grep RESULT
+    --rate "${PICKET_RATES:-1000,1500,2000,3000,4000,5000,6000,8000,10000,12000}" | tee "$work/picket-$permissions.txt" | grep RESULT
   load=--skip-load
 done

@@ -33,8 +33,7 @@ create table chunks (
   doc int, pos int, folder int not null, v vector(64) storage plain not null, body text not null,
   fresh bool not null default false, primary key (doc, pos)
 );
-create index on chunks (folder) where fresh;
-create index on chunks (doc) where fresh;
+create index on chunks (fresh) where fresh;
 
 create function inherit(touched int[]) returns void language sql as $$
   with recursive below (id) as (
@@ -80,8 +79,8 @@ end $$;
 
 create type hit as (doc int, version bigint, pos int, score float8, body text, title text, line text, year text);
 
--- An exact search of the folders and documents granted to the asker: of all their chunks, or of the fresh ones.
-create function scan(p int[], q vector, k int, only_fresh bool) returns hit[] language plpgsql stable as $$
+-- An exact search of the folders and documents granted to the asker.
+create function scan(p int[], q vector, k int) returns hit[] language plpgsql stable as $$
 declare
   l int := clearance();
   in_folders int[] := array(select id from folders where all_viewer && p and all_level <= l and not all_blocked && p);
@@ -93,13 +92,9 @@ begin
     hits := array(
       select (doc, version, pos, -distance, body, title, line, year)::hit from (
         select doc, pos, distance from (
-          select doc, pos, (v <#> q) + 0 as distance from chunks where not only_fresh and folder = any (in_folders)
+          select doc, pos, (v <#> q) + 0 as distance from chunks where folder = any (in_folders)
           union all
-          select doc, pos, (v <#> q) + 0 from chunks where not only_fresh and doc = any (in_docs) and folder not in (select unnest(in_folders))
-          union all
-          select doc, pos, (v <#> q) + 0 from chunks where only_fresh and fresh and folder = any (in_folders)
-          union all
-          select doc, pos, (v <#> q) + 0 from chunks where only_fresh and fresh and doc = any (in_docs) and folder not in (select unnest(in_folders))
+          select doc, pos, (v <#> q) + 0 from chunks where doc = any (in_docs) and folder not in (select unnest(in_folders))
         ) granted order by distance limit depth
       ) c,
         lateral (select version, title, line, year from docs where id = c.doc offset 0) d,
@@ -115,7 +110,7 @@ end $$;
 create function search(asker int, q vector, k int, ef int) returns hit[] language plpgsql stable as $$
 declare
   p int[] := become(asker);
-  hits hit[];
+  hits hit[]; bar float8;
 begin
   if ef > 0 then
     perform set_config('hnsw.ef_search', ef::text, true);
@@ -125,11 +120,15 @@ begin
         lateral (select version, title, line, year from docs where id = c.doc offset 0) d
       limit 2 * k);
     if cardinality(hits) >= k then
-      if exists (select from chunks where fresh) then hits := hits || scan(p, q, k, true); end if;
+      bar := (select h.score from unnest(hits) h order by h.score desc offset k - 1 limit 1);
+      hits := hits || array(
+        select (doc, version, pos, -distance, body, title, line, year)::hit
+        from (select doc, pos, body, v <#> q as distance from chunks where fresh and v <#> q < -bar offset 0) c,
+          lateral (select version, title, line, year from docs where id = c.doc offset 0) d);
       return array(select h from unnest(hits) h order by h.score desc limit k);
     end if;
   end if;
-  return scan(p, q, k, false);
+  return scan(p, q, k);
 end $$;
 
 create function fetch_document(asker int, wanted int) returns hit[] language plpgsql stable as $$
