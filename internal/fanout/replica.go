@@ -28,6 +28,8 @@ type replica struct {
 	// unready says that it answers, but refuses searches.
 	unready  atomic.Bool
 	progress atomic.Pointer[wire.Progress]
+	// covered counts the partitions that it searches whole.
+	covered atomic.Int32
 }
 
 func (r *replica) up() bool { return r.unanswered.Load() < silentProbes }
@@ -52,6 +54,7 @@ func (r *replica) askProgress(req *wire.ProgressRequest, news chan<- struct{}) {
 		if err == nil && p.UnmarshalVT(resp) == nil {
 			r.progress.Store(&p)
 		}
+		r.covered.Store(int32(count(p.Covers)))
 		r.unready.Store(count(p.Covers) == 0)
 		select {
 		case news <- struct{}{}:
@@ -113,10 +116,21 @@ func (s *shard) chooseForBeat(beat uint64, need token.Pair) int {
 	return i
 }
 
+// mostCovered is what a replica that lacks no content covers, as far as can be told.
+func (s *shard) mostCovered() (most int32) {
+	for _, r := range s.replicas {
+		if r.up() {
+			most = max(most, r.covered.Load())
+		}
+	}
+	return most
+}
+
 // choose returns the best replica outside the tried set, or -1: one that is up,
 // ready, has what is needed and is fresh, and among those the least busy.
 func (s *shard) choose(tried uint64, need token.Pair) int {
 	best, bestCost, bar := -1, int64(0), pairOf(s.bar.Load())
+	most := s.mostCovered()
 	for n, start := 0, rand.IntN(max(1, len(s.replicas))); n < len(s.replicas); n++ {
 		i := (start + n) % len(s.replicas)
 		if tried>>i&1 != 0 {
@@ -124,7 +138,7 @@ func (s *shard) choose(tried uint64, need token.Pair) int {
 		}
 		r := s.replicas[i]
 		at, cost := pairOf(r.progress.Load()), int64(r.inFlight.Load())
-		for rank, flaw := range [...]bool{!at.Covers(bar), !at.Covers(need), r.unready.Load(), !r.up()} {
+		for rank, flaw := range [...]bool{r.covered.Load() < most, !at.Covers(bar), !at.Covers(need), r.unready.Load(), !r.up()} {
 			if flaw {
 				cost += 16 << (8 * rank)
 			}
