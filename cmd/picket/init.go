@@ -64,6 +64,7 @@ func addInitFlags(cmd *cobra.Command) *initFlags {
 	f.shape.StringVar(&f.hosts, "hosts", "", "a `FILE` with a line \"ROLE HOST\" for each node, which sets the counts")
 	f.shape.BoolVar(&f.options.TLS, "tls", false, "make gateways speak TLS on loopback too")
 	f.shape.DurationVar(&f.options.Settings.HistoryKeep, "history-keep", cluster.DefaultHistoryKeep, "how long the stores keep their history for audits")
+	f.shape.StringVar(&f.options.Settings.TrailSync, "trail-sync", cluster.SyncBeforeResponse, "when the audit trail is synced; with background, a crash loses the last responses' entries")
 	cmd.Flags().AddFlagSet(f.shape)
 	return f
 }

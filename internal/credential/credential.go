@@ -38,6 +38,8 @@ var opens = map[string][]string{
 	api.DocumentServiceSetExpiryProcedure:          {Documents},
 	api.ExportServiceListPermissionsProcedure:      {Permissions, Audit},
 	api.ExportServiceListDocumentsProcedure:        {Documents, Audit},
+	api.AuditServiceExplainProcedure:               {Audit},
+	api.AuditServiceWhoSawProcedure:                {Audit},
 	api.TokenServiceDecodeTokenProcedure:           scopes,
 	api.CredentialServiceWhoAmIProcedure:           scopes,
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"larkmoor.example/picket/internal/audit"
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/content"
@@ -46,6 +47,7 @@ type gateway struct {
 	sealer   *content.Sealer
 	follower *mirror.Follower
 	index    *fanout.Index
+	audit    *audit.Service
 	metrics  *metrics
 	placed   atomic.Pointer[placed]
 	health   atomic.Pointer[wire.NodeStatus]
@@ -66,6 +68,10 @@ func Run(ctx context.Context, cfg Config) error {
 	g.door = credential.NewDoor(adminKey, credentialRecords{g})
 	g.follower = mirror.NewFollower(cfg.Stores, cfg.Clock, cfg.Log)
 	g.index = fanout.New(cfg.Cluster, cfg.Dial, g.sealer)
+	g.audit = audit.New(audit.Config{
+		Node: cfg.Node, Cluster: cfg.Cluster, Server: cfg.Server, Dial: cfg.Dial, Stores: cfg.Stores,
+		Tokens: g.tokens, Clock: cfg.Clock, Log: cfg.Log, Snapshot: g.snapshotNow,
+	})
 	g.health.Store(&wire.NodeStatus{Problem: "starting"})
 	g.metrics = newMetrics(g)
 	cfg.Server.Handle(wire.MethodStatus, transport.Handler(g.status))
@@ -74,7 +80,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stop()
-	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.watchHealth, g.keepHouse} {
+	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.keepHouse} {
 		workers.Go(func() { work(background) })
 	}
 	return g.serve(ctx)

@@ -25,6 +25,9 @@ func (g *gateway) watchHealth(ctx context.Context) {
 		if err == nil {
 			err = g.atSnapshot(ctx, token.Token{Pair: f.Pair}, "", func(*mirror.Snapshot) {})
 		}
+		if err == nil {
+			err = g.audit.Ready()
+		}
 		if err == nil && time.Now().Before(graceEnds) {
 			if layout, _ := g.currentLayout(ctx); layout != nil && layout.Reachable() {
 				graceEnds = time.Time{}

@@ -68,7 +68,7 @@ func (g *gateway) routes() http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 		connect.WithReadMaxBytes(maxRequest), connect.WithCompressMinBytes(1<<20),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.metrics.observe), connect.UnaryInterceptorFunc(g.authorize)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.metrics.observe), connect.UnaryInterceptorFunc(g.audit.Record), connect.UnaryInterceptorFunc(g.authorize)),
 	)
 	mux := http.NewServeMux()
 	var services []string
@@ -80,6 +80,7 @@ func (g *gateway) routes() http.Handler {
 	api(picketv1connect.NewPermissionServiceHandler(g, options))
 	api(picketv1connect.NewDocumentServiceHandler(g, options))
 	api(picketv1connect.NewTokenServiceHandler(g, options))
+	api(picketv1connect.NewAuditServiceHandler(g.audit, options))
 	api(picketv1connect.NewExportServiceHandler(export.New(g.Stores, g.tokens, g.fetchContent), options))
 	api(picketv1connect.NewCredentialServiceHandler(&credential.Service{Permissions: g.Stores[token.Permissions], Write: g.writeCredential, Secret: g.secret}, options))
 

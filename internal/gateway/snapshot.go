@@ -104,3 +104,12 @@ func (g *gateway) atSnapshot(ctx context.Context, bound token.Token, user string
 	}
 	return refusal.Unavailable(refusal.CatchingUp, "this gateway has not caught up with the stores")
 }
+
+// snapshotNow returns the snapshot that a query without tokens would get.
+func (g *gateway) snapshotNow(ctx context.Context) (at token.Token, err error) {
+	bound, err := g.beginFence().bound(ctx, token.Token{})
+	if err == nil {
+		err = g.atSnapshot(ctx, bound, "", func(snap *mirror.Snapshot) { at = snap.Token })
+	}
+	return at, err
+}

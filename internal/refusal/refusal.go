@@ -32,6 +32,8 @@ const (
 	EpochClosed      Reason = "EPOCH_CLOSED"
 	Held             Reason = "HELD"
 	NoCredential     Reason = "NO_CREDENTIAL"
+	NoTrail          Reason = "NO_TRAIL"
+	HistoryGone      Reason = "HISTORY_GONE"
 	NoRight          Reason = "NO_RIGHT"
 )
 

@@ -26,3 +26,10 @@ const (
 
 // MethodStatus is answered by every node: Empty, NodeStatus.
 const MethodStatus Method = 80
+
+// Calls to a gateway, about its audit trail.
+const (
+	MethodListTrail Method = 81 // ListTrailRequest, ListTrailResponse
+	MethodReadTrail Method = 82 // ReadTrailRequest, ReadTrailResponse
+	MethodWhoSaw    Method = 83 // picket.v1.WhoSawRequest, WhoSawResponse
+)

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"larkmoor.example/picket/client"
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/display"
+)
+
+func init() { register(explainCommand) }
+
+func explainCommand() *cobra.Command {
+	req := &picketv1.ExplainRequest{}
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:     "explain --dir DIR --user USER --doc DOC",
+		Short:   "Show why a user may or may not see a document",
+		Example: "  picket explain --dir DIR --user ana --doc claim-17",
+		Args:    cobra.NoArgs,
+	}
+	target := addClientFlags(cmd)
+	cmd.Flags().StringVar(&req.User, "user", "", "the user's id, without \"user:\" (required)")
+	cmd.Flags().StringVar(&req.DocumentId, "doc", "", "the document's id, without \"doc:\" (required)")
+	cmd.Flags().StringVar(&req.Snapshot, "at", "", "the snapshot `TOKEN` of an earlier response (default now)")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the API's response as JSON")
+	cobra.CheckErr(cmd.MarkFlagRequired("user"))
+	cobra.CheckErr(cmd.MarkFlagRequired("doc"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := target.dial()
+		if err != nil {
+			return err
+		}
+		why, err := client.Service(c, picketv1connect.NewAuditServiceClient).Explain(cmd.Context(), req)
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			return display.JSON(cmd.OutOrStdout(), why)
+		}
+		return display.Explanation(cmd.OutOrStdout(), req, why)
+	}
+	return cmd
+}

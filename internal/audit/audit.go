@@ -1,0 +1,69 @@
+// Package audit is a gateway's part of the audit: it records each response in
+// the trail, anchors the trail in the version store, and serves picket.v1.AuditService.
+package audit
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/store"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Config is what the audit needs of its gateway.
+type Config struct {
+	Node    cluster.Node
+	Cluster *cluster.Live
+	Server  *transport.Server
+	Dial    func(name string) *transport.Peer
+	Stores  [2]*store.Client
+	Tokens  token.Codec
+	Clock   clock.Clock
+	Log     *slog.Logger
+	// Snapshot returns the snapshot that a query would get now.
+	Snapshot func(context.Context) (token.Token, error)
+}
+
+// A Service implements picketv1connect.AuditServiceHandler. It is safe for concurrent use.
+type Service struct {
+	Config
+	dir     trail.Dir
+	witness *witness
+	// chain is nil until the store knows of it. problem then says why.
+	chain   atomic.Pointer[chain]
+	problem atomic.Pointer[string]
+	// These keep auditors' questions from crowding out searches.
+	explaining, scanning *semaphore.Weighted
+}
+
+// New returns a Service that records nothing, and so lets no response pass, until Run.
+func New(cfg Config) *Service {
+	s := &Service{
+		Config: cfg, dir: trail.Dir(filepath.Join(cfg.Node.DataDir, "trail")), witness: newWitness(cfg.Stores),
+		explaining: semaphore.NewWeighted(8), scanning: semaphore.NewWeighted(1),
+	}
+	s.problem.Store(new("starting"))
+	cfg.Server.Handle(wire.MethodListTrail, transport.Handler(s.list))
+	cfg.Server.Handle(wire.MethodReadTrail, transport.Handler(s.dir.Page))
+	cfg.Server.Handle(wire.MethodWhoSaw, transport.Handler(s.whoSawHere))
+	return s
+}
+
+// Run keeps the trail until ctx ends, which must be after the last request has.
+func (s *Service) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	for _, work := range []func(context.Context){s.witness.run, s.keepChains, s.keepTidy} {
+		workers.Go(func() { work(ctx) })
+	}
+	workers.Wait()
+}

@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/audit/past"
+	"larkmoor.example/picket/internal/audit/rule"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/validate"
+)
+
+// Explain implements picketv1connect.AuditServiceHandler.
+func (s *Service) Explain(ctx context.Context, req *picketv1.ExplainRequest) (*picketv1.ExplainResponse, error) {
+	if err := cmp.Or(validate.Known(req), validate.ID("user", req.User), validate.ID("document_id", req.DocumentId)); err != nil {
+		return nil, err
+	}
+	at, err := s.snapshotOf(ctx, req.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.explaining.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.explaining.Release(1)
+
+	doc, p, v := req.DocumentId, at.Pair[token.Permissions].Revision, at.Pair[token.Versions].Revision
+	var facts past.Facts
+	var versions past.Versions
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.Go(func() (err error) {
+		r := s.reader(token.Permissions, at, record.FactPrefix("doc:"+doc), record.Folders, record.Principals)
+		facts, err = r.Facts(ctx, []string{"user:" + req.User, "doc:" + doc}, past.Span{First: p, Last: p})
+		return err
+	})
+	reads.Go(func() (err error) {
+		versions, err = s.reader(token.Versions, at, record.VersionKey(doc)).Versions(ctx, []string{doc}, past.Span{First: v, Last: v})
+		return err
+	})
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	var asker rule.Asker
+	asker.Become(facts, p, req.User)
+	verdict := asker.Judge(doc, versions.At(doc, v), at.Time)
+	resp := verdict.Explain()
+	resp.Snapshot, resp.SnapshotTime = s.Tokens.Encode(at), timestamppb.New(time.UnixMicro(at.Time))
+	return resp, nil
+}
+
+func (s *Service) snapshotOf(ctx context.Context, text string) (token.Token, error) {
+	if text == "" {
+		return s.Snapshot(ctx)
+	}
+	at, err := s.Tokens.Decode(text)
+	if err == nil && at.Time == 0 {
+		err = refusal.New(connect.CodeInvalidArgument, refusal.BadToken, "that is a write's token, which names one store only: give the snapshot of a response")
+	}
+	return at, err
+}
+
+// reader reads one document's keys, and any in the other buckets.
+func (s *Service) reader(of token.Store, at token.Token, document []byte, others ...record.Bucket) *past.Reader {
+	log := past.Log{Client: s.Stores[of], History: at.Pair[of].History, Retry: func(_ context.Context, once func() error) error { return once() }}
+	keep := func(owner []byte) bool {
+		return record.BucketOf(owner) >= record.Partitions || bytes.Equal(owner, document)
+	}
+	return past.NewReader(log, of, record.NewSet(append(others, record.BucketOf(document))...), &past.FirstEdits{Keep: keep})
+}

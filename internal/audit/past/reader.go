@@ -1,0 +1,195 @@
+// Package past reads the stores as they were. It reads the keys that it is
+// asked for as they are now, and undoes the changes since, so it never holds a whole store.
+package past
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/store"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// perGet keeps one read of a store to milliseconds.
+const perGet = 400
+
+// ErrGone means that a store no longer keeps the history that was asked for.
+var ErrGone = refusal.New(connect.CodeFailedPrecondition, refusal.HistoryGone,
+	"the stores no longer keep the history of that snapshot: it is older than history_keep, or from before a restore")
+
+// A Span is the revisions from First to Last.
+type Span struct{ First, Last uint64 }
+
+// Has reports whether the revision is in the span.
+func (s Span) Has(revision uint64) bool { return s.First <= revision && revision <= s.Last }
+
+// An Edit says what a key held before a revision changed it.
+type Edit struct {
+	Key      []byte
+	Revision uint64
+	Existed  bool
+	Old      []byte
+}
+
+// An Undo keeps the edits of one store by their owner: the object or document that a key is about.
+type Undo interface {
+	Add(owners [][]byte, edits []Edit) error
+	// Edits gives, for each key of the owners and in order, its edits after the
+	// span's first revision, up to and including the first one past the span.
+	// each must not keep an edit's bytes.
+	Edits(owners [][]byte, within Span, each func(Edit)) error
+}
+
+// A Log reads one history of a store.
+type Log struct {
+	Client  *store.Client
+	History uint64
+	// Retry may repeat a call that failed.
+	Retry func(context.Context, func() error) error
+}
+
+// Page returns the next changes after a revision, and the revision that they go through.
+func (l Log) Page(ctx context.Context, after uint64, buckets record.Set, audit bool) (changes []*wire.Change, through uint64, err error) {
+	req := &wire.FollowRequest{After: &wire.Point{History: l.History, Revision: after}, Buckets: buckets, Audit: audit, WaitMs: 100, Prompt: true}
+	var batch *wire.Batch
+	if err := l.Retry(ctx, func() error { batch, err = l.Client.Follow(ctx, req); return err }); err != nil {
+		return nil, 0, err
+	}
+	if batch.Gone {
+		return nil, 0, ErrGone
+	}
+	return batch.Changes, max(after, batch.Through), nil
+}
+
+// A Reader is safe for concurrent use if its Undo is.
+type Reader struct {
+	log     Log
+	store   token.Store
+	buckets record.Set
+	undo    Undo
+
+	mu sync.Mutex
+	// undo has every edit in (after, through], once begun.
+	begun          bool
+	after, through uint64
+}
+
+// NewReader returns a reader of the keys in the given buckets, which must be those of documents or hold facts.
+func NewReader(log Log, of token.Store, buckets record.Set, undo Undo) *Reader {
+	return &Reader{log: log, store: of, buckets: buckets, undo: undo}
+}
+
+// read gives each value that the owners' keys had within a span, and for which revisions.
+func (r *Reader) read(ctx context.Context, owners [][]byte, within Span, each func(key, value []byte, span Span) error) error {
+	for some := range slices.Chunk(owners, perGet) {
+		now, err := r.get(ctx, some, within.Last)
+		if err == nil {
+			err = r.cover(ctx, within.First, now.Position.Point.Revision)
+		}
+		if err == nil {
+			err = r.rewind(some, within, now.Ops, each)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) get(ctx context.Context, owners [][]byte, atLeast uint64) (now *wire.GetResponse, err error) {
+	req := &wire.GetRequest{Keys: owners, AtLeast: atLeast}
+	if r.store == token.Permissions {
+		req.Keys, req.Prefixes = nil, owners
+	}
+	err = r.log.Retry(ctx, func() error { now, err = r.log.Client.Get(ctx, req); return err })
+	if err == nil && now.Position.GetPoint().GetHistory() != r.log.History {
+		err = ErrGone
+	}
+	return now, err
+}
+
+// rewind rests on this: at any revision a key holds the old value of its next
+// edit, or, if it has none, its present value. Edits newer than now do no harm.
+func (r *Reader) rewind(owners [][]byte, within Span, now []*wire.Op, each func(key, value []byte, span Span) error) (err error) {
+	edited := map[string]uint64{} // each key's latest edit so far
+	if failed := r.undo.Edits(owners, within, func(e Edit) {
+		if e.Existed && err == nil {
+			err = each(e.Key, e.Old, Span{max(within.First, edited[string(e.Key)]), e.Revision - 1})
+		}
+		edited[string(e.Key)] = e.Revision
+	}); failed != nil {
+		return failed
+	}
+	for _, op := range now {
+		if since := edited[string(op.Key)]; since <= within.Last && err == nil {
+			err = each(op.Key, op.Value, Span{max(within.First, since), math.MaxUint64})
+		}
+	}
+	return err
+}
+
+// cover makes undo hold every edit in (after, through].
+func (r *Reader) cover(ctx context.Context, after, through uint64) (err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.begun {
+		r.begun, r.after, r.through = true, after, after
+	}
+	if after < r.after {
+		if _, err := r.collect(ctx, after, r.after); err != nil {
+			return err
+		}
+		r.after = after
+	}
+	r.through, err = r.collect(ctx, r.through, through)
+	return err
+}
+
+// collect returns how far it got, which may be past through.
+func (r *Reader) collect(ctx context.Context, after, through uint64) (uint64, error) {
+	for after < through {
+		changes, reached, err := r.log.Page(ctx, after, r.buckets, true)
+		if err != nil {
+			return after, err
+		}
+		var owners [][]byte
+		var edits []Edit
+		for _, change := range changes {
+			seen := make(map[string]bool, len(change.Ops)) // a revision may change a key twice
+			for _, op := range change.Ops {
+				owner, err := r.ownerOf(op.Key)
+				if err != nil {
+					return after, err
+				}
+				if !seen[string(op.Key)] {
+					seen[string(op.Key)] = true
+					owners, edits = append(owners, owner), append(edits, Edit{op.Key, change.Revision, op.Existed, op.Old})
+				}
+			}
+		}
+		if err := r.undo.Add(owners, edits); err != nil {
+			return after, err
+		}
+		after = reached
+	}
+	return after, nil
+}
+
+// ownerOf returns the start of a key: record.FactPrefix or record.VersionKey.
+func (r *Reader) ownerOf(key []byte) ([]byte, error) {
+	if r.store == token.Versions {
+		return key, nil
+	}
+	fact, err := record.ParseFact(key, nil)
+	if err != nil {
+		return nil, err
+	}
+	return key[:len(key)-len(fact.Target)-1], nil
+}

@@ -1,0 +1,144 @@
+package audit
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/credential"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Header is the response header that names a response's entry in the trail.
+const Header = "Picket-Response-Id"
+
+// Record is an interceptor that lets no text out before the trail has it. It
+// must be outside of all that may change or refuse a response.
+func (s *Service) Record(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		began := s.Clock.Now()
+		floor, age := s.witness.testify()
+		resp, err := next(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		entry, err := s.describe(req.Any(), resp.Any())
+		if err != nil {
+			return nil, err
+		} else if entry == nil {
+			return resp, nil
+		}
+		entry.Caller, entry.Floor, entry.FloorAgeMs = credential.Of(ctx).Name, trail.Moment(token.Token{Pair: floor}), uint64(age.Milliseconds())
+		id, err := s.append(ctx, startOf(began, s.Clock.Now()), entry)
+		if err != nil {
+			return nil, err
+		}
+		resp.Header().Set(Header, id)
+		return resp, nil
+	}
+}
+
+// startOf returns a request's start time. If the wall clock was set back
+// meanwhile, it is the start by the new setting, as the snapshot's time may be.
+func startOf(began, now time.Time) int64 {
+	return min(began.UnixMicro(), now.Add(-now.Sub(began)).UnixMicro())
+}
+
+func (s *Service) append(ctx context.Context, start int64, entry *wire.TrailEntry) (id string, err error) {
+	c := s.chain.Load()
+	if c == nil {
+		return "", errNoTrail(*s.problem.Load())
+	}
+	payload, err := entry.MarshalVT()
+	if err != nil {
+		return "", err
+	}
+	number, err := c.Append(ctx, start, payload)
+	if err != nil && ctx.Err() == nil {
+		err = errNoTrail(err.Error())
+	}
+	return trail.ResponseID(s.Node.Name, c.Chain, number), err
+}
+
+func errNoTrail(why string) error {
+	return refusal.Unavailable(refusal.NoTrail, "this gateway can't write its audit trail: %s", why)
+}
+
+// Ready returns the refusal that a read would get for want of a trail.
+func (s *Service) Ready() error {
+	if s.chain.Load() == nil {
+		return errNoTrail(*s.problem.Load())
+	}
+	return nil
+}
+
+// describe returns the entry of a response that needs one. A write's token goes to the witness.
+func (s *Service) describe(req, resp any) (entry *wire.TrailEntry, err error) {
+	var snapshot string
+	switch resp := resp.(type) {
+	case *picketv1.SearchResponse:
+		entry, snapshot = &wire.TrailEntry{Call: wire.TrailEntry_CALL_SEARCH, Partial: resp.Partial, Shown: shownResults(resp.Results)}, resp.Snapshot
+	case *picketv1.GetDocumentResponse:
+		shown := []*wire.TrailEntry_Shown{shownDocument(resp.Document, resp.Version)}
+		entry, snapshot = &wire.TrailEntry{Call: wire.TrailEntry_CALL_GET_DOCUMENT, Shown: shown}, resp.Snapshot
+	case *picketv1.FetchDocumentsResponse:
+		entry, snapshot = &wire.TrailEntry{Call: wire.TrailEntry_CALL_FETCH_DOCUMENTS}, resp.Token
+		for _, stored := range resp.Documents {
+			if stored.Content != nil {
+				entry.Shown = append(entry.Shown, shownDocument(stored.Content, stored.Version))
+			}
+		}
+	case *picketv1.WritePermissionsResponse, *picketv1.PutDocumentsResponse, *picketv1.RetractDocumentsResponse, *picketv1.SetExpiryResponse:
+		if written, err := s.Tokens.Decode(resp.(interface{ GetToken() string }).GetToken()); err == nil {
+			s.witness.acknowledge(written)
+		}
+		return nil, nil
+	default:
+		return nil, nil
+	}
+	tokens := []string{snapshot}
+	if query, ok := req.(query); ok {
+		entry.User, tokens = query.GetUser(), append(tokens, query.GetAtLeast()...)
+	}
+	moments := make([]*wire.Moment, len(tokens))
+	for i, text := range tokens {
+		t, err := s.Tokens.Decode(text)
+		if err != nil {
+			return nil, err
+		}
+		moments[i] = trail.Moment(t)
+	}
+	entry.Snapshot, entry.Presented = moments[0], moments[1:]
+	return entry, nil
+}
+
+// A query is a request made for a user.
+type query interface {
+	GetUser() string
+	GetAtLeast() []string
+}
+
+func shownResults(results []*picketv1.Result) []*wire.TrailEntry_Shown {
+	n := len(results)
+	shown, room, chunks, hashes := make([]*wire.TrailEntry_Shown, n), make([]wire.TrailEntry_Shown, n), make([]uint32, n), make([]byte, 0, n*trail.TextHashSize)
+	for i, r := range results {
+		chunks[i], hashes, shown[i] = r.Chunk, trail.AppendTextHash(hashes, r.Text), &room[i]
+		room[i].Document, room[i].Version, room[i].Chunks, room[i].Hashes = r.DocumentId, r.Version, chunks[i:i+1], hashes[i*trail.TextHashSize:]
+	}
+	return shown
+}
+
+func shownDocument(doc *picketv1.Document, version uint64) *wire.TrailEntry_Shown {
+	shown := &wire.TrailEntry_Shown{Document: doc.GetId(), Version: version}
+	for i, chunk := range doc.GetChunks() {
+		if chunk.Text != "" || len(chunk.Vector) > 0 {
+			shown.Chunks, shown.Hashes = append(shown.Chunks, uint32(i)), trail.AppendTextHash(shown.Hashes, chunk.Text)
+		}
+	}
+	return shown
+}

@@ -1,0 +1,78 @@
+package rule
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+const maxPaths, maxGroups = 20, 1000
+
+// Explain gives the verdict's reasons. It leaves the snapshot to the caller.
+func (v *Verdict) Explain() *picketv1.ExplainResponse {
+	groups := v.asker.principals[1:]
+	resp := &picketv1.ExplainResponse{
+		Allowed: len(v.Denials) == 0, Grants: v.paths(v.grants), Chain: v.chain, Groups: slices.Clone(groups[:min(len(groups), maxGroups)]),
+		UserLevel: uint32(v.asker.level), RequiredLevel: uint32(v.level),
+		Version: v.version.GetNumber(), Chunks: v.version.GetChunks(), RetractedChunks: v.version.GetRetractedChunks(),
+	}
+	if v.version != nil && v.version.Expires != nil {
+		resp.ExpiresAt = timestamppb.New(time.UnixMicro(*v.version.Expires))
+	}
+	for _, kind := range v.Denials {
+		resp.Denials = append(resp.Denials, v.denials(kind)...)
+	}
+	return resp
+}
+
+func (v *Verdict) denials(kind picketv1.Denial_Kind) (all []*picketv1.Denial) {
+	say := func(path *picketv1.AccessPath, format string, args ...any) {
+		all = append(all, &picketv1.Denial{Kind: kind, Path: path, Message: fmt.Sprintf(format, args...)})
+	}
+	user, doc := v.asker.principals[0], v.chain[0]
+	switch kind {
+	case picketv1.Denial_KIND_NO_GRANT:
+		say(nil, "Neither %s nor any of their groups is a viewer of %s or of a folder above it.", user, doc)
+	case picketv1.Denial_KIND_WALL:
+		for _, path := range v.paths(v.walls) {
+			say(path, "%s is blocked from %s.", path.Principals[len(path.Principals)-1], path.Objects[len(path.Objects)-1])
+		}
+	case picketv1.Denial_KIND_LEVEL:
+		say(v.path(meeting{user, v.levelDepth}), "%s requires level %d, and %s has level %d.", v.chain[v.levelDepth], v.level, user, v.asker.level)
+	case picketv1.Denial_KIND_SUSPENDED:
+		say(nil, "%s is suspended.", user)
+	case picketv1.Denial_KIND_NO_DOCUMENT:
+		say(nil, "%s has never been put.", doc)
+	case picketv1.Denial_KIND_RETRACTED:
+		say(nil, "Version %d of %s is retracted.", v.version.Number, doc)
+	case picketv1.Denial_KIND_EXPIRED:
+		say(nil, "Version %d of %s expired at %s.", v.version.Number, doc, time.UnixMicro(*v.version.Expires).UTC().Format(time.RFC3339Nano))
+	}
+	return all
+}
+
+// paths returns the shortest few.
+func (v *Verdict) paths(meetings []meeting) []*picketv1.AccessPath {
+	paths := make([]*picketv1.AccessPath, len(meetings))
+	for i, m := range meetings {
+		paths[i] = v.path(m)
+	}
+	slices.SortFunc(paths, func(a, b *picketv1.AccessPath) int {
+		return cmp.Or(cmp.Compare(len(a.Principals)+len(a.Objects), len(b.Principals)+len(b.Objects)), slices.Compare(a.Principals, b.Principals))
+	})
+	return paths[:min(len(paths), maxPaths)]
+}
+
+func (v *Verdict) path(m meeting) *picketv1.AccessPath {
+	path := &picketv1.AccessPath{Objects: v.chain[:m.depth+1]}
+	for p := m.principal; p != ""; p = v.asker.via[p] {
+		path.Principals = append(path.Principals, p)
+	}
+	slices.Reverse(path.Principals)
+	return path
+}

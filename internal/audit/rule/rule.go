@@ -1,0 +1,119 @@
+// Package rule is the auditor's own statement of who may see what. It works on
+// the stores' records, and shares no logic with the code that answers queries.
+package rule
+
+import (
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/audit/past"
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// An Asker is one user at one revision of the permission store.
+type Asker struct {
+	facts    past.Facts
+	revision uint64
+	// principals begins with the user, and has nearer groups first. via has each one's predecessor.
+	principals []string
+	via        map[string]string
+	level      uint8
+	suspended  bool
+}
+
+// Become makes the asker a user, whose facts must have been read for that revision.
+func (a *Asker) Become(facts past.Facts, revision uint64, user string) {
+	if a.via == nil {
+		a.via = map[string]string{}
+	}
+	clear(a.via)
+	*a = Asker{facts: facts, revision: revision, principals: append(a.principals[:0], "user:"+user), via: a.via}
+	a.via[a.principals[0]] = ""
+	for i := 0; i < len(a.principals); i++ {
+		for _, f := range facts[a.principals[i]] {
+			switch {
+			case !f.Has(revision):
+			case f.Relation == record.MemberOf && !a.is(f.Target):
+				a.via[f.Target], a.principals = a.principals[i], append(a.principals, f.Target)
+			case f.Relation == record.Level && i == 0:
+				a.level = f.Level
+			case f.Relation == record.Suspended && i == 0:
+				a.suspended = true
+			}
+		}
+	}
+}
+
+func (a *Asker) is(principal string) bool {
+	_, ok := a.via[principal]
+	return ok
+}
+
+// A meeting is a principal of the user that an object in the chain names.
+type meeting struct {
+	principal string
+	depth     int
+}
+
+// A Verdict is about one user and one document. It is valid until its asker becomes another.
+type Verdict struct {
+	// Denials is empty if the user may see every chunk that isn't retracted.
+	Denials []picketv1.Denial_Kind
+
+	asker         *Asker
+	version       *wire.Version
+	chain         []string
+	grants, walls []meeting
+	level         uint8
+	levelDepth    int
+}
+
+// Judge applies the rule to a document, whose record is version or nil, at a time in microseconds since 1970.
+func (a *Asker) Judge(doc string, version *wire.Version, time int64) Verdict {
+	v := Verdict{asker: a, version: version, chain: make([]string, 0, 8)}
+	for object := "doc:" + doc; object != "" && len(v.chain) <= len(a.facts); { // the store refuses cycles
+		v.chain = append(v.chain, object)
+		object = v.climb(object)
+	}
+	deny := func(kind picketv1.Denial_Kind, denied bool) {
+		if denied {
+			v.Denials = append(v.Denials, kind)
+		}
+	}
+	deny(picketv1.Denial_KIND_NO_GRANT, len(v.grants) == 0)
+	deny(picketv1.Denial_KIND_WALL, len(v.walls) > 0)
+	deny(picketv1.Denial_KIND_LEVEL, a.level < v.level)
+	deny(picketv1.Denial_KIND_SUSPENDED, a.suspended)
+	deny(picketv1.Denial_KIND_NO_DOCUMENT, version == nil)
+	if version != nil {
+		deny(picketv1.Denial_KIND_RETRACTED, version.Retracted || len(version.RetractedChunks) >= int(version.Chunks))
+		deny(picketv1.Denial_KIND_EXPIRED, version.Expires != nil && time >= *version.Expires)
+	}
+	return v
+}
+
+// climb takes in the facts of the chain's last object, and returns its parent.
+func (v *Verdict) climb(object string) (parent string) {
+	depth := len(v.chain) - 1
+	for _, f := range v.asker.facts[object] {
+		switch {
+		case !f.Has(v.asker.revision):
+		case f.Relation == record.Parent:
+			parent = f.Target
+		case f.Relation == record.Viewer && v.asker.is(f.Target):
+			v.grants = append(v.grants, meeting{f.Target, depth})
+		case f.Relation == record.Blocked && v.asker.is(f.Target):
+			v.walls = append(v.walls, meeting{f.Target, depth})
+		case f.Relation == record.Level && f.Level > v.level:
+			v.level, v.levelDepth = f.Level, depth
+		}
+	}
+	return parent
+}
+
+// Live reports whether a version has a chunk, and neither is retracted.
+func Live(version *wire.Version, chunk uint32) bool {
+	_, retracted := slices.BinarySearch(version.GetRetractedChunks(), chunk)
+	return chunk < version.GetChunks() && !retracted && !version.GetRetracted()
+}

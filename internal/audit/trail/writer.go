@@ -1,0 +1,218 @@
+package trail
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"larkmoor.example/picket/internal/durable"
+)
+
+const (
+	defaultSegmentBytes = 64 << 20
+	defaultSegmentAge   = time.Hour
+	// With background syncs, entries wait this long for each other, and
+	// Append waits only when so many bytes have piled up.
+	backgroundGap   = 100 * time.Millisecond
+	backgroundBytes = 8 << 20
+)
+
+var errClosed = errors.New("the trail is closed")
+
+// Options shape a Writer.
+type Options struct {
+	Dir string
+	// Background lets Append return before its entry is on disk.
+	Background bool
+	// Revision returns a recent revision of the version store, which dates new segments.
+	Revision func() uint64
+	// The first write past either bound, unless that is 0, begins a new segment.
+	SegmentBytes int64
+	SegmentAge   time.Duration
+}
+
+// A Writer writes one new chain. After its first failure it takes nothing more,
+// since nobody knows what a failed sync left on disk. It is safe for concurrent use.
+type Writer struct {
+	Chain uint64
+
+	opts       Options
+	wake, stop chan struct{}
+	ended      chan struct{}
+	file       *file // the flusher's
+
+	mu sync.Mutex
+	// waiting is the group that new entries join, or nil. head includes it.
+	waiting       *group
+	head, written Head
+	rotate        bool
+	spare         []byte
+	err           error
+}
+
+// A group is entries that share one sync.
+type group struct {
+	// buffer begins with the hash before the first entry, which is on disk by
+	// the time that the group is written.
+	buffer []byte
+	// If opening is set, the group begins a segment.
+	segment Segment
+	opening []byte
+	done    chan struct{}
+	err     error
+}
+
+// Create begins a chain.
+func Create(opts Options) (*Writer, error) {
+	opts.SegmentBytes, opts.SegmentAge = cmp.Or(opts.SegmentBytes, defaultSegmentBytes), cmp.Or(opts.SegmentAge, defaultSegmentAge)
+	w := &Writer{Chain: rand.Uint64() | 1, opts: opts, wake: make(chan struct{}, 1), stop: make(chan struct{}), ended: make(chan struct{})}
+	err := durable.MakeDir(opts.Dir)
+	if err != nil {
+		return nil, err
+	}
+	first := w.nextSegment()
+	if w.file, err = createFile(opts.Dir, first.segment, first.opening); err != nil {
+		return nil, err
+	}
+	w.written = w.head
+	go w.flushAll()
+	return w, nil
+}
+
+// nextSegment returns a group that begins a segment, and takes its name into the chain.
+func (w *Writer) nextSegment() *group {
+	g := &group{segment: Segment{Chain: w.Chain, Before: w.head.Number, Newest: w.head.Newest, Revision: w.opts.Revision()}}
+	g.opening, w.head.Hash = g.segment.opening(w.head.Hash)
+	return g
+}
+
+// Append adds an entry and returns its number, once it is on disk. After an
+// error the entry may be in the trail, but its response must not be sent.
+func (w *Writer) Append(ctx context.Context, start int64, payload []byte) (uint64, error) {
+	w.mu.Lock()
+	if err := w.err; err != nil {
+		w.mu.Unlock()
+		return 0, err
+	}
+	g, f := w.join(), Frame{Number: w.head.Number + 1, Start: start, Payload: payload}
+	g.buffer = appendFrame(g.buffer, &f)
+	w.head.advance(f)
+	wait := !w.opts.Background || len(g.buffer) > backgroundBytes
+	w.mu.Unlock()
+	if !wait {
+		return f.Number, nil
+	}
+	select {
+	case <-g.done:
+		return f.Number, g.err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+func (w *Writer) join() *group {
+	if w.waiting != nil {
+		return w.waiting
+	}
+	g := &group{}
+	if w.rotate {
+		g, w.rotate = w.nextSegment(), false
+	}
+	g.buffer, g.done = append(w.spare[:0], w.head.Hash[:]...), make(chan struct{})
+	w.waiting, w.spare = g, nil
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+	return g
+}
+
+func (w *Writer) flushAll() {
+	defer close(w.ended)
+	for {
+		select {
+		case <-w.wake:
+		case <-w.stop:
+			w.flush()
+			return
+		}
+		if w.opts.Background {
+			time.Sleep(backgroundGap)
+		}
+		if !w.flush() {
+			return
+		}
+	}
+}
+
+// flush writes the waiting group, and reports whether the writer can go on.
+func (w *Writer) flush() bool {
+	w.mu.Lock()
+	g, head := w.waiting, w.head
+	w.waiting = nil
+	if g != nil && g.opening == nil {
+		w.rotate = w.file.used+int64(len(g.buffer)) >= w.opts.SegmentBytes || time.Since(w.file.made) >= w.opts.SegmentAge
+	}
+	w.mu.Unlock()
+	if g == nil {
+		return true
+	}
+	g.err = w.write(g)
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer close(g.done)
+	if g.err == nil {
+		if w.written = head; cap(g.buffer) <= mostRoom {
+			w.spare = g.buffer
+		}
+		return true
+	}
+	w.err = g.err
+	if next := w.waiting; next != nil {
+		next.err, w.waiting = g.err, nil
+		close(next.done)
+	}
+	return false
+}
+
+func (w *Writer) write(g *group) error {
+	if g.opening != nil {
+		next, err := createFile(w.opts.Dir, g.segment, g.opening)
+		if err != nil {
+			return err
+		}
+		old := w.file
+		w.file = next
+		if err := old.finish(); err != nil {
+			return err
+		}
+	}
+	return w.file.append(g.buffer[len(Hash{}):])
+}
+
+// Head returns how much of the chain is on disk.
+func (w *Writer) Head() Head {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.written
+}
+
+// Failed is closed once the writer has failed. Close then says why.
+func (w *Writer) Failed() <-chan struct{} { return w.ended }
+
+// Close writes what is waiting, after which Head is final. Call it once.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	w.err = cmp.Or(w.err, errClosed)
+	w.mu.Unlock()
+	close(w.stop)
+	<-w.ended
+	if err := w.file.finish(); errors.Is(w.err, errClosed) {
+		return err
+	}
+	return w.err
+}

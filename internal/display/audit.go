@@ -1,0 +1,75 @@
+package display
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+const millisecondTime = "2006-01-02T15:04:05.000Z"
+
+// Explanation prints why a user may or may not see a document.
+func Explanation(out io.Writer, req *picketv1.ExplainRequest, why *picketv1.ExplainResponse) error {
+	var text strings.Builder
+	if why.Allowed {
+		fmt.Fprintf(&text, "%s may see version %d of %s.\n", Safe(req.User), why.Version, Safe(req.DocumentId))
+	} else {
+		fmt.Fprintf(&text, "%s may not see %s.\n", Safe(req.User), Safe(req.DocumentId))
+	}
+	for _, denial := range why.Denials {
+		fmt.Fprintf(&text, "\nForbidden: %s\n", Safe(denial.Message))
+		writePath(&text, denial.Path)
+	}
+	for _, grant := range why.Grants {
+		fmt.Fprintf(&text, "\nGranted: %s is a viewer of %s.\n", Safe(grant.Principals[len(grant.Principals)-1]), Safe(grant.Objects[len(grant.Objects)-1]))
+		writePath(&text, grant)
+	}
+	fmt.Fprintf(&text, "\nLevel %d, of %d required.\n", why.UserLevel, why.RequiredLevel)
+	if why.Allowed && len(why.RetractedChunks) > 0 {
+		fmt.Fprintf(&text, "Retracted chunks: %s.\n", numbers(why.RetractedChunks))
+	}
+	if why.Allowed && why.ExpiresAt != nil {
+		fmt.Fprintf(&text, "Expires at %s.\n", why.ExpiresAt.AsTime().Format(millisecondTime))
+	}
+	fmt.Fprintf(&text, "As of %s, snapshot %s\n", why.SnapshotTime.AsTime().Format(millisecondTime), why.Snapshot)
+	_, err := io.WriteString(out, text.String())
+	return err
+}
+
+func writePath(text *strings.Builder, path *picketv1.AccessPath) {
+	for _, steps := range [][]string{path.GetPrincipals(), path.GetObjects()} {
+		if len(steps) > 1 {
+			fmt.Fprintf(text, "  %s is in %s\n", Safe(steps[0]), Safe(strings.Join(steps[1:], ", which is in ")))
+		}
+	}
+}
+
+func numbers(list []uint32) string { return strings.Trim(fmt.Sprint(list), "[]") }
+
+// Showings prints who was shown a document as a table.
+func Showings(out io.Writer, found *picketv1.WhoSawResponse) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	if len(found.Showings) == 0 {
+		fmt.Fprintln(table, "No response in the trails held this document.")
+	} else {
+		fmt.Fprintln(table, "TIME\tUSER\tCALLER\tCALL\tVERSION\tCHUNKS\tRESPONSE\tSNAPSHOT")
+	}
+	for _, s := range found.Showings {
+		chunks := numbers(s.Chunks)
+		if len(s.Chunks) > 5 {
+			chunks = fmt.Sprintf("%d chunks", len(s.Chunks))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\n",
+			s.Time.AsTime().Format(millisecondTime), Safe(s.User), Safe(s.Caller), s.Call, s.Version, chunks, s.ResponseId, s.Snapshot)
+	}
+	if found.More {
+		fmt.Fprintln(table, "There are older ones: raise --limit, or give an earlier --to.")
+	}
+	for _, p := range found.Problems {
+		fmt.Fprintf(table, "Incomplete: %s: %s\n", Safe(p.Gateway), Safe(p.Message))
+	}
+	return table.Flush()
+}
