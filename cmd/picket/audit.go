@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"larkmoor.example/picket/client"
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/audit/verify"
+	"larkmoor.example/picket/internal/display"
+	"larkmoor.example/picket/internal/operator"
+)
+
+func init() { register(auditCommand) }
+
+func auditCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "audit", Short: "Check and search the gateways' trails of responses"}
+	cmd.AddCommand(auditVerifyCommand(), auditWhoCommand())
+	return cmd
+}
+
+func auditVerifyCommand() *cobra.Command {
+	var opts verify.Options
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "verify --dir DIR",
+		Short: "Prove that every response was allowed and fresh, and the trails whole",
+		Long: `Checks each response in the gateways' trails against the stores' history, and the
+trails against their anchors. It exits with 1 if it finds anything, or can't read a trail.`,
+		Example: "  picket audit verify --dir DIR --from 24h",
+		Args:    cobra.NoArgs,
+	}
+	rangeFlags(cmd, &opts.From, &opts.To)
+	cmd.Flags().BoolVar(&opts.AllText, "all-text", false, "compare every text hash with the stored content, not a sample")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	return withSession(cmd, func(ctx context.Context, s *operator.Session, _ []string) error {
+		report, err := verify.Run(ctx, s, opts)
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			err = display.JSON(cmd.OutOrStdout(), report)
+		} else {
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), report)
+		}
+		if err == nil && !report.Passed {
+			err = errors.New("the audit has findings")
+		}
+		return err
+	})
+}
+
+func auditWhoCommand() *cobra.Command {
+	req := &picketv1.WhoSawRequest{}
+	var from, to time.Time
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:     "who --dir DIR --doc DOC",
+		Short:   "Show who was shown a document, and when",
+		Long:    "Lists the responses that held a document, newest first. It exits with 1 if a trail has a gap or can't be read.",
+		Example: "  picket audit who --dir DIR --doc claim-17 --from 2027-01-05",
+		Args:    cobra.NoArgs,
+	}
+	target := addClientFlags(cmd)
+	rangeFlags(cmd, &from, &to)
+	cmd.Flags().StringVar(&req.DocumentId, "doc", "", "the document's id, without \"doc:\" (required)")
+	cmd.Flags().Uint32Var(&req.Limit, "limit", 100, "how many responses, from 1 to 10000")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the API's response as JSON")
+	cobra.CheckErr(cmd.MarkFlagRequired("doc"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if req.Limit == 0 {
+			return errors.New("--limit must be at least 1")
+		}
+		req.From, req.To = bound(from), bound(to)
+		c, err := target.dial()
+		if err != nil {
+			return err
+		}
+		found, err := client.Service(c, picketv1connect.NewAuditServiceClient).WhoSaw(cmd.Context(), req)
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			err = display.JSON(cmd.OutOrStdout(), found)
+		} else {
+			err = display.Showings(cmd.OutOrStdout(), found)
+		}
+		if err == nil && len(found.Problems) > 0 {
+			err = errors.New("the list may be incomplete")
+		}
+		return err
+	}
+	return cmd
+}
+
+func bound(t time.Time) *timestamppb.Timestamp {
+	if t.IsZero() {
+		return nil
+	}
+	return timestamppb.New(t)
+}
+
+const timeForms = "2027-01-05T09:30:00Z, 2027-01-05 (its start, in UTC) or 90m (ago)"
+
+func rangeFlags(cmd *cobra.Command, from, to *time.Time) {
+	cmd.Flags().Func("from", "only requests that began at or after this `TIME`: "+timeForms, setTime(from))
+	cmd.Flags().Func("to", "only requests that began at or before this `TIME`", setTime(to))
+}
+
+func setTime(into *time.Time) func(string) error {
+	return func(text string) (err error) {
+		if ago, err := time.ParseDuration(text); err == nil && ago >= 0 {
+			*into = time.Now().Add(-ago)
+			return nil
+		}
+		for _, layout := range []string{time.RFC3339Nano, time.DateOnly} {
+			if *into, err = time.Parse(layout, text); err == nil {
+				return nil
+			}
+		}
+		return errors.New("want a time such as " + timeForms)
+	}
+}

@@ -1,0 +1,93 @@
+package verify
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"larkmoor.example/picket/internal/audit/past"
+	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	// sampleTexts is how many of a batch's documents have their content fetched, within samplePatience.
+	sampleTexts    = 200
+	samplePatience = 10 * time.Second
+)
+
+// texts fetches stored content from the index nodes.
+type texts struct {
+	index  *fanout.Index
+	layout *fanout.Layout
+}
+
+// openTexts keeps in touch with the index nodes until ctx ends.
+func openTexts(ctx context.Context, s *operator.Session) (*texts, error) {
+	secret, err := s.Cluster.Config().GatewaySecret()
+	if err != nil {
+		return nil, err
+	}
+	stored, err := s.Layout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t := &texts{index: fanout.New(s.Cluster, s.Dial, content.NewSealer(secret))}
+	go t.index.Run(ctx)
+	t.layout, err = t.index.Layout(stored.Encoded)
+	return t, err
+}
+
+// A quotation is a part of one response.
+type quotation struct {
+	response
+	shown *wire.TrailEntry_Shown
+}
+
+type source struct {
+	key   content.Key
+	shard int
+}
+
+// checkTexts passes over content that can't be had: a superseded version's is erased by design.
+func (v *verifier) checkTexts(ctx context.Context, b *batch, versions past.Versions) error {
+	quotations := map[source][]quotation{}
+	for _, r := range b.responses {
+		for _, shown := range r.Shown {
+			if version := versions.At(shown.Document, r.snapshot.Pair[token.Versions].Revision); version != nil && version.Number == shown.Version {
+				from := source{content.Key{Doc: shown.Document, ID: version.Content}, int(version.Shard)}
+				quotations[from] = append(quotations[from], quotation{r, shown})
+			}
+		}
+	}
+	fetched, giveUp := 0, time.Now().Add(samplePatience)
+	for from, all := range quotations { // in random order
+		if fetched++; ctx.Err() != nil || !v.AllText && (fetched > sampleTexts || time.Now().After(giveUp)) {
+			break
+		}
+		if blob, err := v.texts.index.Fetch(ctx, v.texts.layout, from.key, from.shard); err == nil {
+			v.compareTexts(blob, all)
+		}
+	}
+	return ctx.Err()
+}
+
+func (v *verifier) compareTexts(blob content.Blob, quotations []quotation) {
+	chunks := blob.Document().Chunks
+	var compared int64
+	for _, q := range quotations {
+		for i, chunk := range q.shown.Chunks {
+			if int(chunk) >= len(chunks) { // checkVersion reports it
+				continue
+			}
+			if compared++; !bytes.HasPrefix(q.shown.Hashes[i*trail.TextHashSize:], trail.AppendTextHash(nil, chunks[chunk].Text)) {
+				v.tally.find(WrongText, q.id(), "its text of chunk %d of %q is not that of version %d", chunk, q.shown.Document, q.shown.Version)
+			}
+		}
+	}
+	v.tally.count(func(r *Report) { r.TextsCompared += compared })
+}
