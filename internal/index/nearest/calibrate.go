@@ -10,7 +10,9 @@ const (
 	rehearsals = 128
 	rehearsalK = 10
 	// rehearsalRecall is what a walk must find of what row order finds. Independent residuals give 0.98.
-	rehearsalRecall = 0.965
+	rehearsalRecall = 0.968
+	// eagerCost overstates row order, so that every walk that a real search might finish is rehearsed.
+	eagerCost = 4 * rowBlockCost
 )
 
 // stretches are tried in turn. With the last, every cell is within reach.
@@ -25,24 +27,26 @@ func (s *Segment) calibrate(ctx context.Context) error {
 		some.Runs = append(some.Runs, Run{uint32(row), uint32(row + shellRows)})
 	}
 	r := rehearsal{seg: s, searcher: NewSearcher()}
-	step := 0
-	for _, r.filter = range []Filter{some, {Runs: []Run{{End: uint32(s.Rows())}}}} {
-		want, err := r.run(ctx, 0)
-		for ; err == nil && step < len(stretches)-1; step++ {
+	filters, step := []Filter{some, {Runs: []Run{{End: uint32(s.Rows())}}}}, 0
+	for _, r.filter = range filters {
+		for want := r.run(ctx, 0); step < len(stretches)-1; step++ {
 			s.cells.Stretch = stretches[step]
-			var got [][]Hit
-			if got, err = r.run(ctx, 4*rowBlockCost); agreement(got, want) >= rehearsalRecall {
+			if agreement(r.run(ctx, eagerCost), want) >= rehearsalRecall {
 				break
 			}
-		}
-		if err != nil {
-			return err
 		}
 	}
 	// Real queries may stray further than the rows themselves do, so any stretch counts double.
 	s.cells.Stretch = 2*stretches[step] - 1
-	slices.Sort(r.costs)
-	s.cells.Typical = uint32(r.costs[len(r.costs)/4])
+	typical := 0
+	for _, r.filter = range filters {
+		if r.run(ctx, eagerCost); r.err != nil {
+			return r.err
+		}
+		slices.Sort(r.costs)
+		typical = max(typical, r.costs[len(r.costs)/2])
+	}
+	s.cells.Typical = uint32(typical)
 	return nil
 }
 
@@ -51,20 +55,21 @@ type rehearsal struct {
 	searcher *Searcher
 	filter   Filter
 	costs    []int // of each search in the last run
+	err      error // the context's, which cut the last run short
 }
 
 // run searches for the neighbours of the same rows each time, with the planner told what row order costs.
-func (r *rehearsal) run(ctx context.Context, rowBlockCost int) (results [][]Hit, err error) {
+func (r *rehearsal) run(ctx context.Context, rowBlockCost int) (results [][]Hit) {
 	s, filter, rng := r.searcher, r.filter, rand.New(rand.NewPCG(uint64(r.seg.Rows()), 1))
 	s.rowBlockCost, r.costs = rowBlockCost, r.costs[:0]
-	err = inSteps(ctx, rehearsals, 1, func(int, int) {
+	r.err = inSteps(ctx, rehearsals, 1, func(int, int) {
 		own := uint32(rng.IntN(r.seg.Rows()))
 		filter.Allow = func(row uint32) bool { return row != own }
 		s.start(decode(&r.seg.codes[own], &r.seg.tails[own]), rehearsalK, -2)
 		s.Search(r.seg, filter, 0)
 		results, r.costs = append(results, slices.Clone(s.Hits())), append(r.costs, s.spent)
 	})
-	return results, err
+	return results
 }
 
 // agreement returns the share of got's hits that are as good as the last that was wanted.

@@ -66,6 +66,21 @@ func TestEveryPlanKeepsToTheFilter(t *testing.T) {
 	}
 }
 
+// More rows score within a thousandth of each other than are kept as ties, so tails alone must nearly order them.
+func TestLargeFamilyOfNearDuplicates(t *testing.T) {
+	for _, noise := range []float32{0.02, 0.05, 0.1} {
+		c := drawCorpus(20_000, 40, func(rng *rand.Rand, i int) Vector { return near(rng, topics[i%8], noise) })
+		seg, s := buildWithCells(t, c.rows), c.searcher()
+		for _, s.rowBlockCost = range []int{neverWalk, alwaysWalk} {
+			var mean float64
+			for _, q := range c.queries {
+				mean += checked(t, s, seg, c.rows, &q, everything(len(c.rows)), 10) / float64(len(c.queries))
+			}
+			require.Greater(t, mean, 0.95, "noise %v, with row order costing %d", noise, s.rowBlockCost)
+		}
+	}
+}
+
 func TestIdenticalRows(t *testing.T) {
 	rows := slices.Repeat([]Vector{{3: 1}}, 20_000)
 	seg, s := buildWithCells(t, rows), NewSearcher()

@@ -28,9 +28,11 @@ const cutSteps = 256
 func newCutTable(margin float32) *cutTable {
 	t := &cutTable{math.MinInt8} // any row at all may be needed
 	for i := 1; i < len(t); i++ {
-		// Near 1 the deviation vanishes, but the spread of the gain and the table's rounding remain.
+		// Near 1 the deviation vanishes, but the gain varies from row to row, and alike for near-duplicates,
+		// which would then be lost together. Few rows sum that high, so room there costs nothing.
 		cosine := float32(i)/cutSteps - 1
-		sum := signGain*cosine - margin*signNoise*sqrt(1.08-cosine*cosine)
+		room := 20 * float32(math.Pow(float64(cosine), 8))
+		sum := signGain*cosine - margin*signNoise*sqrt(1.08-cosine*cosine) - room
 		t[i] = int8(max(math.MinInt8, round(sum-0.5)))
 	}
 	return t

@@ -108,9 +108,9 @@ func widen(code *kernel.Code) (v Vector) {
 }
 
 const (
-	samplePerCell = 96
+	samplePerCell = 64
 	growRounds    = 8
-	settleRounds  = 4
+	settleRounds  = 3
 )
 
 // train picks count directions, a multiple of kernel.PanelRows, for the rows.

@@ -1,13 +1,25 @@
 package nearest
 
-import "golang.org/x/sys/unix"
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+const hugePage = 2 << 20
 
 func mapPages(size int) ([]byte, error) {
 	b, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err == nil {
-		_ = unix.Madvise(b, unix.MADV_HUGEPAGE) // only advice: small pages are slower, and as right
+	if err != nil {
+		return nil, err
 	}
-	return b, err
+	// Both are only advice. A huge page's first touch can take milliseconds, and in a system call,
+	// unlike a fault, it doesn't keep other goroutines from the processor.
+	_ = unix.Madvise(b, unix.MADV_HUGEPAGE)
+	for page := range slices.Chunk(b, hugePage) {
+		_ = unix.Madvise(page, unix.MADV_POPULATE_WRITE)
+	}
+	return b, nil
 }
 
 func unmapPages(b []byte) {

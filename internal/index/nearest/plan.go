@@ -16,6 +16,9 @@ const (
 	runCost           = 3  // one run in a sketch
 )
 
+// clearTopic is a cosine with the best direction that unclustered rows don't reach.
+const clearTopic = 0.6
+
 // plan searches the current segment in the order that costs less. Row order costs what the filter lets
 // through. What cell order costs depends on the bar, so it is tried, and dropped if it turns out dearer.
 func (s *Searcher) plan() {
@@ -25,7 +28,7 @@ func (s *Searcher) plan() {
 	if cs := s.seg.cells; cs != nil {
 		// A try that fails must be a small loss.
 		budget, try := blocks*s.rowBlockCost, len(cs.list)*aimCost+len(s.filter.Runs)*runCost
-		if budget > 4*try+int(cs.Typical) && s.searchCells(rows, budget) {
+		if budget > 4*try+int(cs.Typical)*3/2 && s.searchCells(rows, budget) {
 			return
 		}
 	}
@@ -41,7 +44,7 @@ func (s *Searcher) searchCells(rows, budget int) bool {
 	if s.share < 0.5 {
 		w.blockCost = filteredBlockCost
 	}
-	if w.best > 0.6 && blocksFor(w.topicRows)*w.blockCost*2/3 > budget {
+	if w.best > clearTopic && blocksFor(w.topicRows)*w.blockCost*2/3 > budget {
 		return false // the query has a topic, most of which would be scanned, and that alone is too much
 	}
 	if s.share < 1 {

@@ -63,7 +63,7 @@ func (s *Searcher) Search(seg *Segment, filter Filter, tag uint32) {
 	}
 	s.seg, s.filter, s.tag = seg, filter, tag
 	s.plan()
-	s.top.settle(&s.query, seg.tails)
+	s.top.settle(&s.query, seg)
 	s.seg, s.filter = nil, Filter{}
 }
 
@@ -94,7 +94,7 @@ func (s *Searcher) score(rows []uint32) {
 			least = int32((s.top.bar - codeSlack) * unit)
 		}
 		if s.top.crowded() {
-			s.top.settle(&s.query, s.seg.tails)
+			s.top.settle(&s.query, s.seg)
 		}
 		s.spend(len(part) * scoreCost)
 	}

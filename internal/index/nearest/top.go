@@ -13,9 +13,12 @@ type Hit struct {
 
 const (
 	// codeSlack is how far below the bar a code may score, and its row still belong in the result.
-	codeSlack = 3.5 * codeError
+	// Among many rows that nearly tie, the bar is set by the luckiest roundings, and so is itself too high.
+	codeSlack = 5 * codeError
 	// tieWidth is the gap under which scores with tails may be in the wrong order.
 	tieWidth = 3.5 * tailError
+	// lengthMatters is the score from which rounding errs mostly by changing a row's length, which can be undone.
+	lengthMatters = 0.9
 	// maxTies bounds the rows kept beyond k because they tie with the last.
 	maxTies = 256
 )
@@ -77,7 +80,7 @@ func (t *top) sink(i int, score float32) {
 func (t *top) crowded() bool { return len(t.pool)-t.settled > 4*(t.k+maxTies) }
 
 // settle adds their tails to the scores of the current segment's contenders, and drops the rest.
-func (t *top) settle(q *query, tails []tail) {
+func (t *top) settle(q *query, seg *Segment) {
 	if len(t.pool) == t.settled {
 		return
 	}
@@ -86,10 +89,14 @@ func (t *top) settle(q *query, tails []tail) {
 	var near [16]tail
 	for part := range slices.Chunk(fresh, len(near)) {
 		for i, h := range part {
-			near[i] = tails[h.Row]
+			near[i] = seg.tails[h.Row]
 		}
 		for i := range part {
-			part[i].Score += q.correction(&near[i])
+			h := &part[i]
+			if h.Score += q.correction(&near[i]); h.Score > lengthMatters {
+				x := decode(&seg.codes[h.Row], &near[i])
+				h.Score /= sqrt(dot(&x, &x))
+			}
 		}
 	}
 	t.pool = t.pool[:t.settled+len(fresh)]

@@ -1,0 +1,71 @@
+package nearest
+
+import (
+	"math"
+
+	"larkmoor.example/picket/internal/index/kernel"
+)
+
+// rarity sets how far a search reaches: a shell is skipped if, were all visible rows like its own, they would
+// be expected to hold less than this share of the result. Most skipped shells are far below that.
+const rarity = 0.25
+
+// reachFor returns the cosine that rarity*k of so many independent residuals would exceed.
+func reachFor(k, visible int) float32 {
+	z := math.Sqrt2 * math.Erfcinv(2*min(0.1, rarity*float64(k)/float64(visible)))
+	return float32(math.Sqrt(1 - math.Exp(-z*z/(dim-2.5)))) // from the normal to the sphere
+}
+
+// nearby returns how far below the query's best direction a cell is searched whatever the reach.
+// Near-duplicates are far likelier than independence allows. They lie in the query's nearest few cells,
+// and raise the bar until no other row seems within reach.
+func nearby(bar float32) float32 {
+	if bar < duplicateScore {
+		return 0.01
+	}
+	return min(0.1, 0.01+0.3*sqrt(max(0, 2-2*bar)))
+}
+
+// duplicateScore is a bar that takes near-duplicates to reach.
+const duplicateScore = 0.8
+
+// limit returns the most that rows in a cell at that cosine may need, and be scanned.
+func (w *walk) limit(along, bar float32) float32 {
+	reach, behind := w.reach, w.best-along
+	if behind < topicWidth {
+		reach = w.topicReach
+		if behind < nearby(bar) {
+			reach = 1.05
+		}
+	}
+	return reach * angleOf(along).across
+}
+
+// promising reports whether rows with these alignments, in a cell at that cosine, are within reach.
+func (w *walk) promising(sp *span, along, bar float32) bool {
+	return sp.need(along, bar-productSlack) < w.limit(along, bar)
+}
+
+// topicWidth is how far below the best direction the query's own topic extends. Its cells are few, so rows
+// in them needn't be as rare to be skipped.
+const topicWidth = 0.15
+
+// setReach sets how far to search for k rows, when so many are visible, and they are this share of the segment.
+func (w *walk) setReach(k, visible int, share float32) {
+	w.scratch = kernel.Between(w.products, w.next-int16(math.Floor(topicWidth*productScale)), w.next, w.scratch[:0])
+	w.topicRows, w.topicShare = 0, 0
+	for _, index := range w.scratch {
+		w.topicRows += int(w.cells.list[index].rows)
+	}
+	w.k, w.reach = k, reachFor(k, visible)*w.cells.Stretch
+	w.seeShare(share)
+}
+
+// seeShare takes note that some of the topic's rows are this visible. Permissions may follow topics, so the
+// highest share seen stands for all of it.
+func (w *walk) seeShare(share float32) {
+	if share > w.topicShare {
+		w.topicShare = share
+		w.topicReach = min(w.reach, reachFor(w.k, int(float32(w.topicRows)*share)+1)*w.cells.Stretch)
+	}
+}
