@@ -29,4 +29,9 @@ shards of two replicas, two threads a process, and a machine at a load of 80:
 | retire one of three shards | 2.6 s | none failed or partial, no violation in 22,029 answers |
 | restore into one shard | 8.5 s | afterwards no violation in 2,354 answers, recall@10 at least 0.98 |
 
-Nothing here has been run at full size or across machines.
+**Under the checker** (`picket chaos --faults none`, staging epoch 1 s). With four adds, four retirements and four
+backups in 80 s, 16,696 answers were right and none was partial. That run still failed: the tool reads `cluster.json`
+once, waited for the retired nodes to come back, and so never read the data back. A second run three times added a
+shard and retired the same one. It passed, read-back included, with 14,800 answers.
+
+Nothing here has been run at full size, across machines, or together with random faults.
