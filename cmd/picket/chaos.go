@@ -66,6 +66,7 @@ Faults: ` + strings.Join(faults.Names(), ", ") + ".",
 	flags.IntVar(&o.Shape.Replicas, "replicas", 3, "replicas of each shard")
 	flags.IntVar(&o.Shape.StoreReplicas, "store-replicas", 3, "replicas of each store")
 	flags.IntVar(&o.Shape.Gateways, "gateways", 3, "gateways")
+	flags.DurationVar(&o.Shape.Settings.HistoryKeep, "history-keep", 10*time.Second, "how long the stores keep history; a node that misses more must load afresh")
 	cmd.AddCommand(
 		recordCommand("check", "Check a run's record again", func(out io.Writer, record io.Reader) error {
 			report, err := check.Record(record, out)

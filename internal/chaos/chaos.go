@@ -110,7 +110,7 @@ func (o Options) cluster() (*cluster.Config, error) {
 	}
 	shape := o.Shape
 	// Short enough that clean-ups and state transfers happen between faults.
-	shape.Settings = cluster.Settings{StagingEpoch: 3 * time.Second, LogKeep: 300}
+	shape.Settings.StagingEpoch, shape.Settings.LogKeep = 3*time.Second, 300
 	var err error
 	if shape.BasePort, err = cluster.FreeBasePort(shape.Ports()); err != nil {
 		return nil, err

@@ -23,6 +23,7 @@ var kinds = []kind{
 	{"long-pause", 1, func(t *turn) plan { return t.pause([]*node{t.one()}, t.long()) }},
 	{"pause-shard", 1, func(t *turn) plan { return t.pause(t.group(t.one(cluster.Index)), t.long()) }},
 	{"lone-replica", 2, (*turn).loneReplica},
+	{"left-behind", 1, (*turn).leftBehind},
 	{"lose-majority", 1, (*turn).loseMajority},
 	{"partition", 2, (*turn).partition},
 	{"one-way", 2, (*turn).oneWay},
@@ -91,6 +92,20 @@ func (t *turn) loneReplica() plan {
 		}
 	}
 	return t.down(slices.DeleteFunc(t.group(left), func(n *node) bool { return n == left }), (*node).kill, t.awhile())
+}
+
+// leftBehind pauses a gateway and an index node for longer than a store keeps
+// its history. The store then restarts, which empties its memory of that too.
+func (t *turn) leftBehind() plan {
+	sleepers, store, d := []*node{t.one(cluster.Gateway), t.one(cluster.Index)}, t.store(), t.between(14*time.Second, 18*time.Second)
+	return plan{nodes: slices.Concat(sleepers, store), run: func() {
+		t.announce(sleepers, "paused for %v, until every %s replica has restarted", d, store[0].Role)
+		each(sleepers, (*node).pause)
+		t.hold(d)
+		each(store, (*node).kill)
+		each(store, (*node).start)
+		each(sleepers, (*node).resume)
+	}}
 }
 
 func (t *turn) loseMajority() plan {
