@@ -167,7 +167,13 @@ func (o Options) drive(ctx context.Context, config *cluster.Config, recorder *hi
 		}
 		clients.Wait()
 	}
-	catchUp := func() error { return faults.Recover(ctx, config, recorder) }
+	catchUp := func() error {
+		current, err := cluster.Load(config.Dir) // an operator may have added or retired shards
+		if err != nil {
+			return err
+		}
+		return faults.Recover(ctx, current, recorder)
+	}
 
 	phase(phaseLimit, "starting", catchUp)
 	phase(phaseLimit, "the first load", clients.Populate)
