@@ -128,6 +128,8 @@ func (l *Layout) Whole() bool {
 	return !slices.ContainsFunc(l.shards, func(s *shard) bool { return len(s.replicas) == 0 })
 }
 
+func (l *Layout) owns(s *shard) bool { return slices.Contains(l.Placement.Owner, uint32(s.number)) }
+
 // Home returns the shard that searches a document.
 func (l *Layout) Home(doc string) int { return int(l.Placement.Owner[record.Partition(doc)]) }
 
@@ -170,13 +172,18 @@ func pairOf(p *wire.Progress) token.Pair {
 }
 
 // Await returns once each owner that answers at all has a replica that has taken in the pair.
+// The other replicas get one step to do so too, so that the caller's next search finds the same.
 func (x *Index) Await(ctx context.Context, l *Layout, need token.Pair) error {
 	const step = 100 * time.Millisecond
 	req := &wire.ProgressRequest{Permissions: need[0].Revision, Versions: need[1].Revision, WaitMs: uint32(step.Milliseconds())}
 	for first := true; ; first = false {
 		news := make(chan struct{}, 1)
 		behind := func(s *shard) bool {
-			return !s.reached(need) && (first || s.answering() > 0) && slices.Contains(l.Placement.Owner, uint32(s.number))
+			reached, fresh := s.reached(need)
+			if first {
+				return (reached == 0 || reached < fresh) && l.owns(s)
+			}
+			return reached == 0 && s.answering() > 0 && l.owns(s)
 		}
 		for _, s := range l.shards {
 			if behind(s) {

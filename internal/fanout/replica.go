@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -98,10 +97,19 @@ func (s *shard) answering() (n int) {
 	return n
 }
 
-func (s *shard) reached(need token.Pair) bool {
-	return slices.ContainsFunc(s.replicas, func(r *replica) bool {
-		return r.up() && !r.unready.Load() && pairOf(r.progress.Load()).Covers(need)
-	})
+// reached counts the serving replicas that have the pair, and those that are not stale.
+func (s *shard) reached(need token.Pair) (reached, fresh int) {
+	for _, r := range s.replicas {
+		if at := pairOf(r.progress.Load()); r.up() && !r.unready.Load() {
+			if at.Covers(need) {
+				reached++
+			}
+			if at.Covers(need) || at.Covers(pairOf(s.bar.Load())) {
+				fresh++
+			}
+		}
+	}
+	return reached, fresh
 }
 
 // chooseForBeat is choose, made once for all the searches of one beat.

@@ -30,7 +30,7 @@ type lanes struct{ reads, puts, changes lane }
 
 func newLanes() *lanes {
 	return &lanes{
-		reads:   lane{name: "reads", maxRequests: int64(max(512, 64*runtime.GOMAXPROCS(0))), maxBytes: 2 * maxRequest},
+		reads:   lane{name: "reads", maxRequests: 512, maxBytes: 2 * maxRequest},
 		puts:    lane{name: "puts", maxRequests: 512, maxBytes: 4 * maxRequest},
 		changes: lane{name: "permission changes and retractions", maxRequests: 2048, maxBytes: 2 * maxRequest},
 	}
