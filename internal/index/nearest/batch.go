@@ -103,14 +103,20 @@ func (s *Searcher) finishBatch() {
 		for n < len(parts) && parts[n].end-parts[0].start <= windowBlocks {
 			n++
 		}
-		if s.top.full() {
-			s.pick(parts[:n], finalCuts, math.MinInt8)
-		} else {
-			s.pick(parts[:n], floorCuts, math.MinInt8)
-		}
+		s.pick(parts[:n], s.lastCuts(), math.MinInt8)
 		parts = parts[n:]
 	}
 	b.blocks, b.pending, b.sums, b.parts, b.open = b.blocks[:0], b.pending[:0], b.sums[:0], b.parts[:0], 0
+}
+
+func (s *Searcher) lastCuts() *cutTable {
+	switch {
+	case !s.top.full():
+		return floorCuts
+	case s.walk.cells != nil:
+		return cellCuts
+	}
+	return rowCuts
 }
 
 // firstEdge returns a sum that about 2k visible rows in so many blocks would exceed, were they unrelated to the query.

@@ -9,14 +9,15 @@ import (
 const (
 	rehearsals = 128
 	rehearsalK = 10
-	// rehearsalRecall is what a walk must find of what row order finds. Independent residuals give 0.98.
-	rehearsalRecall = 0.968
+	// rehearsalRecall is what a walk must find of what row order finds. Independent residuals give 0.97.
+	rehearsalRecall = 0.965
 	// eagerCost overstates row order, so that every walk that a real search might finish is rehearsed.
 	eagerCost = 4 * rowBlockCost
 )
 
-// stretches are tried in turn. With the last, every cell is within reach.
-var stretches = []float32{1, 1.03, 1.06, 1.1, 1.15, 1.2, 1.3, 1.45, 1.7, 10}
+// stretches are tried in turn. The first steps are small, since 1% more reach scans 8% more rows.
+// With the last, every cell is within reach.
+var stretches = []float32{1, 1.007, 1.015, 1.03, 1.06, 1.1, 1.15, 1.2, 1.3, 1.45, 1.7, 10}
 
 // calibrate measures how well these rows obey the assumption behind the reach, that residuals are
 // independent of queries. It finds some of the rows' own neighbours in row order, which assumes nothing,

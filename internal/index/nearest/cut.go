@@ -16,7 +16,8 @@ const (
 // A row that just reaches the bar is passed over if its sum falls more than so many deviations short.
 var (
 	likelyCuts = newCutTable(0.5) // at the first look
-	finalCuts  = newCutTable(1.9)
+	rowCuts    = newCutTable(1.75)
+	cellCuts   = newCutTable(1.9) // wider, since a walk also loses rows in the cells that it skips
 	floorCuts  = newCutTable(2.8) // while the bar is the caller's floor, and the result is short
 )
 

@@ -8,7 +8,7 @@ import (
 
 // rarity sets how far a search reaches: a shell is skipped if, were all visible rows like its own, they would
 // be expected to hold less than this share of the result. Most skipped shells are far below that.
-const rarity = 0.25
+const rarity = 0.22
 
 // reachFor returns the cosine that rarity*k of so many independent residuals would exceed.
 func reachFor(k, visible int) float32 {
