@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +34,8 @@ const (
 	maxBody = 256 << 20
 	// maxBacklog bounds what may wait for a peer that isn't reading.
 	maxBacklog = 96 << 20
+	// quickWrite is the most that a caller encrypts and sends itself.
+	quickWrite = 64 << 10
 	// keptBuffer is the largest write buffer that a link holds on to.
 	keptBuffer = 1 << 20
 	// A link that hears nothing for silentBeats heartbeats is dead. Beats are
@@ -105,13 +106,19 @@ func decodeError(body []byte) error {
 
 // A link is one connection, at either end. Frames may be queued before it runs.
 type link struct {
+	socket *socket
+	conn   io.ReadWriter // TLS, over socket
+	heard  atomic.Bool
+
 	mu      sync.Mutex
 	backlog []byte
-	wake    chan struct{}
-	heard   atomic.Bool
+	// writing says that some goroutine will send the backlog. It alone uses spare.
+	writing bool
+	spare   []byte
 }
 
-func newLink() *link { return &link{wake: make(chan struct{}, 1)} }
+// newLink returns a link whose first writer is run.
+func newLink() *link { return &link{writing: true} }
 
 // send never blocks.
 func (l *link) send(f frame) error {
@@ -119,12 +126,50 @@ func (l *link) send(f frame) error {
 	return l.queue(f)
 }
 
-// flush has the writer send all that is queued.
+// flush sends all that is queued: itself if that is quick, or else through a goroutine.
 func (l *link) flush() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
+	l.mu.Lock()
+	size, idle := len(l.backlog), !l.writing
+	l.writing = l.writing || size > 0
+	l.mu.Unlock()
+	if idle && size > 0 && (size > quickWrite || l.writeBacklog(false)) {
+		go l.keepWriting()
 	}
+}
+
+func (l *link) keepWriting() {
+	for more := true; more; {
+		more = l.writeBacklog(true)
+	}
+}
+
+// writeBacklog is for the link's writer, who stays so if it reports that more is left.
+func (l *link) writeBacklog(mayWait bool) (more bool) {
+	l.mu.Lock()
+	out := l.backlog
+	l.backlog = l.spare[:0]
+	l.mu.Unlock()
+	var err error
+	for rest := out; err == nil; {
+		piece := rest[:min(len(rest), quickWrite)]
+		if _, err = l.conn.Write(piece); err == nil && mayWait {
+			err = l.socket.drain()
+		}
+		if rest = rest[len(piece):]; len(rest) == 0 {
+			break
+		}
+	}
+	if l.spare = out; cap(out) > keptBuffer {
+		l.spare = nil
+	}
+	if err != nil {
+		_ = l.socket.Close() // the reader reports it, and nobody writes again
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.writing = len(l.backlog) > 0 || l.socket.needsDrain()
+	return l.writing
 }
 
 // queue leaves the frame for the next flush.
@@ -141,14 +186,14 @@ func (l *link) queue(f frame) error {
 	return nil
 }
 
-// run hands each frame to receive until the connection fails. raw is the
-// socket under conn: closing it never waits for the peer.
-func (l *link) run(raw net.Conn, conn io.ReadWriter, receive func(frame)) error {
+// run hands each frame to receive until the connection fails.
+func (l *link) run(under *socket, conn io.ReadWriter, receive func(frame)) error {
+	l.socket, l.conn = under, conn
 	done := make(chan struct{})
 	defer close(done)
-	defer raw.Close()
-	go l.write(raw, conn, done)
-	go l.watch(raw, done)
+	defer under.Close()
+	go l.keepWriting()
+	go l.watch(done)
 	reader := bufio.NewReaderSize(listener{conn, &l.heard}, 32<<10)
 	for {
 		f, err := readFrame(reader)
@@ -161,29 +206,8 @@ func (l *link) run(raw net.Conn, conn io.ReadWriter, receive func(frame)) error 
 	}
 }
 
-func (l *link) write(raw net.Conn, conn io.Writer, done <-chan struct{}) {
-	defer raw.Close()
-	var out []byte
-	for {
-		select {
-		case <-l.wake:
-		case <-done:
-			return
-		}
-		l.mu.Lock()
-		out, l.backlog = l.backlog, out[:0]
-		l.mu.Unlock()
-		if _, err := conn.Write(out); err != nil {
-			return
-		}
-		if cap(out) > keptBuffer {
-			out = nil
-		}
-	}
-}
-
-func (l *link) watch(raw net.Conn, done <-chan struct{}) {
-	defer raw.Close()
+func (l *link) watch(done <-chan struct{}) {
+	defer l.socket.Close()
 	beats := time.NewTicker(heartbeat)
 	defer beats.Stop()
 	for silent := 0; silent < silentBeats; silent++ {

@@ -34,27 +34,26 @@ func (p *Pacer) hold(l *link) {
 // Release must follow every group of Peer.GoPaced calls. It sends them on the next beat.
 func (p *Pacer) Release() {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if wait := p.gap - time.Since(p.last); wait <= 0 {
-		p.flush()
-	} else if !p.armed {
-		p.armed = true
-		beat := p.beat.Load()
-		time.AfterFunc(wait, func() {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			if p.beat.Load() == beat {
-				p.flush()
-			}
-		})
+	beat, wait, armed := p.beat.Load(), p.gap-time.Since(p.last), p.armed
+	p.armed = true
+	p.mu.Unlock()
+	if wait <= 0 {
+		p.flush(beat)
+	} else if !armed {
+		time.AfterFunc(wait, func() { p.flush(beat) })
 	}
 }
 
-func (p *Pacer) flush() {
-	p.beat.Add(1)
-	p.last, p.armed = time.Now(), false
-	for l := range p.waiting {
+// flush does nothing if the beat has already left.
+func (p *Pacer) flush(beat uint64) {
+	var links map[*link]struct{}
+	p.mu.Lock()
+	if p.beat.CompareAndSwap(beat, beat+1) {
+		links, p.waiting = p.waiting, make(map[*link]struct{}, len(p.waiting))
+		p.last, p.armed = time.Now(), false
+	}
+	p.mu.Unlock()
+	for l := range links {
 		l.flush()
 	}
-	clear(p.waiting)
 }

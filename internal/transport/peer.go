@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"sync"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 type Peer struct {
 	name   string
 	addr   func() string
-	dialer tls.Dialer
+	config *tls.Config
 	life   context.Context
 	end    context.CancelFunc
 
@@ -42,7 +43,7 @@ func NewPeer(name string, addr func() string, config *tls.Config) *Peer {
 	config.ServerName = name
 	config.NextProtos = []string{protocol}
 	config.DynamicRecordSizingDisabled = true
-	p := &Peer{name: name, addr: addr, dialer: tls.Dialer{Config: config}, calls: map[uint64]call{}}
+	p := &Peer{name: name, addr: addr, config: config, calls: map[uint64]call{}}
 	p.life, p.end = context.WithCancel(context.Background())
 	return p
 }
@@ -154,15 +155,22 @@ func (p *Peer) connect() (*link, error) {
 	return p.link, nil
 }
 
+func (p *Peer) dial() (*socket, *tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(p.life, dialTimeout)
+	defer cancel()
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", p.addr())
+	if err != nil {
+		return nil, nil, err
+	}
+	return secure(ctx, tcp, tls.Client, p.config)
+}
+
 func (p *Peer) run(l *link) {
-	dialling, cancel := context.WithTimeout(p.life, dialTimeout)
-	conn, err := p.dialer.DialContext(dialling, "tcp", p.addr())
-	cancel()
+	under, conn, err := p.dial()
 	pause := redialPause
 	if err == nil {
-		raw := conn.(*tls.Conn).NetConn()
-		stop := context.AfterFunc(p.life, func() { _ = raw.Close() })
-		err, pause = l.run(raw, conn, p.receive), 0
+		stop := context.AfterFunc(p.life, func() { _ = under.Close() })
+		err, pause = l.run(under, conn, p.receive), 0
 		stop()
 	}
 	err = refusal.Unavailable(refusal.Unreachable, "can't reach %s: %v", p.name, err)

@@ -109,9 +109,8 @@ func (s *Server) serve(raw net.Conn) {
 	ctx, cancel := context.WithCancel(s.life)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn := tls.Server(raw, s.config)
 	greeting, greeted := context.WithTimeout(ctx, dialTimeout)
-	err := conn.HandshakeContext(greeting)
+	under, conn, err := secure(greeting, raw, tls.Server, s.config)
 	greeted()
 	if err != nil {
 		return
@@ -123,7 +122,7 @@ func (s *Server) serve(raw net.Conn) {
 	}
 	ctx = context.WithValue(ctx, callerKey{}, caller)
 	c := &session{link: newLink(), server: s, hangUp: cancel}
-	_ = c.run(raw, conn, func(f frame) { // the caller sees the failure, and dials again
+	_ = c.run(under, conn, func(f frame) { // the caller sees the failure, and dials again
 		reply := func([]byte, error) {}
 		if f.kind == kindCall {
 			reply = c.replyTo(f.method, f.id)
@@ -164,11 +163,11 @@ func (c *session) releaseSoon() {
 
 func (c *session) release() {
 	c.lingerMu.Lock()
-	defer c.lingerMu.Unlock()
 	if c.linger != nil {
 		c.linger.Stop()
 		c.linger = nil
 	}
+	c.lingerMu.Unlock()
 	c.flush()
 }
 

@@ -91,3 +91,41 @@ func TestACallEndsWithItsTimeoutOrConnection(t *testing.T) {
 	_, addr = serve(t, config, "127.0.0.1:0")
 	require.NoError(t, peer.Call(t.Context(), echo, &wire.Op{}, &wire.Op{}))
 }
+
+func TestAPeerThatStopsReadingBlocksNoSender(t *testing.T) {
+	config := keys(t)
+	server, addr := serve(t, config, "127.0.0.1:0")
+	const messages = 20_000 // 20 MB, far past the kernel's buffers
+	resume, got := make(chan struct{}), make(chan []byte, messages)
+	server.HandleInline(silent, func(_ context.Context, req []byte, _ transport.Reply) {
+		<-resume
+		got <- req
+	})
+	peer := dial(t, config, "versions-0", &addr)
+	require.NoError(t, peer.Call(t.Context(), echo, &wire.Op{}, &wire.Op{}))
+	message := func(i int) []byte { return bytes.Repeat([]byte{byte(i), byte(i >> 8)}, 500) }
+	for i := range messages {
+		require.True(t, peer.Send(silent, message(i)))
+	}
+	close(resume)
+	for i := range messages {
+		require.True(t, bytes.Equal(message(i), <-got), "message %d", i)
+	}
+}
+
+func TestPacedCallsAllLeave(t *testing.T) {
+	config := keys(t)
+	_, addr := serve(t, config, "127.0.0.1:0")
+	peer, pacer := dial(t, config, "versions-0", &addr), transport.NewPacer(time.Millisecond)
+	var calls sync.WaitGroup
+	for range 8 {
+		calls.Go(func() {
+			for failed, n := make(chan error), 0; n < 50; n++ {
+				peer.GoPaced(pacer, echo, nil, 0, func(_ []byte, err error) { failed <- err })
+				pacer.Release()
+				assert.NoError(t, <-failed)
+			}
+		})
+	}
+	calls.Wait()
+}

@@ -1,0 +1,76 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"syscall"
+)
+
+// A socket lies under TLS, and never makes a writer wait: what the kernel won't
+// take at once is kept for drain. So any goroutine can write its own frame,
+// which saves waking another to do it.
+type socket struct {
+	*net.TCPConn
+	raw syscall.RawConn
+
+	mu sync.Mutex
+	// While backedUp, every write goes behind unsent, and only drain touches the kernel.
+	backedUp bool
+	unsent   []byte
+}
+
+// secure shakes hands as one end of a TCP connection, and closes it on failure.
+func secure(ctx context.Context, tcp net.Conn, end func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (_ *socket, _ *tls.Conn, err error) {
+	s := &socket{TCPConn: tcp.(*net.TCPConn)}
+	conn := end(s, config)
+	if s.raw, err = s.SyscallConn(); err == nil {
+		err = conn.HandshakeContext(ctx)
+	}
+	if err != nil {
+		_ = tcp.Close() // err says more
+	}
+	return s, conn, err
+}
+
+// Write leaves the kernel's errors for drain to meet.
+func (s *socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sent := 0
+	if !s.backedUp {
+		if err := s.raw.Write(func(fd uintptr) bool {
+			sent, _ = syscall.Write(int(fd), b)
+			return true
+		}); err != nil {
+			return 0, err
+		}
+	}
+	if sent < len(b) {
+		s.backedUp, s.unsent = true, append(s.unsent, b[max(sent, 0):]...)
+	}
+	return len(b), nil
+}
+
+func (s *socket) needsDrain() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.backedUp
+}
+
+// drain returns once the kernel has all that was written. One goroutine calls it at a time.
+func (s *socket) drain() error {
+	for {
+		s.mu.Lock()
+		unsent := s.unsent
+		s.unsent, s.backedUp = nil, len(unsent) > 0
+		s.mu.Unlock()
+		if len(unsent) == 0 {
+			return nil
+		}
+		if _, err := s.TCPConn.Write(unsent); err != nil {
+			return err
+		}
+	}
+}
