@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/token"
@@ -37,9 +38,9 @@ func (s *Service) keepChains(ctx context.Context) {
 			if old := s.problem.Swap(new(err.Error() + "; it tries again by itself")); *old != *s.problem.Load() {
 				s.Log.Error("the audit trail can't be written, so reads are refused", "cause", err)
 			}
-			sleep(ctx, 5*retryPause)
+			clock.Sleep(ctx, 5*retryPause)
 		}
-		if !sleep(ctx, retryPause/5) {
+		if !clock.Sleep(ctx, retryPause/5) {
 			return
 		}
 	}
@@ -56,7 +57,7 @@ func (s *Service) keepChain(ctx context.Context) error {
 	}
 	c := &chain{Writer: writer}
 	// The store learns of the chain before its first entry, so that even a chain that is wholly lost is known.
-	for err := s.anchor(ctx, c, wire.Anchor_END_OPEN); err != nil && sleep(ctx, retryPause); err = s.anchor(ctx, c, wire.Anchor_END_OPEN) {
+	for err := s.anchor(ctx, c, wire.Anchor_END_OPEN); err != nil && clock.Sleep(ctx, retryPause); err = s.anchor(ctx, c, wire.Anchor_END_OPEN) {
 		s.problem.Store(new("the version store has not taken its first anchor: " + refusal.Message(err)))
 	}
 	s.keepAnchored(ctx, c)

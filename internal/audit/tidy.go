@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/wire"
 )
 
 // keepTidy ends the chains that a crash left open, and deletes what has outlived the stores' history.
 func (s *Service) keepTidy(ctx context.Context) {
-	for wait := retryPause; sleep(ctx, wait); {
+	for wait := retryPause; clock.Sleep(ctx, wait); {
 		settled, err := s.tidy(ctx)
 		if wait = time.Second; err != nil {
 			s.Log.Debug("tidying the audit trail will be tried again", "cause", err)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/token"
 	"larkmoor.example/picket/internal/wire"
@@ -36,7 +37,7 @@ func (w *witness) run(ctx context.Context) {
 		for _, of := range token.Stores {
 			w.poll(of)
 		}
-		if !sleep(ctx, witnessEvery) {
+		if !clock.Sleep(ctx, witnessEvery) {
 			return
 		}
 	}
@@ -92,14 +93,4 @@ func (w *witness) testify() (token.Pair, time.Duration) {
 func (w *witness) revision() uint64 {
 	floor, _ := w.testify()
 	return floor[token.Versions].Revision
-}
-
-// sleep reports whether ctx outlasted the wait.
-func sleep(ctx context.Context, wait time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(wait):
-		return true
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/operator"
@@ -31,18 +32,13 @@ func withIndex(ctx context.Context, s *operator.Session, total int64, work func(
 	x := &index{session: s, sealer: content.NewSealer(secret)}
 	x.Index = fanout.New(s.Cluster, s.Dial, x.sealer)
 	ctx, cancel := context.WithCancel(ctx)
-	var helpers sync.WaitGroup
-	defer helpers.Wait()
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	defer cancel()
-	helpers.Go(func() { x.Run(ctx) })
-	helpers.Go(func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(reportEvery):
-				s.Say("  %d of about %d documents", x.done.Load(), total)
-			}
+	workers.Go(func() { x.Run(ctx) })
+	workers.Go(func() {
+		for clock.Sleep(ctx, reportEvery) {
+			s.Say("  %d of about %d documents", x.done.Load(), total)
 		}
 	})
 	return work(x)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/record"
 	"larkmoor.example/picket/internal/token"
@@ -36,13 +37,8 @@ func pin(ctx context.Context, s *operator.Session) (unpin func(), err error) {
 	renewing, stop := context.WithCancel(ctx)
 	var renewer sync.WaitGroup
 	renewer.Go(func() {
-		for {
-			select {
-			case <-renewing.Done():
-				return
-			case <-time.After(pinLife / 10):
-				_ = renew(renewing) // there are nine more chances
-			}
+		for clock.Sleep(renewing, pinLife/10) {
+			_ = renew(renewing) // there are nine more chances
 		}
 	})
 	return func() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/bench/larkmoor"
+	"larkmoor.example/picket/internal/clock"
 )
 
 const (
@@ -107,7 +108,7 @@ const (
 
 // stageEvent waits for the event's time, and undoes a removal once more ends.
 func (r *run) stageEvent(ctx, more context.Context, at time.Time) {
-	if !pause(more, time.Until(at)) {
+	if !clock.Sleep(more, time.Until(at)) {
 		return
 	}
 	if r.Event == RetractionStorm {
@@ -124,7 +125,7 @@ func (r *run) stageEvent(ctx, more context.Context, at time.Time) {
 func (r *run) storm(ctx, more context.Context, at time.Time) {
 	places := sequence[int](larkmoor.FirstChurnDocument, len(r.world.Volatile))
 	for batch := range slices.Chunk(places, stormBatch) {
-		if !pause(more, time.Until(at)) {
+		if !clock.Sleep(more, time.Until(at)) {
 			return
 		}
 		due := at

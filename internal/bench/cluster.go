@@ -12,6 +12,7 @@ import (
 
 	"larkmoor.example/picket/client"
 	"larkmoor.example/picket/internal/bench/model"
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/token"
 )
@@ -145,7 +146,7 @@ func (c *Cluster) AwaitSettled(ctx context.Context) error {
 		if slices.ContainsFunc(c.checker.Ask(ctx), func(a cluster.Answer) bool { return a.Status.GetMerging() }) {
 			quiet = 0
 		}
-		if !pause(ctx, 100*time.Millisecond) {
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
 			return fmt.Errorf("waiting for merges to end: %w", ctx.Err())
 		}
 	}

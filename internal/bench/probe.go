@@ -7,6 +7,7 @@ import (
 
 	"larkmoor.example/picket/internal/bench/larkmoor"
 	"larkmoor.example/picket/internal/bench/model"
+	"larkmoor.example/picket/internal/clock"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 // search that would find a revoked document if any would.
 func (r *run) probe(ctx, more context.Context, p larkmoor.Probe) {
 	wait := probeEvery * time.Duration(p.Volatile) / time.Duration(len(r.world.Probes))
-	for ; pause(more, wait); wait = probeEvery {
+	for ; clock.Sleep(more, wait); wait = probeEvery {
 		if err := r.probeOnce(ctx, p); err != nil {
 			r.abort(err)
 		}
@@ -46,7 +47,7 @@ func (r *run) probeOnce(ctx context.Context, p larkmoor.Probe) error {
 func (r *run) timeUntilFound(ctx context.Context, p larkmoor.Probe, timing *timings) {
 	began := time.Now()
 	for !r.finds(ctx, p) {
-		if waited := time.Since(began); waited > probePatience || !pause(ctx, time.Millisecond+waited/4) {
+		if waited := time.Since(began); waited > probePatience || !clock.Sleep(ctx, time.Millisecond+waited/4) {
 			timing.add(began, forever)
 			return
 		}

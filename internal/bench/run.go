@@ -13,6 +13,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/bench/larkmoor"
 	"larkmoor.example/picket/internal/bench/model"
+	"larkmoor.example/picket/internal/clock"
 )
 
 const (
@@ -157,7 +158,7 @@ func (r *run) driveStage(ctx context.Context, stage *Stage, s schedule) {
 	var metering sync.WaitGroup
 	for i, at := range []time.Time{stage.Start, stage.End} {
 		metering.Go(func() {
-			pause(ctx, time.Until(at))
+			clock.Sleep(ctx, time.Until(at))
 			usage[i] = r.system.Usage(ctx)
 		})
 	}

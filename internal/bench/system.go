@@ -13,6 +13,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/bench/larkmoor"
 	"larkmoor.example/picket/internal/bench/model"
+	"larkmoor.example/picket/internal/clock"
 )
 
 // A System is what is measured: a cluster, or a peer dressed in the same API.
@@ -52,19 +53,9 @@ func persist[Req, Resp any](ctx context.Context, call func(context.Context, Req)
 		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
 			return resp, err
 		}
-		if !pause(ctx, 100*time.Millisecond) {
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
 			return resp, err
 		}
-	}
-}
-
-// pause reports whether the time passed before ctx ended.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 

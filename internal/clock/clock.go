@@ -1,4 +1,4 @@
-// Package clock is a node's wall clock, which fault tests can shift.
+// Package clock is a node's wall clock, which fault tests can shift, and waits that end with a context.
 package clock
 
 import "time"

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -79,10 +80,8 @@ func (c *Checker) Wait(ctx context.Context) Report {
 		if report.Healthy() {
 			return report
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, checkEvery) {
 			return report
-		case <-time.After(checkEvery):
 		}
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"larkmoor.example/picket/internal/clock"
 )
 
 const (
@@ -85,10 +87,7 @@ func (s *Supervisor) follow(ctx context.Context, live *Live, local []Node) {
 				stops[node] = s.start(ctx, node.Name)
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(watchEvery):
-		}
+		clock.Sleep(ctx, watchEvery)
 		if latest := live.Config(); latest != config {
 			if nodes, err := latest.LocalNodes(ctx); err == nil {
 				config, local = latest, nodes
@@ -176,10 +175,8 @@ func (s *Supervisor) keep(ctx context.Context, name string) {
 		if s.wasReady.Load() {
 			s.say("%s ended (%v); restarting it in %v. See %s", name, err, delay, log)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, delay) {
 			return
-		case <-time.After(delay):
 		}
 		delay = min(2*delay, lastRestartDelay)
 	}

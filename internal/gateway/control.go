@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/record"
 	"larkmoor.example/picket/internal/token"
@@ -55,7 +56,7 @@ func (g *gateway) currentLayout(ctx context.Context) (*fanout.Layout, error) {
 func (g *gateway) keepHouse(ctx context.Context) {
 	var epoch []byte
 	since := time.Now()
-	every(ctx, 50*time.Millisecond, func() {
+	clock.Every(ctx, 50*time.Millisecond, func() {
 		m, err := g.follower.Mirror()
 		if err != nil {
 			return
@@ -78,18 +79,5 @@ func (g *gateway) swapControl(ctx context.Context, key, old, value []byte) {
 	swap := &wire.RawWrite{Entries: []*wire.RawWrite_Entry{{Key: key, Value: value, Expected: append([]byte{}, old...)}}}
 	if _, err := w.commit(ctx, &wire.VersionCommand{Raw: swap}, &wire.VersionResult{}); err != nil {
 		g.Log.Debug("housekeeping will be tried again", "record", string(record.Name(key)), "cause", err)
-	}
-}
-
-func every(ctx context.Context, interval time.Duration, do func()) {
-	tick := time.NewTicker(interval)
-	defer tick.Stop()
-	for {
-		select {
-		case <-tick.C:
-			do()
-		case <-ctx.Done():
-			return
-		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/grpchealth"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/mirror"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/token"
@@ -20,7 +21,7 @@ const indexGrace = 15 * time.Second
 // watchHealth finds out, again and again, whether a query would be served.
 func (g *gateway) watchHealth(ctx context.Context) {
 	graceEnds := time.Now().Add(indexGrace)
-	every(ctx, 100*time.Millisecond, func() {
+	clock.Every(ctx, 100*time.Millisecond, func() {
 		f, err := g.beginFence().wait(ctx)
 		if err == nil {
 			err = g.atSnapshot(ctx, token.Token{Pair: f.Pair}, "", func(*mirror.Snapshot) {})

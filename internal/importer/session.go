@@ -13,6 +13,7 @@ import (
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/importer/rules"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/validate"
@@ -208,10 +209,8 @@ func (s *session) await(ctx context.Context, tokens ...string) error {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("all is saved, but is not searchable after %v (see picket status): %w", indexPatience, err)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
 			return ctx.Err()
-		case <-time.After(100 * time.Millisecond):
 		}
 	}
 }

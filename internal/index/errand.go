@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/depot"
@@ -82,7 +83,7 @@ func (r *replica) arrive(slots []depot.Slot) {
 }
 
 func (e *errand) run() {
-	if !e.long && !sleep(e.ctx, stagingLead) {
+	if !e.long && !clock.Sleep(e.ctx, stagingLead) {
 		return
 	}
 	var giveUp time.Time
@@ -92,7 +93,7 @@ func (e *errand) run() {
 			giveUp = began.Add(lostAfter)
 		}
 		done := false
-		if !e.change(func() error { done = e.settle(time.Now().After(giveUp)); return nil }) || done || !sleep(e.ctx, pause) {
+		if !e.change(func() error { done = e.settle(time.Now().After(giveUp)); return nil }) || done || !clock.Sleep(e.ctx, pause) {
 			return
 		}
 		e.patience = min(2*e.patience, time.Minute)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/record"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -99,7 +100,7 @@ func (s *fakeStore) Scan(_ context.Context, req *wire.ScanRequest, each func(*wi
 func (s *fakeStore) Follow(ctx context.Context, req *wire.FollowRequest) (*wire.Batch, error) {
 	for deadline := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond); ; {
 		batch, err := s.since(req)
-		if err != nil || batch.Gone || batch.Through > batch.After || time.Now().After(deadline) || !sleep(ctx, 2*time.Millisecond) {
+		if err != nil || batch.Gone || batch.Through > batch.After || time.Now().After(deadline) || !clock.Sleep(ctx, 2*time.Millisecond) {
 			return batch, err
 		}
 	}

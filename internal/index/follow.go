@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/index/depot"
 	"larkmoor.example/picket/internal/index/shard"
 	"larkmoor.example/picket/internal/record"
@@ -38,10 +39,10 @@ func (r *replica) follow(f *feed) {
 		r.mu.Unlock()
 		batch, err := f.store.Follow(r.ctx, req)
 		if err != nil {
-			going = sleep(r.ctx, retryPause)
+			going = clock.Sleep(r.ctx, retryPause)
 			continue
 		}
-		going = r.change(func() error { return r.advance(f, req, batch) }) && sleep(r.ctx, followEvery-time.Since(began))
+		going = r.change(func() error { return r.advance(f, req, batch) }) && clock.Sleep(r.ctx, followEvery-time.Since(began))
 	}
 }
 

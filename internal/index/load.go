@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/record"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -196,7 +197,7 @@ func (r *replica) scan(f *feed, buckets record.Set) (ops []*wire.Op, revision ui
 			}
 			return ops, position.GetPoint().GetRevision(), r.ctx.Err() == nil
 		}
-		if !sleep(r.ctx, retryPause) {
+		if !clock.Sleep(r.ctx, retryPause) {
 			return nil, 0, false
 		}
 		r.Log.Warn("scanning again", "store", f.name, "error", err)
@@ -231,7 +232,7 @@ func (r *replica) beginServing() {
 			serving = r.wants.gapCount == 0 || time.Since(since) > stallAfter
 			r.serving = serving
 			return nil
-		}) || !serving && !sleep(r.ctx, followEvery) {
+		}) || !serving && !clock.Sleep(r.ctx, followEvery) {
 			return
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/depot"
@@ -97,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		n.Log.Warn("loading the shard again", "cause", err)
-		sleep(ctx, retryPause)
+		clock.Sleep(ctx, retryPause)
 	}
 }
 
@@ -121,10 +122,10 @@ func (n *node) damaged(slot depot.Slot) {
 
 func (n *node) scrub(ctx context.Context) {
 	pause := func() error {
-		sleep(ctx, scrubPause)
+		clock.Sleep(ctx, scrubPause)
 		return ctx.Err()
 	}
-	for n.depot.Scrub(pause) == nil && sleep(ctx, scrubRest) {
+	for n.depot.Scrub(pause) == nil && clock.Sleep(ctx, scrubRest) {
 		continue
 	}
 }
@@ -137,13 +138,4 @@ func (s source) Read(key content.Key) (content.Blob, error) { return s.depot.Rea
 func (s source) Vector(key content.Key, chunk uint32, into *[64]float32) (ok bool) {
 	err := s.depot.Chunk(key, int(chunk), func(blob content.Blob) { ok = blob.Vector(int(chunk), into) })
 	return ok && err == nil
-}
-
-// sleep reports whether it slept in full.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/index/depot"
 	"larkmoor.example/picket/internal/record"
@@ -24,7 +25,7 @@ const (
 // searches at an older snapshot time to finish.
 func (r *replica) reclaim() {
 	suspected := map[depot.Held]bool{}
-	for sleep(r.ctx, r.Cluster.Config().Settings.StagingEpoch) {
+	for clock.Sleep(r.ctx, r.Cluster.Config().Settings.StagingEpoch) {
 		if !r.view.Load().serving {
 			continue
 		}

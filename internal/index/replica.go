@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/index/depot"
 	"larkmoor.example/picket/internal/index/shard"
 	"larkmoor.example/picket/internal/record"
@@ -92,7 +93,7 @@ func (r *replica) begin() bool {
 			break
 		}
 		r.setView(&view{problem: err.Error()})
-		if !sleep(r.ctx, retryPause) {
+		if !clock.Sleep(r.ctx, retryPause) {
 			return false
 		}
 	}

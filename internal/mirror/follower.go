@@ -79,7 +79,7 @@ func (f *Follower) Stamp(ctx context.Context, s token.Store) (token.Point, error
 
 // Run loads a mirror and feeds it, and replaces it whenever it fails, until ctx ends.
 func (f *Follower) Run(ctx context.Context) {
-	for said := ""; ctx.Err() == nil; pause(ctx) {
+	for said := ""; ctx.Err() == nil; clock.Sleep(ctx, retryPause) {
 		began := time.Now()
 		m, err := f.load(ctx)
 		if err == nil {
@@ -90,13 +90,6 @@ func (f *Follower) Run(ctx context.Context) {
 			said = err.Error()
 			f.log.Warn("no mirror; loading again", "cause", said)
 		}
-	}
-}
-
-func pause(ctx context.Context) {
-	select {
-	case <-time.After(retryPause):
-	case <-ctx.Done():
 	}
 }
 
@@ -179,7 +172,7 @@ func (f *Follower) fillGaps(ctx context.Context, m *Mirror, s token.Store) {
 		}
 		batch, err := f.stores[s].Follow(ctx, &wire.FollowRequest{After: fence.WirePoint(after), WaitMs: 200})
 		if err != nil {
-			pause(ctx)
+			clock.Sleep(ctx, retryPause)
 			continue
 		}
 		m.Offer(s, batch)
@@ -194,7 +187,7 @@ func (f *Follower) stampFor(ctx context.Context, m *Mirror, s token.Store) {
 		point, err := f.Stamp(ctx, s)
 		switch {
 		case err != nil:
-			pause(ctx)
+			clock.Sleep(ctx, retryPause)
 			continue
 		case point.History != m.Progress().Received[s].History:
 			m.Fail(fence.ErrGone)

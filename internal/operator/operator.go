@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/record"
 	"larkmoor.example/picket/internal/refusal"
@@ -102,8 +103,8 @@ func (s *Session) Await(ctx context.Context, check func() (waitingFor string, er
 			s.Say("Waiting for %s", waitingFor)
 			speak = time.Now().Add(nextWord)
 		}
-		if err := pause(ctx); err != nil {
-			return fmt.Errorf("stopped while waiting for %s: %w", waitingFor, err)
+		if !clock.Sleep(ctx, retryPause) {
+			return fmt.Errorf("stopped while waiting for %s: %w", waitingFor, context.Cause(ctx))
 		}
 	}
 }
@@ -122,18 +123,10 @@ func Retry(ctx context.Context, step func() error) error {
 		if time.Now().After(giveUp) {
 			return fmt.Errorf("gave up after %v, see picket status: %w", patience, err)
 		}
-		if err := pause(ctx); err != nil {
-			return err
+		if !clock.Sleep(ctx, retryPause) {
+			return context.Cause(ctx)
 		}
 	}
-}
-
-func pause(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(retryPause):
-	}
-	return context.Cause(ctx)
 }
 
 // Fence returns a point that covers all that the store had acknowledged before the call.

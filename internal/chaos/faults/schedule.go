@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/chaos/history"
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 )
 
@@ -139,14 +140,7 @@ func (t *turn) announce(nodes []*node, format string, args ...any) {
 }
 
 // hold waits for d, and reports false if the run ended first.
-func (t *turn) hold(d time.Duration) bool {
-	select {
-	case <-t.ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
+func (t *turn) hold(d time.Duration) bool { return clock.Sleep(t.ctx, d) }
 
 // holdRefusing waits for d, and records that the gateways had to refuse queries meanwhile.
 func (t *turn) holdRefusing(why history.Kind, gateways []*node, d time.Duration) {

@@ -17,6 +17,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/chaos/history"
+	"larkmoor.example/picket/internal/clock"
 )
 
 const (
@@ -178,7 +179,7 @@ func (c *caller) untilKnown(e *history.Event, request proto.Message) *reply {
 		if outcome.Code == connect.CodeUnauthenticated || outcome.Code == connect.CodePermissionDenied {
 			c.abandon(fmt.Errorf("%s refuses the admin key: %s", outcome.Gateway, outcome.Message))
 		}
-		if !sleep(c.ctx, retryPause) {
+		if !clock.Sleep(c.ctx, retryPause) {
 			return &reply{Outcome: outcome} // e stays open, so nothing after it is judged
 		}
 	}
@@ -225,18 +226,8 @@ func (c *caller) decode(kind history.Kind, token string) history.Point {
 		if outcome.Known() {
 			c.abandon(fmt.Errorf("%s does not know the cluster's own token %q: %s", outcome.Gateway, token, outcome.Message))
 		}
-		if !sleep(c.ctx, retryPause) {
+		if !clock.Sleep(c.ctx, retryPause) {
 			return history.Point{}
 		}
-	}
-}
-
-// sleep waits for d, and reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

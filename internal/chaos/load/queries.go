@@ -10,6 +10,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/chaos/history"
+	"larkmoor.example/picket/internal/clock"
 )
 
 const (
@@ -114,7 +115,7 @@ func (l *Load) probe(ctx context.Context, prober int) {
 				written = l.permit(remove(grant(turn-1)), add(grant(turn)))
 			}
 			l.await(ctx, l.searchNear(r, f, reader(turn)), &history.Probe{Document: f.id, Version: l.memory.edition(f.id).number, Acked: written.end})
-			if !sleep(ctx, 250*time.Millisecond) {
+			if !clock.Sleep(ctx, 250*time.Millisecond) {
 				return
 			}
 		}
@@ -129,7 +130,7 @@ func (l *Load) await(ctx context.Context, req *picketv1.SearchRequest, probe *hi
 		overdue := e.Start.Sub(probe.Acked) > probeLimit
 		resp, answered := l.once(e, req, "", nil).response.(*picketv1.SearchResponse)
 		// The prober sees one document, and a snapshot has only its latest version.
-		if answered && (len(resp.GetResults()) > 0 || overdue && !resp.GetPartial()) || !sleep(ctx, pause) {
+		if answered && (len(resp.GetResults()) > 0 || overdue && !resp.GetPartial()) || !clock.Sleep(ctx, pause) {
 			return
 		}
 	}

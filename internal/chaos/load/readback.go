@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/clock"
 )
 
 // ReadBack makes the cluster show everything that it holds of the run, which
@@ -66,7 +67,7 @@ func (l *Load) askEach(names []string, query func(name string) proto.Message) er
 	for _, name := range names {
 		group.Go(func() error {
 			for !l.ask(query(name), "", l.lastPermissions.Load(), l.lastVersions.Load()).Known() {
-				if !sleep(l.ctx, retryPause) {
+				if !clock.Sleep(l.ctx, retryPause) {
 					return context.Cause(l.ctx)
 				}
 			}

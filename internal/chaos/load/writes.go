@@ -12,6 +12,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/chaos/history"
+	"larkmoor.example/picket/internal/clock"
 )
 
 // write sends a request until its outcome is known. Now and then a twin with
@@ -28,7 +29,7 @@ func (l *Load) write(request proto.Message) *reply {
 	switch {
 	case r.Code != 0: // a refusal must outlast its cause, or a delayed attempt could still succeed
 		l.pending.Go(func() {
-			if sleep(l.ctx, time.Second) {
+			if clock.Sleep(l.ctx, time.Second) {
 				l.replay(request)
 			}
 		})
