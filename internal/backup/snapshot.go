@@ -96,14 +96,14 @@ func (snap *snapshot) close(ctx context.Context, s *operator.Session) error {
 }
 
 func advance(ctx context.Context, s *operator.Session, pairing *fence.Pairing, of token.Store) error {
-	batch, err := s.Stores[of].Follow(ctx, &wire.FollowRequest{After: fence.WirePoint(pairing.Received(of)), WaitMs: 20})
+	batch, err := s.Stores[of].Follow(ctx, &wire.FollowRequest{After: pairing.Received(of).Wire(), WaitMs: 20})
 	if err == nil {
 		_, err = pairing.Offer(of, batch)
 	}
 	if revision, unstamped := pairing.Unstamped(of); err == nil && unstamped {
 		var stamp *wire.Point
 		if stamp, err = s.Fence(ctx, of.Other()); err == nil {
-			pairing.Stamp(of, revision, fence.PointOf(stamp))
+			pairing.Stamp(of, revision, token.PointOf(stamp))
 		}
 	}
 	return err

@@ -37,5 +37,5 @@ func New(stores [2]*store.Client, tokens token.Codec, fetch Fetcher) *Service {
 }
 
 func (s *Service) tokenOf(which token.Store, at *wire.Position) string {
-	return s.tokens.Encode(token.OfWrite(which, token.Point{History: at.GetPoint().GetHistory(), Revision: at.GetPoint().GetRevision()}))
+	return s.tokens.Encode(token.OfWrite(which, token.PointOf(at.GetPoint())))
 }

@@ -59,11 +59,7 @@ func (s *Service) readPage(ctx context.Context, which token.Store, last record.B
 		return page{}, err
 	}
 	defer s.calls.Release(1)
-	buckets := record.NewSet()
-	for b := range last + 1 {
-		buckets.Add(b)
-	}
-	req, replica := &wire.ScanRequest{Buckets: buckets}, store.AnyReplica
+	req, replica := &wire.ScanRequest{Buckets: record.Through(last)}, store.AnyReplica
 	if pageToken == "" {
 		fence, err := s.stores[which].Latest(ctx)
 		if err != nil {

@@ -46,9 +46,9 @@ type held struct {
 func NewPairing(scans [2]*wire.Position) *Pairing {
 	p := &Pairing{}
 	for s, scan := range scans {
-		at := PointOf(scan.Point)
+		at := token.PointOf(scan.Point)
 		p.logs[s] = backlog{history: at.History, received: at.Revision, scanned: at.Revision}
-		p.logs[s].hold(held{revision: at.Revision, stamp: PointOf(scan.HighestStamp), unstamped: scan.LastUnstamped > 0})
+		p.logs[s].hold(held{revision: at.Revision, stamp: token.PointOf(scan.HighestStamp), unstamped: scan.LastUnstamped > 0})
 	}
 	return p
 }
@@ -86,7 +86,7 @@ func (p *Pairing) Offer(s token.Store, batch *wire.Batch) ([]*wire.Change, error
 		fresh = fresh[1:]
 	}
 	for _, c := range fresh {
-		b.hold(held{revision: c.Revision, stamp: PointOf(c.Stamp), unstamped: c.Stamp == nil, change: c})
+		b.hold(held{revision: c.Revision, stamp: token.PointOf(c.Stamp), unstamped: c.Stamp == nil, change: c})
 	}
 	b.received = batch.Through
 	return fresh, nil

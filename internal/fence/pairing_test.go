@@ -48,11 +48,11 @@ func TestUnstampedWritesCloseTogetherOnceTheReaderStampsThem(t *testing.T) {
 		offer(t, pairing, s, 2, nil)
 		offer(t, pairing, s, 3, at(1))
 	}
-	pairing.Stamp(p, 2, PointOf(at(3)))
+	pairing.Stamp(p, 2, token.PointOf(at(3)))
 	require.Equal(t, []uint64{1, 1}, settled(t, pairing))
 	revision, ok := pairing.Unstamped(v)
 	require.True(t, ok)
-	pairing.Stamp(v, revision, PointOf(at(3)))
+	pairing.Stamp(v, revision, token.PointOf(at(3)))
 	require.Equal(t, []uint64{3, 3}, settled(t, pairing))
 }
 
@@ -61,7 +61,7 @@ func TestScansAreNoSnapshotUntilTheyClose(t *testing.T) {
 	require.Nil(t, settled(t, pairing))
 	offer(t, pairing, p, 6, at(8))
 	require.Nil(t, settled(t, pairing))
-	pairing.Stamp(p, 5, PointOf(at(9)))
+	pairing.Stamp(p, 5, token.PointOf(at(9)))
 	require.Equal(t, []uint64{6, 9}, settled(t, pairing))
 }
 

@@ -136,7 +136,7 @@ func (r *rounds) hear(this *round, reply *wire.PollResponse, err error) {
 func (r *round) count(reply *wire.PollResponse, err error, majority int, now time.Duration) {
 	r.unanswered--
 	r.final = r.unanswered == 0
-	point := PointOf(reply.GetPoint())
+	point := token.PointOf(reply.GetPoint())
 	switch {
 	case err != nil:
 		r.lastErr = err
@@ -148,14 +148,4 @@ func (r *round) count(reply *wire.PollResponse, err error, majority int, now tim
 		}
 		r.readings = append(r.readings, reading{clock: reply.Clock, sent: r.began, received: now})
 	}
-}
-
-// PointOf converts a point from its wire form. Nil is the zero Point.
-func PointOf(p *wire.Point) token.Point {
-	return token.Point{History: p.GetHistory(), Revision: p.GetRevision()}
-}
-
-// WirePoint undoes PointOf.
-func WirePoint(p token.Point) *wire.Point {
-	return &wire.Point{History: p.History, Revision: p.Revision}
 }

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/credential"
-	"larkmoor.example/picket/internal/fence"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/token"
 	"larkmoor.example/picket/internal/transport"
@@ -54,7 +53,7 @@ func (g *gateway) newWrite(ctx context.Context, s token.Store, req writeRequest)
 	brief, cancel := context.WithTimeout(ctx, stampPatience)
 	defer cancel()
 	if stamp, err := g.follower.Stamp(brief, s.Other()); err == nil {
-		cmd.Stamp = fence.WirePoint(stamp)
+		cmd.Stamp = stamp.Wire()
 	}
 	return &write{gateway: g, store: s, command: cmd}, nil
 }
@@ -73,5 +72,5 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 	if err != nil {
 		return "", err
 	}
-	return w.tokens.Encode(token.OfWrite(w.store, fence.PointOf(outcome.Point))), result.UnmarshalVT(outcome.Result)
+	return w.tokens.Encode(token.OfWrite(w.store, token.PointOf(outcome.Point))), result.UnmarshalVT(outcome.Result)
 }

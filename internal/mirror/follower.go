@@ -94,10 +94,7 @@ func (f *Follower) Run(ctx context.Context) {
 }
 
 func (f *Follower) load(ctx context.Context) (*Mirror, error) {
-	buckets := record.NewSet()
-	for b := range record.Control + 1 {
-		buckets.Add(b)
-	}
+	buckets := record.Through(record.Control)
 	m := New()
 	var scans [2]*wire.Position
 	group, ctx := errgroup.WithContext(ctx)
@@ -142,7 +139,7 @@ func (f *Follower) feed(ctx context.Context, m *Mirror) error {
 func (f *Follower) poll(s token.Store, replica int, done func(*wire.PollResponse, error)) {
 	m, req := f.current.Load(), &wire.PollRequest{}
 	if m != nil {
-		req.BringAfter = fence.WirePoint(m.Progress().Received[s])
+		req.BringAfter = m.Progress().Received[s].Wire()
 	}
 	f.stores[s].Poll(replica, req, pollTimeout, func(reply *wire.PollResponse, err error) {
 		done(reply, err)
@@ -170,7 +167,7 @@ func (f *Follower) fillGaps(ctx context.Context, m *Mirror, s token.Store) {
 			}
 			continue
 		}
-		batch, err := f.stores[s].Follow(ctx, &wire.FollowRequest{After: fence.WirePoint(after), WaitMs: 200})
+		batch, err := f.stores[s].Follow(ctx, &wire.FollowRequest{After: after.Wire(), WaitMs: 200})
 		if err != nil {
 			clock.Sleep(ctx, retryPause)
 			continue

@@ -58,6 +58,15 @@ func NewSet(buckets ...Bucket) Set {
 	return s
 }
 
+// Through returns the set of all buckets up to and including last.
+func Through(last Bucket) Set {
+	s := NewSet()
+	for b := range last + 1 {
+		s.Add(b)
+	}
+	return s
+}
+
 // Add puts a bucket in the set.
 func (s Set) Add(b Bucket) { s[b/8] |= 1 << (b % 8) }
 

@@ -64,7 +64,7 @@ func (p poller) Poll(index int, req *wire.PollRequest, timeout time.Duration, do
 func (g *gateway) pollForFence(s token.Store, index int, done func(*wire.PollResponse, error)) {
 	m, req := g.mirror, &wire.PollRequest{}
 	if m != nil && g.w.chance(0.7) { // otherwise, as if the changes were too large to bring
-		req.BringAfter = fence.WirePoint(m.Progress().Received[s])
+		req.BringAfter = m.Progress().Received[s].Wire()
 	}
 	poller{g, s}.Poll(index, req, callTimeout, func(resp *wire.PollResponse, err error) {
 		done(resp, err)
@@ -83,7 +83,7 @@ func (g *gateway) pollForFence(s token.Store, index int, done func(*wire.PollRes
 func (g *gateway) follow(m *mirror.Mirror, from *node) {
 	s := from.store
 	g.following[s] = true
-	req := &wire.FollowRequest{After: fence.WirePoint(m.Progress().Received[s])}
+	req := &wire.FollowRequest{After: m.Progress().Received[s].Wire()}
 	call(&g.process, from, callTimeout, func(r *replica.Replica, reply func(*wire.Batch, error)) {
 		reply(r.Changes(req))
 	}, func(batch *wire.Batch, err error) {
@@ -152,10 +152,7 @@ func scanAll(r *replica.Replica) (*wire.ScanResponse, error) {
 		return nil, err
 	}
 	defer view.Close()
-	all, req := &wire.ScanResponse{Position: view.Position}, &wire.ScanRequest{Buckets: record.NewSet()}
-	for b := range record.Control + 1 {
-		record.Set(req.Buckets).Add(b)
-	}
+	all, req := &wire.ScanResponse{Position: view.Position}, &wire.ScanRequest{Buckets: record.Through(record.Control)}
 	for {
 		page, err := r.Page(view, req)
 		if all.Ops, req.Start = append(all.Ops, page.Ops...), page.Next; err != nil || page.Next == nil {

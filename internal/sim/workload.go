@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/fence"
 	"larkmoor.example/picket/internal/record"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/store/replica"
@@ -135,7 +134,7 @@ func (w *world) submit(g *gateway, wr *write) *write {
 				return
 			}
 			if sent = true; err == nil {
-				command.Stamp = fence.WirePoint(stamp)
+				command.Stamp = stamp.Wire()
 			}
 			encoded, err := command.MarshalVT()
 			w.must(err)
@@ -169,7 +168,7 @@ func (g *gateway) offerWrite(wr *write, encoded []byte, pause time.Duration) {
 				if err != nil {
 					retry()
 				} else {
-					g.after(0, func() { w.acknowledge(wr, fence.PointOf(outcome.Point)) })
+					g.after(0, func() { w.acknowledge(wr, token.PointOf(outcome.Point)) })
 				}
 			})
 		}

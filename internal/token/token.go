@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
 )
 
 // Store is one of the two stores. It indexes a Pair.
@@ -32,6 +33,12 @@ func (s Store) String() string { return [...]string{"permission store", "version
 
 // A Point is a revision in one history of a store. The zero Point is no bound at all.
 type Point struct{ History, Revision uint64 }
+
+// PointOf converts a point from its wire form. Nil is the zero Point.
+func PointOf(p *wire.Point) Point { return Point{History: p.GetHistory(), Revision: p.GetRevision()} }
+
+// Wire undoes PointOf.
+func (p Point) Wire() *wire.Point { return &wire.Point{History: p.History, Revision: p.Revision} }
 
 // A Pair is a point of each store.
 type Pair [2]Point

@@ -166,10 +166,7 @@ func (v *verifier) chain(ctx context.Context, g gateway, c *trail.Chain) error {
 
 // bucketsOf returns the buckets that the rule reads in a store.
 func bucketsOf(of token.Store) record.Set {
-	buckets := record.NewSet()
-	for b := range record.Bucket(record.Partitions) {
-		buckets.Add(b)
-	}
+	buckets := record.Through(record.Partitions - 1)
 	if of == token.Permissions {
 		buckets.Add(record.Folders)
 		buckets.Add(record.Principals)
