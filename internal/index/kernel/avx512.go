@@ -38,6 +38,9 @@ func scanAVX512(blocks []Block, list []uint32, t *Table, out []Sums) {
 	archsimd.ClearAVXUpperBits()
 }
 
+// aboveAVX512 stays out of its caller, which also runs on processors without these instructions.
+//
+//go:noinline
 func aboveAVX512(sums []Sums, cuts []int8, masks []uint64) {
 	for i := range sums {
 		masks[i] = archsimd.LoadInt8x64((*[BlockRows]int8)(&sums[i])).Greater(archsimd.BroadcastInt8x64(cuts[i])).ToBits()
