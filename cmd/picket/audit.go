@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -16,8 +15,6 @@ import (
 	"larkmoor.example/picket/internal/display"
 	"larkmoor.example/picket/internal/operator"
 )
-
-func init() { register(auditCommand) }
 
 func auditCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "audit", Short: "Check and search the gateways' trails of responses"}
@@ -72,12 +69,12 @@ func auditWhoCommand() *cobra.Command {
 	cmd.Flags().StringVar(&req.DocumentId, "doc", "", "the document's id, without \"doc:\" (required)")
 	cmd.Flags().Uint32Var(&req.Limit, "limit", 100, "how many responses, from 1 to 10000")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the API's response as JSON")
-	cobra.CheckErr(cmd.MarkFlagRequired("doc"))
+	requireFlags(cmd, "doc")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if req.Limit == 0 {
 			return errors.New("--limit must be at least 1")
 		}
-		req.From, req.To = bound(from), bound(to)
+		req.From, req.To = timestampOf(from), timestampOf(to)
 		c, err := target.dial()
 		if err != nil {
 			return err
@@ -97,33 +94,4 @@ func auditWhoCommand() *cobra.Command {
 		return err
 	}
 	return cmd
-}
-
-func bound(t time.Time) *timestamppb.Timestamp {
-	if t.IsZero() {
-		return nil
-	}
-	return timestamppb.New(t)
-}
-
-const timeForms = "2027-01-05T09:30:00Z, 2027-01-05 (its start, in UTC) or 90m (ago)"
-
-func rangeFlags(cmd *cobra.Command, from, to *time.Time) {
-	cmd.Flags().Func("from", "only requests that began at or after this `TIME`: "+timeForms, setTime(from))
-	cmd.Flags().Func("to", "only requests that began at or before this `TIME`", setTime(to))
-}
-
-func setTime(into *time.Time) func(string) error {
-	return func(text string) (err error) {
-		if ago, err := time.ParseDuration(text); err == nil && ago >= 0 {
-			*into = time.Now().Add(-ago)
-			return nil
-		}
-		for _, layout := range []string{time.RFC3339Nano, time.DateOnly} {
-			if *into, err = time.Parse(layout, text); err == nil {
-				return nil
-			}
-		}
-		return errors.New("want a time such as " + timeForms)
-	}
 }

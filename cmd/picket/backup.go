@@ -10,12 +10,6 @@ import (
 	"larkmoor.example/picket/internal/operator"
 )
 
-func init() {
-	register(backupCommand)
-	register(restoreCommand)
-	register(releaseCommand)
-}
-
 func backupCommand() *cobra.Command {
 	cmd := withSession(&cobra.Command{
 		Use:   "backup --dir DIR BACKUP",

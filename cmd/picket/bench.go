@@ -14,8 +14,6 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 )
 
-func init() { register(benchCommand) }
-
 type benchFlags struct {
 	corpus  larkmoor.Config
 	shape   cluster.Options

@@ -9,8 +9,6 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 )
 
-func init() { register(bundleCommand) }
-
 func bundleCommand() *cobra.Command {
 	var dir, host, out string
 	var names []string
@@ -51,7 +49,7 @@ func bundleCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&names, "name", nil, "include these nodes")
 	cmd.Flags().BoolVar(&admin, "admin", false, "include the keys that status, import and the other commands need")
 	cmd.Flags().StringVar(&out, "out", "", "the directory to make (required)")
-	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	requireFlags(cmd, "out")
 	cmd.MarkFlagsOneRequired("host", "name", "admin")
 	return cmd
 }

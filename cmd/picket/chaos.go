@@ -17,8 +17,6 @@ import (
 	"larkmoor.example/picket/internal/chaos/history"
 )
 
-func init() { register(chaosCommand) }
-
 func chaosCommand() *cobra.Command {
 	var o chaos.Options
 	cmd := &cobra.Command{

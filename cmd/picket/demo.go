@@ -8,8 +8,6 @@ import (
 	"larkmoor.example/picket/internal/demo"
 )
 
-func init() { register(demoCommand) }
-
 func demoCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "demo",

@@ -9,8 +9,6 @@ import (
 	"larkmoor.example/picket/internal/display"
 )
 
-func init() { register(explainCommand) }
-
 func explainCommand() *cobra.Command {
 	req := &picketv1.ExplainRequest{}
 	var asJSON bool
@@ -25,8 +23,7 @@ func explainCommand() *cobra.Command {
 	cmd.Flags().StringVar(&req.DocumentId, "doc", "", "the document's id, without \"doc:\" (required)")
 	cmd.Flags().StringVar(&req.Snapshot, "at", "", "the snapshot `TOKEN` of an earlier response (default now)")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the API's response as JSON")
-	cobra.CheckErr(cmd.MarkFlagRequired("user"))
-	cobra.CheckErr(cmd.MarkFlagRequired("doc"))
+	requireFlags(cmd, "user", "doc")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := target.dial()
 		if err != nil {

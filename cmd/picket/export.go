@@ -6,8 +6,6 @@ import (
 	"larkmoor.example/picket/internal/importer"
 )
 
-func init() { register(exportCommand) }
-
 func exportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "export --dir DIR",

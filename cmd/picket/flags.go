@@ -11,10 +11,16 @@ import (
 
 const dirUsage = "the cluster's directory (required)"
 
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}
+
 // dirFlag adds the required flag --dir.
 func dirFlag(cmd *cobra.Command, dir *string) {
 	cmd.Flags().StringVar(dir, "dir", "", dirUsage)
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	requireFlags(cmd, "dir")
 }
 
 // clientFlags say which cluster a command calls, and as whom.
@@ -46,4 +52,8 @@ func (f *clientFlags) dial() (*client.Client, error) {
 	default:
 		return client.New(client.Config{URLs: f.urls, Key: key, CAFile: f.caFile})
 	}
+}
+
+func ignoreColumnFlag(cmd *cobra.Command, names *[]string) {
+	cmd.Flags().StringArrayVar(names, "ignore-column", nil, "a column to pass over; repeat the flag for more")
 }

@@ -11,13 +11,6 @@ import (
 	"larkmoor.example/picket/internal/display"
 )
 
-func init() {
-	register(grantCommand)
-	register(revokeCommand)
-	register(suspendCommand)
-	register(resumeCommand)
-}
-
 const relationsHelp = `Objects and subjects are written TYPE:ID.
 
   OBJECT               RELATION   SUBJECT

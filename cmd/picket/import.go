@@ -9,8 +9,6 @@ import (
 	"larkmoor.example/picket/internal/importer"
 )
 
-func init() { register(importCommand) }
-
 func importCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import --dir DIR FILE...",
@@ -54,8 +52,4 @@ Only what differs is written, so the same command also finishes an interrupted i
 		return nil
 	}
 	return cmd
-}
-
-func ignoreColumnFlag(cmd *cobra.Command, names *[]string) {
-	cmd.Flags().StringArrayVar(names, "ignore-column", nil, "a column to pass over; repeat the flag for more")
 }

@@ -11,8 +11,6 @@ import (
 	"larkmoor.example/picket/internal/display"
 )
 
-func init() { register(initCommand) }
-
 func initCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init --dir DIR",

@@ -14,11 +14,6 @@ import (
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 )
 
-func init() {
-	register(keyCommand)
-	register(signInCommand)
-}
-
 type credentials = picketv1connect.CredentialServiceClient
 
 // withCredentials gives a command the client flags, and runs it against the credential service.
@@ -46,7 +41,7 @@ func createKeyCommand() *cobra.Command {
 		Example: "  picket key create --dir DIR --scope search assistant", Args: cobra.ExactArgs(1),
 	}
 	scopes := cmd.Flags().StringSlice("scope", nil, "search, permissions, documents, audit or admin; may be repeated (required)")
-	cobra.CheckErr(cmd.MarkFlagRequired("scope"))
+	requireFlags(cmd, "scope")
 	return withCredentials(cmd, func(service credentials, args []string) error {
 		made, err := service.CreateKey(cmd.Context(), &picketv1.CreateKeyRequest{Name: args[0], Scopes: *scopes, RequestId: rand.Text()})
 		if err == nil {

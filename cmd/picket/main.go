@@ -11,23 +11,27 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// commands is filled by each command's own file.
-var commands []func() *cobra.Command
-
-func register(command func() *cobra.Command) { commands = append(commands, command) }
-
-func main() {
+func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "picket",
 		Short:         "Semantic search that never returns what the asker may not see",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	for _, command := range commands {
-		root.AddCommand(command())
-	}
+	root.AddCommand(
+		initCommand(), upCommand(), nodeCommand(), statusCommand(), bundleCommand(), moveCommand(), shardCommand(),
+		backupCommand(), restoreCommand(), releaseCommand(),
+		importCommand(), syncCommand(), exportCommand(), searchCommand(), retractCommand(),
+		grantCommand(), revokeCommand(), suspendCommand(), resumeCommand(), keyCommand(), signInCommand(),
+		auditCommand(), explainCommand(),
+		demoCommand(), benchCommand(), chaosCommand(), versionCommand(),
+	)
+	return root
+}
+
+func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
+	err := rootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "picket:", err)

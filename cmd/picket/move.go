@@ -8,8 +8,6 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 )
 
-func init() { register(moveCommand) }
-
 func moveCommand() *cobra.Command {
 	var dir, name, host string
 	cmd := &cobra.Command{
@@ -36,7 +34,6 @@ func moveCommand() *cobra.Command {
 	dirFlag(cmd, &dir)
 	cmd.Flags().StringVar(&name, "name", "", "the node (required)")
 	cmd.Flags().StringVar(&host, "host", "", "its new host (required)")
-	cobra.CheckErr(cmd.MarkFlagRequired("name"))
-	cobra.CheckErr(cmd.MarkFlagRequired("host"))
+	requireFlags(cmd, "name", "host")
 	return cmd
 }

@@ -10,8 +10,6 @@ import (
 	"larkmoor.example/picket/internal/node"
 )
 
-func init() { register(nodeCommand) }
-
 func nodeCommand() *cobra.Command {
 	var dir, name string
 	var wall clock.Clock
@@ -27,7 +25,6 @@ func nodeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "dir", "", "the cluster's directory")
 	cmd.Flags().StringVar(&name, "name", "", "the node's name, such as index-0-1")
 	cmd.Flags().DurationVar(&wall.Offset, "clock-offset", 0, "shift this node's wall clock, for fault tests")
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
-	cobra.CheckErr(cmd.MarkFlagRequired("name"))
+	requireFlags(cmd, "dir", "name")
 	return cmd
 }

@@ -22,11 +22,7 @@ func TestTheReferenceHasEveryCommandAndFlag(t *testing.T) {
 	introduction, _, found := strings.Cut(string(page), marker)
 	require.True(t, found)
 
-	root := &cobra.Command{Use: "picket"}
-	for _, command := range commands {
-		root.AddCommand(command())
-	}
-	want := introduction + marker + reference(root)
+	want := introduction + marker + reference(rootCommand())
 	if *update {
 		require.NoError(t, os.WriteFile(path, []byte(want), 0o644))
 		return

@@ -11,8 +11,6 @@ import (
 	"larkmoor.example/picket/internal/display"
 )
 
-func init() { register(retractCommand) }
-
 func retractCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "retract --dir DIR DOCUMENT...",

@@ -11,8 +11,6 @@ import (
 	"larkmoor.example/picket/internal/display"
 )
 
-func init() { register(searchCommand) }
-
 func searchCommand() *cobra.Command {
 	req := &picketv1.SearchRequest{}
 	var filters []string
@@ -31,7 +29,7 @@ func searchCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&req.WaitForIndex, "wait-for-index", false, "wait until the writes named by --at-least are searchable")
 	cmd.Flags().BoolVar(&req.RequireComplete, "require-complete", false, "fail instead of giving a partial answer")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the API's response as JSON")
-	cobra.CheckErr(cmd.MarkFlagRequired("user"))
+	requireFlags(cmd, "user")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if req.Limit == 0 {
 			return errors.New("--limit must be at least 1")

@@ -11,8 +11,6 @@ import (
 	"larkmoor.example/picket/internal/placement"
 )
 
-func init() { register(shardCommand) }
-
 func shardCommand() *cobra.Command {
 	var hosts []string
 	add := withSession(&cobra.Command{

@@ -11,8 +11,6 @@ import (
 	"larkmoor.example/picket/internal/display"
 )
 
-func init() { register(statusCommand) }
-
 func statusCommand() *cobra.Command {
 	var dir string
 	var wait time.Duration

@@ -10,8 +10,6 @@ import (
 	"larkmoor.example/picket/internal/importer"
 )
 
-func init() { register(syncCommand) }
-
 func syncCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sync --dir DIR FILE...",

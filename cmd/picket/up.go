@@ -16,8 +16,6 @@ import (
 	"larkmoor.example/picket/internal/display"
 )
 
-func init() { register(upCommand) }
-
 func upCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR",

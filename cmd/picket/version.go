@@ -13,8 +13,6 @@ import (
 // version is set by make release. Other builds show the module's version.
 var version string
 
-func init() { register(versionCommand) }
-
 func versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
