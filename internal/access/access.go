@@ -1,5 +1,5 @@
 // Package access is the visibility rule. It is pure: it reads no clock, lock or
-// store, and every path that returns content goes through Visible.
+// store, and every path that shows a user content goes through Visible, or both of its halves.
 package access
 
 import (

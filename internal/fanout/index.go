@@ -5,19 +5,13 @@ package fanout
 
 import (
 	"context"
-	"math/bits"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/record"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/token"
 	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
 )
 
 const (
@@ -87,122 +81,6 @@ func (x *Index) close() {
 		for _, r := range s.replicas {
 			r.quick.Close()
 			r.bulk.Close()
-		}
-	}
-}
-
-// A Layout is one placement, ready for use.
-type Layout struct {
-	Placement *wire.Placement
-	// shards are those that own a partition or are taking one over.
-	shards []*shard
-}
-
-// FirstPlacement deals the partitions out to the shards in turn.
-func FirstPlacement(shards []int) *wire.Placement {
-	p := &wire.Placement{Generation: 1, Owner: make([]uint32, record.Partitions)}
-	for i := range p.Owner {
-		p.Owner[i] = uint32(shards[i%len(shards)])
-	}
-	return p
-}
-
-// Layout reads the value of record.PlacementKey. With none, it is the first placement.
-func (x *Index) Layout(value []byte) (l *Layout, err error) {
-	l = &Layout{}
-	if len(value) == 0 {
-		l.Placement = FirstPlacement(x.cluster.Config().Shards())
-	} else if l.Placement, err = record.ParsePlacement(value); err != nil {
-		return nil, err
-	}
-	numbers := slices.Concat(l.Placement.Owner, l.Placement.Next)
-	slices.Sort(numbers)
-	for _, number := range slices.Compact(numbers) {
-		l.shards = append(l.shards, x.shard(int(number)))
-	}
-	return l, nil
-}
-
-// Whole reports whether this host's configuration lists every shard of the layout.
-func (l *Layout) Whole() bool {
-	return !slices.ContainsFunc(l.shards, func(s *shard) bool { return len(s.replicas) == 0 })
-}
-
-func (l *Layout) owns(s *shard) bool { return slices.Contains(l.Placement.Owner, uint32(s.number)) }
-
-// Home returns the shard that searches a document.
-func (l *Layout) Home(doc string) int { return int(l.Placement.Owner[record.Partition(doc)]) }
-
-// Reachable reports whether the replicas that last answered search every partition between them.
-func (l *Layout) Reachable() bool {
-	var all coverage
-	for _, s := range l.shards {
-		for _, r := range s.replicas {
-			if p := r.progress.Load(); r.up() && p != nil {
-				all.add(p.Covers)
-			}
-		}
-	}
-	return all.whole()
-}
-
-// coverage is a set of partitions.
-type coverage [record.Partitions / 8]byte
-
-func (c *coverage) add(covers []byte) {
-	for i, b := range covers[:min(len(covers), len(c))] {
-		c[i] |= b
-	}
-}
-
-func (c *coverage) whole() bool { return count(c[:]) == record.Partitions }
-
-func count(covers []byte) (n int) {
-	for _, b := range covers {
-		n += bits.OnesCount8(b)
-	}
-	return n
-}
-
-func pairOf(p *wire.Progress) token.Pair {
-	return token.Pair{
-		{History: p.GetPermissionsHistory(), Revision: p.GetPermissions()},
-		{History: p.GetVersionsHistory(), Revision: p.GetVersions()},
-	}
-}
-
-// Await returns once each owner that answers at all has a replica that has taken in the pair.
-// The other replicas get one step to do so too, so that the caller's next search finds the same.
-func (x *Index) Await(ctx context.Context, l *Layout, need token.Pair) error {
-	const step = 100 * time.Millisecond
-	req := &wire.ProgressRequest{Permissions: need[0].Revision, Versions: need[1].Revision, WaitMs: uint32(step.Milliseconds())}
-	for first := true; ; first = false {
-		news := make(chan struct{}, 1)
-		behind := func(s *shard) bool {
-			reached, fresh := s.reached(need)
-			if first {
-				return (reached == 0 || reached < fresh) && l.owns(s)
-			}
-			return reached == 0 && s.answering() > 0 && l.owns(s)
-		}
-		for _, s := range l.shards {
-			if behind(s) {
-				for _, r := range s.replicas {
-					r.askProgress(req, news)
-				}
-			}
-		}
-		for again := time.After(step); again != nil; {
-			if !slices.ContainsFunc(l.shards, behind) {
-				return nil
-			}
-			select {
-			case <-news:
-			case <-again:
-				again = nil
-			case <-ctx.Done():
-				return refusal.Unavailable(refusal.CatchingUp, "the index has not yet taken in the writes named in at_least")
-			}
 		}
 	}
 }

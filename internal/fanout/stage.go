@@ -52,8 +52,6 @@ type staging struct {
 	began          time.Time
 }
 
-func (s *shard) majority() int { return len(s.replicas)/2 + 1 }
-
 func (s *staging) lost() bool { return len(s.shard.replicas)-s.failed < s.shard.majority() }
 
 func (s *staging) doubtful() bool {

@@ -9,10 +9,10 @@ import (
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/validate"
 )
 
-// maxRequest is the contract's limit on one request.
-const maxRequest = 64 << 20
+const maxRequest = validate.MaxRequestBytes
 
 // A lane bounds the requests of one kind that are under way, and the bytes that
 // they have sent. Kinds share nothing, so no flood of searches or puts holds up a revocation.

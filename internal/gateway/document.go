@@ -12,7 +12,6 @@ import (
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/mirror"
 	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/token"
 	"larkmoor.example/picket/internal/validate"
 )
 
@@ -79,16 +78,3 @@ func (g *gateway) fetchDocument(ctx context.Context, id string, latest mirror.Ve
 }
 
 func timestamp(micros int64) *timestamppb.Timestamp { return timestamppb.New(time.UnixMicro(micros)) }
-
-// DecodeToken implements picketv1connect.TokenServiceHandler.
-func (g *gateway) DecodeToken(_ context.Context, req *picketv1.DecodeTokenRequest) (*picketv1.DecodeTokenResponse, error) {
-	t, err := g.tokens.Decode(req.Token)
-	if err != nil {
-		return nil, err
-	}
-	resp := &picketv1.DecodeTokenResponse{PermissionRevision: t.Pair[token.Permissions].Revision, VersionRevision: t.Pair[token.Versions].Revision}
-	if t.Time != 0 {
-		resp.Time = timestamp(t.Time)
-	}
-	return resp, nil
-}

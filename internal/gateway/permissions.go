@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/record"
@@ -12,6 +13,9 @@ import (
 	"larkmoor.example/picket/internal/validate"
 	"larkmoor.example/picket/internal/wire"
 )
+
+// lookUpPatience is how long a restriction waits for the version store to say which of its documents exist.
+const lookUpPatience = time.Second
 
 // WritePermissions implements picketv1connect.PermissionServiceHandler.
 func (g *gateway) WritePermissions(ctx context.Context, req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
@@ -55,7 +59,7 @@ func (g *gateway) knownDocuments(ctx context.Context, req *picketv1.WritePermiss
 		}
 	}
 	if len(unsure.Keys) > 0 && stamp != nil {
-		brief, cancel := context.WithTimeout(ctx, 10*stampPatience)
+		brief, cancel := context.WithTimeout(ctx, lookUpPatience)
 		defer cancel()
 		found, _ := g.Stores[token.Versions].Get(brief, unsure) // nor for the other store
 		for _, op := range found.GetOps() {

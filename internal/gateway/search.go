@@ -17,6 +17,8 @@ const (
 	maxRounds = 6
 	// indexPatience bounds wait_for_index.
 	indexPatience = 30 * time.Second
+	// aheadPatience is how long a search waits for the mirror to reach what a shard says it has seen.
+	aheadPatience = 100 * time.Millisecond
 )
 
 // A search is one query on its way.
@@ -193,7 +195,7 @@ func (s *search) refence(ctx context.Context) (err error) {
 		ahead[store].Revision = max(ahead[store].Revision, revision)
 	}
 	if m, err := s.follower.Mirror(); err == nil && ahead != s.bound.Pair {
-		brief, cancel := context.WithTimeout(ctx, stampPatience)
+		brief, cancel := context.WithTimeout(ctx, aheadPatience)
 		defer cancel()
 		s.beginFence()
 		_ = m.Wait(brief, func(p mirror.Progress) bool { return p.Closed.Covers(ahead) }) // a shard's word binds nobody

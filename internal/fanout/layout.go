@@ -1,0 +1,63 @@
+package fanout
+
+import (
+	"slices"
+
+	"larkmoor.example/picket/internal/record"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A Layout is one placement, ready for use.
+type Layout struct {
+	Placement *wire.Placement
+	// shards are those that own a partition or are taking one over.
+	shards []*shard
+}
+
+// FirstPlacement deals the partitions out to the shards in turn.
+func FirstPlacement(shards []int) *wire.Placement {
+	p := &wire.Placement{Generation: 1, Owner: make([]uint32, record.Partitions)}
+	for i := range p.Owner {
+		p.Owner[i] = uint32(shards[i%len(shards)])
+	}
+	return p
+}
+
+// Layout reads the value of record.PlacementKey. With none, it is the first placement.
+func (x *Index) Layout(value []byte) (l *Layout, err error) {
+	l = &Layout{}
+	if len(value) == 0 {
+		l.Placement = FirstPlacement(x.cluster.Config().Shards())
+	} else if l.Placement, err = record.ParsePlacement(value); err != nil {
+		return nil, err
+	}
+	numbers := slices.Concat(l.Placement.Owner, l.Placement.Next)
+	slices.Sort(numbers)
+	for _, number := range slices.Compact(numbers) {
+		l.shards = append(l.shards, x.shard(int(number)))
+	}
+	return l, nil
+}
+
+// Whole reports whether this host's configuration lists every shard of the layout.
+func (l *Layout) Whole() bool {
+	return !slices.ContainsFunc(l.shards, func(s *shard) bool { return len(s.replicas) == 0 })
+}
+
+func (l *Layout) owns(s *shard) bool { return slices.Contains(l.Placement.Owner, uint32(s.number)) }
+
+// Home returns the shard that searches a document.
+func (l *Layout) Home(doc string) int { return int(l.Placement.Owner[record.Partition(doc)]) }
+
+// Reachable reports whether the replicas that last answered search every partition between them.
+func (l *Layout) Reachable() bool {
+	var all coverage
+	for _, s := range l.shards {
+		for _, r := range s.replicas {
+			if p := r.progress.Load(); r.up() && p != nil {
+				all.add(p.Covers)
+			}
+		}
+	}
+	return all.whole()
+}
