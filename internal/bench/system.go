@@ -8,12 +8,11 @@ import (
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/bench/larkmoor"
 	"larkmoor.example/picket/internal/bench/model"
 	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/refusal"
 )
 
 // A System is what is measured: a cluster, or a peer dressed in the same API.
@@ -50,7 +49,7 @@ func persist[Req, Resp any](ctx context.Context, call func(context.Context, Req)
 	defer cancel()
 	for {
 		resp, err := call(ctx, req)
-		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
+		if !refusal.MayPass(err) {
 			return resp, err
 		}
 		if !clock.Sleep(ctx, 100*time.Millisecond) {

@@ -5,8 +5,6 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"connectrpc.com/connect"
-
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/validate"
@@ -48,7 +46,7 @@ func (l *lanes) of(procedure string) *lane {
 }
 
 func (l *lane) full() error {
-	return refusal.New(connect.CodeResourceExhausted, refusal.Overload, "this gateway has too many %s under way; nothing was done", l.name)
+	return refusal.Overloaded("this gateway has too many %s under way; nothing was done", l.name)
 }
 
 // An admission is one request's place in a lane. It meters the request's body.
@@ -104,7 +102,7 @@ var maxWideResults = int64(8000 * runtime.GOMAXPROCS(0))
 // admit must be followed by leave, even if it refuses.
 func (w *wideSearches) admit(limit int) error {
 	if limit > narrowLimit && w.results.Add(int64(limit)) > maxWideResults {
-		return refusal.New(connect.CodeResourceExhausted, refusal.Overload, "this gateway has too many large searches under way; nothing was done")
+		return refusal.Overloaded("this gateway has too many large searches under way; nothing was done")
 	}
 	return nil
 }

@@ -203,7 +203,7 @@ func (s *session) await(ctx context.Context, tokens ...string) error {
 		if refusal.ReasonOf(err) == refusal.Held {
 			return nil // after a restore, nothing is searchable until an operator says so
 		}
-		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeResourceExhausted && code != connect.CodeDeadlineExceeded {
+		if !refusal.MayPass(err) && connect.CodeOf(err) != connect.CodeDeadlineExceeded {
 			return err
 		}
 		if time.Now().After(deadline) {

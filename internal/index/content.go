@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"connectrpc.com/connect"
-
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/depot"
 	"larkmoor.example/picket/internal/refusal"
@@ -32,7 +30,7 @@ func (n *node) admitStage(ctx context.Context, body []byte, reply transport.Repl
 	size := int64(len(body))
 	if waiting := n.staging.Add(size); waiting > stagingLimit && waiting > size {
 		n.staging.Add(-size)
-		reply(nil, refusal.New(connect.CodeResourceExhausted, refusal.Overload, "%s has too much content waiting for its disk", n.Node.Name))
+		reply(nil, refusal.Overloaded("%s has too much content waiting for its disk", n.Node.Name))
 		return
 	}
 	go func() {
@@ -53,7 +51,7 @@ func (n *node) stage(_ context.Context, req *wire.StageRequest) (*wire.Empty, er
 	}
 	switch err := n.depot.Put(depot.Tag{History: req.History, Epoch: req.Epoch}, blobs); {
 	case errors.Is(err, depot.ErrFull):
-		return nil, refusal.New(connect.CodeResourceExhausted, refusal.Overload, "%s: %v", n.Node.Name, depot.ErrFull)
+		return nil, refusal.Overloaded("%s: %v", n.Node.Name, depot.ErrFull)
 	case err != nil:
 		return nil, refusal.Unavailable(refusal.Unreachable, "%s can't store content: %v", n.Node.Name, err)
 	}

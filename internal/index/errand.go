@@ -120,10 +120,10 @@ func (e *errand) settle(overdue bool) (done bool) {
 // round asks the likely nodes, and then all the others. It returns when its turn came.
 func (e *errand) round() (began time.Time) {
 	if e.long {
-		if !take(e.ctx, e.patient) {
+		if e.patient.Acquire(e.ctx, 1) != nil {
 			return time.Now()
 		}
-		defer func() { <-e.patient }()
+		defer e.patient.Release(1)
 	}
 	began = time.Now()
 	slots, tag, likely := e.plan()
@@ -196,15 +196,15 @@ func (e *errand) gather(names []string, slots []depot.Slot, tag depot.Tag) (miss
 
 func (e *errand) copyFrom(name string, slots []depot.Slot, tag depot.Tag) {
 	if len(slots) > 0 && !e.long {
-		if !take(e.ctx, e.urgent) {
+		if e.urgent.Acquire(e.ctx, 1) != nil {
 			return
 		}
-		defer func() { <-e.urgent }()
+		defer e.urgent.Release(1)
 	}
 	for len(slots) > 0 {
 		var resp wire.FetchResponse
 		ctx, cancel := context.WithTimeout(e.ctx, e.patience)
-		err := e.peer(name).Call(ctx, wire.MethodCopy, &wire.CopyRequest{Slots: toWire(slots)}, &resp)
+		err := e.peers.To(name).Call(ctx, wire.MethodCopy, &wire.CopyRequest{Slots: toWire(slots)}, &resp)
 		cancel()
 		if err != nil || len(resp.Items) == 0 || len(resp.Items) > len(slots) {
 			return
@@ -221,46 +221,5 @@ func (e *errand) copyFrom(name string, slots []depot.Slot, tag depot.Tag) {
 		e.metrics.fetched.Add(float64(len(blobs)))
 		e.arrive(slots[:len(resp.Items)])
 		slots = slots[len(resp.Items):]
-	}
-}
-
-// holdings is one node's answer. held is nil if it gave none.
-type holdings struct {
-	name string
-	held []bool
-}
-
-// askHolds sends one answer for each name, in the order that they come.
-func (n *node) askHolds(names []string, req *wire.HoldsRequest, timeout time.Duration) <-chan holdings {
-	answers := make(chan holdings, len(names))
-	body, _ := req.MarshalVT() // it never fails
-	for _, name := range names {
-		n.peer(name).Go(wire.MethodHolds, body, timeout, func(reply []byte, err error) {
-			var resp wire.HoldsResponse
-			if err != nil || resp.UnmarshalVT(reply) != nil || len(resp.Held) != len(req.Slots) {
-				resp.Held = nil
-			}
-			answers <- holdings{name, resp.Held}
-		})
-	}
-	return answers
-}
-
-func toWire(slots []depot.Slot) []*wire.Slot {
-	encoded := make([]*wire.Slot, len(slots))
-	for i, slot := range slots {
-		encoded[i] = &wire.Slot{Document: slot.Doc, Content: slot.ID}
-	}
-	return encoded
-}
-
-func fromWire(slot *wire.Slot) depot.Slot { return depot.Slot{Doc: slot.Document, ID: slot.Content} }
-
-func take(ctx context.Context, tokens chan<- struct{}) bool {
-	select {
-	case tokens <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/index/depot"
 	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
@@ -56,6 +57,7 @@ const (
 type node struct {
 	Config
 	depot   *depot.Depot
+	peers   *transport.Peers
 	metrics *metrics
 	// view is never nil.
 	view atomic.Pointer[view]
@@ -63,14 +65,11 @@ type node struct {
 	staging atomic.Int64
 	// strays counts the blobs of other histories, as of the last sweep.
 	strays atomic.Int64
-
-	peersMu sync.Mutex
-	peers   map[string]*transport.Peer
 }
 
 // Run registers the node's handlers and serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	n := &node{Config: config, peers: map[string]*transport.Peer{}}
+	n := &node{Config: config, peers: transport.NewPeers(config.Dial)}
 	n.setView(&view{problem: "starting"})
 	var err error
 	n.depot, err = depot.Open(filepath.Join(n.Node.DataDir, "content"), depot.Options{Damaged: n.damaged, Log: n.Log})
@@ -102,15 +101,6 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func (n *node) peer(name string) *transport.Peer {
-	n.peersMu.Lock()
-	defer n.peersMu.Unlock()
-	if n.peers[name] == nil {
-		n.peers[name] = n.Dial(name)
-	}
-	return n.peers[name]
-}
-
 // damaged has a blob fetched again, if the shard needs it. It may be called
 // from inside the shard, with the replica's lock held.
 func (n *node) damaged(slot depot.Slot) {
@@ -135,7 +125,7 @@ type source struct{ depot *depot.Depot }
 
 func (s source) Read(key content.Key) (content.Blob, error) { return s.depot.Read(depot.SlotOf(key)) }
 
-func (s source) Vector(key content.Key, chunk uint32, into *[64]float32) (ok bool) {
+func (s source) Vector(key content.Key, chunk uint32, into *[embed.Dimensions]float32) (ok bool) {
 	err := s.depot.Chunk(key, int(chunk), func(blob content.Blob) { ok = blob.Vector(int(chunk), into) })
 	return ok && err == nil
 }

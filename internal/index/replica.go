@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/index/depot"
 	"larkmoor.example/picket/internal/index/shard"
@@ -26,8 +28,8 @@ type replica struct {
 	fail  context.CancelCauseFunc
 	tasks sync.WaitGroup
 	shard *shard.Shard
-	// Tokens for copying fresh content, and for long errands.
-	urgent, patient chan struct{}
+	// urgent bounds the copies of fresh content that run at once, and patient the long errands.
+	urgent, patient *semaphore.Weighted
 
 	// mu orders all changes to the shard. Searches never take it: they read the view.
 	mu                    sync.Mutex
@@ -67,7 +69,7 @@ func (n *node) runReplica(ctx context.Context) error {
 		return fmt.Errorf("opening the shard: %w", err)
 	}
 	r := &replica{
-		node: n, shard: s, urgent: make(chan struct{}, 4), patient: make(chan struct{}, 4),
+		node: n, shard: s, urgent: semaphore.NewWeighted(4), patient: semaphore.NewWeighted(4),
 		subscribed: record.NewSet(record.Control), documents: map[uint64]document{}, wants: newWants(),
 	}
 	r.permissions = feed{name: "permission", store: n.Permissions, apply: r.applyRules}

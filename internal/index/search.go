@@ -9,8 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
+	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/index/shard"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/transport"
@@ -52,7 +51,7 @@ type pool struct {
 func newPool(n *node, workers int) *pool {
 	return &pool{
 		node: n, queue: make(chan call, queueSize), workers: workers,
-		overload: refusal.New(connect.CodeResourceExhausted, refusal.Overload, "%s has too many searches waiting", n.Node.Name),
+		overload: refusal.Overloaded("%s has too many searches waiting", n.Node.Name),
 	}
 }
 
@@ -112,7 +111,7 @@ type worker struct {
 
 func (w *worker) search(body []byte) ([]byte, error) {
 	var req wire.ShardSearchRequest
-	if err := req.UnmarshalVT(body); err != nil || len(req.Vector) != 64 {
+	if err := req.UnmarshalVT(body); err != nil || len(req.Vector) != embed.Dimensions {
 		return nil, refusal.Invalid("malformed search")
 	}
 	hits, progress := w.find(&req)

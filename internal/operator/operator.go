@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/record"
@@ -35,18 +33,19 @@ type Session struct {
 	Cluster *cluster.Live
 	Stores  [2]*store.Client
 
-	keys *tls.Config
-	end  context.CancelFunc
+	keys  *tls.Config
+	peers *transport.Peers
+	end   context.CancelFunc
 
-	mu    sync.Mutex
-	out   io.Writer
-	peers map[string]*transport.Peer
+	mu  sync.Mutex
+	out io.Writer
 }
 
 // Open connects to the cluster in dir. The session tells out what it is doing.
 func Open(ctx context.Context, dir string, out io.Writer) (*Session, error) {
 	ctx, end := context.WithCancel(ctx)
-	s := &Session{end: end, out: out, peers: map[string]*transport.Peer{}}
+	s := &Session{end: end, out: out}
+	s.peers = transport.NewPeers(s.Dial)
 	var err error
 	if s.Cluster, err = cluster.Watch(ctx, dir); err == nil {
 		s.keys, err = s.Cluster.Config().NodeTLS(cluster.Admin)
@@ -67,23 +66,14 @@ func (s *Session) Close() {
 	for _, client := range s.Stores {
 		client.Close()
 	}
-	for _, peer := range s.peers {
-		peer.Close()
-	}
+	s.peers.Close()
 }
 
 // Dial returns a new connection to a node.
 func (s *Session) Dial(name string) *transport.Peer { return s.Cluster.Peer(s.keys, name) }
 
 // Peer returns the session's own connection to a node.
-func (s *Session) Peer(name string) *transport.Peer {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.peers[name] == nil {
-		s.peers[name] = s.Dial(name)
-	}
-	return s.peers[name]
-}
+func (s *Session) Peer(name string) *transport.Peer { return s.peers.To(name) }
 
 // Say writes a line for the operator.
 func (s *Session) Say(format string, args ...any) {
@@ -114,7 +104,7 @@ func Retry(ctx context.Context, step func() error) error {
 	var giveUp time.Time
 	for {
 		err := step()
-		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
+		if !refusal.MayPass(err) {
 			return err
 		}
 		if giveUp.IsZero() {

@@ -57,6 +57,17 @@ func Unavailable(reason Reason, format string, args ...any) error {
 	return New(connect.CodeUnavailable, reason, format, args...)
 }
 
+// Overloaded refuses a request for want of room.
+func Overloaded(format string, args ...any) error {
+	return New(connect.CodeResourceExhausted, Overload, format, args...)
+}
+
+// MayPass reports whether the same request may succeed later: the error is an unavailable or a resource_exhausted.
+func MayPass(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeUnavailable || code == connect.CodeResourceExhausted
+}
+
 // ReasonOf returns the reason of a refusal, or "" for any other error.
 func ReasonOf(err error) Reason {
 	if refused, ok := errors.AsType[*connect.Error](err); ok {

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/store/replica"
 	"larkmoor.example/picket/internal/store/state"
@@ -46,7 +44,7 @@ func (c *cursors) begin(r *replica.Replica, view *state.View, req *wire.ScanRequ
 	defer c.mu.Unlock()
 	if len(c.open) >= maxCursors {
 		view.Close()
-		return nil, refusal.New(connect.CodeResourceExhausted, refusal.Overload, "the replica has %d scans open: retry later", maxCursors)
+		return nil, refusal.Overloaded("the replica has %d scans open: retry later", maxCursors)
 	}
 	if c.open == nil {
 		c.open = map[uint64]*cursor{}

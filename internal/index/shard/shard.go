@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/record"
 )
 
@@ -24,7 +25,7 @@ import (
 type Source interface {
 	Read(content.Key) (content.Blob, error)
 	// Vector reads one chunk's vector, and reports whether it could.
-	Vector(key content.Key, chunk uint32, into *[64]float32) bool
+	Vector(key content.Key, chunk uint32, into *[embed.Dimensions]float32) bool
 }
 
 // Stats describes a shard.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -21,7 +20,7 @@ const unstampedEvery = 5
 var ErrNotLeader = refusal.Unavailable(refusal.NoMajority, "the replica is not the store's leader")
 
 // ErrOverload refuses a write that there is no room for. Nothing was done.
-var ErrOverload = refusal.New(connect.CodeResourceExhausted, refusal.Overload, "the store has too many writes waiting: retry later")
+var ErrOverload = refusal.Overloaded("the store has too many writes waiting: retry later")
 
 // A Write is a command on its way to the log.
 type Write struct {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 
-	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 
 	"larkmoor.example/picket/internal/record"
@@ -159,7 +158,7 @@ func (v *View) Get(keys, prefixes [][]byte) ([]*wire.Op, error) {
 			}
 		}
 		if p.size > maxGetBytes {
-			return refusal.New(connect.CodeResourceExhausted, refusal.Overload, "the answer exceeds %d MiB: ask for less", maxGetBytes>>20)
+			return refusal.Overloaded("the answer exceeds %d MiB: ask for less", maxGetBytes>>20)
 		}
 		return nil
 	})
