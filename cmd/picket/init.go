@@ -25,9 +25,9 @@ func initCommand() *cobra.Command {
 		}
 		out := cmd.OutOrStdout()
 		if flags.json {
-			return display.LayoutJSON(out, config)
+			return display.NodesJSON(out, config)
 		}
-		if err := display.Layout(out, config); err != nil {
+		if err := display.Nodes(out, config); err != nil {
 			return err
 		}
 		fmt.Fprintf(out, "\nThe admin key is in %s.\n", cluster.AdminKeyFile(flags.dir))

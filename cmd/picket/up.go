@@ -30,7 +30,7 @@ func upCommand() *cobra.Command {
 			return err
 		}
 		if flags.json {
-			if err := display.LayoutJSON(out, config); err != nil {
+			if err := display.NodesJSON(out, config); err != nil {
 				return err
 			}
 			out = cmd.ErrOrStderr()

@@ -25,12 +25,11 @@ type index struct {
 
 // withIndex runs work, and meanwhile says how far it has got of total documents.
 func withIndex(ctx context.Context, s *operator.Session, total int64, work func(*index) error) error {
-	secret, err := s.Cluster.Config().GatewaySecret()
+	nodes, sealer, err := s.Index()
 	if err != nil {
 		return err
 	}
-	x := &index{session: s, sealer: content.NewSealer(secret)}
-	x.Index = fanout.New(s.Cluster, s.Dial, x.sealer)
+	x := &index{Index: nodes, session: s, sealer: sealer}
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -44,8 +43,8 @@ func withIndex(ctx context.Context, s *operator.Session, total int64, work func(
 	return work(x)
 }
 
-func (x *index) layout(ctx context.Context) (operator.Layout, *fanout.Layout, error) {
-	stored, err := x.session.Layout(ctx)
+func (x *index) layout(ctx context.Context) (operator.Placed, *fanout.Layout, error) {
+	stored, err := x.session.ReadPlacement(ctx)
 	if err != nil {
 		return stored, nil, err
 	}

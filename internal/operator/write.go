@@ -50,3 +50,6 @@ func (s *Session) Write(ctx context.Context, to token.Store, w Write) (*wire.Poi
 	})
 	return outcome.GetPoint(), cmp.Or(err, final)
 }
+
+// Changed reports whether a write was refused because a key didn't hold what it expected.
+func Changed(err error) bool { return refusal.ReasonOf(err) == refusal.Conflict }

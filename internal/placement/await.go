@@ -18,10 +18,10 @@ import (
 
 const askTimeout = 2 * time.Second
 
-// awaitCover waits until, under the layout's placement and at its revision or
+// awaitCover waits until, under the placement and at its revision or
 // later, every replica of each shard covers that shard's partitions, and the
 // gateways can use them.
-func awaitCover(ctx context.Context, s *operator.Session, l operator.Layout, partitions map[int][]record.Bucket) error {
+func awaitCover(ctx context.Context, s *operator.Session, placed operator.Placed, partitions map[int][]record.Bucket) error {
 	return s.Await(ctx, func() (string, error) {
 		config := s.Cluster.Config()
 		nodes := config.ByRole(cluster.Gateway)
@@ -35,14 +35,14 @@ func awaitCover(ctx context.Context, s *operator.Session, l operator.Layout, par
 		var asking sync.WaitGroup
 		for i, node := range nodes {
 			asking.Go(func() {
-				if why := holdsUp(ctx, s, node, l.At, partitions[node.Shard]); why != "" {
+				if why := holdsUp(ctx, s, node, placed.At, partitions[node.Shard]); why != "" {
 					reasons[i] = node.Name + " (" + why + ")"
 				}
 			})
 		}
 		asking.Wait()
-		now, err := s.Layout(ctx)
-		if err == nil && now.Placement.Generation != l.Placement.Generation {
+		now, err := s.ReadPlacement(ctx)
+		if err == nil && now.Placement.Generation != placed.Placement.Generation {
 			err = errRaced
 		}
 		reasons = slices.DeleteFunc(reasons, func(why string) bool { return why == "" })

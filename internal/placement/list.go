@@ -12,11 +12,11 @@ import (
 
 // List prints each shard's share of the partitions, now and after any move that is under way.
 func List(ctx context.Context, s *operator.Session, out io.Writer) error {
-	l, err := s.Layout(ctx)
+	placed, err := s.ReadPlacement(ctx)
 	if err != nil {
 		return err
 	}
-	config, now, next := s.Cluster.Config(), Count(l.Placement.Owner), Count(l.Placement.Next)
+	config, now, next := s.Cluster.Config(), Count(placed.Placement.Owner), Count(placed.Placement.Next)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SHARD\tPARTITIONS\tREPLICAS")
 	for _, shard := range config.Shards() {

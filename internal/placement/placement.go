@@ -28,11 +28,11 @@ func owners(p *wire.Placement) []int { return slices.Sorted(maps.Keys(Count(p.Ow
 // Add makes a shard with a replica on each host, and gives it its share. If
 // cluster.json has a shard without partitions, it finishes adding that one instead.
 func Add(ctx context.Context, s *operator.Session, hosts []string) error {
-	l, err := s.Layout(ctx)
+	placed, err := s.ReadPlacement(ctx)
 	if err != nil {
 		return err
 	}
-	config, shards := s.Cluster.Config().Clone(), owners(l.Placement)
+	config, shards := s.Cluster.Config().Clone(), owners(placed.Placement)
 	if len(shards) >= record.Partitions {
 		return fmt.Errorf("a cluster has at most %d shards", record.Partitions)
 	}
@@ -47,7 +47,7 @@ func Add(ctx context.Context, s *operator.Session, hosts []string) error {
 	} else if err := addNodes(s, config, shard, hosts); err != nil {
 		return err
 	}
-	if _, err := move(ctx, s, l, append(shards, shard)); err != nil {
+	if _, err := move(ctx, s, placed, append(shards, shard)); err != nil {
 		return err
 	}
 	s.Say("Shard %d is in service. The other shards free their disks over the next few minutes.", shard)
@@ -93,18 +93,18 @@ func Retire(ctx context.Context, s *operator.Session, shard int) error {
 	if len(replicas) == 0 {
 		return fmt.Errorf("the cluster has no shard %d; its shards are %v", shard, s.Cluster.Config().Shards())
 	}
-	l, err := s.Layout(ctx)
+	placed, err := s.ReadPlacement(ctx)
 	if err != nil {
 		return err
 	}
-	rest := slices.DeleteFunc(owners(l.Placement), func(other int) bool { return other == shard })
+	rest := slices.DeleteFunc(owners(placed.Placement), func(other int) bool { return other == shard })
 	if len(rest) == 0 {
 		return fmt.Errorf("shard %d is the only one in service: add another first", shard)
 	}
-	if l, err = move(ctx, s, l, rest); err != nil {
+	if placed, err = move(ctx, s, placed, rest); err != nil {
 		return err
 	}
-	if err := drain(ctx, s, l.Placement); err != nil {
+	if err := drain(ctx, s, placed.Placement); err != nil {
 		return err
 	}
 	if err := s.Cluster.Config().Clone().RemoveShard(shard); err != nil {
@@ -119,9 +119,9 @@ func Retire(ctx context.Context, s *operator.Session, shard int) error {
 
 // Balance shares the partitions among all the shards in cluster.json. It undoes an unfinished Retire.
 func Balance(ctx context.Context, s *operator.Session) error {
-	l, err := s.Layout(ctx)
+	placed, err := s.ReadPlacement(ctx)
 	if err == nil {
-		_, err = move(ctx, s, l, s.Cluster.Config().Shards())
+		_, err = move(ctx, s, placed, s.Cluster.Config().Shards())
 	}
 	if err == nil {
 		s.Say("Every shard has an equal share.")
@@ -130,8 +130,8 @@ func Balance(ctx context.Context, s *operator.Session) error {
 }
 
 // move shares the partitions among the shards, and replaces any move that is under way.
-func move(ctx context.Context, s *operator.Session, l operator.Layout, shards []int) (_ operator.Layout, err error) {
-	present, next := l.Placement.Owner, balance(l.Placement.Owner, shards)
+func move(ctx context.Context, s *operator.Session, placed operator.Placed, shards []int) (_ operator.Placed, err error) {
+	present, next := placed.Placement.Owner, balance(placed.Placement.Owner, shards)
 	moving := map[int][]record.Bucket{}
 	count := 0
 	for partition, shard := range next {
@@ -142,31 +142,31 @@ func move(ctx context.Context, s *operator.Session, l operator.Layout, shards []
 	}
 	if count > 0 {
 		s.Say("Moving %d of %d partitions.", count, record.Partitions)
-		if l, err = replace(ctx, s, l, &wire.Placement{Owner: present, Next: next}); err != nil {
-			return l, err
+		if placed, err = replace(ctx, s, placed, &wire.Placement{Owner: present, Next: next}); err != nil {
+			return placed, err
 		}
-		if err := awaitCover(ctx, s, l, moving); err != nil {
-			return l, err
+		if err := awaitCover(ctx, s, placed, moving); err != nil {
+			return placed, err
 		}
 	}
-	return replace(ctx, s, l, &wire.Placement{Owner: next})
+	return replace(ctx, s, placed, &wire.Placement{Owner: next})
 }
 
 // replace writes the next generation of the placement, unless it would be the same.
-func replace(ctx context.Context, s *operator.Session, l operator.Layout, p *wire.Placement) (operator.Layout, error) {
-	if slices.Equal(p.Owner, l.Placement.Owner) && slices.Equal(p.Next, l.Placement.Next) {
-		return l, nil
+func replace(ctx context.Context, s *operator.Session, placed operator.Placed, p *wire.Placement) (operator.Placed, error) {
+	if slices.Equal(p.Owner, placed.Placement.Owner) && slices.Equal(p.Next, placed.Placement.Next) {
+		return placed, nil
 	}
-	p.Generation = l.Placement.Generation + 1
+	p.Generation = placed.Placement.Generation + 1
 	encoded, err := p.MarshalVT()
 	if err != nil {
-		return l, err
+		return placed, err
 	}
-	at, err := s.Write(ctx, token.Versions, operator.Swap(record.PlacementKey, l.Encoded, encoded))
+	at, err := s.Write(ctx, token.Versions, operator.Swap(record.PlacementKey, placed.Encoded, encoded))
 	if operator.Changed(err) {
 		err = errRaced
 	}
-	return operator.Layout{At: at, Epoch: l.Epoch, Encoded: encoded, Placement: p}, err
+	return operator.Placed{At: at, Epoch: placed.Epoch, Encoded: encoded, Placement: p}, err
 }
 
 // drain returns once no shard outside the placement can hold the only copy of anything.
@@ -175,22 +175,22 @@ func replace(ctx context.Context, s *operator.Session, l operator.Layout, p *wir
 // read its epoch before that placement, so closing the present epoch stops its
 // commit. Then it is enough that every owner covers all that is committed.
 func drain(ctx context.Context, s *operator.Session, p *wire.Placement) error {
-	l, err := s.Layout(ctx)
-	for open := l.Epoch; err == nil && !record.EpochClosed(open, l.Epoch); {
-		_, err = s.Write(ctx, token.Versions, operator.Swap(record.EpochKey, record.EpochValue(l.Epoch), record.EpochValue(open+2)))
+	placed, err := s.ReadPlacement(ctx)
+	for open := placed.Epoch; err == nil && !record.EpochClosed(open, placed.Epoch); {
+		_, err = s.Write(ctx, token.Versions, operator.Swap(record.EpochKey, record.EpochValue(placed.Epoch), record.EpochValue(open+2)))
 		if err == nil || operator.Changed(err) {
-			l, err = s.Layout(ctx)
+			placed, err = s.ReadPlacement(ctx)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	if l.Placement.Generation != p.Generation {
+	if placed.Placement.Generation != p.Generation {
 		return errRaced
 	}
 	owned := map[int][]record.Bucket{}
 	for partition, shard := range p.Owner {
 		owned[int(shard)] = append(owned[int(shard)], record.Bucket(partition))
 	}
-	return awaitCover(ctx, s, l, owned)
+	return awaitCover(ctx, s, placed, owned)
 }

@@ -28,15 +28,15 @@ type texts struct {
 
 // openTexts keeps in touch with the index nodes until ctx ends.
 func openTexts(ctx context.Context, s *operator.Session) (*texts, error) {
-	secret, err := s.Cluster.Config().GatewaySecret()
+	index, _, err := s.Index()
 	if err != nil {
 		return nil, err
 	}
-	stored, err := s.Layout(ctx)
+	stored, err := s.ReadPlacement(ctx)
 	if err != nil {
 		return nil, err
 	}
-	t := &texts{index: fanout.New(s.Cluster, s.Dial, content.NewSealer(secret))}
+	t := &texts{index: index}
 	go t.index.Run(ctx)
 	t.layout, err = t.index.Layout(stored.Encoded)
 	return t, err

@@ -25,8 +25,8 @@ func identity(node cluster.Node) nodeIdentity {
 	return id
 }
 
-// Layout prints where a cluster's nodes listen.
-func Layout(out io.Writer, config *cluster.Config) error {
+// Nodes prints where a cluster's nodes listen.
+func Nodes(out io.Writer, config *cluster.Config) error {
 	rows := [][]string{{"NODE", "ADDRESS", "METRICS", "API"}}
 	for _, node := range config.Nodes {
 		rows = append(rows, []string{node.Name, node.Addr, node.MetricsAddr, node.URL})
@@ -34,9 +34,9 @@ func Layout(out io.Writer, config *cluster.Config) error {
 	return table(out, rows)
 }
 
-// LayoutJSON prints all that a program needs to run and call a new cluster, its
+// NodesJSON prints all that a program needs to run and call a new cluster, its
 // admin key included.
-func LayoutJSON(out io.Writer, config *cluster.Config) error {
+func NodesJSON(out io.Writer, config *cluster.Config) error {
 	key, err := config.AdminKey()
 	if err != nil {
 		return err
