@@ -55,6 +55,9 @@ func (f *file) append(data []byte) error {
 	if err := f.SyncData(); err != nil {
 		return err
 	}
+	if _, err := os.Stat(f.path); err != nil { // a deleted file goes on taking writes
+		return err
+	}
 	f.used = end
 	return nil
 }

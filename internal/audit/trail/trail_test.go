@@ -116,11 +116,11 @@ func TestConcurrentEntriesAreOnDiskWhenAppendReturns(t *testing.T) {
 
 func TestAFailedWriterTakesNothingMore(t *testing.T) {
 	dir := t.TempDir()
-	w, err := Create(Options{Dir: dir, SegmentBytes: 1, Revision: func() uint64 { return 1 }})
+	w, err := Create(Options{Dir: dir, Revision: func() uint64 { return 1 }})
 	require.NoError(t, err)
 	_, err = w.Append(t.Context(), 1, nil)
 	require.NoError(t, err)
-	require.NoError(t, os.RemoveAll(dir)) // the next segment can't be made
+	require.NoError(t, os.RemoveAll(dir))
 	_, err = w.Append(t.Context(), 2, nil)
 	require.Error(t, err)
 	<-w.Failed()

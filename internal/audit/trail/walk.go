@@ -188,7 +188,8 @@ func (k *walker) checkAnchor(f Frame) (err error) {
 }
 
 func (k *walker) end() {
-	beforeRange := k.Written == nil && k.Latest.GetNewest() < k.From
+	// A segment's name may say that the range begins later, but only an anchor is believed.
+	beforeRange := k.Latest.GetNewest() < k.From && (k.Written == nil || k.number >= k.due())
 	if k.lastEntry < k.due() && !beforeRange {
 		k.missing(min(k.number+1, k.due()), k.due())
 	}

@@ -121,7 +121,8 @@ func (w *Writer) join() *group {
 	if w.rotate {
 		g, w.rotate = w.nextSegment(), false
 	}
-	g.buffer, g.done = append(w.spare[:0], w.head.Hash[:]...), make(chan struct{})
+	g.buffer, g.done = w.spare[:0], make(chan struct{})
+	g.buffer = append(g.buffer, w.head.Hash[:]...)
 	w.waiting, w.spare = g, nil
 	select {
 	case w.wake <- struct{}{}:

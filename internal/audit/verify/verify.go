@@ -74,7 +74,9 @@ func Run(ctx context.Context, s *operator.Session, opts Options) (*Report, error
 			return nil, err
 		}
 	}
-	if err := v.run(ctx); err != nil {
+	if err := v.run(ctx); errors.Is(err, past.ErrGone) {
+		return nil, errors.New("a store dropped the oldest part of its history meanwhile: run it again, or give a later --from")
+	} else if err != nil {
 		return nil, err
 	}
 	return v.tally.report(time.Since(began)), nil
@@ -110,11 +112,9 @@ func (v *verifier) run(ctx context.Context) error {
 func (v *verifier) gateway(ctx context.Context, anchors *trail.Anchors, name string) error {
 	g := gateway{v.session.Peer(name)}
 	listing, err := g.list(ctx, false)
-	if err != nil && ctx.Err() == nil {
+	if _, exists := v.session.Cluster.Config().Node(name); err != nil && exists { // a former gateway's chains show as gaps
 		v.tally.find(Unread, name, "its trail can't be read: %v", err)
-		return nil
-	} else if err != nil {
-		return err
+		return ctx.Err()
 	}
 	for _, c := range anchors.Chains(name, listing) {
 		if err := v.chain(ctx, g, c); errors.Is(err, errUnread) && ctx.Err() == nil {
@@ -138,7 +138,11 @@ func (v *verifier) chain(ctx context.Context, g gateway, c *trail.Chain) error {
 		To: math.MaxInt64, KeptAfter: v.stores[token.Versions].keptAfter, Read: g.read,
 		Anchor: func(f trail.Frame) (*wire.Anchor, error) { return earlier.of(ctx, f) },
 		Flaw: func(f trail.Flaw) {
-			v.tally.find(map[bool]Kind{false: Gap, true: Edit}[f.Edit], c.Gateway, "%s", f.Message)
+			kind := Gap
+			if f.Edit {
+				kind = Edit
+			}
+			v.tally.find(kind, c.Gateway, "%s", f.Message)
 		},
 		Entry: func(f trail.Frame) error {
 			r, ok, err := v.admit(ctx, c, f)
