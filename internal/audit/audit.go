@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
 	"larkmoor.example/picket/internal/audit/trail"
@@ -30,6 +32,7 @@ type Config struct {
 	Tokens  token.Codec
 	Clock   clock.Clock
 	Log     *slog.Logger
+	Metrics prometheus.Registerer
 	// Snapshot returns the snapshot that a query would get now.
 	Snapshot func(context.Context) (token.Token, error)
 }
@@ -39,6 +42,7 @@ type Service struct {
 	Config
 	dir     trail.Dir
 	witness *witness
+	delay   prometheus.Histogram
 	// chain is nil until the store knows of it. problem then says why.
 	chain   atomic.Pointer[chain]
 	problem atomic.Pointer[string]
@@ -51,6 +55,10 @@ func New(cfg Config) *Service {
 	s := &Service{
 		Config: cfg, dir: trail.Dir(filepath.Join(cfg.Node.DataDir, "trail")), witness: newWitness(cfg.Stores),
 		explaining: semaphore.NewWeighted(8), scanning: semaphore.NewWeighted(1),
+		delay: promauto.With(cfg.Metrics).NewHistogram(prometheus.HistogramOpts{
+			Namespace: "picket", Subsystem: "gateway", Name: "trail_seconds", Help: "Time that the audit trail adds to a response.",
+			Buckets: prometheus.ExponentialBuckets(0.0000625, 2, 16),
+		}),
 	}
 	s.problem.Store(new("starting"))
 	cfg.Server.Handle(wire.MethodListTrail, transport.Handler(s.list))

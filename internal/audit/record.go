@@ -27,6 +27,7 @@ func (s *Service) Record(next connect.UnaryFunc) connect.UnaryFunc {
 		if err != nil {
 			return nil, err
 		}
+		answered := s.Clock.Now()
 		entry, err := s.describe(req.Any(), resp.Any())
 		if err != nil {
 			return nil, err
@@ -34,11 +35,12 @@ func (s *Service) Record(next connect.UnaryFunc) connect.UnaryFunc {
 			return resp, nil
 		}
 		entry.Caller, entry.Floor, entry.FloorAgeMs = credential.Of(ctx).Name, trail.Moment(token.Token{Pair: floor}), uint64(age.Milliseconds())
-		id, err := s.append(ctx, startOf(began, s.Clock.Now()), entry)
+		id, err := s.append(ctx, startOf(began, answered), entry)
 		if err != nil {
 			return nil, err
 		}
 		resp.Header().Set(Header, id)
+		s.delay.Observe(s.Clock.Now().Sub(answered).Seconds())
 		return resp, nil
 	}
 }

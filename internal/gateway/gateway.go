@@ -70,7 +70,7 @@ func Run(ctx context.Context, cfg Config) error {
 	g.index = fanout.New(cfg.Cluster, cfg.Dial, g.sealer)
 	g.audit = audit.New(audit.Config{
 		Node: cfg.Node, Cluster: cfg.Cluster, Server: cfg.Server, Dial: cfg.Dial, Stores: cfg.Stores,
-		Tokens: g.tokens, Clock: cfg.Clock, Log: cfg.Log, Snapshot: g.snapshotNow,
+		Tokens: g.tokens, Clock: cfg.Clock, Log: cfg.Log, Metrics: cfg.Metrics, Snapshot: g.snapshotNow,
 	})
 	g.health.Store(&wire.NodeStatus{Problem: "starting"})
 	g.metrics = newMetrics(g)

@@ -19,7 +19,8 @@ type batch struct {
 	responses []response
 	items     int
 	// spans hold the snapshots. One is zero until it holds any.
-	spans [2]past.Span
+	spans  [2]past.Span
+	stamps [2]stamps
 }
 
 func (b *batch) widened(r response) [2]past.Span {
@@ -47,7 +48,6 @@ func (b *batch) add(r response) {
 type evidence struct {
 	facts    past.Facts
 	versions past.Versions
-	stamps   [2]stamps
 }
 
 func (v *verifier) gather(ctx context.Context, b *batch) (e evidence, err error) {
@@ -62,16 +62,25 @@ func (v *verifier) gather(ctx context.Context, b *batch) (e evidence, err error)
 			objects = append(objects, "user:"+r.User)
 		}
 	}
-	for _, of := range token.Stores {
-		if e.stamps[of], err = v.stores[of].stamps(ctx, b.spans[of]); err != nil {
-			return e, err
-		}
-	}
 	if e.facts, err = v.stores[token.Permissions].Facts(ctx, objects, b.spans[token.Permissions]); err != nil {
 		return e, err
 	}
 	e.versions, err = v.stores[token.Versions].Versions(ctx, docs, b.spans[token.Versions])
 	return e, err
+}
+
+// submit has a batch checked, as soon as a worker is free.
+func (v *verifier) submit(ctx context.Context, b *batch) (err error) {
+	if len(b.responses) == 0 {
+		return nil
+	}
+	for _, of := range token.Stores {
+		if b.stamps[of], err = v.stores[of].stamps(ctx, b.spans[of]); err != nil {
+			return err
+		}
+	}
+	v.batches.Go(func() error { return v.check(ctx, b) })
+	return nil
 }
 
 func (v *verifier) check(ctx context.Context, b *batch) error {
@@ -83,7 +92,7 @@ func (v *verifier) check(ctx context.Context, b *batch) error {
 	var chunks int64
 	for _, r := range b.responses {
 		if r.forUser() {
-			v.checkClosed(r, e.stamps)
+			v.checkClosed(r, b.stamps)
 			asker.Become(e.facts, r.snapshot.Pair[token.Permissions].Revision, r.User)
 		}
 		for _, shown := range r.Shown {

@@ -19,7 +19,7 @@ const (
 	// lookBack is how many revisions before a batch's oldest snapshot have their
 	// stamps checked too. Only a write that was under way during a query can tear
 	// its snapshot unless the snapshot is also below its floor.
-	lookBack = 1000
+	lookBack = 100
 	// revisionPatience is how long a revision that one replica has applied may take to show in a fence.
 	revisionPatience = 5 * time.Second
 )
@@ -30,6 +30,7 @@ type history struct {
 	log       past.Log
 	keptAfter uint64
 	fence     func(context.Context) (*wire.Point, error)
+	window    stampWindow
 
 	mu     sync.Mutex
 	newest uint64
@@ -74,19 +75,33 @@ type stamp struct{ revision, needs uint64 }
 // stamps has only those that need more than all before them.
 type stamps []stamp
 
-func (h *history) stamps(ctx context.Context, within past.Span) (rising stamps, err error) {
-	for after := max(h.keptAfter, within.First-min(within.First, lookBack)); after < within.Last; {
-		var changes []*wire.Change
-		if changes, after, err = h.log.Page(ctx, after, record.NewSet(), false); err != nil {
+// A stampWindow has the stamps in (after, through]. Batches mostly come in order, so they share it.
+type stampWindow struct {
+	sync.Mutex
+	after, through uint64
+	rising         stamps
+}
+
+func (h *history) stamps(ctx context.Context, within past.Span) (stamps, error) {
+	w := &h.window
+	w.Lock()
+	defer w.Unlock()
+	if after := max(h.keptAfter, within.First-min(within.First, lookBack)); after < w.after || after > w.through || len(w.rising) > batchRevisions {
+		w.after, w.through, w.rising = after, after, nil
+	}
+	for w.through < within.Last {
+		changes, through, err := h.log.Page(ctx, w.through, record.NewSet(), false)
+		if err != nil {
 			return nil, err
 		}
 		for _, c := range changes {
-			if needs := c.Stamp.GetRevision(); len(rising) == 0 || needs > rising[len(rising)-1].needs {
-				rising = append(rising, stamp{c.Revision, needs})
+			if needs := c.Stamp.GetRevision(); len(w.rising) == 0 || needs > w.rising[len(w.rising)-1].needs {
+				w.rising = append(w.rising, stamp{c.Revision, needs})
 			}
 		}
+		w.through = through
 	}
-	return rising, nil
+	return w.rising, nil
 }
 
 // highest returns the most demanding stamp up to a revision.

@@ -7,6 +7,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,11 +129,6 @@ func (v *verifier) gateway(ctx context.Context, anchors *trail.Anchors, name str
 
 func (v *verifier) chain(ctx context.Context, g gateway, c *trail.Chain) error {
 	b := &batch{}
-	submit := func() {
-		full := b
-		v.batches.Go(func() error { return v.check(ctx, full) })
-		b = &batch{}
-	}
 	earlier := &anchorLog{history: v.stores[token.Versions], chain: c}
 	walk := trail.Walk{
 		To: math.MaxInt64, KeptAfter: v.stores[token.Versions].keptAfter, Read: g.read,
@@ -150,10 +146,10 @@ func (v *verifier) chain(ctx context.Context, g gateway, c *trail.Chain) error {
 				return err
 			}
 			if !b.fits(r) {
-				submit()
+				err, b = v.submit(ctx, b), &batch{}
 			}
 			b.add(r)
-			return nil
+			return err
 		},
 	}
 	if !v.From.IsZero() {
@@ -163,9 +159,8 @@ func (v *verifier) chain(ctx context.Context, g gateway, c *trail.Chain) error {
 		walk.To = v.To.UnixMicro()
 	}
 	unanchored, err := walk.Run(ctx, c)
-	submit()
 	v.tally.count(func(r *Report) { r.Unanchored += int64(unanchored) })
-	return err
+	return cmp.Or(v.submit(ctx, b), err)
 }
 
 // bucketsOf returns the buckets that the rule reads in a store.
