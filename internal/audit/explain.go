@@ -34,12 +34,12 @@ func (s *Service) Explain(ctx context.Context, req *picketv1.ExplainRequest) (*p
 	defer s.explaining.Release(1)
 
 	doc, p, v := req.DocumentId, at.Pair[token.Permissions].Revision, at.Pair[token.Versions].Revision
-	var facts past.Facts
+	var objects past.Objects
 	var versions past.Versions
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.Go(func() (err error) {
 		r := s.reader(token.Permissions, at, record.FactPrefix("doc:"+doc), record.Folders, record.Principals)
-		facts, err = r.Facts(ctx, []string{"user:" + req.User, "doc:" + doc}, past.Span{First: p, Last: p})
+		objects, err = r.Objects(ctx, []string{"user:" + req.User, "doc:" + doc}, past.Span{First: p, Last: p})
 		return err
 	})
 	reads.Go(func() (err error) {
@@ -50,7 +50,7 @@ func (s *Service) Explain(ctx context.Context, req *picketv1.ExplainRequest) (*p
 		return nil, err
 	}
 	var asker rule.Asker
-	asker.Become(facts, p, req.User)
+	asker.Become(objects, p, req.User)
 	verdict := asker.Judge(doc, versions.At(doc, v), at.Time)
 	resp := verdict.Explain()
 	resp.Snapshot, resp.SnapshotTime = s.Tokens.Encode(at), timestamppb.New(time.UnixMicro(at.Time))

@@ -9,70 +9,91 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
+// An Object is a user, group, folder or document.
+type Object struct {
+	// Name is written "type:id".
+	Name  string
+	Facts []Fact
+	// wanted says that Facts has been read, or will be. An object that is only named as a viewer needn't be.
+	wanted bool
+}
+
 // A Fact is one thing that the permission store said of an object, for a time.
 type Fact struct {
 	Span
 	Relation record.Relation
 	Level    uint8
-	// Target is written "type:id".
-	Target string
+	Target   *Object
 }
 
-// Facts is by object, written "type:id".
-type Facts map[string][]Fact
+// Objects is by name.
+type Objects map[string]*Object
 
-// Facts returns all that held within a span of the given users and documents,
+type loader struct {
+	objects Objects
+	// owners are the prefixes of the next round, and queued has their objects.
+	owners [][]byte
+	queued map[string]*Object
+}
+
+func (l *loader) object(name string) *Object {
+	o := l.objects[name]
+	if o == nil {
+		o = &Object{Name: name}
+		l.objects[name] = o
+	}
+	return o
+}
+
+func (l *loader) want(o *Object) {
+	if !o.wanted {
+		owner := record.FactPrefix(o.Name)
+		o.wanted, l.owners, l.queued[string(owner)] = true, append(l.owners, owner), o
+	}
+}
+
+// Objects returns all that held within a span of the named users and documents,
 // and of each group and folder that was then above them.
-func (r *Reader) Facts(ctx context.Context, objects []string, within Span) (Facts, error) {
-	facts := make(Facts, 2*len(objects))
-	var owners [][]byte
-	want := func(object string) {
-		if _, known := facts[object]; !known {
-			facts[object], owners = nil, append(owners, record.FactPrefix(object))
-		}
+func (r *Reader) Objects(ctx context.Context, names []string, within Span) (Objects, error) {
+	l := &loader{objects: make(Objects, 2*len(names)), queued: make(map[string]*Object, len(names))}
+	for _, name := range names {
+		l.want(l.object(name))
 	}
-	for _, object := range objects {
-		want(object)
-	}
-	for len(owners) > 0 {
-		round := owners
-		owners = nil
-		slices.SortFunc(round, bytes.Compare)
-		err := r.read(ctx, round, within, func(key, value []byte, span Span) error {
-			object, fact, err := parseFact(key, value, span)
-			if fact.Relation == record.Parent || fact.Relation == record.MemberOf {
-				want(fact.Target)
+	for len(l.owners) > 0 {
+		owners, queued := l.owners, l.queued
+		l.owners, l.queued = nil, map[string]*Object{}
+		slices.SortFunc(owners, bytes.Compare)
+		err := r.read(ctx, owners, within, func(key, value []byte, span Span) error {
+			stored, err := record.ParseFact(key, value)
+			if err == nil {
+				owner, _ := r.ownerOf(key) // it has just been parsed
+				o := queued[string(owner)]
+				o.Facts = append(o.Facts, l.fact(stored, span))
 			}
-			facts[object] = append(facts[object], fact)
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	return facts, nil
+	return l.objects, nil
 }
 
-func parseFact(key, value []byte, span Span) (object string, fact Fact, err error) {
-	stored, err := record.ParseFact(key, value)
-	switch stored.Bucket {
-	case record.Principals:
-		object = string(stored.Owner)
-	case record.Folders:
-		object = "folder:" + string(stored.Owner)
-	default:
-		object = "doc:" + string(stored.Owner)
-	}
-	fact = Fact{Span: span, Relation: stored.Relation}
+func (l *loader) fact(stored record.Fact, span Span) Fact {
+	f := Fact{Span: span, Relation: stored.Relation}
 	switch stored.Relation {
+	case record.Viewer, record.Blocked:
+		f.Target = l.object(string(stored.Target))
+	case record.MemberOf:
+		f.Target = l.object(string(stored.Target))
+		l.want(f.Target)
 	case record.Parent:
-		fact.Target = "folder:" + string(stored.Target)
+		f.Target = l.object("folder:" + string(stored.Target))
+		l.want(f.Target)
 	case record.Level:
-		fact.Level = stored.Level()
-	default:
-		fact.Target = string(stored.Target)
+		f.Level = stored.Level()
 	}
-	return object, fact, err
+	return f
 }
 
 type dated struct {

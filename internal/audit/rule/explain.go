@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/audit/past"
 )
 
 const maxPaths, maxGroups = 20, 1000
@@ -17,7 +18,7 @@ const maxPaths, maxGroups = 20, 1000
 func (v *Verdict) Explain() *picketv1.ExplainResponse {
 	groups := v.asker.principals[1:]
 	resp := &picketv1.ExplainResponse{
-		Allowed: len(v.Denials) == 0, Grants: v.paths(v.grants), Chain: v.chain, Groups: slices.Clone(groups[:min(len(groups), maxGroups)]),
+		Allowed: len(v.Denials) == 0, Grants: v.paths(v.grants), Chain: names(v.chain), Groups: names(groups[:min(len(groups), maxGroups)]),
 		UserLevel: uint32(v.asker.level), RequiredLevel: uint32(v.level),
 		Version: v.version.GetNumber(), Chunks: v.version.GetChunks(), RetractedChunks: v.version.GetRetractedChunks(),
 	}
@@ -34,7 +35,7 @@ func (v *Verdict) denials(kind picketv1.Denial_Kind) (all []*picketv1.Denial) {
 	say := func(path *picketv1.AccessPath, format string, args ...any) {
 		all = append(all, &picketv1.Denial{Kind: kind, Path: path, Message: fmt.Sprintf(format, args...)})
 	}
-	user, doc := v.asker.principals[0], v.chain[0]
+	user, doc := v.asker.principals[0].Name, v.chain[0].Name
 	switch kind {
 	case picketv1.Denial_KIND_NO_GRANT:
 		say(nil, "Neither %s nor any of their groups is a viewer of %s or of a folder above it.", user, doc)
@@ -43,7 +44,7 @@ func (v *Verdict) denials(kind picketv1.Denial_Kind) (all []*picketv1.Denial) {
 			say(path, "%s is blocked from %s.", path.Principals[len(path.Principals)-1], path.Objects[len(path.Objects)-1])
 		}
 	case picketv1.Denial_KIND_LEVEL:
-		say(v.path(meeting{user, v.levelDepth}), "%s requires level %d, and %s has level %d.", v.chain[v.levelDepth], v.level, user, v.asker.level)
+		say(v.path(meeting{v.asker.principals[0], v.levelDepth}), "%s requires level %d, and %s has level %d.", v.chain[v.levelDepth].Name, v.level, user, v.asker.level)
 	case picketv1.Denial_KIND_SUSPENDED:
 		say(nil, "%s is suspended.", user)
 	case picketv1.Denial_KIND_NO_DOCUMENT:
@@ -69,10 +70,18 @@ func (v *Verdict) paths(meetings []meeting) []*picketv1.AccessPath {
 }
 
 func (v *Verdict) path(m meeting) *picketv1.AccessPath {
-	path := &picketv1.AccessPath{Objects: v.chain[:m.depth+1]}
-	for p := m.principal; p != ""; p = v.asker.via[p] {
-		path.Principals = append(path.Principals, p)
+	path := &picketv1.AccessPath{Objects: names(v.chain[:m.depth+1])}
+	for p := m.principal; p != nil; p = v.asker.via[p] {
+		path.Principals = append(path.Principals, p.Name)
 	}
 	slices.Reverse(path.Principals)
 	return path
+}
+
+func names(objects []*past.Object) []string {
+	all := make([]string, len(objects))
+	for i, o := range objects {
+		all[i] = o.Name
+	}
+	return all
 }

@@ -13,25 +13,25 @@ import (
 
 // An Asker is one user at one revision of the permission store.
 type Asker struct {
-	facts    past.Facts
+	objects  past.Objects
 	revision uint64
 	// principals begins with the user, and has nearer groups first. via has each one's predecessor.
-	principals []string
-	via        map[string]string
+	principals []*past.Object
+	via        map[*past.Object]*past.Object
 	level      uint8
 	suspended  bool
 }
 
-// Become makes the asker a user, whose facts must have been read for that revision.
-func (a *Asker) Become(facts past.Facts, revision uint64, user string) {
+// Become makes the asker a user. The user, and each document to be judged, must be among the objects.
+func (a *Asker) Become(objects past.Objects, revision uint64, user string) {
 	if a.via == nil {
-		a.via = map[string]string{}
+		a.via = map[*past.Object]*past.Object{}
 	}
 	clear(a.via)
-	*a = Asker{facts: facts, revision: revision, principals: append(a.principals[:0], "user:"+user), via: a.via}
-	a.via[a.principals[0]] = ""
+	*a = Asker{objects: objects, revision: revision, principals: append(a.principals[:0], objects["user:"+user]), via: a.via}
+	a.via[a.principals[0]] = nil
 	for i := 0; i < len(a.principals); i++ {
-		for _, f := range facts[a.principals[i]] {
+		for _, f := range a.principals[i].Facts {
 			switch {
 			case !f.Has(revision):
 			case f.Relation == record.MemberOf && !a.is(f.Target):
@@ -45,14 +45,14 @@ func (a *Asker) Become(facts past.Facts, revision uint64, user string) {
 	}
 }
 
-func (a *Asker) is(principal string) bool {
+func (a *Asker) is(principal *past.Object) bool {
 	_, ok := a.via[principal]
 	return ok
 }
 
 // A meeting is a principal of the user that an object in the chain names.
 type meeting struct {
-	principal string
+	principal *past.Object
 	depth     int
 }
 
@@ -63,7 +63,7 @@ type Verdict struct {
 
 	asker         *Asker
 	version       *wire.Version
-	chain         []string
+	chain         []*past.Object
 	grants, walls []meeting
 	level         uint8
 	levelDepth    int
@@ -71,8 +71,8 @@ type Verdict struct {
 
 // Judge applies the rule to a document, whose record is version or nil, at a time in microseconds since 1970.
 func (a *Asker) Judge(doc string, version *wire.Version, time int64) Verdict {
-	v := Verdict{asker: a, version: version, chain: make([]string, 0, 8)}
-	for object := "doc:" + doc; object != "" && len(v.chain) <= len(a.facts); { // the store refuses cycles
+	v := Verdict{asker: a, version: version, chain: make([]*past.Object, 0, 8)}
+	for object := a.objects["doc:"+doc]; object != nil && len(v.chain) <= len(a.objects); { // the store refuses cycles
 		v.chain = append(v.chain, object)
 		object = v.climb(object)
 	}
@@ -94,9 +94,9 @@ func (a *Asker) Judge(doc string, version *wire.Version, time int64) Verdict {
 }
 
 // climb takes in the facts of the chain's last object, and returns its parent.
-func (v *Verdict) climb(object string) (parent string) {
+func (v *Verdict) climb(object *past.Object) (parent *past.Object) {
 	depth := len(v.chain) - 1
-	for _, f := range v.asker.facts[object] {
+	for _, f := range object.Facts {
 		switch {
 		case !f.Has(v.asker.revision):
 		case f.Relation == record.Parent:

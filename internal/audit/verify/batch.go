@@ -46,7 +46,7 @@ func (b *batch) add(r response) {
 
 // evidence is what the stores held of all that a batch names.
 type evidence struct {
-	facts    past.Facts
+	objects  past.Objects
 	versions past.Versions
 }
 
@@ -58,11 +58,11 @@ func (v *verifier) gather(ctx context.Context, b *batch) (e evidence, err error)
 				objects = append(objects, "doc:"+shown.Document)
 			}
 		}
-		if r.forUser() && len(r.Shown) > 0 {
+		if r.forUser() {
 			objects = append(objects, "user:"+r.User)
 		}
 	}
-	if e.facts, err = v.stores[token.Permissions].Facts(ctx, objects, b.spans[token.Permissions]); err != nil {
+	if e.objects, err = v.stores[token.Permissions].Objects(ctx, objects, b.spans[token.Permissions]); err != nil {
 		return e, err
 	}
 	e.versions, err = v.stores[token.Versions].Versions(ctx, docs, b.spans[token.Versions])
@@ -93,7 +93,7 @@ func (v *verifier) check(ctx context.Context, b *batch) error {
 	for _, r := range b.responses {
 		if r.forUser() {
 			v.checkClosed(r, b.stamps)
-			asker.Become(e.facts, r.snapshot.Pair[token.Permissions].Revision, r.User)
+			asker.Become(e.objects, r.snapshot.Pair[token.Permissions].Revision, r.User)
 		}
 		for _, shown := range r.Shown {
 			version := e.versions.At(shown.Document, r.snapshot.Pair[token.Versions].Revision)

@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"larkmoor.example/picket/internal/audit/past"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// sampleTexts is how many of a batch's documents have their content fetched, within samplePatience.
+	// sampleTexts is about how many of a batch's documents have their content fetched, within samplePatience.
 	sampleTexts    = 200
 	samplePatience = 10 * time.Second
 )
@@ -56,7 +57,11 @@ type source struct {
 // checkTexts passes over content that can't be had: a superseded version's is erased by design.
 func (v *verifier) checkTexts(ctx context.Context, b *batch, versions past.Versions) error {
 	quotations := map[source][]quotation{}
-	for _, r := range b.responses {
+	for _, i := range rand.Perm(len(b.responses)) {
+		r := b.responses[i]
+		if !v.AllText && len(quotations) >= sampleTexts {
+			break
+		}
 		for _, shown := range r.Shown {
 			if version := versions.At(shown.Document, r.snapshot.Pair[token.Versions].Revision); version != nil && version.Number == shown.Version {
 				from := source{content.Key{Doc: shown.Document, ID: version.Content}, int(version.Shard)}
@@ -64,9 +69,9 @@ func (v *verifier) checkTexts(ctx context.Context, b *batch, versions past.Versi
 			}
 		}
 	}
-	fetched, giveUp := 0, time.Now().Add(samplePatience)
-	for from, all := range quotations { // in random order
-		if fetched++; ctx.Err() != nil || !v.AllText && (fetched > sampleTexts || time.Now().After(giveUp)) {
+	giveUp := time.Now().Add(samplePatience)
+	for from, all := range quotations {
+		if ctx.Err() != nil || !v.AllText && time.Now().After(giveUp) {
 			break
 		}
 		if blob, err := v.texts.index.Fetch(ctx, v.texts.layout, from.key, from.shard); err == nil {
