@@ -5,7 +5,7 @@ GOLANGCI_LINT := bin/golangci-lint-v2.15.0
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build test demo lint release docs proto
+.PHONY: build test demo lint typecheck release docs proto
 
 build:
 	go build -o bin/picket ./cmd/picket
@@ -22,6 +22,10 @@ demo: build
 lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run --allow-parallel-runners
 	GOEXPERIMENT= $(GOLANGCI_LINT) run --allow-parallel-runners --build-tags planted
+
+# The console's JavaScript is served as written; this checks its JSDoc types. It needs npm.
+typecheck:
+	npx --yes --package typescript@7.1.2 tsc --project internal/gateway/console
 
 $(GOLANGCI_LINT):
 	GOBIN="$(CURDIR)/bin" go install github.com/golangci/golangci-lint/v2/cmd/$(subst -v,@v,$(notdir $@))

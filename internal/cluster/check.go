@@ -17,23 +17,28 @@ const (
 	checkEvery    = 50 * time.Millisecond
 )
 
-// Checker asks nodes how they are, as Admin.
+// Checker asks nodes how they are.
 type Checker struct {
 	nodes []Node
 	peers []*transport.Peer
 }
 
-// NewChecker returns a Checker of every node. Close it after use.
+// NewChecker returns a Checker of every node, which asks as Admin. Close it after use.
 func NewChecker(config *Config) (*Checker, error) {
 	tlsConfig, err := config.NodeTLS(Admin)
 	if err != nil {
 		return nil, err
 	}
+	return CheckerOver(config, func(name string) *transport.Peer { return Fixed(config).Peer(tlsConfig, name) }), nil
+}
+
+// CheckerOver is NewChecker with connections of the caller's making.
+func CheckerOver(config *Config, dial func(name string) *transport.Peer) *Checker {
 	checker := &Checker{nodes: config.Nodes}
 	for _, node := range config.Nodes {
-		checker.peers = append(checker.peers, Fixed(config).Peer(tlsConfig, node.Name))
+		checker.peers = append(checker.peers, dial(node.Name))
 	}
-	return checker, nil
+	return checker
 }
 
 // Close ends the Checker's connections.
@@ -74,7 +79,7 @@ func (c *Checker) Wait(ctx context.Context) Report {
 		// A round is never cut short: that would report live nodes as down.
 		answers := c.Ask(context.WithoutCancel(ctx))
 		if !settled {
-			goal, settled = storeRevisions(answers)
+			goal, settled = StoreRevisions(answers)
 		}
 		report := Judge(answers, goal)
 		if report.Healthy() {

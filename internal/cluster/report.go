@@ -52,9 +52,9 @@ type Report struct {
 // Healthy reports whether every node is up and caught up.
 func (r Report) Healthy() bool { return len(r.Problems) == 0 }
 
-// storeRevisions returns the highest revisions that the stores' replicas report,
+// StoreRevisions returns the highest revisions that the stores' replicas report,
 // and whether all of them are ready.
-func storeRevisions(answers []Answer) (highest Revisions, allReady bool) {
+func StoreRevisions(answers []Answer) (highest Revisions, allReady bool) {
 	allReady = true
 	for _, answer := range answers {
 		switch answer.Node.Role {

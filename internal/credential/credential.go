@@ -40,6 +40,7 @@ var opens = map[string][]string{
 	api.ExportServiceListDocumentsProcedure:        {Documents, Audit},
 	api.AuditServiceExplainProcedure:               {Audit},
 	api.AuditServiceWhoSawProcedure:                {Audit},
+	api.ClusterServiceStatusProcedure:              {Audit},
 	api.TokenServiceDecodeTokenProcedure:           scopes,
 	api.CredentialServiceWhoAmIProcedure:           scopes,
 }
@@ -182,8 +183,14 @@ func (d *Door) Confirm(ctx context.Context, c *Caller) error {
 		return nil
 	}
 	value, err := d.records.Control(ctx, c.record)
-	if err == nil && string(value) != string(c.value) {
+	switch {
+	case err != nil || string(value) == string(c.value):
+		return err
+	case c.User == "":
 		return errInvalid("the credential is revoked")
+	case value == nil:
+		return errNoSignIn()
+	default: // the token may be good under the new settings too
+		return refusal.Unavailable(refusal.CatchingUp, "the sign-in settings have just changed; nothing was done")
 	}
-	return err
 }

@@ -1,8 +1,11 @@
 package credential
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -42,26 +45,51 @@ func discover(ctx context.Context, stored []byte) (*provider, error) {
 	return &provider{string(stored), settings.UserClaim, found.Verifier(&oidc.Config{ClientID: settings.Audience})}, nil
 }
 
+func errNoProvider(cause error) error {
+	return refusal.Unavailable(refusal.Unreachable, "the sign-in provider can't be reached: %v", cause)
+}
+
 func (s *staffDoor) provider(ctx context.Context, stored []byte) (*provider, error) {
 	if p := s.current.Load(); p != nil && p.settings == string(stored) {
 		return p, nil
 	}
 	found, err, _ := s.discovering.Do(string(stored), func() (any, error) { return discover(ctx, stored) })
 	if err != nil {
-		return nil, refusal.Unavailable(refusal.Unreachable, "the sign-in provider can't be reached: %v", err)
+		return nil, errNoProvider(err)
 	}
 	s.current.Store(found.(*provider))
 	return found.(*provider), nil
 }
 
-// openStaff takes from a token only who the user is. Groups come from the permission store alone.
+// openStaff refuses a token only by fresh settings, since they may just have changed.
 func (d *Door) openStaff(ctx context.Context, jwt string) (*Caller, error) {
-	settings, err := d.lookUp(ctx, signInRecord)
+	recent, err := d.records.Control(ctx, signInRecord)
 	if err != nil {
 		return nil, err
 	}
+	c, refused := d.verify(ctx, jwt, recent)
+	if refused == nil {
+		return c, nil
+	}
+	if err := d.records.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	fresh, err := d.records.Control(ctx, signInRecord)
+	if err != nil || bytes.Equal(fresh, recent) {
+		return nil, cmp.Or(err, refused)
+	}
+	return d.verify(ctx, jwt, fresh)
+}
+
+func errNoSignIn() error { return errInvalid("staff sign-in is not set up") }
+
+// keysUnfetched begins go-oidc's error when it can't fetch the provider's keys. It has no type.
+const keysUnfetched = "failed to verify signature: fetching keys"
+
+// verify takes from a token only who the user is. Groups come from the permission store alone.
+func (d *Door) verify(ctx context.Context, jwt string, settings []byte) (*Caller, error) {
 	if settings == nil {
-		return nil, errInvalid("staff sign-in is not set up")
+		return nil, errNoSignIn()
 	}
 	p, err := d.staff.provider(ctx, settings)
 	if err != nil {
@@ -71,6 +99,9 @@ func (d *Door) openStaff(ctx context.Context, jwt string) (*Caller, error) {
 	verified, err := p.verifier.Verify(ctx, jwt)
 	if err == nil {
 		err = verified.Claims(&claims)
+	}
+	if err != nil && strings.HasPrefix(err.Error(), keysUnfetched) {
+		return nil, errNoProvider(err)
 	}
 	if err != nil {
 		return nil, errInvalid("the OIDC token is refused: " + err.Error())

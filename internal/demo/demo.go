@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/display"
+	"larkmoor.example/picket/internal/gateway/console"
 	"larkmoor.example/picket/internal/importer"
 )
 
@@ -74,13 +76,15 @@ const (
 	withdrawn = "endorsement-flood"
 )
 
+var team = &picketv1.Relationship{Object: "folder:claims", Relation: "viewer", Subject: "group:claims"}
+
 // Run loads the corpus, undoing an earlier run's changes, and shows three searches.
 func (d *Demo) Run(ctx context.Context) (err error) {
 	if d.client, err = client.FromDir(d.Dir); err != nil {
 		return err
 	}
 	defer d.client.Close()
-	for _, step := range []func(context.Context) error{d.load, d.showSearch, d.showRevocation, d.showRetraction} {
+	for _, step := range []func(context.Context) error{d.load, d.showSearch, d.showRevocation, d.showRetraction, d.grantBack} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -110,7 +114,6 @@ func (d *Demo) showSearch(ctx context.Context) error {
 }
 
 func (d *Demo) showRevocation(ctx context.Context) error {
-	team := &picketv1.Relationship{Object: "folder:claims", Relation: "viewer", Subject: "group:claims"}
 	d.say("3. The claims department, and so Ana's team within it, loses the claim files.",
 		d.command("revoke", team.GetObject(), team.GetRelation(), team.GetSubject()), d.searchCommand())
 	_, err := d.client.WritePermissions(ctx, &picketv1.WritePermissionsRequest{
@@ -131,6 +134,18 @@ func (d *Demo) showRetraction(ctx context.Context) error {
 		return err
 	}
 	return d.showGone(ctx, withdrawn)
+}
+
+// grantBack leaves the console something to revoke.
+func (d *Demo) grantBack(ctx context.Context) error {
+	d.say("5. The claims department gets its files back.", d.command("grant", team.GetObject(), team.GetRelation(), team.GetSubject()))
+	_, err := d.client.WritePermissions(ctx, &picketv1.WritePermissionsRequest{
+		Changes: []*picketv1.PermissionChange{{Change: &picketv1.PermissionChange_Add{Add: team}}},
+	})
+	if err != nil {
+		return err
+	}
+	return cluster.WaitReady(ctx, d.Config)
 }
 
 func (d *Demo) showGone(ctx context.Context, id string) error {
@@ -159,17 +174,24 @@ func (d *Demo) search(ctx context.Context) ([]string, error) {
 }
 
 // Next prints what to try while the cluster stays up.
-func (d *Demo) Next() {
-	url := d.Config.ByRole(cluster.Gateway)[0].URL
+func (d *Demo) Next() error {
+	key, err := d.Config.AdminKey()
+	if err != nil {
+		return err
+	}
+	gateway := d.Config.ByRole(cluster.Gateway)[0].URL
 	d.say("The cluster is still up. Ben underwrites, Cleo is a lawyer, and Eli is a contractor with one file.\nTry these in another terminal:",
 		d.command("search", "--user", "cleo", "--limit", "3", "flood exclusion"),
 		d.command("search", "--user", "eli", "flood exclusion"),
-		d.command("grant", "folder:claims", "viewer", "group:claims"),
+		d.command("explain", "--user", user, "--doc", "claim-1063"),
 		d.command("status"),
 		fmt.Sprintf(`curl -H "Authorization: Bearer $(%s)" -H 'Content-Type: application/json' \`+"\n"+
 			`      -d '{"user": "ben", "text": "empty home"}' %s/picket.v1.SearchService/Search`,
-			display.Command("cat", cluster.AdminKeyFile(d.Dir)), url))
+			display.Command("cat", cluster.AdminKeyFile(d.Dir)), gateway))
+	fmt.Fprintf(d.Out, "Or open the console, revoke Ana's team there, and watch her results go. The link holds this demo's admin key.\n\n  %s%s#%s\n\n",
+		gateway, console.Path, url.Values{"key": {key}, "user": {user}, "q": {query}, "doc": {claim}}.Encode())
 	fmt.Fprintln(d.Out, "Ctrl-C stops it.")
+	return nil
 }
 
 func (d *Demo) searchCommand() string {

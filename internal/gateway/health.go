@@ -49,6 +49,7 @@ func (g *gateway) watchHealth(ctx context.Context) {
 func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, error) {
 	health := g.health.Load()
 	status := &wire.NodeStatus{Ready: health.Ready, Problem: health.Problem, UncertaintyMicros: health.UncertaintyMicros, Clock: g.Clock.Now().UnixMicro()}
+	status.SearchBuckets, status.ReadsRefused = g.metrics.searchBuckets(), g.metrics.readsRefused.Load()
 	if m, err := g.follower.Mirror(); err == nil {
 		at := m.Progress().Closed
 		status.Permissions, status.Versions = at[token.Permissions].Revision, at[token.Versions].Revision

@@ -18,6 +18,7 @@ import (
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/credential"
 	"larkmoor.example/picket/internal/export"
+	"larkmoor.example/picket/internal/gateway/console"
 	"larkmoor.example/picket/internal/token"
 )
 
@@ -81,16 +82,18 @@ func (g *gateway) routes() http.Handler {
 	api(picketv1connect.NewDocumentServiceHandler(g, options))
 	api(picketv1connect.NewTokenServiceHandler(g, options))
 	api(picketv1connect.NewAuditServiceHandler(g.audit, options))
+	api(picketv1connect.NewClusterServiceHandler(console.NewCluster(g.Cluster, g.Dial, latencyBuckets), options))
 	api(picketv1connect.NewExportServiceHandler(export.New(g.Stores, g.tokens, g.fetchContent), options))
 	api(picketv1connect.NewCredentialServiceHandler(&credential.Service{Permissions: g.Stores[token.Permissions], Write: g.writeCredential, Secret: g.secret}, options))
 
-	// Health and the API's description tell nothing of the data, and need no credential.
+	// Health, the API's description and the console's files tell nothing of the data, and need no credential.
 	small := connect.WithReadMaxBytes(smallRequest)
 	reflector := grpcreflect.NewStaticReflector(services...)
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, small))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, small))
 	mux.Handle(grpchealth.NewHandler(g, small))
 	mux.HandleFunc("GET /readyz", g.readyz)
+	console.Mount(mux)
 	return mux
 }
 

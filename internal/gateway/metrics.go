@@ -2,20 +2,28 @@ package gateway
 
 import (
 	"context"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/token"
 )
 
 type metrics struct {
 	latency                  *prometheus.HistogramVec
 	refusals                 *prometheus.CounterVec
 	dropped, topUps, partial prometheus.Counter
+	readsRefused             atomic.Uint64
 }
+
+var latencyBuckets = prometheus.ExponentialBuckets(0.00025, 1.5, 28)
 
 func newMetrics(g *gateway) *metrics {
 	with := promauto.With(g.Metrics)
@@ -26,10 +34,21 @@ func newMetrics(g *gateway) *metrics {
 		func() float64 { return float64(g.index.Hedges.Load()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("clock_uncertainty_seconds", "The width of the latest clock interval.")),
 		func() float64 { return float64(g.health.Load().UncertaintyMicros) / 1e6 })
+	with.NewGaugeFunc(prometheus.GaugeOpts(opts("ready", "1 if a search would be served.")),
+		func() float64 { return map[bool]float64{true: 1}[g.health.Load().Ready] })
+	for s, name := range map[token.Store]string{token.Permissions: "permission", token.Versions: "version"} {
+		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name+"_revision", "The "+name+" revision in the mirror.")), func() float64 {
+			m, err := g.follower.Mirror()
+			if err != nil {
+				return 0
+			}
+			return float64(m.Progress().Closed[s].Revision)
+		})
+	}
 	return &metrics{
 		latency: with.NewHistogramVec(prometheus.HistogramOpts{
 			Namespace: "picket", Subsystem: "gateway", Name: "request_seconds", Help: "Time to answer the calls that succeeded.",
-			Buckets: prometheus.ExponentialBuckets(0.00025, 1.5, 28),
+			Buckets: latencyBuckets,
 		}, []string{"procedure"}),
 		refusals: with.NewCounterVec(opts("refusals_total", "Calls that failed."), []string{"procedure", "code", "reason"}),
 		dropped:  with.NewCounter(opts("candidates_dropped_total", "Candidates that failed the recheck.")),
@@ -39,7 +58,22 @@ func newMetrics(g *gateway) *metrics {
 }
 
 func (m *metrics) refused(procedure string, err error) {
-	m.refusals.WithLabelValues(procedure, connect.CodeOf(err).String(), string(refusal.ReasonOf(err))).Inc()
+	code := connect.CodeOf(err)
+	m.refusals.WithLabelValues(procedure, code.String(), string(refusal.ReasonOf(err))).Inc()
+	if strings.Contains(procedure, picketv1connect.SearchServiceName) && (code == connect.CodeUnavailable || code == connect.CodeResourceExhausted) {
+		m.readsRefused.Add(1)
+	}
+}
+
+// searchBuckets counts the answered searches in each of latencyBuckets, and then those above all.
+func (m *metrics) searchBuckets() (counts []uint64) {
+	var metric dto.Metric
+	_ = m.latency.WithLabelValues(picketv1connect.SearchServiceSearchProcedure).(prometheus.Metric).Write(&metric) // a histogram's never fails
+	below := uint64(0)
+	for _, bucket := range metric.GetHistogram().GetBucket() {
+		counts, below = append(counts, bucket.GetCumulativeCount()-below), bucket.GetCumulativeCount()
+	}
+	return append(counts, metric.GetHistogram().GetSampleCount()-below)
 }
 
 func (m *metrics) observe(next connect.UnaryFunc) connect.UnaryFunc {

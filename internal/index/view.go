@@ -115,7 +115,7 @@ func (n *node) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
 		Ready: v.whole, Problem: n.problem(v), Clock: time.Now().UnixMicro(),
 		Permissions: v.progress.GetPermissions(), Versions: v.progress.GetVersions(),
 		Documents: uint64(stats.Documents), Chunks: uint64(stats.Rows), Merging: stats.Merging,
-		Digest: v.digest, MissingContent: uint64(v.missing),
+		Digest: v.digest, MissingContent: uint64(v.missing), LagMicros: v.lag().Microseconds(),
 	}, nil
 }
 

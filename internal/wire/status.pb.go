@@ -84,10 +84,14 @@ type NodeStatus struct {
 	Digest         uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	MissingContent uint64 `protobuf:"varint,11,opt,name=missing_content,json=missingContent,proto3" json:"missing_content,omitempty"`
 	Merging        bool   `protobuf:"varint,12,opt,name=merging,proto3" json:"merging,omitempty"`
+	LagMicros      int64  `protobuf:"varint,20,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
 	// Gateways.
 	UncertaintyMicros int64 `protobuf:"varint,13,opt,name=uncertainty_micros,json=uncertaintyMicros,proto3" json:"uncertainty_micros,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in picket.v1.NodeStatus.
+	SearchBuckets []uint64 `protobuf:"varint,21,rep,packed,name=search_buckets,json=searchBuckets,proto3" json:"search_buckets,omitempty"`
+	ReadsRefused  uint64   `protobuf:"varint,22,opt,name=reads_refused,json=readsRefused,proto3" json:"reads_refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -225,9 +229,30 @@ func (x *NodeStatus) GetMerging() bool {
 	return false
 }
 
+func (x *NodeStatus) GetLagMicros() int64 {
+	if x != nil {
+		return x.LagMicros
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetUncertaintyMicros() int64 {
 	if x != nil {
 		return x.UncertaintyMicros
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSearchBuckets() []uint64 {
+	if x != nil {
+		return x.SearchBuckets
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetReadsRefused() uint64 {
+	if x != nil {
+		return x.ReadsRefused
 	}
 	return 0
 }
@@ -237,7 +262,7 @@ var File_picket_wire_status_proto protoreflect.FileDescriptor
 const file_picket_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18picket/wire/status.proto\x12\vpicket.wire\"\a\n" +
-	"\x05Empty\"\xf1\x03\n" +
+	"\x05Empty\"\xdc\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
@@ -256,8 +281,12 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\x06digest\x18\n" +
 	" \x01(\x06R\x06digest\x12'\n" +
 	"\x0fmissing_content\x18\v \x01(\x04R\x0emissingContent\x12\x18\n" +
-	"\amerging\x18\f \x01(\bR\amerging\x12-\n" +
-	"\x12uncertainty_micros\x18\r \x01(\x03R\x11uncertaintyMicrosB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
+	"\amerging\x18\f \x01(\bR\amerging\x12\x1d\n" +
+	"\n" +
+	"lag_micros\x18\x14 \x01(\x03R\tlagMicros\x12-\n" +
+	"\x12uncertainty_micros\x18\r \x01(\x03R\x11uncertaintyMicros\x12%\n" +
+	"\x0esearch_buckets\x18\x15 \x03(\x04R\rsearchBuckets\x12#\n" +
+	"\rreads_refused\x18\x16 \x01(\x04R\freadsRefusedB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
 
 var (
 	file_picket_wire_status_proto_rawDescOnce sync.Once

@@ -1,0 +1,67 @@
+// Calls the gateway's API with the tab's credential.
+
+const keyItem = "picket.key";
+const patienceMs = 15_000;
+
+export const hasKey = () => sessionStorage.getItem(keyItem) !== null;
+
+/** Starts a new session, which inherits nothing. @param {string} key */
+export function setKey(key) {
+  sessionStorage.clear();
+  sessionStorage.setItem(keyItem, key.trim());
+}
+
+/** Loading the page again leaves nothing that the credential was shown. @param {string} why */
+export function signOut(why) {
+  sessionStorage.clear();
+  sessionStorage.setItem("picket.why", why);
+  location.reload();
+}
+
+/** Returns, once, why the last session ended. */
+export function whySignedOut() {
+  const why = sessionStorage.getItem("picket.why");
+  sessionStorage.removeItem("picket.why");
+  return why;
+}
+
+/**
+ * @param {Caller} caller
+ * @param {string} scope
+ */
+export const may = (caller, scope) => caller.scopes.includes(scope) || caller.scopes.includes("admin");
+
+/**
+ * @template {keyof Procedures} P
+ * @param {P} procedure
+ * @param {Procedures[P][0]} request
+ * @returns {Promise<Procedures[P][1]>}
+ */
+export async function call(procedure, request) {
+  const key = sessionStorage.getItem(keyItem) ?? "";
+  const response = await fetch(`../picket.v1.${procedure}`, {
+    method: "POST",
+    // Only ASCII may stand in a header, and every credential is.
+    headers: { "Content-Type": "application/json", Authorization: `Bearer ${key.replace(/[^ -~]/g, "?")}` },
+    body: JSON.stringify(request),
+    signal: AbortSignal.timeout(patienceMs),
+  }).catch(() => {
+    throw new Error("The gateway doesn't answer. Every gateway serves this console: try another.");
+  });
+  if (response.ok) return response.json();
+  const { message = `HTTP ${response.status}` } = await response.json().catch(() => ({}));
+  if (response.status === 401) signOut(`Not signed in: ${message.split("; send")[0]}.`);
+  const reason = response.headers.get("Picket-Reason");
+  throw new Error(`Refused${reason ? ` (${reason})` : ""}: ${message}`);
+}
+
+/**
+ * Runs work, and again a second after each run ends, while the tab is in view.
+ * @param {() => Promise<unknown> | false} work
+ */
+export async function everySecond(work) {
+  for (;;) {
+    if (!document.hidden) await work();
+    await new Promise((wake) => setTimeout(wake, 1000));
+  }
+}
