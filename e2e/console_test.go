@@ -122,6 +122,7 @@ func TestConsole(t *testing.T) {
 		b.shows(".result")
 
 		picket(t, "sign-in", "--dir", c.Dir, "--off")
+		b.enter("#user", "ana")
 		b.click("#search")
 		b.mentions("#sign-in-error", "not set up")
 	})
