@@ -59,7 +59,7 @@ func (visible chunkVectors) recall(t *testing.T, query []float32, limit int, fou
 	return float64(hits) / float64(limit)
 }
 
-// Promise 7, and the known faults that need a large corpus.
+// Promise 7, and the pitfalls that need a large corpus.
 func TestPromiseFullAnswers(t *testing.T) {
 	c, s := start(t, clustertest.Options{})
 	random := seeded(7)

@@ -12,7 +12,7 @@ import (
 	"larkmoor.example/picket/internal/clustertest"
 )
 
-// The known faults that are about index replicas. One shard, so that every
+// The pitfalls that are about index replicas. One shard, so that every
 // document is on the replica under test.
 func TestIndexReplicas(t *testing.T) {
 	c, s := start(t, clustertest.Options{Options: cluster.Options{Shards: 1}})

@@ -13,7 +13,7 @@ import (
 	"larkmoor.example/picket/internal/clustertest"
 )
 
-// TestWhoMaySeeWhat walks through the visibility rule, and the known faults that
+// TestWhoMaySeeWhat walks through the visibility rule, and the pitfalls that
 // are about it. Each case has its own names, so they share a cluster.
 func TestWhoMaySeeWhat(t *testing.T) {
 	c, s := start(t, clustertest.Options{})

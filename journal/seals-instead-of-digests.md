@@ -1,7 +1,7 @@
 # Seals instead of a digest in the mirror
 
 **Problem.** Text comes from the index, which is not trusted, and two puts may race for one version number. The
-starting design kept a digest of each version in the mirror. But a search returns one chunk, and a digest of the
+first plan kept a digest of each version in the mirror. But a search returns one chunk, and a digest of the
 whole document can't check one chunk of 10,000.
 
 **Options**, compared on paper only:

@@ -2,7 +2,7 @@
 
 ## Making the start-up rule real
 
-The models leave four things abstract, and each needed a decision.
+The model-checked specifications of the rule, which are not in this repository, leave four things abstract, and each needed a decision.
 
 - **Which life is the newer?** "Drop messages of an earlier life" assumes an order, and nonces have none. A delayed
   greeting from a dead life could displace the live one and let its old acknowledgments count. A list of retired nonces

@@ -15,7 +15,7 @@ import (
 	"larkmoor.example/picket/internal/bench/model"
 )
 
-// naive is the contract written plainly, over the names in the requests. It knows
+// naive is the visibility rule written plainly, over the names in the requests. It knows
 // nothing of the generator, so it shows that the model and the load agree.
 type naive struct {
 	mu        sync.Mutex

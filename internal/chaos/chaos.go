@@ -1,5 +1,5 @@
 // Package chaos drives a cluster with load while its nodes fail, records what
-// clients send and get back, and checks the record against the contract.
+// clients send and get back, and checks the record against the promises.
 //
 // Its parts share nothing with the system but the public API and the means to
 // start nodes: load makes the calls, faults breaks things, history is the record

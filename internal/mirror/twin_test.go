@@ -20,7 +20,7 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// twin is the contract's rule, written as plainly as it reads.
+// twin is the visibility rule, written as plainly as it reads.
 type twin struct {
 	tuples    map[[3]string]bool
 	levels    map[string]uint32

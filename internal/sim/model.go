@@ -7,7 +7,7 @@ import (
 	"larkmoor.example/picket/internal/token"
 )
 
-// The model is the contract, written as plainly as possible. All that it takes
+// The model is the promises, written as plainly as possible. All that it takes
 // from the system is the order in which each store put the writes.
 type model struct {
 	writes       []*write // by number, from 1

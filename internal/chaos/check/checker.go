@@ -1,6 +1,6 @@
-// Package check holds a record against the contract. It replays the
-// acknowledged writes, by revision, in a naive model of its own, and shares no
-// logic with the system that it judges.
+// Package check holds a record against the promises of docs/consistency.md. It
+// replays the acknowledged writes, by revision, in a naive model of its own, and
+// shares no logic with the system that it judges.
 package check
 
 import (
@@ -15,7 +15,7 @@ import (
 	"larkmoor.example/picket/internal/chaos/history"
 )
 
-// The contract's figures.
+// The promises' figures.
 const (
 	maxUncertainty = 500 * time.Millisecond
 	normalLag      = 30 * time.Second

@@ -1,9 +1,9 @@
 package check
 
-// Rule is one thing that the contract promises, small enough to count.
+// Rule is one thing that Picket promises, small enough to count.
 type Rule int
 
-// The rules, in the order of the contract's promises.
+// The rules, in the order of the promises.
 const (
 	Fresh Rule = iota
 	Rising
@@ -41,7 +41,7 @@ const (
 
 var rules = [ruleCount]struct {
 	promise, says string
-	// share is the part of the observations that the contract lets fail.
+	// share is the part of the observations that the promise lets fail.
 	share float64
 	// optional rules need a fault, or luck, to be tested at all.
 	optional bool
@@ -70,7 +70,7 @@ var rules = [ruleCount]struct {
 	Numbers:         {promise: "API", says: "version numbers are right"},
 	Preconditions:   {promise: "API", says: "a write fails exactly when it should"},
 	Replays:         {promise: "API", says: "a repeated request id gets the same answer"},
-	Errors:          {promise: "API", says: "errors have the contract's codes, and refusals a reason", optional: true},
+	Errors:          {promise: "API", says: "errors have the documented codes, and refusals a reason", optional: true},
 	StaysUp:         {promise: "API", says: "no node with a sound disk exits by itself", optional: true},
 }
 

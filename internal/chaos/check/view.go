@@ -7,7 +7,7 @@ import (
 )
 
 // view answers "may this user see it throughout these revisions, until this
-// time?". At a single snapshot that is exactly the contract's rule. Over longer
+// time?". At a single snapshot that is exactly the visibility rule. Over longer
 // spans it says yes only if one and the same grant held all along, which is
 // what a lagging index must honour. A view is for one goroutine.
 type view struct {

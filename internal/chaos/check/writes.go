@@ -118,7 +118,7 @@ func (c *Checker) judgeReplay(e *history.Event, request proto.Message) {
 	}
 }
 
-// judgeCodes checks that a well-formed call failed only in the ways the contract names.
+// judgeCodes checks that a well-formed call failed only in the ways that the API names.
 func (c *Checker) judgeCodes(e *history.Event) {
 	for _, o := range append(slices.Clip(e.Retried), e.Outcome) {
 		if o.Code == 0 || o.Reason == history.NoAnswer {

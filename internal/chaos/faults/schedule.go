@@ -26,7 +26,7 @@ type schedule struct {
 	claimed map[*node]bool
 	skewing bool // only one fault at a time moves clocks, so that most stay true
 
-	// The contract allows one bad disk in each store and shard, so a group has
+	// The promises allow one bad disk in each store and shard, so a group has
 	// to catch up between two. Only the scheduling goroutine uses these.
 	badDisk map[*node]bool
 	// damaged holds nodes whose damage may lie unread. Their disks count as bad

@@ -15,7 +15,7 @@ import (
 
 const (
 	probers = 4
-	// probeLimit is the contract's 30 seconds.
+	// probeLimit is the 30 seconds within which a write must become searchable.
 	probeLimit = 30 * time.Second
 )
 
