@@ -51,8 +51,3 @@ func keysNeeded(nodes []Node, admin bool) []string {
 	slices.Sort(files)
 	return slices.Compact(files)
 }
-
-// OnHost returns the nodes that run on a host.
-func (c *Config) OnHost(host string) []Node {
-	return c.where(func(node Node) bool { return node.Host() == host })
-}

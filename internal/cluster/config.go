@@ -206,3 +206,8 @@ func Names(nodes []Node) []string {
 	}
 	return names
 }
+
+// OnHost returns the nodes that run on a host.
+func (c *Config) OnHost(host string) []Node {
+	return c.where(func(node Node) bool { return node.Host() == host })
+}

@@ -142,36 +142,6 @@ func claimDir(dir string) error {
 	return os.Mkdir(filepath.Join(dir, keysDir), 0o700)
 }
 
-// Add gives ports, a data directory and keys to index nodes or gateways from
-// NewNode, saves the configuration, and returns them. It needs the CA's key.
-// The stores' membership is fixed at Init.
-func (c *Config) Add(nodes ...Node) ([]Node, error) {
-	if slices.ContainsFunc(nodes, func(node Node) bool { return node.Role != Index && node.Role != Gateway }) {
-		return nil, errors.New("only index nodes and gateways can be added")
-	}
-	base := 1<<16 - 1
-	for _, node := range c.Nodes {
-		base = slices.Min(append(node.ports(), base))
-	}
-	grown := c.Clone()
-	if err := grown.place(nodes, base, c.CAFile() != ""); err != nil {
-		return nil, err
-	}
-	added := grown.Nodes[len(c.Nodes):]
-	ca, err := c.loadAuthority()
-	if err != nil {
-		return nil, err
-	}
-	if err := c.makeNodeKeys(ca, added); err != nil {
-		return nil, err
-	}
-	if err := grown.Save(); err != nil {
-		return nil, err
-	}
-	c.Nodes = grown.Nodes
-	return slices.Clone(added), nil
-}
-
 // place appends nodes to the configuration, with ports and data directories.
 func (c *Config) place(nodes []Node, base int, alwaysTLS bool) error {
 	c.Nodes = append(c.Nodes, nodes...)

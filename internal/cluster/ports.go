@@ -130,3 +130,11 @@ func PortsFree(base, n int) bool {
 	}
 	return true
 }
+
+func (c *Config) basePort() int {
+	base := 1<<16 - 1
+	for _, node := range c.Nodes {
+		base = slices.Min(append(node.ports(), base))
+	}
+	return base
+}

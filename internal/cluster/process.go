@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -118,4 +119,14 @@ func (p *Process) Signal(signal os.Signal) error {
 		return err
 	}
 	return nil
+}
+
+// LogTail returns the last lines of a log, or why it can't.
+func LogTail(path string, lines int) string {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	all := strings.Split(strings.TrimSpace(string(data)), "\n")
+	return strings.Join(all[max(len(all)-lines, 0):], "\n")
 }

@@ -207,13 +207,3 @@ func (s *Supervisor) say(format string, args ...any) {
 	defer s.mu.Unlock()
 	fmt.Fprintf(s.out, format+"\n", args...)
 }
-
-// LogTail returns the last lines of a log, or why it can't.
-func LogTail(path string, lines int) string {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err.Error()
-	}
-	all := strings.Split(strings.TrimSpace(string(data)), "\n")
-	return strings.Join(all[max(len(all)-lines, 0):], "\n")
-}

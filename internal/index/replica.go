@@ -64,10 +64,7 @@ func (p *partition) off() bool { return !p.live && p.loading == nil }
 
 // runReplica returns when ctx ends or the replica must start over.
 func (n *node) runReplica(ctx context.Context) error {
-	s, err := shard.Open(filepath.Join(n.Node.DataDir, "segments"), source{n.depot}, n.Log)
-	if err != nil {
-		return fmt.Errorf("opening the shard: %w", err)
-	}
+	s := shard.Open(filepath.Join(n.Node.DataDir, "segments"), source{n.depot}, n.Log)
 	r := &replica{
 		node: n, shard: s, urgent: semaphore.NewWeighted(4), patient: semaphore.NewWeighted(4),
 		subscribed: record.NewSet(record.Control), documents: map[uint64]document{}, wants: newWants(),

@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -27,7 +28,7 @@ func checkDocument(doc *picketv1.Document) error {
 	if err := checkID("id", doc.GetId()); err != nil {
 		return err
 	}
-	if err := first(
+	if err := cmp.Or(
 		checkKnown(doc),
 		checkHeader(doc),
 		checkExpiry(doc.GetExpiresAt(), doc.GetNeverExpires()),
@@ -46,12 +47,12 @@ func checkHeader(doc *picketv1.Document) error {
 	if size > MaxHeader {
 		return fmt.Errorf("title and metadata have %d bytes; the limit is %d", size, MaxHeader)
 	}
-	return first(checkText("title", doc.GetTitle(), MaxHeader), checkPairs("metadata", doc.GetMetadata()))
+	return cmp.Or(checkText("title", doc.GetTitle(), MaxHeader), checkPairs("metadata", doc.GetMetadata()))
 }
 
 func checkPairs(field string, pairs map[string]string) error {
 	for key, value := range pairs {
-		if err := first(checkText("a key", key, MaxHeader), checkText("a value", value, MaxHeader)); err != nil {
+		if err := cmp.Or(checkText("a key", key, MaxHeader), checkText("a value", value, MaxHeader)); err != nil {
 			return fmt.Errorf("%s: %w", field, err)
 		}
 	}
@@ -74,7 +75,7 @@ func checkChunk(chunk *picketv1.Chunk) error {
 	if chunk.GetText() == "" && len(chunk.GetVector()) == 0 {
 		return errors.New("a chunk needs text or a vector")
 	}
-	return first(checkKnown(chunk), checkText("text", chunk.GetText(), MaxChunkText), checkVector(chunk.GetVector()))
+	return cmp.Or(checkKnown(chunk), checkText("text", chunk.GetText(), MaxChunkText), checkVector(chunk.GetVector()))
 }
 
 // checkVector passes an absent vector.
@@ -93,7 +94,7 @@ func RetractDocuments(req *picketv1.RetractDocumentsRequest) error {
 }
 
 func checkRetraction(r *picketv1.Retraction) error {
-	if err := first(checkID("document_id", r.GetDocumentId()), checkKnown(r)); err != nil {
+	if err := cmp.Or(checkID("document_id", r.GetDocumentId()), checkKnown(r)); err != nil {
 		return err
 	}
 	if len(r.GetChunks()) > 0 && r.ExpectedVersion == nil {

@@ -1,6 +1,7 @@
 package validate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -56,7 +57,7 @@ func checkRelationship(r *picketv1.Relationship) error {
 	if !ok {
 		return fmt.Errorf("relation %s is not member, viewer, blocked or parent", quote(r.GetRelation()))
 	}
-	if err := first(checkName("object", r.GetObject(), types.objects), checkName("subject", r.GetSubject(), types.subjects)); err != nil {
+	if err := cmp.Or(checkName("object", r.GetObject(), types.objects), checkName("subject", r.GetSubject(), types.subjects)); err != nil {
 		return fmt.Errorf("%s: %w", r.GetRelation(), err)
 	}
 	return checkKnown(r)

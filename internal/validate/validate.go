@@ -4,6 +4,7 @@
 package validate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -42,7 +43,7 @@ func ID(field, id string) error { return invalid(checkID(field, id)) }
 func Known(m proto.Message) error { return invalid(checkKnown(m)) }
 
 func invalid(problems ...error) error {
-	if problem := first(problems...); problem != nil {
+	if problem := cmp.Or(problems...); problem != nil {
 		return refusal.Invalid("%v", problem)
 	}
 	return nil
@@ -71,15 +72,6 @@ func each[T any](field string, items []T, check func(T) error) error {
 	return errors.New(strings.Join(named, "; "))
 }
 
-func first(problems ...error) error {
-	for _, problem := range problems {
-		if problem != nil {
-			return problem
-		}
-	}
-	return nil
-}
-
 func checkID(field, id string) error {
 	if id == "" {
 		return fmt.Errorf("%s is empty", field)
@@ -106,7 +98,7 @@ func checkKnown(m proto.Message) error {
 }
 
 func checkWrite(request proto.Message, requestID string) error {
-	return first(checkKnown(request), checkText("request_id", requestID, MaxRequestID))
+	return cmp.Or(checkKnown(request), checkText("request_id", requestID, MaxRequestID))
 }
 
 func checkExpiry(at *timestamppb.Timestamp, never bool) error {

@@ -97,11 +97,11 @@ type place struct{ segment, slot uint32 }
 // Open loads the segments saved in dir. Their documents stay dormant until
 // SetVersions names them, and are garbage if it has not by Settle. Segments
 // can be recomputed, so trouble with the disk is only logged.
-func Open(dir string, source Source, log *slog.Logger) (*Shard, error) {
+func Open(dir string, source Source, log *slog.Logger) *Shard {
 	tuning := defaultTuning
 	// Replicas see the same writes. Without jitter they would all merge at once.
 	tuning.quietRatio *= 0.75 + rand.Float64()/2
-	return open(dir, source, log, tuning), nil
+	return open(dir, source, log, tuning)
 }
 
 func open(dir string, source Source, log *slog.Logger, tuning tuning) *Shard {

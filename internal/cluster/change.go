@@ -47,14 +47,6 @@ func (c *Config) Move(name, host string) (Node, error) {
 	return moved, c.Save()
 }
 
-func (c *Config) basePort() int {
-	base := 1<<16 - 1
-	for _, node := range c.Nodes {
-		base = slices.Min(append(node.ports(), base))
-	}
-	return base
-}
-
 // RemoveShard takes a shard's nodes out of the configuration, saves it, and
 // deletes their keys. Their data stays.
 func (c *Config) RemoveShard(shard int) error {
@@ -69,4 +61,30 @@ func (c *Config) RemoveShard(shard int) error {
 		}
 	}
 	return nil
+}
+
+// Add gives ports, a data directory and keys to index nodes or gateways from
+// NewNode, saves the configuration, and returns them. It needs the CA's key.
+// The stores' membership is fixed at Init.
+func (c *Config) Add(nodes ...Node) ([]Node, error) {
+	if slices.ContainsFunc(nodes, func(node Node) bool { return node.Role != Index && node.Role != Gateway }) {
+		return nil, errors.New("only index nodes and gateways can be added")
+	}
+	grown := c.Clone()
+	if err := grown.place(nodes, c.basePort(), c.CAFile() != ""); err != nil {
+		return nil, err
+	}
+	added := grown.Nodes[len(c.Nodes):]
+	ca, err := c.loadAuthority()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.makeNodeKeys(ca, added); err != nil {
+		return nil, err
+	}
+	if err := grown.Save(); err != nil {
+		return nil, err
+	}
+	c.Nodes = grown.Nodes
+	return slices.Clone(added), nil
 }
