@@ -224,3 +224,19 @@ func FuzzApply(f *testing.F) {
 		require.NoError(t, errors.Join(scanErr, getErr, followErr))
 	})
 }
+
+func TestAChangeTooLargeToFollowIsRejected(t *testing.T) {
+	f, value := newFixture(t), make([]byte, 1<<20)
+	rewrite := machineFunc(func(tx Txn, key []byte) (_ []byte, err error) {
+		for i := 0; i < 200 && err == nil; i++ {
+			value[0] = byte(i)
+			err = tx.Set(key, value)
+		}
+		return nil, err
+	})
+	effect := f.apply(rewrite, &wire.LogEntry{}, &wire.Command{Body: []byte("key")})
+	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(effect.Rejection))
+	ops, err := f.view().Get([][]byte{[]byte("key")}, nil)
+	require.NoError(t, err)
+	require.Empty(t, ops)
+}

@@ -28,6 +28,10 @@ type Txn interface {
 	Delete(key []byte) error
 }
 
+// maxChange bounds one command's ops, old values included. A change travels
+// in one frame, so no reader could ever get past a much larger one.
+const maxChange = 128 << 20
+
 // A slot is a key that the command has read or written.
 type slot struct {
 	key    []byte // in the database
@@ -41,6 +45,7 @@ type txn struct {
 	slots map[string]*slot
 	dirty []*slot
 	ops   []*wire.Op
+	size  int // of ops
 	fault error
 
 	// points reads single keys. Unlike DB.Get, it uses the lowest level's bloom filters.
@@ -96,6 +101,9 @@ func (t *txn) write(key, value []byte, exists bool) error {
 	s, err := t.slot(key)
 	if err != nil || s.exists == exists && bytes.Equal(s.value, value) {
 		return err
+	}
+	if t.size += len(key) + len(value) + len(s.value); t.size > maxChange {
+		return refusal.Invalid("the write would change more than %d MiB of records: send it in smaller parts", maxChange>>20)
 	}
 	t.ops = append(t.ops, &wire.Op{Key: s.key[1:], Value: value, Deleted: !exists, Existed: s.exists, Old: s.value})
 	if !s.dirty {

@@ -143,7 +143,8 @@ func (v *View) Get(keys, prefixes [][]byte) ([]*wire.Op, error) {
 		for _, key := range keys {
 			if p.size <= maxGetBytes && iter.SeekPrefixGE(userKey(key)) {
 				p.add(key, iter.Value())
-			} else if err := iter.Error(); err != nil {
+			}
+			if err := iter.Error(); err != nil { // reading a value can fail too, and the next seek would forget it
 				return err
 			}
 		}

@@ -32,10 +32,8 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	for i, put := range cmd.Puts {
 		result.Versions[i] = w.put(put)
 	}
-	for _, retract := range cmd.Retracts {
-		w.retract(retract)
-	}
-	for _, id := range cmd.Expire.GetIds() {
+	w.retractAll(cmd.Retracts)
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(cmd.Expire.GetIds()))) { // a record may be long
 		if v := w.existing(id); v != nil {
 			v.Expires = cmd.Expire.Expires
 			w.save(id, v)
@@ -101,9 +99,30 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 	return 0
 }
 
-func (w *writer) retract(r *wire.VersionCommand_Retract) {
-	v := w.existing(r.Id)
-	if v == nil || !w.expect(r.Id, v, r.ExpectedVersion) {
+// retractAll saves each document once, however many retractions name it: each
+// save records the whole list of retracted chunks.
+func (w *writer) retractAll(retracts []*wire.VersionCommand_Retract) {
+	versions, order := map[string]*wire.Version{}, []string{}
+	for _, r := range retracts {
+		v := versions[r.Id]
+		if v == nil {
+			if v = w.existing(r.Id); v == nil {
+				continue
+			}
+			versions[r.Id], order = v, append(order, r.Id)
+		}
+		w.retract(r, v)
+	}
+	for _, id := range order {
+		v := versions[id]
+		slices.Sort(v.RetractedChunks)
+		v.RetractedChunks = slices.Compact(v.RetractedChunks)
+		w.save(id, v)
+	}
+}
+
+func (w *writer) retract(r *wire.VersionCommand_Retract, v *wire.Version) {
+	if !w.expect(r.Id, v, r.ExpectedVersion) {
 		return
 	}
 	if len(r.Chunks) == 0 {
@@ -112,9 +131,6 @@ func (w *writer) retract(r *wire.VersionCommand_Retract) {
 		w.positions = append(w.positions, fmt.Sprintf("%q has %d chunks, so none at position %d", r.Id, v.Chunks, last))
 	}
 	v.RetractedChunks = append(v.RetractedChunks, r.Chunks...)
-	slices.Sort(v.RetractedChunks)
-	v.RetractedChunks = slices.Compact(v.RetractedChunks)
-	w.save(r.Id, v)
 }
 
 func (w *writer) expect(id string, latest *wire.Version, expected *uint64) bool {
