@@ -4,20 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/sync/singleflight"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/validate"
 )
-
-const providerTimeout = 5 * time.Second
 
 // staffDoor keeps the provider of the current sign-in settings.
 type staffDoor struct {
@@ -25,32 +18,8 @@ type staffDoor struct {
 	discovering singleflight.Group
 }
 
-type provider struct {
-	settings  string // as stored
-	userClaim string
-	verifier  *oidc.IDTokenVerifier
-}
-
-func discover(ctx context.Context, stored []byte) (*provider, error) {
-	var settings picketv1.SignIn
-	if err := settings.UnmarshalVT(stored); err != nil {
-		return nil, err
-	}
-	// The provider keeps this context to fetch keys with, long after the request.
-	ctx = oidc.ClientContext(context.WithoutCancel(ctx), &http.Client{Timeout: providerTimeout})
-	found, err := oidc.NewProvider(ctx, settings.Issuer)
-	if err != nil {
-		return nil, err
-	}
-	return &provider{string(stored), settings.UserClaim, found.Verifier(&oidc.Config{ClientID: settings.Audience})}, nil
-}
-
-func errNoProvider(cause error) error {
-	return refusal.Unavailable(refusal.Unreachable, "the sign-in provider can't be reached: %v", cause)
-}
-
 func (s *staffDoor) provider(ctx context.Context, stored []byte) (*provider, error) {
-	if p := s.current.Load(); p != nil && p.settings == string(stored) {
+	if p := s.current.Load(); p != nil && p.settings == string(stored) && time.Now().Before(p.expires) {
 		return p, nil
 	}
 	found, err, _ := s.discovering.Do(string(stored), func() (any, error) { return discover(ctx, stored) })
@@ -83,9 +52,6 @@ func (d *Door) openStaff(ctx context.Context, jwt string) (*Caller, error) {
 
 func errNoSignIn() error { return errInvalid("staff sign-in is not set up") }
 
-// keysUnfetched begins go-oidc's error when it can't fetch the provider's keys. It has no type.
-const keysUnfetched = "failed to verify signature: fetching keys"
-
 // verify takes from a token only who the user is. Groups come from the permission store alone.
 func (d *Door) verify(ctx context.Context, jwt string, settings []byte) (*Caller, error) {
 	if settings == nil {
@@ -95,16 +61,9 @@ func (d *Door) verify(ctx context.Context, jwt string, settings []byte) (*Caller
 	if err != nil {
 		return nil, err
 	}
-	var claims map[string]any
-	verified, err := p.verifier.Verify(ctx, jwt)
-	if err == nil {
-		err = verified.Claims(&claims)
-	}
-	if err != nil && strings.HasPrefix(err.Error(), keysUnfetched) {
-		return nil, errNoProvider(err)
-	}
+	claims, err := p.claims(ctx, jwt)
 	if err != nil {
-		return nil, errInvalid("the OIDC token is refused: " + err.Error())
+		return nil, err
 	}
 	user, _ := claims[p.userClaim].(string)
 	if validate.ID("user", user) != nil {

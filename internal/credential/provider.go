@@ -1,0 +1,85 @@
+package credential
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/time/rate"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/refusal"
+)
+
+const (
+	providerTimeout = 5 * time.Second
+	// providerLife bounds how long a signing key is trusted after the provider
+	// has withdrawn it. go-oidc keeps its keys until it meets an unknown one.
+	providerLife = 10 * time.Minute
+	// maxProviderReply bounds what go-oidc would read whole, however long.
+	maxProviderReply = 1 << 20
+)
+
+// A provider is what was learned of the issuer in some sign-in settings.
+type provider struct {
+	settings  string // as stored
+	userClaim string
+	verifier  *oidc.IDTokenVerifier
+	expires   time.Time
+}
+
+// toProvider is how a gateway calls a provider. Anyone can cause a call with a
+// forged token, since go-oidc fetches the keys for each signature that fails.
+type toProvider struct{ pace *rate.Limiter }
+
+var providerClient = &http.Client{Timeout: providerTimeout, Transport: toProvider{rate.NewLimiter(2, 10)}}
+
+// RoundTrip holds the keys' address, and any redirect, to the issuer's rule.
+func (t toProvider) RoundTrip(req *http.Request) (*http.Response, error) {
+	if !secure(req.URL.String()) {
+		return nil, fmt.Errorf("%s is neither https nor on loopback", req.URL.Host)
+	}
+	if err := t.pace.Wait(req.Context()); err != nil {
+		return nil, err
+	}
+	resp, err := http.DefaultTransport.RoundTrip(req)
+	if err == nil {
+		resp.Body = http.MaxBytesReader(nil, resp.Body, maxProviderReply)
+	}
+	return resp, err
+}
+
+func discover(ctx context.Context, stored []byte) (*provider, error) {
+	var settings picketv1.SignIn
+	if err := settings.UnmarshalVT(stored); err != nil {
+		return nil, err
+	}
+	// Other requests may be waiting for this one's discovery.
+	found, err := oidc.NewProvider(oidc.ClientContext(context.WithoutCancel(ctx), providerClient), settings.Issuer)
+	if err != nil {
+		return nil, err
+	}
+	return &provider{string(stored), settings.UserClaim, found.Verifier(&oidc.Config{ClientID: settings.Audience}), time.Now().Add(providerLife)}, nil
+}
+
+func errNoProvider(cause error) error {
+	return refusal.Unavailable(refusal.Unreachable, "the sign-in provider can't be reached: %.300s", cause)
+}
+
+// claims returns what a valid token says.
+func (p *provider) claims(ctx context.Context, jwt string) (claims map[string]any, err error) {
+	verified, err := p.verifier.Verify(ctx, jwt)
+	if err == nil {
+		err = verified.Claims(&claims)
+	}
+	switch {
+	case err == nil:
+		return claims, nil
+	case strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys"): // go-oidc keeps only the cause's text
+		return nil, errNoProvider(err)
+	}
+	return nil, errInvalid(fmt.Sprintf("the OIDC token is refused: %.300s", err))
+}
