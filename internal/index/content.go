@@ -16,6 +16,8 @@ const (
 	stagingLimit = 256 << 20
 	// replyLimit is where a reply with content stops short.
 	replyLimit = 4 << 20
+	// parallelReads bounds the calls that hold whole blobs, which may have 100 MB each.
+	parallelReads = 8
 )
 
 // serveContent registers the calls that need only the depot, and so work before the node has caught up.
@@ -61,7 +63,13 @@ func (n *node) stage(_ context.Context, req *wire.StageRequest) (*wire.Empty, er
 	return &wire.Empty{}, nil
 }
 
-func (n *node) fetch(_ context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
+func (n *node) fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
+	if req.Whole {
+		if !take(ctx, n.reading) {
+			return nil, ctx.Err()
+		}
+		defer func() { <-n.reading }()
+	}
 	return collect(req.Refs, func(ref *wire.ChunkRef) (item []byte) {
 		key := content.Key{Doc: ref.Document, ID: ref.Content}
 		if req.Whole {
