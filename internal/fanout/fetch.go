@@ -13,14 +13,17 @@ import (
 var errMissing = errors.New("the replica lacks some of the content")
 
 // Open sets Opened on each candidate whose passage can be had with its seal
-// intact, and returns the others.
-func (s *Search) Open(ctx context.Context, candidates []*Candidate) (missing []*Candidate) {
+// intact, and returns the others. It stops if afford, asked after each round, fails.
+func (s *Search) Open(ctx context.Context, candidates []*Candidate, afford func() error) (missing []*Candidate, err error) {
 	for _, c := range candidates {
 		if !s.open(c, c.Passage) {
 			missing = append(missing, c)
 		}
 	}
 	for before := len(missing) + 1; len(missing) > 0 && len(missing) < before; { // a reply may stop short
+		if err := afford(); err != nil {
+			return nil, err
+		}
 		before = len(missing)
 		var calls []call
 		for i := range s.sources {
@@ -32,13 +35,13 @@ func (s *Search) Open(ctx context.Context, candidates []*Candidate) (missing []*
 		s.index.gather(ctx, nil, calls)
 		missing = slices.DeleteFunc(missing, func(c *Candidate) bool { return c.Opened != nil })
 	}
-	return missing
+	return missing, afford()
 }
 
 func (s *Search) open(c *Candidate, sealed []byte) bool {
 	if c.Opened == nil && len(sealed) > 0 {
 		if passage, err := s.index.sealer.OpenPassage(c.Key(), c.Chunk, sealed); err == nil {
-			c.Opened = &passage
+			c.Opened, c.Size = &passage, len(sealed)
 		}
 	}
 	return c.Opened != nil

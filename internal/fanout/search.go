@@ -25,6 +25,8 @@ type Candidate struct {
 	*wire.Candidate
 	// Opened is set once the text is fetched and its seal checked.
 	Opened *content.Passage
+	// Size is about how many bytes Opened holds.
+	Size int
 
 	source  *source
 	dropped bool

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"io"
+	"context"
 	"runtime"
 	"sync/atomic"
 
@@ -13,7 +13,7 @@ import (
 const maxRequest = validate.MaxRequestBytes
 
 // A lane bounds the requests of one kind that are under way, and the bytes that
-// they have sent. Kinds share nothing, so no flood of searches or puts holds up a revocation.
+// they hold. Kinds share nothing, so no flood of searches or puts holds up a revocation.
 type lane struct {
 	name         string
 	maxRequests  int64
@@ -21,7 +21,7 @@ type lane struct {
 	calls, bytes atomic.Int64
 }
 
-// smallRequest is how much any admitted request may send, whatever the others have.
+// smallRequest is how much any admitted request may hold, whatever the others have.
 const smallRequest = 64 << 10
 
 type lanes struct{ reads, puts, changes lane }
@@ -49,43 +49,42 @@ func (l *lane) full() error {
 	return refusal.Overloaded("this gateway has too many %s under way; nothing was done", l.name)
 }
 
-// An admission is one request's place in a lane. It meters the request's body.
+// An admission is one request's place in a lane.
 type admission struct {
-	io.ReadCloser
 	lane *lane
-	read int64
+	held atomic.Int64
 }
 
-func (l *lane) admit(body io.ReadCloser, length int64) (*admission, error) {
-	if length > maxRequest {
+type admissionKey struct{}
+
+func (l *lane) admit(length int64) (*admission, error) {
+	if length > maxRequest+prefixSize {
 		return nil, errTooLarge()
 	}
 	if l.calls.Add(1) > l.maxRequests {
 		l.calls.Add(-1)
 		return nil, l.full()
 	}
-	return &admission{ReadCloser: body, lane: l}, nil
+	return &admission{lane: l}, nil
 }
 
-func errTooLarge() error {
-	return refusal.Invalid("the request is over the limit of %d MiB", maxRequest>>20)
-}
-
-func (a *admission) Read(p []byte) (int, error) {
-	const envelope = 5 // gRPC's
-	n, err := a.ReadCloser.Read(p)
-	a.read += int64(n)
-	switch held := a.lane.bytes.Add(int64(n)); {
-	case a.read > maxRequest+envelope:
-		return 0, errTooLarge()
-	case held > a.lane.maxBytes && a.read > smallRequest:
-		return 0, a.lane.full()
+// charge counts bytes that the request holds until it has been answered. One
+// that needs more than the lane has may still go ahead when the lane is quiet.
+func (a *admission) charge(bytes int) error {
+	own, all := a.held.Add(int64(bytes)), a.lane.bytes.Add(int64(bytes))
+	if own > smallRequest && all > a.lane.maxBytes && all-own > a.lane.maxBytes-maxRequest {
+		return a.lane.full()
 	}
-	return n, err
+	return nil
+}
+
+// charge is admission.charge, for content on its way out.
+func charge(ctx context.Context, bytes int) error {
+	return ctx.Value(admissionKey{}).(*admission).charge(bytes)
 }
 
 func (a *admission) leave() {
-	a.lane.bytes.Add(-a.read)
+	a.lane.bytes.Add(-a.held.Load())
 	a.lane.calls.Add(-1)
 }
 

@@ -14,7 +14,10 @@ import (
 // Without a mirror it asks the store, so that one store takes writes while the other is down.
 func (g *gateway) control(ctx context.Context, s token.Store, key []byte) (value []byte, history uint64, err error) {
 	if m, err := g.follower.Mirror(); err == nil {
-		return m.Control(s, key), m.Progress().Received[s].History, nil
+		// A mirror may have just failed, or have been loaded from before a fence that didn't wait for it.
+		if at := m.Progress().Received[s]; at.History != 0 && (s != token.Permissions || g.unmirrored.reached(at)) {
+			return m.Control(s, key), at.History, nil
+		}
 	}
 	latest, err := g.follower.Stamp(ctx, s)
 	if err != nil {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -53,6 +54,22 @@ func askerOf(req any) *string {
 	return nil
 }
 
+// A floor is a point that only rises, until the history changes.
+type floor struct{ point atomic.Pointer[token.Point] }
+
+func (f *floor) raise(to token.Point) {
+	for {
+		if old := f.point.Load(); old != nil && old.Covers(to) || f.point.CompareAndSwap(old, &to) {
+			return
+		}
+	}
+}
+
+func (f *floor) reached(at token.Point) bool {
+	point := f.point.Load()
+	return point == nil || point.History != at.History || at.Covers(*point)
+}
+
 // credentialRecords implements credential.Records.
 type credentialRecords struct{ g *gateway }
 
@@ -63,9 +80,13 @@ func (r credentialRecords) Control(ctx context.Context, key []byte) ([]byte, err
 
 func (r credentialRecords) Refresh(ctx context.Context) error {
 	latest, err := r.g.follower.Stamp(ctx, token.Permissions)
-	m, _ := r.g.follower.Mirror()
-	if err != nil || m == nil { // without a mirror, Control asks the store
+	if err != nil {
 		return err
+	}
+	m, _ := r.g.follower.Mirror()
+	if m == nil { // Control asks the store, until a mirror has got this far
+		r.g.unmirrored.raise(latest)
+		return nil
 	}
 	patience, cancel := context.WithTimeout(ctx, mirrorPatience)
 	defer cancel()

@@ -57,7 +57,11 @@ func (g *gateway) fetchContent(ctx context.Context, key content.Key, shard int) 
 	if err != nil {
 		return nil, err
 	}
-	return g.index.Fetch(ctx, layout, key, shard)
+	blob, err := g.index.Fetch(ctx, layout, key, shard)
+	if err != nil {
+		return nil, err
+	}
+	return blob, charge(ctx, len(blob))
 }
 
 func (g *gateway) fetchDocument(ctx context.Context, id string, latest mirror.Version, visible []bool) (*picketv1.Document, error) {

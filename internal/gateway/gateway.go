@@ -52,6 +52,9 @@ type gateway struct {
 	placed   atomic.Pointer[placed]
 	health   atomic.Pointer[wire.NodeStatus]
 	wide     wideSearches
+
+	// unmirrored is the newest fence of the permission store that was taken for a credential while there was no mirror.
+	unmirrored floor
 }
 
 // Run serves until ctx ends, and then finishes the requests under way.

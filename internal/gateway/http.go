@@ -3,17 +3,17 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/credential"
@@ -38,7 +38,8 @@ func (g *gateway) serve(ctx context.Context) error {
 		Handler: g.routes(), TLSConfig: tlsConfig, Protocols: new(http.Protocols),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 4096, MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 1 << 20},
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 5 * time.Minute, IdleTimeout: 5 * time.Minute,
-		ErrorLog: slog.NewLogLogger(g.Log.Handler(), slog.LevelDebug),
+		MaxHeaderBytes: smallRequest,
+		ErrorLog:       slog.NewLogLogger(g.Log.Handler(), slog.LevelDebug),
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
@@ -67,9 +68,10 @@ func (g *gateway) serve(ctx context.Context) error {
 func (g *gateway) routes() http.Handler {
 	lanes := newLanes()
 	options := connect.WithHandlerOptions(
-		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
+		withCodecs(), connect.WithRecover(g.recovered),
 		connect.WithReadMaxBytes(maxRequest), connect.WithCompressMinBytes(1<<20),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.metrics.observe), connect.UnaryInterceptorFunc(g.audit.Record), connect.UnaryInterceptorFunc(g.authorize)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.metrics.observe), connect.UnaryInterceptorFunc(refuseUnparsed),
+			connect.UnaryInterceptorFunc(g.audit.Record), connect.UnaryInterceptorFunc(g.authorize)),
 	)
 	mux := http.NewServeMux()
 	var services []string
@@ -100,43 +102,38 @@ func (g *gateway) routes() http.Handler {
 // guard checks the credential and admits the request, before its body is read.
 func (g *gateway) guard(lanes *lanes, next http.Handler) http.Handler {
 	errors := connect.NewErrorWriter()
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	serve := func(w http.ResponseWriter, r *http.Request) error {
 		who, err := g.door.Open(r.Context(), r.Header.Get("Authorization"))
-		if err == nil {
-			err = who.May(r.URL.Path)
-		}
-		var place *admission
-		if err == nil {
-			place, err = lanes.of(r.URL.Path).admit(r.Body, r.ContentLength)
-		}
 		if err != nil {
-			g.metrics.refused(r.Pattern, err)
-			_ = errors.Write(w, r, err) // the client has gone
-			return
+			return err
+		}
+		if err := who.May(r.URL.Path); err != nil {
+			return err
+		}
+		place, err := lanes.of(r.URL.Path).admit(r.ContentLength)
+		if err != nil {
+			return err
 		}
 		defer place.leave()
-		r = r.WithContext(credential.With(r.Context(), who))
-		r.Body = place
+		body, err := place.plainBody(r)
+		if err != nil {
+			return err
+		}
+		r = r.WithContext(context.WithValue(credential.With(r.Context(), who), admissionKey{}, place))
+		r.Body = io.NopCloser(body) // net/http closes its own
 		next.ServeHTTP(w, r)
+		return nil
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := serve(w, r); err != nil {
+			g.metrics.refused(r.Pattern, err)
+			_ = errors.Write(w, r, err) // the client has gone
+		}
 	})
 }
 
-// strictJSON is Connect's JSON, except that an unknown field is an error: a
-// misspelt "expiresAt" must not mean "never".
-type strictJSON string
-
-func (c strictJSON) Name() string { return string(c) }
-
-func (strictJSON) Marshal(v any) ([]byte, error) {
-	if m, ok := v.(proto.Message); ok {
-		return protojson.Marshal(m)
-	}
-	return nil, fmt.Errorf("%T is not a protobuf message", v)
-}
-
-func (strictJSON) Unmarshal(data []byte, v any) error {
-	if m, ok := v.(proto.Message); ok {
-		return protojson.Unmarshal(data, m)
-	}
-	return fmt.Errorf("%T is not a protobuf message", v)
+// recovered reports a handler's panic, which net/http would log among its chatter.
+func (g *gateway) recovered(_ context.Context, call connect.Spec, _ http.Header, cause any) error {
+	g.Log.Error("a call panicked", "procedure", call.Procedure, "cause", cause, "stack", string(debug.Stack()))
+	return connect.NewError(connect.CodeInternal, fmt.Errorf("%s has a bug: see its log", g.Node.Name))
 }

@@ -19,6 +19,8 @@ const (
 	indexPatience = 30 * time.Second
 	// aheadPatience is how long a search waits for the mirror to reach what a shard says it has seen.
 	aheadPatience = 100 * time.Millisecond
+	// maxAnswer bounds the text, titles and metadata of one response.
+	maxAnswer = 64 << 20
 )
 
 // A search is one query on its way.
@@ -35,6 +37,8 @@ type search struct {
 	refenced bool
 	// lostText says that a winner was left out for want of its text.
 	lostText bool
+	// charged is the most text that its winners have held.
+	charged int
 }
 
 // A verdict is the outcome of rechecking all the candidates at one snapshot.
@@ -169,7 +173,10 @@ func (s *search) improve(ctx context.Context, v *verdict, mayAsk bool) (again bo
 		s.metrics.topUps.Inc()
 		return true, nil
 	}
-	missing := s.found.Open(ctx, v.winners)
+	missing, err := s.found.Open(ctx, v.winners, func() error { return s.afford(ctx, v.winners) })
+	if err != nil {
+		return false, err
+	}
 	if len(missing) > 0 && !s.refenced { // perhaps reclaimed, so a newer snapshot has no use for it
 		return true, s.refence(ctx)
 	}
@@ -181,6 +188,20 @@ func (s *search) improve(ctx context.Context, v *verdict, mayAsk bool) (again bo
 		}
 	}
 	return again, ctx.Err()
+}
+
+// afford refuses to gather more text than a response may have, or than the gateway has room for.
+func (s *search) afford(ctx context.Context, winners []*fanout.Candidate) error {
+	size := 0
+	for _, c := range winners {
+		size += c.Size
+	}
+	if size > maxAnswer {
+		return refusal.Invalid("the results hold more than the %d MiB that a response may have: ask with a lower limit", maxAnswer>>20)
+	}
+	more := max(0, size-s.charged)
+	s.charged += more
+	return charge(ctx, more)
 }
 
 // refence raises the bound past what the shards have seen. A shard that is

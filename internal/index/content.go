@@ -65,10 +65,10 @@ func (n *node) stage(_ context.Context, req *wire.StageRequest) (*wire.Empty, er
 
 func (n *node) fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
 	if req.Whole {
-		if !take(ctx, n.reading) {
-			return nil, ctx.Err()
+		if err := n.reading.Acquire(ctx, 1); err != nil {
+			return nil, err
 		}
-		defer func() { <-n.reading }()
+		defer n.reading.Release(1)
 	}
 	return collect(req.Refs, func(ref *wire.ChunkRef) (item []byte) {
 		key := content.Key{Doc: ref.Document, ID: ref.Content}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
@@ -64,14 +65,14 @@ type node struct {
 	// staging counts the bytes of the calls that wait for the disk.
 	staging atomic.Int64
 	// reading holds a token for each fetch of whole blobs that is under way.
-	reading chan struct{}
+	reading *semaphore.Weighted
 	// strays counts the blobs of other histories, as of the last sweep.
 	strays atomic.Int64
 }
 
 // Run registers the node's handlers and serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	n := &node{Config: config, peers: transport.NewPeers(config.Dial), reading: make(chan struct{}, parallelReads)}
+	n := &node{Config: config, peers: transport.NewPeers(config.Dial), reading: semaphore.NewWeighted(parallelReads)}
 	n.setView(&view{problem: "starting"})
 	var err error
 	n.depot, err = depot.Open(filepath.Join(n.Node.DataDir, "content"), depot.Options{Damaged: n.damaged, Log: n.Log})

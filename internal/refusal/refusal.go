@@ -5,6 +5,7 @@ package refusal
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -39,7 +40,7 @@ const (
 
 // New returns a *connect.Error that carries the reason.
 func New(code connect.Code, reason Reason, format string, args ...any) error {
-	err := connect.NewError(code, fmt.Errorf(format, args...))
+	err := connect.NewError(code, errors.New(strings.ToValidUTF8(fmt.Sprintf(format, args...), "\uFFFD"))) // gRPC can send no other
 	err.Meta().Set(Header, string(reason))
 	if detail, detailErr := connect.NewErrorDetail(&errdetails.ErrorInfo{Reason: string(reason), Domain: "picket"}); detailErr == nil {
 		err.AddDetail(detail)
