@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -36,6 +37,8 @@ type call struct {
 	outcomes chan outcome
 	// failure is what the caller gets if nothing better comes.
 	failure outcome
+	// unsure says that an attempt has failed in a way that may have taken effect.
+	unsure  bool
 	backoff time.Duration
 }
 
@@ -80,6 +83,9 @@ func (c *call) run() (*http.Response, error) {
 		}
 		wait, more := c.advance(ctx)
 		if !more {
+			if c.retryOverload && !c.unsure && slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.running }) {
+				return nil, errSilent // the silent gateway may yet carry the write out
+			}
 			return c.failure.resp, c.failure.err
 		}
 		timer.Reset(wait)
@@ -97,10 +103,12 @@ func (c *call) final(got outcome) bool {
 		got.err = connect.NewError(code, got.err)
 	}
 	c.gateways[got.gateway].avoided.Store(code == connect.CodeUnavailable)
-	// A gateway's own refusal says more than a broken connection does.
-	if got.err == nil || c.failure.resp == nil {
+	switch write := c.retryOverload; {
+	case write && c.unsure && code == connect.CodeResourceExhausted: // "nothing was done" holds for that attempt only
+	case write && !c.unsure, got.err == nil, c.failure.resp == nil: // a gateway's own refusal says more than a broken connection
 		c.failure = got
 	}
+	c.unsure = c.unsure || code == connect.CodeUnavailable
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](got.err); untrusted {
 		c.retryFor = -1
 	}

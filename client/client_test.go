@@ -166,6 +166,17 @@ func TestRefusalsReachTheCaller(t *testing.T) {
 	}
 }
 
+func TestAWriteThatMayHaveHappenedIsNeverOverload(t *testing.T) {
+	overload := func() error { return refusal.New(connect.CodeResourceExhausted, refusal.Overload, "nothing was done") }
+	config := client.Config{RetryFor: -1, Patience: time.Minute}
+	for range 20 { // either may be asked first
+		_, err := dial(t, config, newFakeGateway(t, refuse), newFakeGateway(t, overload)).RetractDocuments(t.Context(), retraction())
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	}
+	_, err := dial(t, config, newFakeGateway(t, overload), newFakeGateway(t, overload)).RetractDocuments(t.Context(), retraction())
+	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
+}
+
 func TestNoGatewayIsUnavailable(t *testing.T) {
 	dead := newFakeGateway(t, serve)
 	dead.Close()

@@ -1,6 +1,6 @@
 # Bugs found by reading the code against its libraries
 
-Read: gateway, fanout, mirror, fence, transport, credential, export, store, index (not its search structures), backup and
+Read: gateway, fanout, mirror, fence, transport, credential, export, store, the client, index (not its search structures), backup and
 placement. All of these were found by reading, not by a failing run, and the sizes are worked out, not measured.
 
 | bug | test |
@@ -14,9 +14,10 @@ placement. All of these were found by reading, not by a failing run, and the siz
 | `net/http` logs a handler's panic to `ErrorLog`, which we had at debug level, so nobody would have seen one. | none |
 | A refusal that quoted invalid UTF-8 could not be encoded as a gRPC status. | none |
 | go-oidc keeps signing keys until it meets an unknown one, so a withdrawn key stayed trusted. | `TestStaffTokensFollowTheProvidersKeys` |
-| A failure to fetch the keys was `unauthenticated`, and the provider's replies had no bound. | the same |
+| The provider's replies had no bound. | the same |
 | Each forged token made a call to the provider, and the keys could come over plain HTTP from any host. | none |
 | A revoked key could make one more write, if a gateway's first mirror, scanned before the revocation, appeared between the key's fence and its lookup. | none: the gap is a few instructions |
+| The Go client returned its last failure, so a write that one gateway may have made and the next shed was `resource_exhausted`: "nothing was done". | `TestAWriteThatMayHaveHappenedIsNeverOverload` |
 | Pebble reports a value that it can't read through `Iterator.Error`, and the next seek clears that. `View.Get` would have returned an empty record, on whose word an index node deletes content. | none |
 
 No path was found that returns a forbidden or retracted chunk, or loses an acknowledged write.
