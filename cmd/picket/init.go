@@ -32,10 +32,10 @@ func initCommand() *cobra.Command {
 		}
 		fmt.Fprintf(out, "\nThe admin key is in %s.\n", cluster.AdminKeyFile(flags.dir))
 		if flags.hosts != "" {
-			fmt.Fprintf(out, "Copy the directory to each host, or just what one needs:\n  %s\nThen, on each host:\n",
+			fmt.Fprintf(out, "Copy the directory to each host, or just what one needs:\n  %s\n",
 				display.Command(os.Args[0], "bundle", "--dir", flags.dir, "--host", "HOST", "--out", "OUT"))
 		}
-		fmt.Fprintf(out, "Start it with:\n  %s\n", display.Command(os.Args[0], "up", "--dir", flags.dir))
+		fmt.Fprintf(out, "Start the nodes of a host with:\n  %s\n", display.Command(os.Args[0], "up", "--dir", flags.dir))
 		return nil
 	}
 	return cmd
