@@ -54,14 +54,14 @@ async function repeat() {
  */
 function draw(user, found, past) {
   const { allowed, grants = [], denials = [] } = found;
-  const [shortest, ...others] = grants.map((path) => drawPath(path, "viewer of", allowed ? "grants" : "overruled", mayRevoke && !past));
+  const [shortest, ...others] = grants.map((path) => drawPath(path, "viewer of", allowed ? "grants" : "overruled", mayRevoke && !past && Boolean(allowed)));
   return [
     el(`div.verdict.${allowed ? "good" : "bad"}`,
       el("b", (allowed ? "Allowed" : "Denied") + (past ? " at that snapshot" : "")), el("span", facts(found))),
     ...denials.map((denial) => el("div.denial", el("p", denial.message), drawDenial(user, found, denial))),
     shortest && !allowed && el("p.faint", "That overrules this grant:"),
     shortest,
-    others.length > 0 && el("details", el("summary", `${plural(others.length, "more grant")}, each enough alone`), ...others),
+    others.length > 0 && el("details", el("summary", plural(others.length, "more grant") + (allowed ? ", each enough alone" : "")), ...others),
   ];
 }
 

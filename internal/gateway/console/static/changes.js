@@ -36,6 +36,7 @@ export function confirmChange(verb, relationship) {
   const word = verb === "add" ? "Grant" : "Revoke";
   fill("confirm-title", `${word} this?`);
   fill("confirm-text", inWords(relationship));
+  byId("confirm-walls").hidden = verb !== "remove" || relationship.relation !== "member";
   fill("confirm-yes", word);
   byId("confirm-yes").className = verb === "add" ? "primary" : "primary danger";
   dialog.onsubmit = ({ submitter }) => void (submitter === byId("confirm-yes") && change(verb, relationship));
