@@ -3,7 +3,7 @@
 ## The problem
 
 An hour of calls has to be checked against seven promises, in about a minute and in bounded memory, by code that shares
-no logic with the system. The checker was written from the contract and the API alone, before any of `access`, `fence`
+no logic with the system. The checker was written from the promises and the API alone, before any of `access`, `fence`
 or `mirror` was read.
 
 ## Choices
@@ -21,14 +21,14 @@ The same code runs live and on a file, so an hour-long run reports a violation w
 
 **One rule, over spans.** `not_found` has no snapshot, and a short answer may be late. Both need "was this visible
 throughout these revisions?". Evaluating every revision is exact and far too slow, so the model's one visibility rule
-takes a span and demands that one and the same grant held all along. At a single revision that is the contract's rule.
+takes a span and demands that one and the same grant held all along. At a single revision that is the visibility rule.
 Over a span it forgives a little (a user handed from one grant to another), and never accuses wrongly.
 
 **Half of the corpus never changes.** Under Zipf writes over everything, hardly a document stays put for 30 seconds, so
 lateness would excuse any short answer. That was worked out on paper, not tried.
 
 **Permissions are read back through `changed`.** Removing every relationship that the run ever named tells whether each
-existed, with no API that the contract lacks.
+existed, with no call beyond the core API.
 
 **Recall is sampled.** The exact search is most of the checker's time: 15 of 21 CPU seconds on a three-minute record. My
 first version sampled one search in 16 from the start, and a 20-second run then had 20 observations of contractors, where

@@ -12,7 +12,7 @@ atomics: a 24-byte slot for each document, and `multimap`, which appends a new c
 Neither holds pointers. The one collection in a traced full merge stopped the world twice, for 0.3 ms each.
 
 The price is that installing a merge and rebuilding an index hold the writers' mutex. The slowest update seen in a load
-waited 340 ms, in the first version, with a rule for every document. That is lateness, which the contract allows.
+waited 340 ms, in the first version, with a rule for every document. That is lateness, which promise 5 allows.
 
 ## Folders as spans
 
