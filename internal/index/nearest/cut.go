@@ -24,7 +24,11 @@ var (
 // cutTable holds, for cosines from -1 to 1, the sum that is some margin below what such a row expects.
 type cutTable [2*cutSteps + 1]int8
 
-const cutSteps = 256
+const (
+	cutSteps = 256
+	// A bar under lowCosine means that few rows are allowed. A last look would pass most rows, so it passes all.
+	lowCosine = 0.15
+)
 
 func newCutTable(margin float32) *cutTable {
 	t := &cutTable{math.MinInt8} // any row at all may be needed
@@ -35,6 +39,9 @@ func newCutTable(margin float32) *cutTable {
 		room := 20 * float32(math.Pow(float64(cosine), 8))
 		sum := signGain*cosine - margin*signNoise*sqrt(1.08-cosine*cosine) - room
 		t[i] = int8(max(math.MinInt8, round(sum-0.5)))
+		if margin > 1 && cosine < lowCosine {
+			t[i] = math.MinInt8
+		}
 	}
 	return t
 }

@@ -122,6 +122,15 @@ func TestEverySizeAndFilter(t *testing.T) {
 	}
 }
 
+func TestFewVisibleRowsAreSearchedExactly(t *testing.T) {
+	rng, c := rand.New(rand.NewPCG(8, 1)), uniformCorpus(t, 4000, 300)
+	seg, s := build(t, c.rows), c.searcher()
+	for _, q := range c.queries {
+		f := someRuns(rng, len(c.rows), 0.02, 3)
+		require.Equal(t, exact(c.rows, &q, f, 10), search(s, seg, &q, f, 10))
+	}
+}
+
 func TestOppositeRowsStillFillTheResult(t *testing.T) {
 	rows := slices.Repeat([]Vector{{0: -1}}, 3000)
 	require.InDelta(t, 1, checked(t, NewSearcher(), build(t, rows), rows, &Vector{0: 1}, everything(3000), 10), 0)

@@ -25,6 +25,10 @@ func (s *Searcher) plan() {
 	rows, blocks := extent(s.filter.Runs)
 	s.visible += rows
 	s.already = s.already[:0]
+	if rows <= fewRows {
+		s.scoreAll()
+		return
+	}
 	if cs := s.seg.cells; cs != nil {
 		// A try that fails must be a small loss.
 		budget, try := blocks*s.rowBlockCost, len(cs.list)*aimCost+len(s.filter.Runs)*runCost

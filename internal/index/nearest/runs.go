@@ -32,3 +32,17 @@ func (s *Searcher) closeWindow() {
 	b.parts = append(b.parts, part{span: span{whole, whole}, start: int32(len(b.sums)), end: int32(len(b.blocks)), perTable: 1})
 	s.scanWindow()
 }
+
+// fewRows are cheaper to score than to scan. A search that sees no more than this in all is exact.
+const fewRows = 256
+
+// scoreAll scores every row of a filter that has at most fewRows.
+func (s *Searcher) scoreAll() {
+	rows := s.few[:0]
+	for _, run := range s.filter.Runs {
+		for row := run.Start; row < run.End; row++ {
+			rows = append(rows, row)
+		}
+	}
+	s.score(rows)
+}

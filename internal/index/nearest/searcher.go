@@ -9,7 +9,8 @@ import (
 
 // Searcher runs one search at a time over any number of segments, and keeps its scratch for the next.
 type Searcher struct {
-	// Exact, if set, reads a row's original vector. Hits calls it only to order near-duplicates.
+	// Exact, if set, reads a row's original vector. Hits calls it only to order near-duplicates,
+	// and for the hits of a search that sees very few rows.
 	Exact func(tag, row uint32, into *Vector) bool
 
 	original, exact Vector
@@ -17,6 +18,7 @@ type Searcher struct {
 	top             top
 	batch           batch
 	dots            [scoreRows]int32
+	few             [fewRows]uint32
 	walk            walk
 	visible         int // rows in the filters so far
 	spent, yielded  int // the cost so far, and at the last yield
@@ -69,7 +71,11 @@ func (s *Searcher) Search(seg *Segment, filter Filter, tag uint32) {
 
 // Hits returns the result, best first. It is valid until the next Start.
 func (s *Searcher) Hits() []Hit {
-	if doubtful := s.top.doubtful(); s.Exact != nil && len(doubtful) > 0 {
+	doubtful := s.top.doubtful()
+	if s.visible <= fewRows {
+		doubtful = s.top.pool
+	}
+	if s.Exact != nil && len(doubtful) > 0 {
 		for i, h := range doubtful {
 			if s.Exact(h.Tag, h.Row, &s.exact) {
 				doubtful[i].Score = max(s.top.floor, dot(&s.original, &s.exact))
