@@ -41,17 +41,20 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 	}
 	var outcome *wire.Outcome
 	var giveUp <-chan time.Time
-	for {
-		if outcome == nil {
+	for attempts := 0; ; {
+		if err = c.findLeader(ctx); err == nil && outcome == nil {
 			outcome, err = c.offer(ctx, encoded)
+			attempts++
 		}
 		if outcome != nil {
 			if _, err = c.majority(ctx, outcome.Point); err == nil {
 				return outcome, nil
 			}
 		}
-		// Overload after an earlier attempt can't promise that nothing was done.
-		if !transient(err) && ctx.Err() == nil && (giveUp == nil || connect.CodeOf(err) != connect.CodeResourceExhausted) {
+		if attempts > 1 && connect.CodeOf(err) == connect.CodeResourceExhausted {
+			return nil, inDoubt(err) // an earlier attempt may have got in, and another would add to the load
+		}
+		if !transient(err) && ctx.Err() == nil {
 			return nil, err
 		}
 		if giveUp == nil {
@@ -63,9 +66,13 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 		case <-giveUp:
 		case <-ctx.Done():
 		}
-		return nil, refusal.Unavailable(refusal.NoMajority,
-			"the write may or may not have happened, so retry it with the same request_id: %s", refusal.Message(err))
+		return nil, inDoubt(err)
 	}
+}
+
+func inDoubt(cause error) error {
+	return refusal.Unavailable(refusal.NoMajority,
+		"the write may or may not have happened, so retry it with the same request_id: %s", refusal.Message(cause))
 }
 
 // transient tells the store's own troubles from a machine's rejection, which may be an unavailable too.
@@ -81,6 +88,14 @@ func (c *Client) knownLeader() (leader int, term uint64, moved <-chan struct{}) 
 	return c.leader, c.term, c.moved
 }
 
+// findLeader polls the replicas if no leader has been heard of yet.
+func (c *Client) findLeader(ctx context.Context) (err error) {
+	if _, term, _ := c.knownLeader(); term == 0 {
+		_, err = c.Latest(ctx)
+	}
+	return err
+}
+
 // doubt lets the next poll name another leader even in a lower term, as after
 // all of a store's disks have been put back.
 func (c *Client) doubt(term uint64) {
@@ -93,12 +108,6 @@ func (c *Client) doubt(term uint64) {
 // offer sends a command to the leader once, and waits for as long as it leads.
 func (c *Client) offer(ctx context.Context, encoded []byte) (*wire.Outcome, error) {
 	leader, term, moved := c.knownLeader()
-	if term == 0 {
-		if _, err := c.Latest(ctx); err != nil {
-			return nil, err
-		}
-		leader, term, moved = c.knownLeader()
-	}
 	peer := c.quick[leader]
 	if len(encoded) > quickBytes {
 		peer = c.bulk[leader]

@@ -19,8 +19,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/record"
 	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -191,20 +193,18 @@ func TestBulkIsShedWhileSmallWritesGetIn(t *testing.T) {
 	open := sync.OnceFunc(func() { close(gate) })
 	defer open()
 
-	ended := make(chan error, 20)
+	const sent, room = 10, 7 // of a little over 16 MiB, in 128
+	ended := make(chan error, sent)
 	large := command(&wire.Op{Key: record.VersionKey("bulk"), Value: []byte("wait"), Old: make([]byte, 16<<20)})
 	large.Bulk = true
-	sent := 0
-	for shed := false; !shed; {
-		require.Less(t, sent, cap(ended), "the queue has no bound")
-		sent++
-		go func() { _, err := g.client.Write(t.Context(), large); ended <- err }()
-		select {
-		case err := <-ended:
-			require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
-			shed = true
-		case <-time.After(200 * time.Millisecond):
-		}
+	for range sent {
+		client := store.NewClient(g.names, g.dialer(cluster.Admin))
+		defer client.Close()
+		go func() { _, err := client.Write(t.Context(), large); ended <- err }()
+	}
+	for range sent - room {
+		err := <-ended
+		require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err), "%v", err)
 	}
 	small := make(chan error)
 	go func() { _, err := g.client.Write(t.Context(), command(set("revoked", "yes"))); small <- err }()
