@@ -92,9 +92,9 @@ func testDamagedGzip(t *testing.T, b browser, key string) {
 	}
 }
 
-// Saved one by one, these would make a change of 500 MB, which no gateway could follow.
+// Saved one by one, these would make a change of over 300 MB, which no gateway could follow.
 func testManyRetractionsOfOneDocument(t *testing.T, s session) {
-	const chunks = 25_000
+	const chunks = 29_998
 	tokens := s.share("rita", doc("long", each(chunks, "clause %d")...))
 	req := &pb.RetractDocumentsRequest{}
 	for first := uint32(1); first < chunks; first += 3 {

@@ -1,11 +1,11 @@
 # Bugs found by reading the code against its libraries
 
 Read: gateway, fanout, mirror, fence, transport, credential, export, store, the client, index (not its search structures), backup and
-placement. All of these were found by reading, not by a failing run, and the sizes are worked out, not measured.
+placement. All of these were found by reading, not by a failing run, and the sizes are worked out, not measured. Only the first was also reproduced on the code before its fix.
 
 | bug | test |
 | --- | --- |
-| **One valid retraction could stop every gateway for good.** Each retraction saved its document's whole list of retracted chunks, and the change kept every old and new list. 8,333 retractions of one document of 25,000 chunks made a change of about 500 MB. A frame holds 256 MiB, so no reader could have got past that revision. A document is now saved once, and the store rejects any command that changes over 128 MiB. | `TestOddAndOversizedRequests`, `state.TestAChangeTooLargeToFollowIsRejected` |
+| **One valid retraction could stop every gateway for good.** Each retraction saved its document's whole list of retracted chunks, and the change kept every old and new list. 9,999 retractions of one document of 30,000 chunks made a change of over 300 MB, even without the old lists. A frame holds 256 MiB, so no reader could get past that revision: with the fix taken out, the write is acknowledged and the next search fails for the 90 s or so that the test waits. My first test, with 25,000 chunks, passed without the fix: I had counted the old lists, which gateways are not sent. A document is now saved once, and the store rejects any command that changes over 128 MiB. | `TestOddAndOversizedRequests`, `state.TestAChangeTooLargeToFollowIsRejected` |
 | Connect inflates gzip after our meter, so a lane counted 64 KiB for 64 MiB. Past the limit it inflates the rest to count it, and says `resource_exhausted`, which tells a client to send it again. The gateway now inflates through the meter. | `TestOddAndOversizedRequests` |
 | Connect answers a codec's error itself, with no reason, and echoed an unknown field's name at any length. | the same |
 | 64 MiB of empty documents decode to several gigabytes before validation counts them. Lists are now counted first. | the same |
