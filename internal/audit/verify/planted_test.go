@@ -48,7 +48,7 @@ func grant(user string) *pb.WritePermissionsRequest {
 	return &pb.WritePermissionsRequest{Changes: []*pb.PermissionChange{{Change: &pb.PermissionChange_Add{Add: viewer}}}}
 }
 
-func TestASkippedRecheckIsALeak(t *testing.T) {
+func TestAPlantedSkippedRecheckIsALeak(t *testing.T) {
 	c, api := plant(t, planted.SkippedRecheck)
 	granted, err := api.WritePermissions(t.Context(), grant("ana"))
 	require.NoError(t, err)
@@ -68,7 +68,7 @@ func TestASkippedRecheckIsALeak(t *testing.T) {
 	require.Contains(t, findings(t, c), Leak)
 }
 
-func TestAReusedFenceIsStale(t *testing.T) {
+func TestAPlantedReusedFenceIsStale(t *testing.T) {
 	c, api := plant(t, planted.ReusedFence)
 	var missed atomic.Int64
 	writeThenRead := func(user string) error {

@@ -1,0 +1,35 @@
+# The trail: a chain for each start, anchored in the version store
+
+**Problem.** A gateway must come back by itself from a torn, older, damaged or empty disk, and the auditor must still
+see the loss. One chain for a gateway's whole life would need repair at each start, and an older disk would fork it.
+
+**Choice.** Each start begins a chain with a random id, and registers it in the version store before its first entry.
+Nothing is appended to an old file, and start-up reads nothing. A disk error ends the chain in the same way. The price
+is that a gateway which has just started needs one write, and so a leader, before it answers.
+
+Considered, not built: a key in the store for each file (about 2,000 a day at peak, all in every mirror); retention by
+the wall clock (one jump forward would delete the trail, so it follows the store's `kept_after`).
+
+**What it costs.** Start 1b8cc4f, candidate baf270a, three alternating runs of `picket bench --chunks 2000000 --shards 4
+--gateways 2 --duration 20s` on a 32-core sandbox:
+
+| | without | with |
+| --- | --- | --- |
+| CPU ms a search, cluster | 5.12, 5.04, 5.14 | 5.29, 5.39, 5.26 |
+| of which gateways | 1.08, 1.04, 1.10 | 1.19, 1.23, 1.22 |
+| p99 ms, all kinds | 27.8, 13.4, 28.0 | 19.4, 17.2, 68.2 |
+| seconds that the cores waited for their host | 110, 11, 122 | 25, 24, 130 |
+
+The p99 follows the host's waits, so these runs can't settle it. Gateways side by side in one cluster share the
+noise, on a machine with a load of 30 to 40:
+
+| gateway | the trail's delay: mean, median, p99 | search p99 |
+| --- | --- | --- |
+| synced by a flusher goroutine (kept) | 1.61, 0.89, 11.95 ms | 21.5 ms |
+| synced by the request itself when the disk is idle | 1.69, 0.97, 8.80 ms | 20.6 ms |
+| synced in the background | 0.03, 0.03, 0.14 ms | 12.9 ms |
+
+So the aim of 10% is met for the cluster's CPU, and missed for p99 on a shared, busy disk. It has not been measured on
+a gateway with its own disk. I guessed that hand-overs between goroutines were much of the delay. They weren't, and
+that variant was dropped. `O_DIRECT|O_DSYNC` took 178 µs at the median against 286 for a write and `fdatasync`, in a
+loop of 1,500, but no less at p99 (729 against 637), and it isn't portable, so I didn't build it.
