@@ -12,7 +12,9 @@ const rarity = 0.22
 
 // reachFor returns the cosine that rarity*k of so many independent residuals would exceed.
 func reachFor(k, visible int) float32 {
-	z := math.Sqrt2 * math.Erfcinv(2*min(0.1, rarity*float64(k)/float64(visible)))
+	// With a very small k every hit is near the bar, where the losses are, so fewer may be risked.
+	risked := rarity * float64(k) * min(1, float64(k+1)/8)
+	z := math.Sqrt2 * math.Erfcinv(2*min(0.1, risked/float64(visible)))
 	return float32(math.Sqrt(1 - math.Exp(-z*z/(dim-2.5)))) // from the normal to the sphere
 }
 
