@@ -9,21 +9,23 @@ import (
 	"unsafe"
 )
 
-func lookup32(lo, hi, mask archsimd.Int8x32, signs *[32]uint8) archsimd.Int8x32 {
+// lookup32 shifts right by four by multiplying with sixteenth. ShiftAllRight would load its count
+// with an SSE instruction, and one of those amid AVX code stalls many processors for hundreds of cycles.
+func lookup32(lo, hi, mask archsimd.Int8x32, sixteenth archsimd.Uint16x16, signs *[32]uint8) archsimd.Int8x32 {
 	c := archsimd.LoadUint8x32(signs)
 	return lo.PermuteOrZeroGrouped(c.AsInt8x32().And(mask)).
-		Add(hi.PermuteOrZeroGrouped(c.AsUint16x16().ShiftAllRight(4).AsInt8x32().And(mask)))
+		Add(hi.PermuteOrZeroGrouped(c.AsUint16x16().MulHigh(sixteenth).AsInt8x32().And(mask)))
 }
 
 func scanAVX2(blocks []Block, list []uint32, t *Table, out []Sums) {
-	mask := archsimd.BroadcastInt8x32(15)
+	mask, sixteenth := archsimd.BroadcastInt8x32(15), archsimd.BroadcastUint16x16(1<<12)
 	for i, at := range list {
 		b := &blocks[at]
 		var first, second archsimd.Int8x32
 		for j := range b {
 			lo, hi := archsimd.LoadInt8x32(&t.nibbles[2*j]), archsimd.LoadInt8x32(&t.nibbles[2*j+1])
-			first = first.Add(lookup32(lo, hi, mask, (*[32]uint8)(b[j][:32])))
-			second = second.Add(lookup32(lo, hi, mask, (*[32]uint8)(b[j][32:])))
+			first = first.Add(lookup32(lo, hi, mask, sixteenth, (*[32]uint8)(b[j][:32])))
+			second = second.Add(lookup32(lo, hi, mask, sixteenth, (*[32]uint8)(b[j][32:])))
 		}
 		first.StoreSlice(out[i][:32])
 		second.StoreSlice(out[i][32:])
