@@ -96,6 +96,7 @@ func TestTheTrailHoldsEveryResponse(t *testing.T) {
 	for want, args := range map[string][]string{
 		"PASS":                  {"audit", "verify", "--from", "1h"},
 		`"responses": 0`:        {"audit", "verify", "--to", "2001-01-01", "--json"},
+		"NOTHING CHECKED":       {"audit", "verify", "--to", "2001-01-01"},
 		first.ResponseId:        {"audit", "who", "--doc", "memo"},
 		"There are older ones":  {"audit", "who", "--doc", "memo", "--limit", "1"},
 		"ana may not see memo":  {"explain", "--user", "ana", "--doc", "memo"},

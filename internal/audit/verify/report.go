@@ -40,7 +40,7 @@ type Finding struct {
 
 // A Report is the outcome of a verification.
 type Report struct {
-	// Passed says that nothing was found.
+	// Passed says that nothing was found. With no Responses, that proves nothing.
 	Passed bool `json:"passed"`
 	// Responses, and the chunks in them, were checked against the stores' history.
 	Responses     int64 `json:"responses"`
@@ -102,6 +102,9 @@ func (r *Report) String() string {
 	note(r.TooOld, "Responses older than the stores' history, and so not checked")
 	note(r.Unanchored, "Responses that no anchor vouches for")
 	note(r.WeakFloors, "Responses whose freshness is proved only to more than a second")
+	if r.Passed && r.Responses == 0 {
+		return text.String() + "NOTHING CHECKED: the trails hold no response in this range that can be checked, so this proves nothing about any answer."
+	}
 	if r.Passed {
 		return text.String() + "PASS"
 	}
