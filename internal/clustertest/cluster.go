@@ -39,6 +39,8 @@ type Options struct {
 	cluster.Options
 	// Links sends all traffic between nodes through proxies, for Cut and Hold.
 	Links bool
+	// Prepare, if set, may change the cluster's directory before any node starts.
+	Prepare func(dir string)
 }
 
 // Cluster is a running cluster that ends with its test. Its methods fail that
@@ -65,6 +67,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	c := &Cluster{t: t, processes: map[string]*cluster.Process{}, dirs: map[string]string{}}
 	c.Config, err = cluster.Init(t.TempDir(), options.Options)
 	require.NoError(t, err)
+	if options.Prepare != nil {
+		options.Prepare(c.Dir)
+	}
 	c.Reload()
 	if options.Links {
 		c.routeThroughProxies()
