@@ -20,7 +20,9 @@ func statusCommand() *cobra.Command {
 		Short: "Show every node and what is wrong; exit 0 if all are up and caught up",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := cluster.Load(dir)
+			ctx, cancel := context.WithTimeout(cmd.Context(), wait)
+			defer cancel()
+			config, err := cluster.AwaitConfig(ctx, dir)
 			if err != nil {
 				return err
 			}
@@ -29,8 +31,6 @@ func statusCommand() *cobra.Command {
 				return err
 			}
 			defer checker.Close()
-			ctx, cancel := context.WithTimeout(cmd.Context(), wait)
-			defer cancel()
 			report, show := checker.Wait(ctx), display.Status
 			if asJSON {
 				show = display.StatusJSON

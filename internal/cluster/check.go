@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -15,7 +16,21 @@ import (
 const (
 	statusTimeout = 2 * time.Second
 	checkEvery    = 50 * time.Millisecond
+	// initTime is ample for Init, and short enough for a mistyped directory.
+	initTime = 10 * time.Second
 )
+
+// AwaitConfig is Load, for a cluster that picket up may still be making.
+func AwaitConfig(ctx context.Context, dir string) (*Config, error) {
+	ctx, cancel := context.WithTimeout(ctx, initTime)
+	defer cancel()
+	for {
+		config, err := Load(dir)
+		if !errors.Is(err, ErrNoCluster) || !clock.Sleep(ctx, checkEvery) {
+			return config, err
+		}
+	}
+}
 
 // Checker asks nodes how they are.
 type Checker struct {
