@@ -49,7 +49,7 @@ func (o *Options) Validate() error {
 	within := func(v, least, most float64) bool { return v >= least && v <= most }
 	switch {
 	case len(o.Rates) == 0 || slices.ContainsFunc(o.Rates, func(rate float64) bool { return !within(rate, 1, 1e6) }):
-		return errors.New("--rate takes numbers from 1 to 1000000")
+		return errors.New("--rate takes numbers from 0 to 1000000")
 	case !within(o.PermissionRate, 0, 1e5) || !within(o.DocumentRate, 0, 1e5):
 		return errors.New("--permission-rate and --document-rate take a number from 0 to 100000")
 	case o.Duration < time.Second || o.Warmup < 0:
@@ -58,8 +58,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--op is search or get, not %q", o.Op)
 	case o.Limit < 1 || o.Limit > 1000:
 		return errors.New("--limit is from 1 to 1000")
-	case o.RecallSamples < 1 || o.RecallSamples > 10_000:
-		return errors.New("--recall-samples is from 1 to 10000")
+	case o.RecallSamples < 0 || o.RecallSamples > 10_000:
+		return errors.New("--recall-samples is from 0 to 10000")
 	case slices.Max(o.Rates)*(o.Warmup+o.Duration).Seconds()*float64(o.Limit+5) > maxResults:
 		return errors.New("too many answers to hold until the checks: lower --rate, --duration or --limit")
 	}

@@ -26,6 +26,9 @@ type Quality struct {
 // over the log, with exact search at their own snapshots.
 func (h *History) Recall(log *Log, terms Terms, perKind int) (quality [larkmoor.Kinds]Quality) {
 	samples := h.sample(log, perKind)
+	if len(samples) == 0 {
+		return quality
+	}
 	surveys, queries := make([]survey, len(samples)), make([]larkmoor.Vector, len(samples))
 	for i, a := range samples {
 		a.Vector(h.World, &queries[i])
