@@ -70,10 +70,10 @@ func Start(t testing.TB, options Options) *Cluster {
 	if options.Prepare != nil {
 		options.Prepare(c.Dir)
 	}
-	c.Reload()
 	if options.Links {
-		c.routeThroughProxies()
+		c.startNetwork()
 	}
+	c.Reload()
 	t.Cleanup(c.close)
 	c.Start(c.All()...)
 	c.WaitReady()
@@ -186,12 +186,21 @@ func (c *Cluster) Reload() {
 	c.t.Helper()
 	config, err := cluster.Load(c.Dir)
 	require.NoError(c.t, err)
+	c.Adopt(config)
+}
+
+// Adopt is Reload with a configuration that the caller has read.
+func (c *Cluster) Adopt(config *cluster.Config) {
+	c.t.Helper()
 	checker, err := cluster.NewChecker(config)
 	require.NoError(c.t, err)
 	if c.checker != nil {
 		c.checker.Close()
 	}
 	c.Config, c.checker = config, checker
+	if c.network != nil {
+		c.routeThroughProxies()
+	}
 }
 
 // Status is one node's part of Statuses.

@@ -24,30 +24,46 @@ type network struct {
 	changed *sync.Cond
 	// states is keyed by sender and receiver.
 	states map[[2]string]linkState
+	// proxies is keyed by sender and the receiver's address. Only the test's goroutine uses it.
+	proxies map[[2]string]string
 }
 
-// routeThroughProxies gives each node a bundle in which the others' addresses are proxies.
-func (c *Cluster) routeThroughProxies() {
-	c.network = &network{states: map[[2]string]linkState{}}
+func (c *Cluster) startNetwork() {
+	c.network = &network{states: map[[2]string]linkState{}, proxies: map[[2]string]string{}}
 	c.network.changed = sync.NewCond(&c.network.mu)
 	c.t.Cleanup(c.Heal)
+}
+
+// routeThroughProxies gives each node a bundle in which the others' addresses
+// are proxies, or brings its bundle's cluster.json up to date.
+func (c *Cluster) routeThroughProxies() {
 	for _, from := range c.Nodes {
 		view := c.Clone()
 		view.Dir = filepath.Join(c.Dir, "views", from.Name)
-		require.NoError(c.t, c.Bundle(view.Dir, []cluster.Node{from}, false))
+		if c.dirs[from.Name] == "" {
+			require.NoError(c.t, c.Bundle(view.Dir, []cluster.Node{from}, false))
+		}
 		for i, to := range view.Nodes {
-			if to.Name == from.Name {
-				continue
+			if to.Name != from.Name {
+				view.Nodes[i].Addr = c.proxy(from.Name, to)
 			}
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			require.NoError(c.t, err)
-			c.t.Cleanup(func() { _ = listener.Close() })
-			go c.network.serve(listener, from.Name, to)
-			view.Nodes[i].Addr = listener.Addr().String()
 		}
 		require.NoError(c.t, view.Save())
 		c.dirs[from.Name] = view.Dir
 	}
+}
+
+// proxy returns the address at which one node reaches another.
+func (c *Cluster) proxy(from string, to cluster.Node) string {
+	link := [2]string{from, to.Addr}
+	if c.network.proxies[link] == "" {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(c.t, err)
+		c.t.Cleanup(func() { _ = listener.Close() })
+		go c.network.serve(listener, from, to)
+		c.network.proxies[link] = listener.Addr().String()
+	}
+	return c.network.proxies[link]
 }
 
 // Cut loses all traffic between two sets of nodes, silently, until Heal.

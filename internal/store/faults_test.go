@@ -165,6 +165,12 @@ func TestEmptyMajorityWaitsForAnOperator(t *testing.T) {
 	g.awaitStatus(2, problemHas("missing from "+g.names[0]))
 	_, err := g.client.Latest(t.Context())
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	brief, cancel := context.WithTimeout(t.Context(), 3*time.Second) // several elections' worth
+	defer cancel()
+	_, err = g.client.Write(brief, command(set("b", "2")))
+	require.Error(t, err)
+	g.awaitStatus(1, problemHas("empty disks"))
+	g.awaitStatus(2, problemHas("empty disks"))
 
 	// What the status says to do.
 	require.NoError(t, g.stop(0))

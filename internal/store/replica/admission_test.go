@@ -27,19 +27,23 @@ func (s *script) write(command *wire.Command) *result {
 func TestUnstampedWritesGoInBatches(t *testing.T) {
 	s := newScript(t, 1)
 	s.settle()
-	batches := 0
-	for range 40 { // two seconds
+	var batches []int
+	var unstamped []*result
+	for tick := range 40 { // two seconds
 		before := s.applied
-		s.write(&wire.Command{})
+		unstamped = append(unstamped, s.write(&wire.Command{}))
 		s.tick(1)
 		if s.applied > before {
-			batches++
+			batches = append(batches, tick)
+			for _, w := range unstamped {
+				require.NotZero(t, w.revision, "a batch leaves none behind")
+			}
 		}
 		stamped := s.write(&wire.Command{Stamp: &wire.Point{}})
 		s.settle()
 		require.NotZero(t, stamped.revision, "stamped writes don't wait")
 	}
-	require.Equal(t, 8, batches)
+	require.Equal(t, []int{0, 5, 10, 15, 20, 25, 30, 35}, batches, "readers need the gaps, and revocations can't wait longer")
 }
 
 func TestASmallWriteIsBehindOneBulkWriteAtMost(t *testing.T) {
