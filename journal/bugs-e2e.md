@@ -23,3 +23,8 @@
   another that is a moment behind, which promise 5 allows. Checks that something is *present* now bring the token or wait
   for every replica first, and so does the demo. The checks that something is *absent* still don't bring the token of
   the write that removed it.
+- With 32 threads' worth of tests on 8 cores, a search was *answered* just after a majority of a store had been paused
+  (`TestOneStoreLosesItsMajority`), and another was complete just after a whole shard had (`TestPromiseFullAnswers`). Both
+  pointed at `Pause`, which returned when `kill` did. Linux gives SIGSTOP to one thread, and the rest run until that one is
+  scheduled. `TestPauseReturnsOnceEveryThreadHasStopped` found threads that had not stopped in 10 runs of 10; `Pause` now
+  waits with `waitid`. Neither fault test changed. `picket chaos` pauses through the same call.

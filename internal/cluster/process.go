@@ -107,8 +107,14 @@ func (p *Process) Stop() error {
 	}
 }
 
-// Pause freezes the process. Its connections stay open.
-func (p *Process) Pause() error { return p.Signal(syscall.SIGSTOP) }
+// Pause freezes the process, and on Linux waits until it is frozen. Its
+// connections stay open.
+func (p *Process) Pause() error {
+	if err := p.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	return awaitStop(p.PID())
+}
 
 // Resume undoes Pause.
 func (p *Process) Resume() error { return p.Signal(syscall.SIGCONT) }
