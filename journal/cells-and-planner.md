@@ -48,3 +48,17 @@ was 31%, scoring and looking up rows 21%, and the rest was spread thin.
 
 Putting each row in two cells might save a third of the scan, by my estimate, for 12 more bytes a row and a longer
 build. That would still be short of 2×, for 1% of users on data with no structure, so I didn't build it.
+
+## Small k, and few rows (2701a67)
+
+With k = 1 on uniform vectors, all visible, recall was 0.943 on 300 queries. Risking less when k is under 7 gave 0.978,
+0.969 and 0.963 for k = 1, 2 and 5, on 500 other queries. The lowest that I saw afterwards was 0.959: k = 2, in row order.
+
+The shard's tests lost a neighbour among 20 visible rows to the cut, which saves nothing there. Up to 256 rows are now
+all scored.
+
+## Measuring
+
+I never got a quiet machine. Two tries on an idle one were wasted: the first ran a commit without the comparison, as
+my push had been rejected, and the second landed on a processor without AVX-512, where the FAISS build doesn't run. The
+table in the docs is from the shared machine, with all three runs of the final code shown.
