@@ -116,6 +116,7 @@ func (s *Service) whoSawHere(ctx context.Context, req *picketv1.WhoSawRequest) (
 			resp.Problems = append(resp.Problems, &picketv1.TrailProblem{Gateway: s.Node.Name, Message: f.Message})
 		}
 	}}
+	walk.Anchored = func(c *trail.Chain) (bool, error) { return trail.Anchored(ctx, s.Stores[token.Versions], c) }
 	walk.From, walk.To = rangeOf(req)
 	for _, c := range chains {
 		walk.Entry = func(f trail.Frame) error {

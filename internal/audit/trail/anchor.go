@@ -70,6 +70,12 @@ func ReadAnchors(ctx context.Context, versions *store.Client) (*Anchors, error) 
 	return a, nil
 }
 
+// Anchored reports whether the store has an anchor of a chain now.
+func Anchored(ctx context.Context, versions *store.Client, c *Chain) (bool, error) {
+	a, err := ReadAnchors(ctx, versions)
+	return err == nil && a.latest[c.Gateway][c.ID] != nil, err
+}
+
 // Gateways returns the given gateways and those that have ever had a chain, sorted.
 func (a *Anchors) Gateways(given []string) []string {
 	all := slices.Clone(given)

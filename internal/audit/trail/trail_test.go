@@ -193,7 +193,17 @@ func TestARewrittenChainDiffersFromItsAnchors(t *testing.T) {
 	}}).has(t, true, "entry 5 differs from its anchor")
 
 	c.Latest = nil
-	c.walk(Walk{}).has(t, true, "has no anchor")
+	c.walk(Walk{Anchored: func(*Chain) (bool, error) { return false, nil }}).has(t, true, "has no anchor")
+}
+
+// A gateway may start, serve and crash between the reading of the anchors and the listing of its files.
+func TestAChainYoungerThanTheAnchorsIsNoFlaw(t *testing.T) {
+	c := write(t, 5)
+	c.Latest = nil
+	o := c.walk(Walk{Anchored: func(*Chain) (bool, error) { return true, nil }})
+	require.Empty(t, o.flaws)
+	require.Len(t, o.numbers, 5)
+	require.Equal(t, 5, o.unanchored)
 }
 
 // A power loss keeps any parts of the last write. Here entries 49 and 50 were that write, and 30 the last anchored.

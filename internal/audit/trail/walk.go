@@ -31,8 +31,10 @@ type Walk struct {
 	Read      func(context.Context, Segment) ([]byte, error)
 	// Anchor, if set, returns the earlier anchor of an entry, or nil. It is asked in order.
 	Anchor func(Frame) (*wire.Anchor, error)
-	Entry  func(Frame) error
-	Flaw   func(Flaw)
+	// Anchored asks the store afresh about a chain that had no anchor: it may have begun since they were read.
+	Anchored func(*Chain) (bool, error)
+	Entry    func(Frame) error
+	Flaw     func(Flaw)
 }
 
 type walker struct {
@@ -151,7 +153,12 @@ func (k *walker) entry(f Frame, s Segment, named *bool) error {
 	}
 	k.follow(f, f.Number-1)
 	if k.lastEntry == 0 && k.Latest == nil && k.Written == nil {
-		k.flaw(true, "the version store has no anchor of it")
+		// A chain is anchored before its first entry, which has now been seen.
+		if anchored, err := k.Anchored(k.Chain); err != nil {
+			return err
+		} else if !anchored {
+			k.flaw(true, "the version store has no anchor of it")
+		}
 	}
 	if k.lastEntry = f.Number; k.From <= f.Start && f.Start <= k.To {
 		k.pending++

@@ -133,6 +133,13 @@ func (v *verifier) chain(ctx context.Context, g gateway, c *trail.Chain) error {
 	walk := trail.Walk{
 		To: math.MaxInt64, KeptAfter: v.stores[token.Versions].keptAfter, Read: g.read,
 		Anchor: func(f trail.Frame) (*wire.Anchor, error) { return earlier.of(ctx, f) },
+		Anchored: func(c *trail.Chain) (anchored bool, err error) {
+			err = operator.Retry(ctx, func() (err error) {
+				anchored, err = trail.Anchored(ctx, v.session.Stores[token.Versions], c)
+				return err
+			})
+			return anchored, err
+		},
 		Flaw: func(f trail.Flaw) {
 			kind := Gap
 			if f.Edit {
