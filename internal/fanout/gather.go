@@ -14,7 +14,7 @@ import (
 const (
 	// A call is hedged once it has taken twice as long as half of its siblings,
 	// and at least leastHedge longer. Before half have answered, it is after loneHedge.
-	leastHedge = 2 * time.Millisecond
+	leastHedge = 5 * time.Millisecond
 	loneHedge  = 10 * time.Millisecond
 	// freeHedge is when a call is hedged whatever the budget says.
 	freeHedge = 200 * time.Millisecond

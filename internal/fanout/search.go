@@ -61,7 +61,8 @@ type Search struct {
 func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRequest, need token.Pair) *Search {
 	s := &Search{index: x, query: query, need: need, sources: make([]source, len(l.shards))}
 	mean := float64(query.Limit) / float64(len(l.shards))
-	ask := min(int(query.Limit)+1, int(mean+3*math.Sqrt(mean)+3))
+	// The slack is more than chance would need, since one document's chunks are often near each other.
+	ask := min(int(query.Limit)+1, int(mean+3*math.Sqrt(mean)+5))
 	body := s.request(&wire.ShardSearchRequest{}, ask, int(mean+math.Sqrt(mean)+1), NoFloor)
 	calls := make([]call, len(l.shards))
 	for i, shard := range l.shards {

@@ -14,7 +14,7 @@ import (
 const overdue = 20 * time.Millisecond
 
 // roundGap gathers queries: a round costs the same however many share it.
-const roundGap = 2 * time.Millisecond
+const roundGap = 3 * time.Millisecond
 
 // A tally is what one round has heard from one store.
 type tally struct {

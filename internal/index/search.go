@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -147,7 +148,9 @@ func (w *worker) describe(hits []shard.Hit, passages int) []*wire.Candidate {
 	w.pointers, w.passages = w.pointers[:0], w.passages[:0]
 	for i, hit := range hits {
 		start := len(w.passages)
-		if i < passages && start < replyLimit {
+		// Another chunk of a document that was just read is cheap, and is likely to win with it.
+		wanted := i < passages || slices.ContainsFunc(hits[:passages], func(best shard.Hit) bool { return best.Key.ID == hit.Key.ID })
+		if wanted && start < replyLimit {
 			w.passages = w.appendPassage(w.passages, hit.Key, hit.Chunk, inlinePassage)
 		}
 		c := &w.candidates[i]

@@ -151,7 +151,7 @@ type session struct {
 }
 
 // longestLinger bounds how long a reply waits for others to share its write.
-const longestLinger = time.Millisecond
+const longestLinger = 2 * time.Millisecond
 
 func (c *session) releaseSoon() {
 	c.lingerMu.Lock()
