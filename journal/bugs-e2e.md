@@ -28,3 +28,6 @@
   pointed at `Pause`, which returned when `kill` did. Linux gives SIGSTOP to one thread, and the rest run until that one is
   scheduled. `TestPauseReturnsOnceEveryThreadHasStopped` found threads that had not stopped in 10 runs of 10; `Pause` now
   waits with `waitid`. Neither fault test changed. `picket chaos` pauses through the same call.
+- `TestAReplicaThatLacksContentIsPassedOver` got a `partial` answer in one run of three on overloaded cores. `choose` prefers
+  whole replicas, but a slow call is hedged to the others too, and the first reply won. A reply that covers less than
+  another replica does is now kept only in case no better one comes: `TestAShortReplyWaitsForAWholeOne`.

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,7 @@ type call struct {
 	// err is nil once a reply is accepted.
 	err            error
 	settled        bool
+	hasShort       bool   // accept has kept a short reply
 	tried, pending uint64 // sets of replicas
 	lastSent       time.Duration
 }
@@ -121,6 +123,9 @@ func (x *Index) gather(ctx context.Context, pacer *transport.Pacer, calls []call
 	}
 }
 
+// errShort is accept's word for a reply that it has kept, and that stands if no other replica does better.
+var errShort = errors.New("another replica searches more partitions")
+
 var errSilent = refusal.Unavailable(refusal.Unreachable, "no replica answered")
 
 func (g *gathering) askNext(c *call, now time.Duration) {
@@ -148,6 +153,9 @@ func (g *gathering) ask(c *call, i int, pacer *transport.Pacer, now time.Duratio
 }
 
 func (g *gathering) settle(c *call) {
+	if c.hasShort {
+		c.err = nil
+	}
 	c.settled = true
 	g.open--
 }
@@ -160,6 +168,7 @@ func (g *gathering) take(a answer) {
 	c.pending &^= 1 << a.replica
 	if a.err == nil {
 		a.err = c.accept(a.resp)
+		c.hasShort = c.hasShort || errors.Is(a.err, errShort)
 	}
 	if a.err == nil || refusal.ReasonOf(c.err) != refusal.Overload {
 		c.err = a.err

@@ -105,6 +105,9 @@ func (s *Search) call(from *source, body []byte, ask int, floor float32) call {
 		if n := len(reply.Candidates); n >= ask {
 			from.ceiling = reply.Candidates[n-1].Score
 		}
+		if int32(countCovered(reply.Progress.Covers)) < from.shard.mostCovered() {
+			return errShort
+		}
 		return nil
 	}}
 }
