@@ -2,6 +2,7 @@ package record
 
 import (
 	"math/rand/v2"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -82,9 +83,9 @@ func (n *nemesis) inject(kind string) {
 	case "kill all":
 		n.kill(n.take(kind, len(all), all))
 	case "restart":
-		taken := n.take(kind, 1, all)
-		c.Stop(taken...)
-		c.Start(taken...)
+		for _, name := range n.take(kind, 1, all) {
+			n.restart(name)
+		}
 	case "pause":
 		n.pause(n.take(kind, 2, all))
 	case "pause gateway":
@@ -128,6 +129,17 @@ func (n *nemesis) kill(names []string) {
 		}
 	}
 	n.undo = append(n.undo, func() { n.c.Start(names...) })
+}
+
+// restart waits for the node's port, since no program can catch a signal that comes before its main.
+func (n *nemesis) restart(name string) {
+	node, _ := n.c.Node(name)
+	clustertest.Eventually(n.t, name+" listens", func() bool {
+		conn, err := net.Dial("tcp", node.Addr)
+		return err == nil && conn.Close() == nil
+	})
+	n.c.Stop(name)
+	n.c.Start(name)
 }
 
 func (n *nemesis) pause(names []string) {
