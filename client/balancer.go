@@ -109,20 +109,20 @@ func (b *balancer) policyOf(procedure string) policy {
 	}
 }
 
-// pick returns the eligible gateway with the fewest calls in flight, or -1. One
+// pick returns the eligible gateway that should answer soonest, or -1. One
 // that is being avoided is the last resort.
 func (b *balancer) pick(eligible func(i int) bool) int {
-	best, least := -1, int64(0)
+	best, least := -1, time.Duration(0)
 	first := rand.IntN(len(b.gateways))
 	for offset := range b.gateways {
 		i := (first + offset) % len(b.gateways)
 		if !eligible(i) {
 			continue
 		}
-		load := b.gateways[i].inFlight.Load()
+		load := b.gateways[i].cost()
 		if b.gateways[i].avoided.Load() {
 			b.gateways[i].probe()
-			load += 1 << 32
+			load += 1000 * time.Hour
 		}
 		if best < 0 || load < least {
 			best, least = i, load

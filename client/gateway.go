@@ -8,10 +8,14 @@ import (
 	"net/url"
 	"sync/atomic"
 	"time"
+
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 )
 
 const (
 	probeTimeout = 2 * time.Second
+	// slowest is the most that one search counts against its gateway.
+	slowest = 200 * time.Millisecond
 	// probeRest spaces the health checks of a gateway that is being avoided.
 	probeRest = 250 * time.Millisecond
 )
@@ -27,6 +31,8 @@ type gateway struct {
 	// avoided is set when it fails a call, until it serves one or a health check.
 	avoided atomic.Bool
 	probing atomic.Bool
+	// usual is a moving mean of the time that its searches take.
+	usual atomic.Int64
 }
 
 var start = time.Now()
@@ -41,11 +47,21 @@ func (g *gateway) silence(since time.Duration) time.Duration {
 	return now() - max(since, time.Duration(g.heard.Load()))
 }
 
+// cost is how long a call may expect to wait there. A gateway that has not been
+// heard from lately counts as quick, so that it gets another chance.
+func (g *gateway) cost() time.Duration {
+	usual := time.Duration(g.usual.Load())
+	if g.silence(0) > time.Second {
+		usual = 0
+	}
+	return time.Duration(g.inFlight.Load()+1) * max(usual, time.Millisecond)
+}
+
 // send makes one attempt. It reads the whole response, so that a gateway that
 // stalls halfway through is a failed attempt like any other.
 func (g *gateway) send(ctx context.Context, original *http.Request, body []byte) (*http.Response, error) {
 	defer g.inFlight.Add(-1)
-	req := original.WithContext(ctx)
+	began, req := now(), original.WithContext(ctx)
 	req.URL, req.Host = g.url.JoinPath(original.URL.Path), ""
 	req.ContentLength = int64(len(body))
 	req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
@@ -60,6 +76,9 @@ func (g *gateway) send(ctx context.Context, original *http.Request, body []byte)
 	}
 	resp.Body = io.NopCloser(bytes.NewReader(answer))
 	g.heard.Store(int64(now()))
+	if resp.StatusCode == http.StatusOK && original.URL.Path == picketv1connect.SearchServiceSearchProcedure {
+		g.usual.Add((int64(min(now()-began, slowest)) - g.usual.Load()) / 32)
+	}
 	return resp, nil
 }
 

@@ -16,7 +16,7 @@ import (
 
 const (
 	// linger lets a follower of some buckets get several changes in one reply.
-	linger = 10 * time.Millisecond
+	linger = 40 * time.Millisecond
 	// maxWait bounds a follow's wait for news.
 	maxWait = time.Minute
 	// readWait is how long a read waits for the revision that it needs.

@@ -604,7 +604,7 @@ type FollowRequest struct {
 	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Includes old values, times and authors.
 	Audit bool `protobuf:"varint,4,opt,name=audit,proto3" json:"audit,omitempty"`
-	// A reply that had to wait for buckets lingers for 10 ms more, so that it
+	// A reply that had to wait for buckets lingers for 40 ms more, so that it
 	// brings several changes, unless this is set.
 	Prompt        bool `protobuf:"varint,5,opt,name=prompt,proto3" json:"prompt,omitempty"`
 	unknownFields protoimpl.UnknownFields
