@@ -31,3 +31,6 @@
 - `TestAReplicaThatLacksContentIsPassedOver` got a `partial` answer in one run of three on overloaded cores. `choose` prefers
   whole replicas, but a slow call is hedged to the others too, and the first reply won. A reply that covers less than
   another replica does is now kept only in case no better one comes: `TestAShortReplyWaitsForAWholeOne`.
+- `TestDamagedContentIsRepaired` once found its own port taken when it restarted a node. It looked like a collision between
+  packages, but the node had just had that port: `Serve` returned when `Accept` woke, which is before the goroutine in `Close`
+  has closed the socket. `Serve` now waits for it: `TestThePortIsFreeWhenServeReturns`.

@@ -88,7 +88,14 @@ func Handler[Req any, P interface {
 
 // Serve accepts connections until Close, or until the listener is closed.
 func (s *Server) Serve(listener net.Listener) error {
-	defer context.AfterFunc(s.life, func() { _ = listener.Close() })()
+	// Accept wakes before the socket is gone, and the port must be free on return.
+	closed := make(chan struct{})
+	keepOpen := context.AfterFunc(s.life, func() { _ = listener.Close(); close(closed) })
+	defer func() {
+		if !keepOpen() {
+			<-closed
+		}
+	}()
 	for {
 		raw, err := listener.Accept()
 		switch {
