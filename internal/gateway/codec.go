@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/refusal"
 )
 
@@ -29,10 +31,22 @@ type codec struct {
 
 func withCodecs() connect.HandlerOption {
 	return connect.WithHandlerOptions(
-		connect.WithCodec(&codec{"proto", proto.MarshalOptions{}.MarshalAppend, proto.Unmarshal, binaryParts}),
+		connect.WithCodec(&codec{"proto", appendBinary, proto.Unmarshal, binaryParts}),
 		connect.WithCodec(&codec{"json", protojson.MarshalOptions{}.MarshalAppend, protojson.Unmarshal, jsonParts}),
 		connect.WithCodec(&codec{"json; charset=utf-8", protojson.MarshalOptions{}.MarshalAppend, protojson.Unmarshal, jsonParts}),
 	)
+}
+
+// appendBinary spares a search's results the reflection that each one's metadata would cost.
+func appendBinary(b []byte, m proto.Message) ([]byte, error) {
+	found, ok := m.(*picketv1.SearchResponse)
+	if !ok {
+		return proto.MarshalOptions{}.MarshalAppend(b, m)
+	}
+	size := found.SizeVT()
+	b = slices.Grow(b, size)[:len(b)+size]
+	_, err := found.MarshalToSizedBufferVT(b)
+	return b, err
 }
 
 func (c *codec) Name() string { return c.name }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxRounds bounds how often one search goes back to the index.
-	maxRounds = 6
+	maxRounds = 8
 	// indexPatience bounds wait_for_index.
 	indexPatience = 30 * time.Second
 	// aheadPatience is how long a search waits for the mirror to reach what a shard says it has seen.
