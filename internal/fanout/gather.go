@@ -17,8 +17,9 @@ const (
 	// and at least leastHedge longer. Before half have answered, it is after loneHedge.
 	leastHedge = 5 * time.Millisecond
 	loneHedge  = 10 * time.Millisecond
-	// freeHedge is when a call is hedged whatever the budget says.
-	freeHedge = 200 * time.Millisecond
+	// freeHedge is when a call is hedged whatever the budget says. It is well past the
+	// queue that an index node allows, or overload would have every call sent twice.
+	freeHedge = time.Second
 	// lastChance is how long a shard gets when all its replicas seem down.
 	lastChance = 50 * time.Millisecond
 )
