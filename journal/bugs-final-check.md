@@ -22,3 +22,7 @@ I looked for a counterexample to each of the three departures in [store.md](stor
   holder that restarts can't get it back, since the dead life can't echo its new challenge.
 - **Lowered floors.** A peer that helped to commit an entry has it in every later answer unless it loses its disk too,
   and then no copy need be left. The rejoin's floor is never lowered.
+- **A grant made before a put was missing from a search that waited for the put.** `TestAPI` failed in CI once index nodes were
+  fed every 40 ms instead of 10: the version's feed could now overtake the grant's. `wait_for_index` promised only the token's
+  own store, but nobody expects that order to fail. It now also waits up to half a second for the fence of both stores. The test
+  is unchanged, and is the regression test.

@@ -37,19 +37,21 @@ func pairOf(p *wire.Progress) token.Pair {
 	}
 }
 
-// Await returns once each owner that answers at all has a replica that has taken in the pair.
-// The other replicas get one step to do so too, so that the caller's next search finds the same.
-func (x *Index) Await(ctx context.Context, l *Layout, need token.Pair) error {
-	const step = 100 * time.Millisecond
-	req := &wire.ProgressRequest{Permissions: need[0].Revision, Versions: need[1].Revision, WaitMs: uint32(step.Milliseconds())}
-	for first := true; ; first = false {
+// Await returns once each owner that answers at all has a replica that has taken in need.
+// First, every fresh replica gets half a second to take in wish, which covers need. So the
+// caller finds its recent writes to the other store too, and its next search finds the same.
+func (x *Index) Await(ctx context.Context, l *Layout, need, wish token.Pair) error {
+	const step, wishSteps = 100 * time.Millisecond, 5
+	for n := 0; ; n++ {
+		goal := need
+		if n < wishSteps {
+			goal = wish
+		}
+		req := &wire.ProgressRequest{Permissions: goal[0].Revision, Versions: goal[1].Revision, WaitMs: uint32(step.Milliseconds())}
 		news := make(chan struct{}, 1)
 		behind := func(s *shard) bool {
-			reached, fresh := s.reached(need)
-			if first {
-				return (reached == 0 || reached < fresh) && l.owns(s)
-			}
-			return reached == 0 && s.answering() > 0 && l.owns(s)
+			reached, fresh := s.reached(goal)
+			return (reached == 0 || n < wishSteps && reached < fresh) && (n == 0 || s.answering() > 0) && l.owns(s)
 		}
 		for _, s := range l.shards {
 			if behind(s) {

@@ -96,12 +96,13 @@ func (s *search) prepare(ctx context.Context, req *picketv1.SearchRequest) (err 
 		return err
 	}
 	s.indexed = s.bound.Pair
-	if _, err := s.beginFence().bound(ctx, s.bound); err != nil { // a token of another history must not be waited for
+	latest, err := s.beginFence().bound(ctx, s.bound) // it refuses a token of another history, which would be waited for in vain
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, indexPatience)
 	defer cancel()
-	return s.index.Await(ctx, s.layout, s.indexed)
+	return s.index.Await(ctx, s.layout, s.indexed, latest.Pair)
 }
 
 // askEarly asks the index with the hints of whatever snapshot the mirror has.
