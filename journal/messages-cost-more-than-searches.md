@@ -64,5 +64,9 @@ before turning any knob.
 At 300 searches a second the cluster still burned 20 cores. Sixty index nodes were each asking two stores for news every
 10 ms. That is now 40 ms (92dfc14), which is what a new version waits to be searchable.
 
-**Not tried:** polling only a majority and hedging to the rest; a beat that grows with load; letting one index node relay
+**A beat that grows with load lost.** A throwaway build switched every 4 s between 3 ms and half of a search's recent time at
+the index (3 to 12 ms), with one gateway paused for most of the run. Fixed had a p50 of 12 to 15 ms in most seconds, and growing 17 to
+20. Their p99s overlapped, at 21 to 54 and 25 to 45, with one second near 86 each. The beat stays fixed.
+
+**Not tried:** polling only a majority and hedging to the rest; letting one index node relay
 to others, so that a gateway sends 5 packets instead of 20.
