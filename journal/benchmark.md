@@ -63,3 +63,6 @@ With `parent->barred` taken out of the schema's `doc`, 3 organisations gave 388 
 The first ramps ran at a load of 110 to 160. PostgreSQL then missed 80 ms even at 20 searches a second without churn,
 and Picket held 3,000 without churn and 1,000 with it. The docs give the second ramps, at a load of 30 to 85, beside a
 comparison at about equal CPU, which depends less on the neighbours. The aim of 20× is met narrowly by that one (22×).
+
+**Run again on a quieter machine**, at 1101f64, both sides did far better, and the busy figures had been unfair to PostgreSQL: it
+held 120 a second with churn, where it had held none. Picket held 8,000, against 2,000. `docs/peers.md` has only this run.
