@@ -12,8 +12,8 @@ build:
 
 # The tests of whole clusters come last, with the processors to themselves.
 test:
-	go test -timeout 60m $$(go list ./... | grep -v /e2e)
-	go test -timeout 60m -p 1 ./e2e/...
+	go test -count 1 -timeout 60m $$(go list ./... | grep -v /e2e)
+	go test -count 1 -timeout 60m -p 1 ./e2e/...
 
 demo: build
 	bin/picket demo
