@@ -101,7 +101,7 @@ func (r *Replica) goSilent() {
 	if len(live) < r.majority()-1 {
 		return
 	}
-	slices.SortStableFunc(live, func(a, b *peer) int { return cmp.Compare(b.heardAt, a.heardAt) })
+	slices.SortStableFunc(live, func(a, b *peer) int { return cmp.Compare(b.heardNth, a.heardNth) })
 	r.unsure = live[:r.majority()-1]
 	var holders []uint32
 	for _, p := range r.unsure {
