@@ -205,8 +205,6 @@ func (r *Replica) Receive(from int, m *wire.Envelope) {
 		return // from or to an earlier life
 	}
 	p.heardAt = r.ticks
-	r.heard++
-	p.heardNth = r.heard
 	switch {
 	case len(m.Raft) > 0:
 		r.onRaft(p, m.Raft)

@@ -25,8 +25,6 @@ const (
 type peer struct {
 	index   int
 	heardAt int
-	// heardNth orders the peers by their latest message, which ticks are too coarse for.
-	heardNth int
 
 	// life is the peer's life that this replica believes in. A new one must echo
 	// challenge, which then changes, so a delayed greeting can't bring back an old one.
@@ -48,7 +46,6 @@ type peer struct {
 }
 
 type startup struct {
-	heard    int // messages so far
 	starting bool
 	// rejoined is an entry that was proposed after this start and committed without us.
 	rejoined *wire.LogPlace
@@ -100,8 +97,6 @@ func (r *Replica) onGreeting(p *peer, m *wire.Envelope) {
 		r.believe(p, m.Life)
 	}
 	p.heardAt = r.ticks
-	r.heard++
-	p.heardNth = r.heard
 	if m.ToLife == r.life {
 		p.knowsUs = true
 		r.onAnswer(p, greeting)

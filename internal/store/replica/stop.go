@@ -101,7 +101,11 @@ func (r *Replica) goSilent() {
 	if len(live) < r.majority()-1 {
 		return
 	}
-	slices.SortStableFunc(live, func(a, b *peer) int { return cmp.Compare(b.heardNth, a.heardNth) })
+	slices.SortStableFunc(live, func(a, b *peer) int { return cmp.Compare(b.heardAt, a.heardAt) })
+	// A peer that has just stopped can tie with the leader, which is surely up.
+	if i := slices.IndexFunc(live, func(p *peer) bool { return raftID(p.index) == r.leader }); i > 0 && live[i].heardAt == live[0].heardAt {
+		live[0], live[i] = live[i], live[0]
+	}
 	r.unsure = live[:r.majority()-1]
 	var holders []uint32
 	for _, p := range r.unsure {
