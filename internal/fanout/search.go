@@ -63,7 +63,7 @@ func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRe
 	mean := float64(query.Limit) / float64(len(l.shards))
 	// The slack is more than chance would need, since one document's chunks are often near each other.
 	ask := min(int(query.Limit)+1, int(mean+3*math.Sqrt(mean)+5))
-	body := s.request(&wire.ShardSearchRequest{}, ask, int(mean+math.Sqrt(mean)+1), NoFloor)
+	body := s.request(&wire.ShardSearchRequest{Expected: float32(mean)}, ask, int(mean+math.Sqrt(mean)+1), NoFloor)
 	calls := make([]call, len(l.shards))
 	for i, shard := range l.shards {
 		s.sources[i] = source{shard: shard, ceiling: NoFloor}
@@ -81,7 +81,7 @@ func (s *Search) request(skip *wire.ShardSearchRequest, ask, passages int, floor
 	body, _ := (&wire.ShardSearchRequest{ // encoding fails only on a short buffer
 		Vector: q.Vector, Principals: q.Principals, Level: q.Level, Time: q.Time, Filter: q.Filter,
 		Limit: uint32(ask), Passages: uint32(passages), Floor: floor,
-		Skip: skip.Skip, SkipChunks: skip.SkipChunks, ClosedFolders: skip.ClosedFolders,
+		Skip: skip.Skip, SkipChunks: skip.SkipChunks, ClosedFolders: skip.ClosedFolders, Expected: skip.Expected,
 	}).MarshalVT()
 	return body
 }

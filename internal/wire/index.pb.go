@@ -45,6 +45,9 @@ type ShardSearchRequest struct {
 	Passages uint32 `protobuf:"varint,10,opt,name=passages,proto3" json:"passages,omitempty"`
 	// record.Hash of the ids of folders whose viewers no longer include the user.
 	ClosedFolders []uint64 `protobuf:"fixed64,11,rep,packed,name=closed_folders,json=closedFolders,proto3" json:"closed_folders,omitempty"`
+	// How many of this shard's candidates the caller expects to keep, on average,
+	// once it has every shard's. Zero means all of them.
+	Expected      float32 `protobuf:"fixed32,12,opt,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +157,13 @@ func (x *ShardSearchRequest) GetClosedFolders() []uint64 {
 		return x.ClosedFolders
 	}
 	return nil
+}
+
+func (x *ShardSearchRequest) GetExpected() float32 {
+	if x != nil {
+		return x.Expected
+	}
+	return 0
 }
 
 type ChunkRef struct {
@@ -906,7 +916,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xc9\x02\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xe5\x02\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -922,7 +932,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"skipChunks\x12\x1a\n" +
 	"\bpassages\x18\n" +
 	" \x01(\rR\bpassages\x12%\n" +
-	"\x0eclosed_folders\x18\v \x03(\x06R\rclosedFolders\"V\n" +
+	"\x0eclosed_folders\x18\v \x03(\x06R\rclosedFolders\x12\x1a\n" +
+	"\bexpected\x18\f \x01(\x02R\bexpected\"V\n" +
 	"\bChunkRef\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +

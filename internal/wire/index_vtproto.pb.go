@@ -50,6 +50,12 @@ func (m *ShardSearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Expected != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Expected))))
+		i--
+		dAtA[i] = 0x65
+	}
 	if len(m.ClosedFolders) > 0 {
 		for iNdEx := len(m.ClosedFolders) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -844,6 +850,9 @@ func (m *ShardSearchRequest) SizeVT() (n int) {
 	if len(m.ClosedFolders) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ClosedFolders)*8)) + len(m.ClosedFolders)*8
 	}
+	if m.Expected != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1510,6 +1519,17 @@ func (m *ShardSearchRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClosedFolders", wireType)
 			}
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Expected", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Expected = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
