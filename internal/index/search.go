@@ -3,7 +3,6 @@ package index
 import (
 	"context"
 	"math"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -25,10 +24,11 @@ const (
 	inlinePassage = 8 << 10
 	maxPassage    = math.MaxInt32
 
-	// Go looks at the network only from an idle thread, or every 10 ms. On two
-	// cores, one wide search beside a merge would hold up every other call for
-	// that long. With more threads than cores, the kernel lets short work in.
-	leastThreads = 6
+	// LeastThreads is what GOMAXPROCS should be at least. Go looks at the network
+	// only from an idle thread, or every 10 ms. On two cores, one wide search beside
+	// a merge would hold up every other call for that long. With more threads than
+	// cores, the kernel lets short work in.
+	LeastThreads = 6
 	// spareThreads are left by the pool, for the network and for merges.
 	spareThreads = 2
 )
@@ -57,19 +57,11 @@ func newPool(n *node, workers int) *pool {
 }
 
 func (n *node) serveSearches(ctx context.Context, tasks *sync.WaitGroup) {
-	p := newPool(n, max(leastThreads, threads())-spareThreads)
+	p := newPool(n, max(LeastThreads, runtime.GOMAXPROCS(0))-spareThreads)
 	for range p.workers {
 		tasks.Go(func() { p.work(ctx) })
 	}
 	n.Server.HandleInline(wire.MethodSearch, p.admit)
-}
-
-// threads raises GOMAXPROCS to leastThreads, unless the operator has set it, and returns it.
-func threads() int {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < leastThreads {
-		runtime.GOMAXPROCS(leastThreads)
-	}
-	return runtime.GOMAXPROCS(0)
 }
 
 func (p *pool) admit(_ context.Context, body []byte, reply transport.Reply) {

@@ -67,7 +67,7 @@ func Run(ctx context.Context, dir, name string, wall clock.Clock, log *slog.Logg
 	if err := os.MkdirAll(self.DataDir, 0o700); err != nil {
 		return err
 	}
-	shareProcessors(config, self)
+	chooseThreads(config, self)
 	go paceCollector(ctx)
 	p.log.Info("starting", "role", self.Role, "address", self.Addr)
 	return p.run(ctx)

@@ -5,21 +5,32 @@ import (
 	"runtime"
 
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/index"
 )
 
-// shareProcessors keeps nodes that share a host from each running a thread for
-// every core. Idle threads spin and wake each other, which costs more than a search.
-func shareProcessors(config *cluster.Config, self cluster.Node) {
-	const least = 4
-	if cores := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" && cores > least {
-		alike := 0
-		for _, n := range config.OnHost(self.Host()) {
-			if n.Role == self.Role {
-				alike++
-			}
+// leastShare is the fewest threads that sharing a host leaves a node.
+const leastShare = 4
+
+// chooseThreads sets GOMAXPROCS, unless the operator has.
+func chooseThreads(config *cluster.Config, self cluster.Node) {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	alike := 0
+	for _, n := range config.OnHost(self.Host()) {
+		if n.Role == self.Role {
+			alike++
 		}
-		if alike > 1 {
-			runtime.GOMAXPROCS(max(least, cores/2/alike))
-		}
+	}
+	cores := runtime.GOMAXPROCS(0)
+	threads := cores
+	if alike > 1 { // idle threads spin and wake each other, which costs more than a search
+		threads = min(cores, max(leastShare, cores/2/alike))
+	}
+	if self.Role == cluster.Index {
+		threads = max(threads, index.LeastThreads)
+	}
+	if threads != cores { // setting it stops Go from following the cgroup's limit
+		runtime.GOMAXPROCS(threads)
 	}
 }
