@@ -73,18 +73,14 @@ func (b *hedgeBudget) spend() bool {
 type gathering struct {
 	*Index
 	began   time.Time
-	answers chan answer // has room for every reply, so that no reader blocks
+	answers *inbox
 	open    int
 }
 
 // gather returns when every call is accepted or has no replica left to wait for.
 // With a pacer, the first calls wait for its beat.
 func (x *Index) gather(ctx context.Context, pacer *transport.Pacer, calls []call) {
-	room := 0
-	for i := range calls {
-		room += len(calls[i].shard.replicas)
-	}
-	g := gathering{Index: x, began: time.Now(), answers: make(chan answer, room), open: len(calls)}
+	g := gathering{Index: x, began: time.Now(), answers: newInbox(len(calls)), open: len(calls)}
 	x.budget.earn(len(calls))
 	for i := range calls {
 		c := &calls[i]
@@ -101,25 +97,30 @@ func (x *Index) gather(ctx context.Context, pacer *transport.Pacer, calls []call
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	for halfway := false; g.open > 0; {
+		wanted, due := g.open, false
+		if !halfway {
+			wanted -= len(calls) / 2
+		}
 		select {
-		case a := <-g.answers:
-			g.take(a)
-			if !halfway && 2*g.open <= len(calls) {
-				halfway = true
-				wait := max(time.Since(g.began), leastHedge)
-				patience = time.Since(g.began) + wait
-				timer.Reset(wait)
-			}
+		case <-g.answers.await(wanted):
 		case <-timer.C:
-			for len(g.answers) > 0 { // this gateway was the slow one
-				g.take(<-g.answers)
-			}
+			due = true
+		case <-ctx.Done():
+			return
+		}
+		for _, a := range g.answers.take() {
+			g.take(a)
+		}
+		if !halfway && g.open <= len(calls)/2 {
+			halfway = true
+			wait := max(time.Since(g.began), leastHedge)
+			patience = time.Since(g.began) + wait
+			timer.Reset(wait)
+		} else if due {
 			for i := range calls {
 				g.press(&calls[i], patience)
 			}
 			timer.Reset(min(patience, loneHedge))
-		case <-ctx.Done():
-			return
 		}
 	}
 }
@@ -149,7 +150,7 @@ func (g *gathering) ask(c *call, i int, pacer *transport.Pacer, now time.Duratio
 	r.inFlight.Add(1)
 	r.send(peer, pacer, c.method, c.body, callTimeout, func(resp []byte, err error) {
 		r.inFlight.Add(-1)
-		answers <- answer{c, i, resp, err}
+		answers.put(answer{c, i, resp, err})
 	})
 }
 
