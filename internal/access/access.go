@@ -13,21 +13,21 @@ type Principal uint32
 // A User is who asks.
 type User struct {
 	// Principals holds the user and every group above them.
-	Principals map[Principal]struct{}
+	Principals Set
 	Level      uint8
 	Suspended  bool
 }
 
 // Principals returns the user and every group reachable upward, through any
 // depth and any cycle. appendGroups appends a member's direct groups.
-func Principals(user Principal, appendGroups func([]Principal, Principal) []Principal) map[Principal]struct{} {
-	found := make(map[Principal]struct{}, 100)
-	for todo := append(make([]Principal, 0, 64), user); len(todo) > 0; {
-		p := todo[len(todo)-1]
-		todo = todo[:len(todo)-1]
-		if _, ok := found[p]; !ok {
-			found[p] = struct{}{}
-			todo = appendGroups(todo, p)
+func Principals(user Principal, appendGroups func([]Principal, Principal) []Principal) Set {
+	var found Set
+	found.add(user)
+	groups := make([]Principal, 0, 32)
+	for i := 0; i < len(found.Members); i++ {
+		groups = appendGroups(groups[:0], found.Members[i])
+		for _, group := range groups {
+			found.add(group)
 		}
 	}
 	return found
@@ -78,8 +78,5 @@ func (v *Version) Holds(chunk Chunk, time int64) bool {
 }
 
 func (u *User) among(principals []Principal) bool {
-	return slices.ContainsFunc(principals, func(p Principal) bool {
-		_, ok := u.Principals[p]
-		return ok
-	})
+	return slices.ContainsFunc(principals, u.Principals.has)
 }

@@ -152,6 +152,17 @@ func (b Blob) AppendPassage(dst []byte, i int) []byte {
 	return append(append(appendString(dst, b.label()), text...), seal...)
 }
 
+// CutLabel overwrites a passage to make its label empty, and returns what is left. Sealer.OpenText takes that.
+func CutLabel(passage []byte) []byte {
+	_, rest, ok := cutString(passage)
+	if !ok {
+		return passage
+	}
+	passage = passage[len(passage)-len(rest)-1:]
+	passage[0] = 0
+	return passage
+}
+
 // Document decodes the blob without checking its seals.
 func (b Blob) Document() *picketv1.Document {
 	label, _ := parseLabel(b.label())

@@ -52,12 +52,17 @@ func (l label) metadata() map[string]string {
 	if l.count == 0 {
 		return nil
 	}
-	metadata := make(map[string]string, l.count)
-	for rest := l.pairs; len(rest) > 0; {
-		var key, value []byte
-		key, rest, _ = cutString(rest)
-		value, rest, _ = cutString(rest)
-		metadata[string(key)] = string(value)
+	metadata, pairs := make(map[string]string, l.count), string(l.pairs) // one copy for all the strings
+	rest := l.pairs
+	next := func() string {
+		var s []byte
+		s, rest, _ = cutString(rest)
+		end := len(pairs) - len(rest)
+		return pairs[end-len(s) : end]
+	}
+	for range l.count {
+		key := next()
+		metadata[key] = next()
 	}
 	return metadata
 }

@@ -129,16 +129,32 @@ func (s *Sealer) Verify(key Key, b Blob) error {
 func (s *Sealer) OpenPassage(key Key, chunk uint32, passage []byte) (Passage, error) {
 	encoded, rest, _ := cutString(passage)
 	label, ok := parseLabel(encoded)
-	if !ok || len(rest) < sealSize || chunk >= vectorsPosition {
-		return Passage{}, ErrBadSeal
-	}
-	text, seal := rest[:len(rest)-sealSize], rest[len(rest)-sealSize:]
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
-	if !hmac.Equal(m.seal(key, labelPosition, label.sealed), label.seal) || !hmac.Equal(m.seal(key, chunk, text), seal) {
+	if !ok || !hmac.Equal(m.seal(key, labelPosition, label.sealed), label.seal) {
 		return Passage{}, ErrBadSeal
 	}
-	return Passage{Title: string(label.title), Metadata: label.metadata(), Text: string(text)}, nil
+	text, err := m.openText(key, chunk, rest)
+	if err != nil {
+		return Passage{}, err
+	}
+	return Passage{Title: string(label.title), Metadata: label.metadata(), Text: text}, nil
+}
+
+// OpenText is OpenPassage for a caller that has the content's title and metadata already. It ignores the label.
+func (s *Sealer) OpenText(key Key, chunk uint32, passage []byte) (string, error) {
+	_, rest, _ := cutString(passage)
+	m := s.macs.Get().(*mac)
+	defer s.macs.Put(m)
+	return m.openText(key, chunk, rest)
+}
+
+func (m *mac) openText(key Key, chunk uint32, sealed []byte) (string, error) {
+	size := len(sealed) - sealSize
+	if size < 0 || chunk >= vectorsPosition || !hmac.Equal(m.seal(key, chunk, sealed[:size]), sealed[size:]) {
+		return "", ErrBadSeal
+	}
+	return string(sealed[:size]), nil
 }
 
 // A mac is an HMAC with scratch space. A seal that it returns lasts until its next use.

@@ -12,11 +12,11 @@ import (
 
 var errMissing = errors.New("the replica lacks some of the content")
 
-// Open sets Opened on each candidate whose passage can be had with its seal
-// intact, and returns the others. It stops if afford, asked after each round, fails.
+// Open opens each candidate whose passage can be had with its seal intact, and
+// returns the others. It stops if afford, asked after each round, fails.
 func (s *Search) Open(ctx context.Context, candidates []*Candidate, afford func() error) (missing []*Candidate, err error) {
 	for _, c := range candidates {
-		if !s.open(c, c.Passage) {
+		if !s.open(c, c.passage) {
 			missing = append(missing, c)
 		}
 	}
@@ -25,26 +25,44 @@ func (s *Search) Open(ctx context.Context, candidates []*Candidate, afford func(
 			return nil, err
 		}
 		before = len(missing)
-		var calls []call
-		for i := range s.sources {
-			wanted := slices.DeleteFunc(slices.Clone(missing), func(c *Candidate) bool { return c.source != &s.sources[i] })
-			if len(wanted) > 0 {
-				calls = append(calls, s.fetchPassages(wanted))
-			}
-		}
-		s.index.gather(ctx, nil, calls)
-		missing = slices.DeleteFunc(missing, func(c *Candidate) bool { return c.Opened != nil })
+		s.index.FetchRounds.Add(1)
+		s.again(ctx, s.appendFetches(nil, missing))
+		missing = slices.DeleteFunc(missing, func(c *Candidate) bool { return c.Opened })
 	}
 	return missing, afford()
 }
 
+// open verifies a document's label only with the first of its passages.
 func (s *Search) open(c *Candidate, sealed []byte) bool {
-	if c.Opened == nil && len(sealed) > 0 {
-		if passage, err := s.index.sealer.OpenPassage(c.Key(), c.Chunk, sealed); err == nil {
-			c.Opened, c.Size = &passage, len(sealed)
+	if c.Opened || len(sealed) == 0 {
+		return c.Opened
+	}
+	var err error
+	if c.labelled {
+		c.Text, err = s.index.sealer.OpenText(c.Key, c.Chunk, sealed)
+	} else {
+		var p content.Passage
+		p, err = s.index.sealer.OpenPassage(c.Key, c.Chunk, sealed)
+		c.Text, c.Title, c.Metadata, c.labelSize, c.labelled = p.Text, p.Title, p.Metadata, len(sealed)-len(p.Text), err == nil
+	}
+	c.Opened = err == nil
+	return c.Opened
+}
+
+// appendFetches appends a call to each shard that proposed any of the candidates.
+func (s *Search) appendFetches(calls []call, candidates []*Candidate) []call {
+	for i := range s.sources {
+		var wanted []*Candidate
+		for _, c := range candidates {
+			if c.source == &s.sources[i] {
+				wanted = append(wanted, c)
+			}
+		}
+		if len(wanted) > 0 {
+			calls = append(calls, s.fetchPassages(wanted))
 		}
 	}
-	return c.Opened != nil
+	return calls
 }
 
 func (s *Search) fetchPassages(wanted []*Candidate) call {

@@ -26,12 +26,16 @@ const (
 type Index struct {
 	// Hedges counts the calls that were sent again because the first was slow.
 	Hedges atomic.Uint64
+	// FetchRounds counts the rounds that searches made only for text.
+	FetchRounds atomic.Uint64
 
 	cluster *cluster.Live
 	dial    func(name string) *transport.Peer
 	sealer  *content.Sealer
 	budget  hedgeBudget
 	pacer   *transport.Pacer
+	// searching counts the searches in their first round.
+	searching atomic.Int32
 
 	mu     sync.Mutex
 	shards map[int]*shard

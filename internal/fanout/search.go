@@ -1,14 +1,11 @@
 package fanout
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"math"
 	"slices"
 
-	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/token"
 	"larkmoor.example/picket/internal/wire"
@@ -19,21 +16,6 @@ const NoFloor = -2
 
 // maxAsk bounds the candidates asked of one shard.
 const maxAsk = 4000
-
-// A Candidate is a chunk that a shard proposes. It proves nothing until it is rechecked.
-type Candidate struct {
-	*wire.Candidate
-	// Opened is set once the text is fetched and its seal checked.
-	Opened *content.Passage
-	// Size is about how many bytes Opened holds.
-	Size int
-
-	source  *source
-	dropped bool
-}
-
-// Key names the candidate's content.
-func (c *Candidate) Key() content.Key { return content.Key{Doc: c.Document, ID: c.Content} }
 
 // A source is what one shard has said to one search.
 type source struct {
@@ -69,7 +51,9 @@ func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRe
 		s.sources[i] = source{shard: shard, ceiling: NoFloor}
 		calls[i] = s.call(&s.sources[i], body, ask, NoFloor)
 	}
+	x.searching.Add(1)
 	x.gather(ctx, x.pacer, calls)
+	x.searching.Add(-1)
 	for i := range calls {
 		s.sources[i].err = calls[i].err
 	}
@@ -80,7 +64,7 @@ func (s *Search) request(skip *wire.ShardSearchRequest, ask, passages int, floor
 	q := s.query
 	body, _ := (&wire.ShardSearchRequest{ // encoding fails only on a short buffer
 		Vector: q.Vector, Principals: q.Principals, Level: q.Level, Time: q.Time, Filter: q.Filter,
-		Limit: uint32(ask), Passages: uint32(passages), Floor: floor,
+		Limit: uint32(ask), Passages: uint32(passages), Floor: floor, Brief: true,
 		Skip: skip.Skip, SkipChunks: skip.SkipChunks, ClosedFolders: skip.ClosedFolders, Expected: skip.Expected,
 	}).MarshalVT()
 	return body
@@ -90,85 +74,27 @@ var errBehind = errors.New("the replica is behind")
 
 func (s *Search) call(from *source, body []byte, ask int, floor float32) call {
 	return call{shard: from.shard, method: wire.MethodSearch, body: body, need: s.need, accept: func(resp []byte) error {
-		var reply wire.ShardSearchResponse
-		if err := reply.UnmarshalVT(resp); err != nil {
+		candidates, progress, err := parseReply(resp, from)
+		if err != nil {
 			return err
 		}
-		if reply.Progress == nil || !pairOf(reply.Progress).Covers(s.need) {
+		if progress == nil || !pairOf(progress).Covers(s.need) {
 			return errBehind
 		}
-		from.progress, from.asked, from.ceiling = reply.Progress, ask, floor
-		from.candidates = make([]Candidate, len(reply.Candidates))
-		for i, c := range reply.Candidates {
-			from.candidates[i] = Candidate{Candidate: c, source: from}
+		from.candidates, from.progress, from.asked, from.ceiling = candidates, progress, ask, floor
+		if n := len(candidates); n >= ask {
+			from.ceiling = candidates[n-1].Score
 		}
-		if n := len(reply.Candidates); n >= ask {
-			from.ceiling = reply.Candidates[n-1].Score
-		}
-		if int32(countCovered(reply.Progress.Covers)) < from.shard.mostCovered() {
+		if int32(countCovered(progress.Covers)) < from.shard.mostCovered() {
 			return errShort
 		}
 		return nil
 	}}
 }
 
-// Candidates yields all that have not been dropped, best first, and no chunk twice.
-func (s *Search) Candidates() iter.Seq[*Candidate] {
-	all := make([]*Candidate, 0, 8*len(s.sources))
-	for i := range s.sources {
-		for j := range s.sources[i].candidates {
-			if c := &s.sources[i].candidates[j]; !c.dropped {
-				all = append(all, c)
-			}
-		}
-	}
-	slices.SortStableFunc(all, func(a, b *Candidate) int { return cmp.Compare(b.Score, a.Score) })
-	type chunk struct {
-		content.Key
-		position uint32
-	}
-	return func(yield func(*Candidate) bool) {
-		seen := make(map[chunk]bool, s.query.Limit) // two shards hold a partition while it moves
-		for _, c := range all {
-			if id := (chunk{c.Key(), c.Chunk}); !seen[id] {
-				if seen[id] = true; !yield(c) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// DropChunk sets a candidate aside, and has its shard skip the chunk from now on.
-func (c *Candidate) DropChunk() {
-	c.dropped = true
-	c.source.skip.SkipChunks = append(c.source.skip.SkipChunks, c.ref())
-}
-
-// DropDocument is DropChunk for every chunk of the candidate's content.
-func (c *Candidate) DropDocument() {
-	c.dropped = true
-	c.source.skip.Skip = appendNew(c.source.skip.Skip, c.Content)
-}
-
-// CloseFolder tells the candidate's shard that a folder no longer admits the user.
-func (c *Candidate) CloseFolder(hash uint64) {
-	c.source.skip.ClosedFolders = appendNew(c.source.skip.ClosedFolders, hash)
-}
-
-func appendNew(set []uint64, n uint64) []uint64 {
-	if slices.Contains(set, n) {
-		return set
-	}
-	return append(set, n)
-}
-
-func (c *Candidate) ref() *wire.ChunkRef {
-	return &wire.ChunkRef{Document: c.Document, Content: c.Content, Chunk: c.Chunk}
-}
-
 // TopUp goes back to the shards that may hold a chunk above the floor, and reports whether there were any.
-func (s *Search) TopUp(ctx context.Context, floor float32) bool {
+// The same round fetches the text that the other shards' winners lack, which saves a third.
+func (s *Search) TopUp(ctx context.Context, floor float32, winners []*Candidate) bool {
 	var calls []call
 	var asked []*source
 	for i := range s.sources {
@@ -185,11 +111,24 @@ func (s *Search) TopUp(ctx context.Context, floor float32) bool {
 	if len(calls) == 0 {
 		return false
 	}
-	s.index.gather(ctx, nil, calls)
+	unsent := slices.DeleteFunc(slices.Clone(winners), func(c *Candidate) bool {
+		return c.Opened || len(c.passage) > 0 || slices.Contains(asked, c.source)
+	})
+	calls = s.appendFetches(calls, unsent)
+	s.again(ctx, calls)
 	for i, from := range asked {
 		from.err = calls[i].err
 	}
 	return true
+}
+
+// again makes a further round. It waits for a beat only if there are searches to share one with.
+func (s *Search) again(ctx context.Context, calls []call) {
+	if s.index.searching.Load() > 0 {
+		s.index.gather(ctx, s.index.pacer, calls)
+	} else {
+		s.index.gather(ctx, nil, calls)
+	}
 }
 
 // Complete reports whether every partition was searched, and no shard may hold more above the floor.

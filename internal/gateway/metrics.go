@@ -32,6 +32,8 @@ func newMetrics(g *gateway) *metrics {
 	}
 	with.NewCounterFunc(opts("hedges_total", "Calls sent to a second replica because the first was slow."),
 		func() float64 { return float64(g.index.Hedges.Load()) })
+	with.NewCounterFunc(opts("fetch_rounds_total", "Further rounds to the index, only for text."),
+		func() float64 { return float64(g.index.FetchRounds.Load()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("clock_uncertainty_seconds", "The width of the latest clock interval.")),
 		func() float64 { return float64(g.health.Load().UncertaintyMicros) / 1e6 })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("ready", "1 if a search would be served.")),

@@ -124,22 +124,24 @@ func (s *search) ask(ctx context.Context, time int64) {
 
 // recheck is the only way to a result: it takes the best candidates that one snapshot allows.
 func (s *search) recheck(ctx context.Context) (*verdict, error) {
-	v := &verdict{floor: fanout.NoFloor}
-	candidates := s.found.Candidates()
+	v := &verdict{floor: fanout.NoFloor, winners: make([]*fanout.Candidate, 0, s.limit), versions: make([]uint64, 0, s.limit)}
+	ranking := s.found.Rank()
+	next := ranking.Take(s.limit)
 	return v, s.atSnapshot(ctx, s.bound, s.user, func(snap *mirror.Snapshot) {
 		v.snapshot, v.hints = snap.Token, snap.Hints()
-		for c := range candidates {
-			version, ok := snap.Recheck(c.Document, access.Chunk{Content: c.Content, Position: c.Chunk})
-			if !ok {
-				v.dropped = true
-				s.drop(snap, c)
-				continue
+		for ; len(next) > 0; next = ranking.Take(s.limit - len(v.winners)) {
+			snap.Warm(len(next), func(i int) string { return next[i].Doc })
+			for _, c := range next {
+				if version, ok := snap.Recheck(c.Doc, access.Chunk{Content: c.ID, Position: c.Chunk}); ok {
+					v.winners, v.versions = append(v.winners, c), append(v.versions, version.Number)
+				} else {
+					v.dropped = true
+					s.drop(snap, c)
+				}
 			}
-			v.winners, v.versions = append(v.winners, c), append(v.versions, version.Number)
-			if len(v.winners) == s.limit {
-				v.floor = c.Score
-				return
-			}
+		}
+		if len(v.winners) == s.limit {
+			v.floor = v.winners[s.limit-1].Score
 		}
 	})
 }
@@ -150,12 +152,12 @@ func (s *search) drop(snap *mirror.Snapshot, c *fanout.Candidate) {
 		return // its shard may be ahead of this snapshot, not behind
 	}
 	s.metrics.dropped.Inc()
-	if latest, _, ok := snap.Document(c.Document); ok && latest.Content == c.Content {
+	if latest, _, ok := snap.Document(c.Doc); ok && latest.Content == c.ID {
 		c.DropChunk()
 		return
 	}
 	c.DropDocument()
-	if folder, closed := snap.ClosedFolder(c.Document); closed {
+	if folder, closed := snap.ClosedFolder(c.Doc); closed {
 		c.CloseFolder(folder)
 	}
 }
@@ -170,7 +172,7 @@ func (s *search) improve(ctx context.Context, v *verdict, mayAsk bool) (again bo
 		return true, nil
 	case !s.refenced && (v.dropped || len(v.winners) < s.limit):
 		return true, s.refence(ctx)
-	case mayAsk && s.found.TopUp(ctx, v.floor):
+	case mayAsk && s.found.TopUp(ctx, v.floor, v.winners):
 		s.metrics.topUps.Inc()
 		return true, nil
 	}
@@ -182,8 +184,8 @@ func (s *search) improve(ctx context.Context, v *verdict, mayAsk bool) (again bo
 		return true, s.refence(ctx)
 	}
 	for _, c := range v.winners {
-		if c.Opened == nil || !s.matches(c.Opened.Metadata) {
-			s.lostText = s.lostText || c.Opened == nil
+		if !c.Opened || !s.matches(c.Metadata) {
+			s.lostText = s.lostText || !c.Opened
 			c.DropDocument()
 			again = true
 		}
@@ -195,7 +197,7 @@ func (s *search) improve(ctx context.Context, v *verdict, mayAsk bool) (again bo
 func (s *search) afford(ctx context.Context, winners []*fanout.Candidate) error {
 	size := 0
 	for _, c := range winners {
-		size += c.Size
+		size += c.Size()
 	}
 	if size > maxAnswer {
 		return refusal.Invalid("the results hold more than the %d MiB that a response may have: ask with a lower limit", maxAnswer>>20)
@@ -240,11 +242,12 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 		}
 		s.metrics.partial.Inc()
 	}
+	results := make([]picketv1.Result, len(v.winners))
 	for i, c := range v.winners {
-		resp.Results[i] = &picketv1.Result{
-			DocumentId: c.Document, Version: v.versions[i], Chunk: c.Chunk, Score: min(1, max(-1, c.Score)),
-			Text: c.Opened.Text, Title: c.Opened.Title, Metadata: c.Opened.Metadata, Snapshot: resp.Snapshot,
-		}
+		r := &results[i]
+		r.DocumentId, r.Version, r.Chunk, r.Score = c.Doc, v.versions[i], c.Chunk, min(1, max(-1, c.Score))
+		r.Text, r.Title, r.Metadata, r.Snapshot = c.Text, c.Title, c.Metadata, resp.Snapshot
+		resp.Results[i] = r
 	}
 	return resp, nil
 }

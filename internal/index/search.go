@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/index/shard"
 	"larkmoor.example/picket/internal/refusal"
@@ -111,7 +112,7 @@ func (w *worker) search(body []byte) ([]byte, error) {
 	if progress == nil {
 		return nil, refusal.Unavailable(refusal.CatchingUp, "%s is catching up", w.Node.Name)
 	}
-	resp := wire.ShardSearchResponse{Candidates: w.describe(hits, int(req.Passages)), Progress: progress}
+	resp := wire.ShardSearchResponse{Candidates: w.describe(hits, &req), Progress: progress}
 	size := resp.SizeVT()
 	if cap(w.reply) < size {
 		w.reply = make([]byte, 2*size)
@@ -133,20 +134,26 @@ func (w *worker) find(req *wire.ShardSearchRequest) ([]shard.Hit, *wire.Progress
 	return nil, nil
 }
 
-func (w *worker) describe(hits []shard.Hit, passages int) []*wire.Candidate {
+func (w *worker) describe(hits []shard.Hit, req *wire.ShardSearchRequest) []*wire.Candidate {
 	if len(w.candidates) < len(hits) {
 		w.candidates = make([]wire.Candidate, len(hits))
 	}
 	w.pointers, w.passages = w.pointers[:0], w.passages[:0]
 	for i, hit := range hits {
 		start := len(w.passages)
+		first := slices.IndexFunc(hits, func(h shard.Hit) bool { return h.Key.ID == hit.Key.ID && h.Key.Doc == hit.Key.Doc })
 		// Another chunk of a document that was just read is cheap, and is likely to win with it.
-		wanted := i < passages || slices.ContainsFunc(hits[:passages], func(best shard.Hit) bool { return best.Key.ID == hit.Key.ID })
-		if wanted && start < replyLimit {
+		if first < int(req.Passages) && start < replyLimit {
 			w.passages = w.appendPassage(w.passages, hit.Key, hit.Chunk, inlinePassage)
 		}
 		c := &w.candidates[i]
-		c.Document, c.Content, c.Chunk, c.Score, c.Passage = hit.Key.Doc, hit.Key.ID, hit.Chunk, hit.Score, w.passages[start:]
+		c.Document, c.Content, c.Like, c.Chunk, c.Score, c.Passage = hit.Key.Doc, hit.Key.ID, 0, hit.Chunk, hit.Score, w.passages[start:]
+		if req.Brief && first < i {
+			c.Document, c.Content, c.Like = "", 0, uint32(first+1)
+			if len(w.candidates[first].Passage) > 0 {
+				c.Passage = content.CutLabel(c.Passage)
+			}
+		}
 		w.pointers = append(w.pointers, c)
 	}
 	return w.pointers

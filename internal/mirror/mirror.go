@@ -203,8 +203,8 @@ func (m *Mirror) Read(atLeast token.Token, user string, read func(*Snapshot)) er
 func (m *Mirror) HasVersion(doc string) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	p := &m.state.documents[record.Partition(doc)]
-	return p.rows[p.find([]byte(doc))].number > 0
+	p, i := m.state.document(doc)
+	return p.rows[i].number > 0
 }
 
 // Progress returns how far the mirror has got.

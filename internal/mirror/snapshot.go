@@ -16,6 +16,8 @@ type Snapshot struct {
 	state *state
 	user  access.User
 	chain access.Chain // scratch
+	// warmth keeps the compiler from dropping the loads of Warm.
+	warmth uint32
 }
 
 // A Version is what a reader may know of a document that passed the recheck.
@@ -65,8 +67,7 @@ func (s *Snapshot) Document(doc string) (latest Version, visible []bool, ok bool
 
 // load returns a document's latest version, and leaves its chain in s.chain.
 func (s *Snapshot) load(doc string) Version {
-	p := &s.state.documents[record.Partition(doc)]
-	i := p.find([]byte(doc))
+	p, i := s.state.document(doc)
 	d := &p.rows[i]
 	s.loadChain(&p.lists, &d.rule)
 	return Version{Shard: int(d.shard), Version: access.Version{
@@ -100,8 +101,8 @@ type Hints struct {
 func (s *Snapshot) Hints() Hints {
 	h := Hints{Level: s.user.Level}
 	if !s.user.Suspended {
-		h.Principals = make([]uint64, 0, len(s.user.Principals))
-		for p := range s.user.Principals {
+		h.Principals = make([]uint64, 0, len(s.user.Principals.Members))
+		for _, p := range s.user.Principals.Members {
 			if row := &s.state.principals.rows[p]; row.mentions > 0 {
 				h.Principals = append(h.Principals, row.hash)
 			}
@@ -122,8 +123,8 @@ func (h Hints) Fingerprint() uint64 {
 // ClosedFolder returns record.Hash of the document's folder, if that folder
 // doesn't admit the user. It lets a stale shard skip the folder's other documents.
 func (s *Snapshot) ClosedFolder(doc string) (hash uint64, closed bool) {
-	p, folders := &s.state.documents[record.Partition(doc)], &s.state.folders
-	parent := p.rows[p.find([]byte(doc))].parent
+	p, i := s.state.document(doc)
+	parent, folders := p.rows[i].parent, &s.state.folders
 	if parent == 0 {
 		return 0, false
 	}

@@ -57,6 +57,16 @@ func newState() *state {
 	return s
 }
 
+// document returns where a document's row is. An unknown one has the zero row.
+func (s *state) document(doc string) (p *partition, row uint32) {
+	hash := record.Hash(doc)
+	p = s.partition(hash)
+	return p, *p.slotOf([]byte(doc), hash)
+}
+
+// partition is record.Partition, for a name that has been hashed.
+func (s *state) partition(hash uint64) *partition { return &s.documents[hash%record.Partitions] }
+
 func (s *state) apply(store token.Store, ops []*wire.Op) error {
 	for _, op := range ops {
 		if len(op.Key) < 2 {

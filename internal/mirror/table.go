@@ -1,8 +1,6 @@
 package mirror
 
 import (
-	"math/bits"
-
 	"larkmoor.example/picket/internal/access"
 	"larkmoor.example/picket/internal/record"
 )
@@ -23,14 +21,20 @@ func newTable[Row any]() table[Row] {
 
 func (t *table[Row]) name(i uint32) []byte { return t.names[t.ends[i-1]:t.ends[i]] }
 
-// slot returns where the name's number is or would be. Partitions use up a hash's low bits.
-func (t *table[Row]) slot(name []byte) *uint32 {
-	mask := uint64(len(t.slots) - 1)
-	for at := bits.RotateLeft64(record.HashBytes(name), 32); ; at++ {
-		if slot := &t.slots[at&mask]; *slot == 0 || string(t.name(*slot)) == string(name) {
+// slot returns where the name's number is or would be.
+func (t *table[Row]) slot(name []byte) *uint32 { return t.slotOf(name, record.HashBytes(name)) }
+
+func (t *table[Row]) slotOf(name []byte, hash uint64) *uint32 {
+	for step := uint64(0); ; step++ {
+		if slot := t.probe(hash, step); *slot == 0 || string(t.name(*slot)) == string(name) {
 			return slot
 		}
 	}
+}
+
+// probe returns a hash's slots in turn. Partitions use up its low bits.
+func (t *table[Row]) probe(hash, step uint64) *uint32 {
+	return &t.slots[(hash>>32+step)&uint64(len(t.slots)-1)]
 }
 
 // find returns 0 for an unknown name.

@@ -226,6 +226,7 @@ func TestTheRecheckMatchesANaiveTwin(t *testing.T) {
 			}
 			user, time := fmt.Sprint(r.IntN(names+1)), r.Int64N(4)
 			require.NoError(t, m.Read(token.Token{Time: time}, user, func(snap *Snapshot) {
+				snap.Warm(names+1, func(n int) string { return fmt.Sprint(n) })
 				for n := range names + 1 {
 					doc, chunk := fmt.Sprint(n), access.Chunk{Content: r.Uint64N(2), Position: r.Uint32N(chunks + 1)}
 					want := w.visible("user:"+user, doc, chunk, time)

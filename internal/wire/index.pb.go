@@ -47,7 +47,9 @@ type ShardSearchRequest struct {
 	ClosedFolders []uint64 `protobuf:"fixed64,11,rep,packed,name=closed_folders,json=closedFolders,proto3" json:"closed_folders,omitempty"`
 	// How many of this shard's candidates the caller expects to keep, on average,
 	// once it has every shard's. Zero means all of them.
-	Expected      float32 `protobuf:"fixed32,12,opt,name=expected,proto3" json:"expected,omitempty"`
+	Expected float32 `protobuf:"fixed32,12,opt,name=expected,proto3" json:"expected,omitempty"`
+	// The caller understands Candidate.like.
+	Brief         bool `protobuf:"varint,13,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +168,13 @@ func (x *ShardSearchRequest) GetExpected() float32 {
 	return 0
 }
 
+func (x *ShardSearchRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
+}
+
 type ChunkRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Document      string                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
@@ -227,12 +236,15 @@ func (x *ChunkRef) GetChunk() uint32 {
 }
 
 type Candidate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Document      string                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
-	Content       uint64                 `protobuf:"fixed64,2,opt,name=content,proto3" json:"content,omitempty"`
-	Chunk         uint32                 `protobuf:"varint,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	Score         float32                `protobuf:"fixed32,4,opt,name=score,proto3" json:"score,omitempty"`
-	Passage       []byte                 `protobuf:"bytes,5,opt,name=passage,proto3" json:"passage,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Document string                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	Content  uint64                 `protobuf:"fixed64,2,opt,name=content,proto3" json:"content,omitempty"`
+	Chunk    uint32                 `protobuf:"varint,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Score    float32                `protobuf:"fixed32,4,opt,name=score,proto3" json:"score,omitempty"`
+	Passage  []byte                 `protobuf:"bytes,5,opt,name=passage,proto3" json:"passage,omitempty"`
+	// If set, document and content are those of an earlier candidate, counted from
+	// 1. The passage then has an empty label, if that candidate's passage came.
+	Like          uint32 `protobuf:"varint,6,opt,name=like,proto3" json:"like,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +312,13 @@ func (x *Candidate) GetPassage() []byte {
 		return x.Passage
 	}
 	return nil
+}
+
+func (x *Candidate) GetLike() uint32 {
+	if x != nil {
+		return x.Like
+	}
+	return 0
 }
 
 // How far a replica has got.
@@ -916,7 +935,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xe5\x02\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xfb\x02\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -933,17 +952,19 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bpassages\x18\n" +
 	" \x01(\rR\bpassages\x12%\n" +
 	"\x0eclosed_folders\x18\v \x03(\x06R\rclosedFolders\x12\x1a\n" +
-	"\bexpected\x18\f \x01(\x02R\bexpected\"V\n" +
+	"\bexpected\x18\f \x01(\x02R\bexpected\x12\x14\n" +
+	"\x05brief\x18\r \x01(\bR\x05brief\"V\n" +
 	"\bChunkRef\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
-	"\x05chunk\x18\x03 \x01(\rR\x05chunk\"\x87\x01\n" +
+	"\x05chunk\x18\x03 \x01(\rR\x05chunk\"\x9b\x01\n" +
 	"\tCandidate\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
 	"\x05chunk\x18\x03 \x01(\rR\x05chunk\x12\x14\n" +
 	"\x05score\x18\x04 \x01(\x02R\x05score\x12\x18\n" +
-	"\apassage\x18\x05 \x01(\fR\apassage\"\xbc\x01\n" +
+	"\apassage\x18\x05 \x01(\fR\apassage\x12\x12\n" +
+	"\x04like\x18\x06 \x01(\rR\x04like\"\xbc\x01\n" +
 	"\bProgress\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x16\n" +

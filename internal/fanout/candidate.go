@@ -1,0 +1,124 @@
+package fanout
+
+import (
+	"math"
+	"slices"
+
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A Candidate is a chunk that a shard proposes. It proves nothing until it is rechecked.
+type Candidate struct {
+	*document
+	Chunk uint32
+	Score float32
+	// Opened says that Text, Title and Metadata are set, and that their seals were checked.
+	Opened bool
+	Text   string
+
+	dropped bool
+	// passage is what came with it, if anything, and aliases the reply.
+	passage []byte
+}
+
+// A document is what one reply's candidates of the same content share.
+type document struct {
+	content.Key
+	Title    string
+	Metadata map[string]string
+
+	source    *source
+	labelled  bool // Title and Metadata are set
+	labelSize int
+}
+
+// Size is about how many bytes the candidate's text, title and metadata add to a response.
+func (c *Candidate) Size() int {
+	if !c.Opened {
+		return 0
+	}
+	return c.labelSize + len(c.Text)
+}
+
+// DropChunk sets a candidate aside, and has its shard skip the chunk from now on.
+func (c *Candidate) DropChunk() {
+	c.dropped = true
+	c.source.skip.SkipChunks = append(c.source.skip.SkipChunks, c.ref())
+}
+
+// DropDocument is DropChunk for every chunk of the candidate's content.
+func (c *Candidate) DropDocument() {
+	c.dropped = true
+	c.source.skip.Skip = appendNew(c.source.skip.Skip, c.ID)
+}
+
+// CloseFolder tells the candidate's shard that a folder no longer admits the user.
+func (c *Candidate) CloseFolder(hash uint64) {
+	c.source.skip.ClosedFolders = appendNew(c.source.skip.ClosedFolders, hash)
+}
+
+func appendNew(set []uint64, n uint64) []uint64 {
+	if slices.Contains(set, n) {
+		return set
+	}
+	return append(set, n)
+}
+
+func (c *Candidate) ref() *wire.ChunkRef {
+	return &wire.ChunkRef{Document: c.Doc, Content: c.ID, Chunk: c.Chunk}
+}
+
+// A Ranking merges the shards' lists, as far as it is asked to.
+type Ranking struct {
+	// rest is what is left of each list, and heads the score of its first.
+	rest  [][]Candidate
+	heads []float32
+	// seen is needed because two shards hold a partition while it moves. No two documents share a content id.
+	seen  map[[2]uint64]struct{}
+	taken []*Candidate
+}
+
+var exhausted = float32(math.Inf(-1))
+
+// Rank ranks all the candidates that have not been dropped.
+func (s *Search) Rank() *Ranking {
+	n, limit := len(s.sources), s.query.GetLimit()
+	r := &Ranking{
+		rest: make([][]Candidate, n), heads: make([]float32, n),
+		seen: make(map[[2]uint64]struct{}, limit), taken: make([]*Candidate, 0, limit),
+	}
+	for i := range s.sources {
+		r.setRest(i, s.sources[i].candidates)
+	}
+	return r
+}
+
+func (r *Ranking) setRest(i int, rest []Candidate) {
+	if r.rest[i], r.heads[i] = rest, exhausted; len(rest) > 0 {
+		r.heads[i] = rest[0].Score
+	}
+}
+
+// Take returns the n next best, or all that are left, and never a chunk twice. The slice lasts until the next call.
+func (r *Ranking) Take(n int) []*Candidate {
+	for r.taken = r.taken[:0]; len(r.taken) < n; {
+		best, score := -1, exhausted
+		for i, head := range r.heads {
+			if head > score {
+				best, score = i, head
+			}
+		}
+		if best < 0 {
+			break
+		}
+		c := &r.rest[best][0]
+		r.setRest(best, r.rest[best][1:])
+		if before := len(r.seen); !c.dropped {
+			if r.seen[[2]uint64{c.ID, uint64(c.Chunk)}] = struct{}{}; len(r.seen) > before {
+				r.taken = append(r.taken, c)
+			}
+		}
+	}
+	return r.taken
+}
