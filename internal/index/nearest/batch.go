@@ -129,9 +129,10 @@ func (s *Searcher) firstEdge(blocks int) int {
 // It reports whether edge made no difference.
 func (s *Searcher) pick(parts []part, cuts *cutTable, edge int) bool {
 	b, start, end, all := &s.batch, parts[0].start, parts[len(parts)-1].end, true
+	aim := s.top.aim()
 	for i := range parts {
 		p := &parts[i]
-		cut := cuts.at(p.need(p.along, s.top.bar) * p.perTable)
+		cut := cuts.at(p.need(p.along, aim) * p.perTable)
 		if edge > cut+edgeStep/2 {
 			cut, all = edge, false
 		}

@@ -29,6 +29,7 @@ func (s *Searcher) plan() {
 		s.scoreAll()
 		return
 	}
+	s.top.lifting = s.visible >= manyRows
 	if cs := s.seg.cells; cs != nil {
 		// A try that fails must be a small loss.
 		budget, try := blocks*s.rowBlockCost, len(cs.list)*aimCost+len(s.filter.Runs)*runCost

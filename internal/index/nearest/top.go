@@ -25,8 +25,10 @@ const (
 
 // top collects the best k rows, and those too close to them to rule out yet.
 type top struct {
-	k     int
-	floor float32
+	k       int
+	floor   float32
+	rarer   float32 // how many steps above the bar to aim
+	lifting bool    // enough rows are visible for that
 	// bar is the score to beat: the kth best, or the floor if that is higher or there are not yet k.
 	bar  float32
 	best []float32 // the best k scores in pool that reach the floor; once there are k, a min-heap

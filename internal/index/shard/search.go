@@ -32,6 +32,7 @@ func (s *Shard) Search(req *wire.ShardSearchRequest) []Hit {
 	q.start(v, req)
 	defer q.finish()
 	q.engine.Start((*nearest.Vector)(req.Vector), int(req.Limit), req.Floor)
+	q.engine.Expect(req.Expected)
 	for i := range v.parts {
 		q.part = &v.parts[i]
 		if runs := q.plan(); len(runs) > 0 {
