@@ -27,6 +27,8 @@ type script struct {
 	sent   []sent
 	jobs   []func()
 	onSend func(sent)
+	// parting is what the replica sent when it was stopped.
+	parting []sent
 }
 
 type sent struct {

@@ -40,6 +40,8 @@ type peer struct {
 	// kept is the ticket that its present life has left here. honoured is the
 	// one from its previous life, which is shown to the present one only.
 	kept, honoured uint64
+	// confirmed says that its present life keeps the ticket that this replica offers.
+	confirmed bool
 	// barrier is an entry that this replica, as leader, proposed after the peer's start.
 	barrier *wire.LogPlace
 	pin     *pin
@@ -114,7 +116,7 @@ func (r *Replica) onGreeting(p *peer, m *wire.Envelope) {
 func (r *Replica) believe(p *peer, life uint64) {
 	r.drain() // what Raft has prepared is for the earlier life
 	p.life, p.challenge, p.knowsUs = life, r.nonce(), false
-	p.honoured, p.kept, p.barrier = p.kept, 0, nil
+	p.honoured, p.kept, p.confirmed, p.barrier = p.kept, 0, false, nil
 	r.forgetProgress(p)
 }
 

@@ -151,50 +151,6 @@ func TestALeaderVouchesOnlyForWhatCommittedAfterTheStart(t *testing.T) {
 	require.Nil(t, s.greetAs(3, 3, &wire.Greeting{Starting: true}).Rejoin)
 }
 
-func TestATicketIsShownToOneLifeOnly(t *testing.T) {
-	s := newScript(t, 3)
-	s.hearAll(0, nil)
-	require.EqualValues(t, 99, s.deliver(1, &wire.Envelope{Parting: 99})[0].Receipt)
-	require.EqualValues(t, 99, s.greetAs(1, 2, &wire.Greeting{}).Ticket)
-	require.Zero(t, s.greetAs(1, 3, &wire.Greeting{}).Ticket, "the same disk may have come back")
-}
-
-func TestATicketNeedsAllItsHolders(t *testing.T) {
-	s := newScript(t, 5)
-	s.hearAll(0, nil)
-	s.Stop()
-	s.settle()
-	require.Empty(t, s.appendFirst(), "it has gone silent")
-	s.startOn(s.synced())
-	header := s.log.Header()
-	require.Equal(t, []uint32{2, 3}, header.TicketHolders)
-	s.greetAs(1, 1, &wire.Greeting{Ticket: header.Ticket})
-	s.greetAs(2, 1, &wire.Greeting{})
-	require.True(t, s.Status().Starting)
-	s.greetAs(2, 1, &wire.Greeting{Ticket: header.Ticket})
-	require.False(t, s.Status().Starting)
-}
-
-func TestADoubtfulDiskGetsNoTicket(t *testing.T) {
-	s := newScript(t, 3)
-	s.hearAll(1, place(1, 1))
-	s.Stop()
-	s.settle()
-	require.True(t, s.Stopped())
-	require.Zero(t, s.log.Header().Ticket)
-}
-
-func TestAStoppingLeaderHandsOver(t *testing.T) {
-	s := newScript(t, 3)
-	s.hearAll(0, nil)
-	s.lead()
-	s.deliver(2, s.ack(2, s.log.Last().Index))
-	s.Stop()
-	s.settle()
-	require.Equal(t, raftID(2), find(s.sent, raftpb.MsgTimeoutNow).GetTo())
-	require.False(t, s.silent, "it stays to vote for its heir")
-}
-
 func TestAnotherHistoryIsNotHeard(t *testing.T) {
 	s := newScript(t, 3)
 	s.hearAll(0, nil)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -15,11 +14,15 @@ import (
 // next life only, which so learns that the disk is current, and needn't hear
 // from everyone. The holders are a majority together with the replica, so no
 // life can join without one of them voiding the ticket.
+//
+// Nothing heard earlier shows that a peer is still up, so the ticket is offered
+// to all, and its holders are the first to confirm it. The others show it too,
+// but don't count: any two lives must depend on the same holders.
 
 // Times, in ticks.
 const (
 	handOverTicks = 20
-	partingTicks  = 10
+	partingTicks  = 20
 	// A peer that has been quiet for longer is taken to be down.
 	quietTicks = 3 * greetEvery
 )
@@ -29,7 +32,7 @@ type stopping struct {
 	silent    bool
 	deadline  int // of the present stage
 	partedAt  int
-	unsure    []*peer // holders that haven't confirmed the ticket
+	offered   uint64 // the ticket, until it is saved or given up
 }
 
 // Stop begins a clean stop. The host goes on as before until Stopped.
@@ -46,7 +49,7 @@ func (r *Replica) Stop() {
 
 // Stopped reports whether a clean stop is over, and the replica may be closed.
 func (r *Replica) Stopped() bool {
-	return r.err != nil || r.silent && !r.applying && (len(r.unsure) == 0 || r.ticks >= r.deadline)
+	return r.err != nil || r.silent && !r.applying && r.offered == 0
 }
 
 // Flush spares the next life from replaying the log.
@@ -81,11 +84,8 @@ func (r *Replica) continueStopping() {
 		}
 		r.goSilent()
 	}
-	if r.partedAt < r.ticks {
-		r.partedAt = r.ticks
-		for _, p := range r.unsure {
-			r.send(p, &wire.Envelope{Parting: r.log.Header().Ticket})
-		}
+	if r.offered != 0 {
+		r.leaveTicket()
 	}
 }
 
@@ -94,33 +94,42 @@ func (r *Replica) goSilent() {
 	r.feed.SetServing(false)
 	r.dropWrites()
 	// A disk that is still in doubt gets no ticket.
-	if r.starting || len(r.peers) == 0 || !r.reachesFloor(r.log.Last()) {
-		return
+	if !r.starting && len(r.peers) > 0 && r.reachesFloor(r.log.Last()) {
+		r.offered = r.nonce()
+	}
+}
+
+// leaveTicket repeats the offer until enough peers have confirmed it, or too few can.
+func (r *Replica) leaveTicket() {
+	if r.partedAt < r.ticks {
+		r.partedAt = r.ticks
+		for _, p := range r.peers {
+			r.send(p, &wire.Envelope{Parting: r.offered})
+		}
 	}
 	live := slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return !r.alive(p) })
-	if len(live) < r.majority()-1 {
-		return
-	}
-	slices.SortStableFunc(live, func(a, b *peer) int { return cmp.Compare(b.heardAt, a.heardAt) })
-	// A peer that has just stopped can tie with the leader, which is surely up.
-	if i := slices.IndexFunc(live, func(p *peer) bool { return raftID(p.index) == r.leader }); i > 0 && live[i].heardAt == live[0].heardAt {
-		live[0], live[i] = live[i], live[0]
-	}
-	r.unsure = live[:r.majority()-1]
 	var holders []uint32
-	for _, p := range r.unsure {
-		holders = append(holders, uint32(raftID(p.index)))
+	for _, p := range live {
+		if p.confirmed {
+			holders = append(holders, uint32(raftID(p.index)))
+		}
 	}
-	r.fail(r.log.SaveTicket(r.nonce(), holders))
+	switch needed := r.majority() - 1; {
+	case len(holders) >= needed:
+		r.fail(r.log.SaveTicket(r.offered, holders[:needed]))
+		r.offered = 0
+	case len(live) < needed || r.ticks >= r.deadline:
+		r.offered = 0
+	}
 }
 
 func (r *Replica) onParting(p *peer, ticket uint64) {
 	p.kept = ticket
-	r.send(p, &wire.Envelope{Receipt: ticket})
+	if !r.stopAsked { // or it would soon forget
+		r.send(p, &wire.Envelope{Receipt: ticket})
+	}
 }
 
 func (r *Replica) onReceipt(p *peer, ticket uint64) {
-	if ticket == r.log.Header().Ticket {
-		r.unsure = slices.DeleteFunc(r.unsure, func(holder *peer) bool { return holder == p })
-	}
+	p.confirmed = p.confirmed || ticket == r.offered
 }
