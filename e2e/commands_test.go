@@ -254,6 +254,34 @@ func TestHostsRunFromBundles(t *testing.T) {
 	require.DirExists(t, filepath.Join(work, "back", "data", "versions-0"))
 }
 
+func TestUpRunsOnlyTheNodesOfItsBundle(t *testing.T) {
+	t.Parallel()
+	clustertest.Reserve(t)
+	work := t.TempDir()
+	dir := filepath.Join(work, "operator")
+	picket(t, "init", "--dir", dir, "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1", "--base-port", freeBasePort(t))
+	bundle := func(name string, flags ...string) string {
+		picket(t, append([]string{"bundle", "--dir", dir, "--out", filepath.Join(work, name)}, flags...)...)
+		return filepath.Join(work, name)
+	}
+	picketFails(t, "keys of none", "up", "--dir", bundle("admin", "--admin"))
+	back := inBackground(t, work, "up", "--dir", bundle("back", "--name", "permissions-0,versions-0"))
+	front := inBackground(t, work, "up", "--dir", bundle("front", "--name", "gateway-0", "--admin"))
+	back.await("Not running index-0-0, gateway-0:")
+	front.await("Not running permissions-0, versions-0, index-0-0:")
+
+	t.Log("it starts a node whose keys arrive later")
+	late := bundle("late", "--name", "index-0-0")
+	require.NoError(t, os.Rename(filepath.Join(late, "keys", "index-0-0"), filepath.Join(work, "back", "keys", "index-0-0")))
+	front.await("All 4 nodes are ready")
+	for _, up := range []background{front, back} {
+		up.interrupt()
+		require.NotContains(t, up.output(), "restarting")
+		require.Equal(t, 1, strings.Count(up.output(), "Not running"))
+	}
+	require.NoFileExists(t, cluster.LogFile(filepath.Join(work, "back"), "gateway-0"))
+}
+
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	clustertest.Reserve(t)

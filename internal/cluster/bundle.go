@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,6 +29,13 @@ func (c *Config) Bundle(dir string, nodes []Node, admin bool) error {
 		}
 	}
 	return writeSecret(filepath.Join(dir, configFile), config)
+}
+
+// hasKeysOf reports whether the directory is meant to run a node. Any other
+// fault of its keys is for the node to report.
+func (c *Config) hasKeysOf(node Node) bool {
+	_, err := os.Stat(c.keyPath(node.Name))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // keysNeeded lists files under keys/.

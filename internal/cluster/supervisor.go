@@ -46,8 +46,8 @@ type Supervisor struct {
 	stopErrors []error
 }
 
-// Supervise starts the nodes of this machine, each as its own process, and tells
-// out of restarts. The caller must call Stop.
+// Supervise starts the nodes of this machine whose keys the directory holds, each
+// as its own process, and tells out of restarts. The caller must call Stop.
 func Supervise(ctx context.Context, binary string, config *Config, out io.Writer) (*Supervisor, error) {
 	nodes, err := config.LocalNodes(ctx)
 	if err != nil {
@@ -55,6 +55,10 @@ func Supervise(ctx context.Context, binary string, config *Config, out io.Writer
 	}
 	if len(nodes) == 0 {
 		return nil, fmt.Errorf("no node in %s has this machine as its host: start one by name with picket node", config.Dir)
+	}
+	if !slices.ContainsFunc(nodes, config.hasKeysOf) {
+		return nil, fmt.Errorf("%s has the keys of none of this machine's nodes (%s): make a bundle for them with picket bundle",
+			config.Dir, strings.Join(Names(nodes), ", "))
 	}
 	lock, err := lockDir(config.Dir)
 	if err != nil {
@@ -70,9 +74,11 @@ func Supervise(ctx context.Context, binary string, config *Config, out io.Writer
 }
 
 // follow runs the given nodes, and then whichever ones cluster.json puts on this
-// machine, as shards come and go and nodes move.
+// machine, as shards come and go and nodes move. A node waits for its keys,
+// which may be another bundle's, or arrive after cluster.json does.
 func (s *Supervisor) follow(ctx context.Context, live *Live, local []Node) {
 	stops := map[Node]func(){}
+	var skipped []string
 	for config := s.config; ctx.Err() == nil; {
 		// A node that has moved is stopped before its successor takes its data.
 		for node, stop := range stops {
@@ -82,10 +88,18 @@ func (s *Supervisor) follow(ctx context.Context, live *Live, local []Node) {
 				delete(stops, node)
 			}
 		}
+		var keyless []string
 		for _, node := range local {
-			if stops[node] == nil {
+			switch {
+			case stops[node] != nil:
+			case config.hasKeysOf(node):
 				stops[node] = s.start(ctx, node.Name)
+			case !slices.Contains(skipped, node.Name):
+				keyless = append(keyless, node.Name)
 			}
+		}
+		if skipped = append(skipped, keyless...); len(keyless) > 0 {
+			s.say("Not running %s: the keys are not in %s.", strings.Join(keyless, ", "), config.keyPath())
 		}
 		clock.Sleep(ctx, watchEvery)
 		if latest := live.Config(); latest != config {
