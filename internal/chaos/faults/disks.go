@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"larkmoor.example/picket/internal/chaos/proxy"
 	"larkmoor.example/picket/internal/cluster"
 )
 
@@ -78,7 +79,7 @@ func (t *turn) forgottenWrite() plan {
 			restore := t.copyDisk(forgetful)
 			forgetful.start()
 			t.hold(2 * time.Second)
-			lift := t.network.impose(true, bothWays(condition{from: names(missing), to: names(t.others(missing...)), cut: true})...)
+			lift := t.network.Impose(true, proxy.BothWays(proxy.Condition{From: names(missing), To: names(t.others(missing...)), Cut: true})...)
 			t.hold(3 * time.Second)
 			each(knowing, (*node).kill)
 			restore()

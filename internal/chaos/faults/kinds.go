@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/chaos/history"
+	"larkmoor.example/picket/internal/chaos/proxy"
 	"larkmoor.example/picket/internal/cluster"
 )
 
@@ -30,9 +31,9 @@ var kinds = []kind{
 	{"split", 1, (*turn).split},
 	{"cut-index", 1, (*turn).cutIndex},
 	{"slow", 1, func(t *turn) plan {
-		return t.degrade(condition{delay: t.between(5*time.Millisecond, 150*time.Millisecond)})
+		return t.degrade(proxy.Condition{Delay: t.between(5*time.Millisecond, 150*time.Millisecond)})
 	}},
-	{"lossy", 1, func(t *turn) plan { return t.degrade(condition{loss: 0.05}) }},
+	{"lossy", 1, func(t *turn) plan { return t.degrade(proxy.Condition{Loss: 0.05}) }},
 	{"slow-store", 1, (*turn).slowStore},
 	{"empty-disk", 2, func(t *turn) plan { return t.onDisk(t.withDisk(), t.emptyDisk) }},
 	{"old-disk", 2, func(t *turn) plan { return t.onDisk(t.withDisk(), t.oldDisk) }},
@@ -123,11 +124,11 @@ func (t *turn) loseMajority() plan {
 }
 
 // cut holds back traffic for d. The stranded gateways can't reach a majority meanwhile.
-func (t *turn) cut(nodes, stranded []*node, d time.Duration, how string, conditions ...*condition) plan {
+func (t *turn) cut(nodes, stranded []*node, d time.Duration, how string, conditions ...*proxy.Condition) plan {
 	reset := t.coin()
 	return plan{nodes: nodes, run: func() {
 		t.announce(nodes, "%s for %v", how, d)
-		defer t.network.impose(reset, conditions...)()
+		defer t.network.Impose(reset, conditions...)()
 		t.holdRefusing(history.NoMajority, stranded, d)
 	}}
 }
@@ -148,13 +149,13 @@ func (t *turn) partition() plan {
 	if n.Role != cluster.Gateway && t.coin() {
 		how, from = "from its peers", t.group(n)
 	}
-	return t.cut([]*node{n}, gatewaysAmong(n), t.awhile(), how, bothWays(condition{from: []string{n.Name}, to: names(from), cut: true})...)
+	return t.cut([]*node{n}, gatewaysAmong(n), t.awhile(), how, proxy.BothWays(proxy.Condition{From: []string{n.Name}, To: names(from), Cut: true})...)
 }
 
 func (t *turn) oneWay() plan {
 	n := t.one()
 	way := t.r.IntN(2)
-	conditions := bothWays(condition{from: []string{n.Name}, to: names(t.others(n)), cut: true})
+	conditions := proxy.BothWays(proxy.Condition{From: []string{n.Name}, To: names(t.others(n)), Cut: true})
 	return t.cut([]*node{n}, gatewaysAmong(n), t.awhile(), []string{"is not heard", "hears nothing"}[way], conditions[way])
 }
 
@@ -165,17 +166,17 @@ func (t *turn) split() plan {
 		replicas := t.rank(t.role(role))
 		side = append(side, replicas[:len(replicas)/2]...)
 	}
-	return t.cut(side, side[:1], t.awhile(), "from the rest", bothWays(condition{from: names(side), to: names(t.others(side...)), cut: true})...)
+	return t.cut(side, side[:1], t.awhile(), "from the rest", proxy.BothWays(proxy.Condition{From: names(side), To: names(t.others(side...)), Cut: true})...)
 }
 
 // cutIndex leaves the whole index answering from an ever older state.
 func (t *turn) cutIndex() plan {
 	stores := append(t.role(cluster.Permissions), t.role(cluster.Versions)...)
 	return t.cut(nil, nil, t.between(5*time.Second, 22*time.Second), "from the stores",
-		bothWays(condition{from: names(t.role(cluster.Index)), to: names(stores), cut: true})...)
+		proxy.BothWays(proxy.Condition{From: names(t.role(cluster.Index)), To: names(stores), Cut: true})...)
 }
 
-func (t *turn) degrade(c condition) plan {
+func (t *turn) degrade(c proxy.Condition) plan {
 	n := t.one()
 	return t.degradeLinks(c, n, t.others(n), "all")
 }
@@ -183,15 +184,15 @@ func (t *turn) degrade(c condition) plan {
 // slowStore makes one gateway see one store later than the other, which invites a torn snapshot.
 func (t *turn) slowStore() plan {
 	store := t.store()
-	return t.degradeLinks(condition{delay: t.between(20*time.Millisecond, 80*time.Millisecond)}, t.one(cluster.Gateway), store, string(store[0].Role))
+	return t.degradeLinks(proxy.Condition{Delay: t.between(20*time.Millisecond, 80*time.Millisecond)}, t.one(cluster.Gateway), store, string(store[0].Role))
 }
 
-func (t *turn) degradeLinks(c condition, n *node, peers []*node, whom string) plan {
-	c.from, c.to = []string{n.Name}, names(peers)
+func (t *turn) degradeLinks(c proxy.Condition, n *node, peers []*node, whom string) plan {
+	c.From, c.To = []string{n.Name}, names(peers)
 	d := t.between(4*time.Second, 12*time.Second)
 	return plan{run: func() {
-		t.announce([]*node{n}, "to %s: delay %v, loss %v, for %v", whom, c.delay, c.loss, d)
-		defer t.network.impose(false, bothWays(c)...)()
+		t.announce([]*node{n}, "to %s: delay %v, loss %v, for %v", whom, c.Delay, c.Loss, d)
+		defer t.network.Impose(false, proxy.BothWays(c)...)()
 		t.hold(d)
 	}}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/chaos/history"
+	"larkmoor.example/picket/internal/chaos/proxy"
 	"larkmoor.example/picket/internal/cluster"
 )
 
@@ -22,7 +23,7 @@ type Rig struct {
 	config   *cluster.Config
 	recorder *history.Recorder
 	abandon  context.CancelCauseFunc
-	network  *network
+	network  *proxy.Network
 	checker  *cluster.Checker
 	nodes    []*node
 }
@@ -35,7 +36,7 @@ func Start(binary string, config *cluster.Config, recorder *history.Recorder, ab
 	if err != nil {
 		return nil, err
 	}
-	r := &Rig{binary: binary, config: config, recorder: recorder, abandon: abandon, network: newNetwork(), checker: checker}
+	r := &Rig{binary: binary, config: config, recorder: recorder, abandon: abandon, network: proxy.New(), checker: checker}
 	for _, n := range config.Nodes {
 		if err := r.add(n); err != nil {
 			r.Close()
@@ -58,7 +59,7 @@ func (r *Rig) add(self cluster.Node) error {
 	for i, peer := range own.Nodes {
 		if peer.Name == self.Name {
 			r.nodes = append(r.nodes, &node{Node: peer, rig: r, dir: dir})
-		} else if own.Nodes[i].Addr, err = r.network.route(self.Name, peer.Name, peer.Addr); err != nil {
+		} else if own.Nodes[i].Addr, err = r.network.Route(self.Name, peer.Name, peer.Addr); err != nil {
 			return err
 		}
 	}
@@ -68,7 +69,7 @@ func (r *Rig) add(self cluster.Node) error {
 // Close ends every node.
 func (r *Rig) Close() {
 	each(r.nodes, (*node).kill)
-	r.network.close()
+	r.network.Close()
 	r.checker.Close()
 }
 

@@ -1,4 +1,4 @@
-package faults
+package proxy
 
 import (
 	"io"
@@ -11,13 +11,13 @@ import (
 )
 
 // connected returns both ends of a connection that a dialled to b through the network.
-func connected(t *testing.T) (n *network, a, b net.Conn) {
+func connected(t *testing.T) (n *Network, a, b net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	n = newNetwork()
-	t.Cleanup(n.close)
-	addr, err := n.route("a", "b", listener.Addr().String())
+	n = New()
+	t.Cleanup(n.Close)
+	addr, err := n.Route("a", "b", listener.Addr().String())
 	require.NoError(t, err)
 	a, err = net.Dial("tcp", addr)
 	require.NoError(t, err)
@@ -41,7 +41,7 @@ func receive(t *testing.T, conn net.Conn, patience time.Duration) error {
 
 func TestAOneWayCutHoldsBytesBackUntilItIsLifted(t *testing.T) {
 	n, a, b := connected(t)
-	lift := n.impose(false, &condition{from: []string{"b"}, to: []string{"a"}, cut: true})
+	lift := n.Impose(false, &Condition{From: []string{"b"}, To: []string{"a"}, Cut: true})
 	require.NoError(t, send(t, a, b, time.Minute))
 	require.ErrorIs(t, send(t, b, a, 200*time.Millisecond), os.ErrDeadlineExceeded)
 	lift()
@@ -50,8 +50,19 @@ func TestAOneWayCutHoldsBytesBackUntilItIsLifted(t *testing.T) {
 
 func TestAResetLosesWhatWasHeldBack(t *testing.T) {
 	n, a, b := connected(t)
-	lift := n.impose(true, bothWays(condition{from: []string{"a"}, to: []string{"b"}, cut: true})...)
+	lift := n.Impose(true, BothWays(Condition{From: []string{"a"}, To: []string{"b"}, Cut: true})...)
 	require.ErrorIs(t, send(t, a, b, 200*time.Millisecond), os.ErrDeadlineExceeded)
+	lift()
+	require.ErrorIs(t, receive(t, b, time.Minute), io.EOF)
+}
+
+func TestALosingCutEndsOnlyTheConnectionsThatItHeldUp(t *testing.T) {
+	n, a, b := connected(t)
+	cut := BothWays(Condition{From: []string{"a"}, To: []string{"b"}, Cut: true, Lose: true})
+	n.Impose(false, cut...)()
+	require.NoError(t, send(t, a, b, time.Minute))
+	lift := n.Impose(false, cut...)
+	require.ErrorIs(t, send(t, a, b, time.Second), os.ErrDeadlineExceeded)
 	lift()
 	require.ErrorIs(t, receive(t, b, time.Minute), io.EOF)
 }
