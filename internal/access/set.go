@@ -4,18 +4,18 @@ package access
 type Set struct {
 	// Members are in the order that they were added.
 	Members []Principal
-	// slots holds positions in Members, counted from 1, by open addressing. It is at most a quarter full.
+	// slots holds positions in Members, counted from 1, by open addressing. It is at most half full.
 	slots []uint32
 }
 
-const leastSlots = 512
+const leastSlots = 256
 
 func (s *Set) has(p Principal) bool { return len(s.slots) > 0 && *s.slot(p) != 0 }
 
 func (s *Set) add(p Principal) {
-	if 4*len(s.Members) >= len(s.slots) {
+	if 2*len(s.Members) >= len(s.slots) {
 		s.slots = make([]uint32, max(leastSlots, 4*len(s.slots)))
-		s.Members = append(make([]Principal, 0, len(s.slots)/4), s.Members...)
+		s.Members = append(make([]Principal, 0, len(s.slots)/2), s.Members...)
 		for i, member := range s.Members {
 			*s.slot(member) = uint32(i + 1)
 		}

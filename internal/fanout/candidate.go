@@ -43,19 +43,27 @@ func (c *Candidate) Size() int {
 
 // DropChunk sets a candidate aside, and has its shard skip the chunk from now on.
 func (c *Candidate) DropChunk() {
-	c.dropped = true
-	c.source.skip.SkipChunks = append(c.source.skip.SkipChunks, c.ref())
+	skip := c.drop()
+	skip.chunks = append(skip.chunks, c.ref())
 }
 
 // DropDocument is DropChunk for every chunk of the candidate's content.
 func (c *Candidate) DropDocument() {
-	c.dropped = true
-	c.source.skip.Skip = appendNew(c.source.skip.Skip, c.ID)
+	skip := c.drop()
+	skip.contents = appendNew(skip.contents, c.ID)
 }
 
-// CloseFolder tells the candidate's shard that a folder no longer admits the user.
+// CloseFolder sets a candidate aside, and tells its shard that a folder no longer admits the user.
 func (c *Candidate) CloseFolder(hash uint64) {
-	c.source.skip.ClosedFolders = appendNew(c.source.skip.ClosedFolders, hash)
+	skip := c.drop()
+	skip.folders = appendNew(skip.folders, hash)
+}
+
+func (c *Candidate) drop() *skip {
+	if c.dropped = true; c.source.skip == nil {
+		c.source.skip = &skip{}
+	}
+	return c.source.skip
 }
 
 func appendNew(set []uint64, n uint64) []uint64 {

@@ -75,8 +75,7 @@ func (s *Search) fetchPassages(wanted []*Candidate) call {
 
 // fetchCall is accepted once take has been content with every item of a reply.
 func fetchCall(from *shard, req *wire.FetchRequest, take func(i int, item []byte) bool) call {
-	body, _ := req.MarshalVT() // encoding fails only on a short buffer
-	return call{shard: from, method: wire.MethodFetch, body: body, bulk: req.Whole, accept: func(resp []byte) error {
+	return call{shard: from, method: wire.MethodFetch, body: encode(req), bulk: req.Whole, accept: func(resp []byte) error {
 		var reply wire.FetchResponse
 		err := reply.UnmarshalVT(resp)
 		for i, item := range reply.Items[:min(len(reply.Items), len(req.Refs))] {

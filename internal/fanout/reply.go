@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -13,7 +14,7 @@ import (
 
 // The field numbers of wire.ShardSearchResponse, and of wire.Candidate.
 const (
-	fieldCandidates, fieldProgress = 1, 2
+	fieldCandidates, fieldProgress, fieldSameCovers = 1, 2, 3
 
 	fieldDocument, fieldContent, fieldChunk, fieldScore, fieldPassage, fieldLike = 1, 2, 3, 4, 5, 6
 )
@@ -22,7 +23,7 @@ var errMalformed = errors.New("the replica's reply is malformed")
 
 // parseReply decodes a wire.ShardSearchResponse, and returns its candidates best first.
 // The generated decoder would make three objects of each, and copy its passage.
-func parseReply(reply []byte, from *source) (candidates []Candidate, progress *wire.Progress, err error) {
+func parseReply(reply []byte, from *source, knownCovers []byte) (candidates []Candidate, progress *wire.Progress, err error) {
 	count := 0
 	for f := (fields{rest: reply}); f.next(); {
 		if f.number == fieldCandidates {
@@ -33,7 +34,7 @@ func parseReply(reply []byte, from *source) (candidates []Candidate, progress *w
 		return nil, nil, errMalformed
 	}
 	candidates, documents := make([]Candidate, 0, count), make([]document, count)
-	f, sorted := fields{rest: reply}, true
+	f, sorted, sameCovers := fields{rest: reply}, true, false
 	for err == nil && f.next() {
 		switch i := len(candidates); f.number {
 		case fieldCandidates:
@@ -43,10 +44,15 @@ func parseReply(reply []byte, from *source) (candidates []Candidate, progress *w
 		case fieldProgress:
 			progress = &wire.Progress{}
 			err = progress.UnmarshalVT(f.bytes)
+		case fieldSameCovers:
+			sameCovers = f.value != 0
 		}
 	}
 	if err != nil || len(f.rest) > 0 {
 		return nil, nil, errMalformed
+	}
+	if sameCovers && progress != nil {
+		progress.Covers = knownCovers
 	}
 	if !sorted {
 		slices.SortStableFunc(candidates, func(a, b Candidate) int { return cmp.Compare(b.Score, a.Score) })
@@ -86,33 +92,44 @@ func (c *Candidate) parse(encoded []byte, own *document, earlier []Candidate) er
 // fields walks a message. If rest isn't empty at the end, it was malformed.
 type fields struct {
 	rest   []byte
-	number protowire.Number
+	number uint64
 	value  uint64
 	bytes  []byte
 }
 
 func (f *fields) next() bool {
-	number, kind, tag := protowire.ConsumeTag(f.rest)
-	if tag < 0 {
+	tag, b := cutVarint(f.rest)
+	f.number, f.value, f.bytes = tag>>3, 0, nil
+	switch kind := protowire.Type(tag & 7); {
+	case len(b) == 0:
+		return false
+	case kind == protowire.Fixed64Type && len(b) >= 8:
+		f.value, b = binary.LittleEndian.Uint64(b), b[8:]
+	case kind == protowire.Fixed32Type && len(b) >= 4:
+		f.value, b = uint64(binary.LittleEndian.Uint32(b)), b[4:]
+	case kind == protowire.VarintType:
+		f.value, b = cutVarint(b)
+	case kind == protowire.BytesType:
+		var size uint64
+		if size, b = cutVarint(b); size > uint64(len(b)) {
+			return false
+		}
+		f.bytes, b = b[:size], b[size:]
+	default: // no message of ours has groups
 		return false
 	}
-	b, n := f.rest[tag:], -1
-	f.number, f.value, f.bytes = number, 0, nil
-	switch kind {
-	case protowire.VarintType:
-		f.value, n = protowire.ConsumeVarint(b)
-	case protowire.Fixed64Type:
-		f.value, n = protowire.ConsumeFixed64(b)
-	case protowire.Fixed32Type:
-		var value uint32
-		value, n = protowire.ConsumeFixed32(b)
-		f.value = uint64(value)
-	case protowire.BytesType:
-		f.bytes, n = protowire.ConsumeBytes(b)
-	default: // no message of ours has groups
+	if b != nil {
+		f.rest = b
 	}
-	if n >= 0 {
-		f.rest = b[n:]
+	return b != nil
+}
+
+// cutVarint returns a nil rest if b doesn't start with one. Unlike protowire's, it is inlined.
+func cutVarint(b []byte) (value uint64, rest []byte) {
+	for i, c := range b {
+		if value |= uint64(c&0x7f) << (7 * uint(i)); c < 0x80 {
+			return value, b[i+1:]
+		}
 	}
-	return n >= 0
+	return 0, nil
 }

@@ -26,7 +26,7 @@ func FuzzParseReply(f *testing.F) {
 		&wire.Candidate{Document: "a", Content: 5, Chunk: 300, Score: 0.5, Passage: []byte("text")},
 		&wire.Candidate{Like: 1, Score: -0.5}, &wire.Candidate{Document: "b", Content: 6}))
 	f.Fuzz(func(t *testing.T, reply []byte) {
-		got, progress, err := parseReply(reply, nil)
+		got, progress, err := parseReply(reply, nil, nil)
 		var want wire.ShardSearchResponse
 		if want.UnmarshalVT(reply) != nil {
 			return
@@ -57,7 +57,7 @@ func TestAMalformedReplyIsRefused(t *testing.T) {
 		"no score":    encodeReply(t, &wire.Candidate{Score: float32(math.NaN())}),
 		"too long":    encodeReply(t, slices.Repeat([]*wire.Candidate{{}}, maxAsk+1)...),
 	} {
-		_, _, err := parseReply(reply, nil)
+		_, _, err := parseReply(reply, nil, nil)
 		require.ErrorIs(t, err, errMalformed, name)
 	}
 }
@@ -73,7 +73,7 @@ func TestARankingIsASortWithoutRepeats(t *testing.T) {
 				proposed = append(proposed, &wire.Candidate{Content: r.Uint64N(4), Chunk: r.Uint32N(4), Score: float32(r.IntN(9)) / 8})
 			}
 			from := &s.sources[i]
-			from.candidates, _, _ = parseReply(encodeReply(t, proposed...), from)
+			from.candidates, _, _ = parseReply(encodeReply(t, proposed...), from, nil)
 			for j := range from.candidates {
 				if r.IntN(5) == 0 {
 					from.candidates[j].DropChunk()
@@ -104,7 +104,7 @@ func TestASharedLabelOpensOnlySealedText(t *testing.T) {
 	blob := sealer.Encode(5, &picketv1.Document{Id: "a", Title: "A", Chunks: chunks})
 	other := sealer.Encode(6, &picketv1.Document{Id: "a", Title: "B", Chunks: chunks})
 	s := &Search{index: &Index{sealer: sealer}}
-	c, _, err := parseReply(encodeReply(t, &wire.Candidate{Document: "a", Content: 5}, &wire.Candidate{Like: 1, Chunk: 1}), nil)
+	c, _, err := parseReply(encodeReply(t, &wire.Candidate{Document: "a", Content: 5}, &wire.Candidate{Like: 1, Chunk: 1}), nil, nil)
 	require.NoError(t, err)
 	bare := func(b content.Blob, i int) []byte { return content.CutLabel(b.AppendPassage(nil, i)) }
 
@@ -115,4 +115,20 @@ func TestASharedLabelOpensOnlySealedText(t *testing.T) {
 	require.False(t, s.open(&c[1], bare(other, 1)), "another version")
 	require.True(t, s.open(&c[1], bare(blob, 1)))
 	require.Equal(t, []string{"A", "one"}, []string{c[1].Title, c[1].Text})
+}
+
+func BenchmarkParseReply(b *testing.B) {
+	var candidates []*wire.Candidate
+	for i := range 16 {
+		c := &wire.Candidate{Document: "d1234567", Content: 1 << 60, Chunk: 3, Score: 1 / float32(i+1), Passage: make([]byte, 170*(1-i/8))}
+		if i%3 == 2 {
+			c.Document, c.Content, c.Like = "", 0, 1
+		}
+		candidates = append(candidates, c)
+	}
+	reply := encodeReply(b, candidates...)
+	b.ReportAllocs()
+	for b.Loop() {
+		_, _, _ = parseReply(reply, nil, nil)
+	}
 }

@@ -6,8 +6,10 @@ import (
 	"math"
 	"slices"
 
+	"larkmoor.example/picket/internal/record"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/token"
+	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -26,8 +28,14 @@ type source struct {
 	// ceiling bounds the scores of the chunks that it hasn't proposed.
 	ceiling float32
 	asked   int
-	// skip holds the fields of a request that name what was dropped.
-	skip wire.ShardSearchRequest
+	// skip is nil until one of its candidates is dropped.
+	skip *skip
+}
+
+// A skip names what was dropped, for the shard's next request.
+type skip struct {
+	contents, folders []uint64
+	chunks            []*wire.ChunkRef
 }
 
 // A Search gathers the candidates of one query, over one or more rounds.
@@ -45,7 +53,9 @@ func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRe
 	mean := float64(query.Limit) / float64(len(l.shards))
 	// The slack is more than chance would need, since one document's chunks are often near each other.
 	ask := min(int(query.Limit)+1, int(mean+3*math.Sqrt(mean)+5))
-	body := s.request(&wire.ShardSearchRequest{Expected: float32(mean)}, ask, int(mean+math.Sqrt(mean)+1), NoFloor)
+	first := s.request(ask, int(mean+math.Sqrt(mean)+1), NoFloor)
+	first.Expected = float32(mean)
+	body := encode(first)
 	calls := make([]call, len(l.shards))
 	for i, shard := range l.shards {
 		s.sources[i] = source{shard: shard, ceiling: NoFloor}
@@ -60,21 +70,28 @@ func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRe
 	return s
 }
 
-func (s *Search) request(skip *wire.ShardSearchRequest, ask, passages int, floor float32) []byte {
+func (s *Search) request(ask, passages int, floor float32) *wire.ShardSearchRequest {
 	q := s.query
-	body, _ := (&wire.ShardSearchRequest{ // encoding fails only on a short buffer
+	return &wire.ShardSearchRequest{
 		Vector: q.Vector, Principals: q.Principals, Level: q.Level, Time: q.Time, Filter: q.Filter,
 		Limit: uint32(ask), Passages: uint32(passages), Floor: floor, Brief: true,
-		Skip: skip.Skip, SkipChunks: skip.SkipChunks, ClosedFolders: skip.ClosedFolders, Expected: skip.Expected,
-	}).MarshalVT()
+	}
+}
+
+func encode(req transport.Message) []byte {
+	body, _ := req.MarshalVT() // encoding fails only on a short buffer
 	return body
 }
 
 var errBehind = errors.New("the replica is behind")
 
 func (s *Search) call(from *source, body []byte, ask int, floor float32) call {
+	covers := from.shard.bar.Load().GetCovers()
+	if covers != nil { // joined encodings are the encoding of both
+		body = slices.Concat(body, encode(&wire.ShardSearchRequest{KnownCovers: record.HashBytes(covers)}))
+	}
 	return call{shard: from.shard, method: wire.MethodSearch, body: body, need: s.need, accept: func(resp []byte) error {
-		candidates, progress, err := parseReply(resp, from)
+		candidates, progress, err := parseReply(resp, from, covers)
 		if err != nil {
 			return err
 		}
@@ -101,11 +118,13 @@ func (s *Search) TopUp(ctx context.Context, floor float32, winners []*Candidate)
 		if from := &s.sources[i]; from.err == nil && from.ceiling > floor {
 			limit := int(s.query.Limit)
 			ask := min(maxAsk, max(limit+1, 2*from.asked))
-			if len(from.skip.Skip)+len(from.skip.SkipChunks) > 0 { // it is stale, so more will be dropped
-				ask = min(maxAsk, 2*ask)
-			}
 			below := max(NoFloor, math.Nextafter32(floor, NoFloor))
-			calls, asked = append(calls, s.call(from, s.request(&from.skip, ask, limit, below), ask, below)), append(asked, from)
+			req := s.request(ask, limit, below)
+			if skip := from.skip; skip != nil { // it is stale, so more will be dropped
+				ask = min(maxAsk, 2*ask)
+				req.Limit, req.Skip, req.SkipChunks, req.ClosedFolders = uint32(ask), skip.contents, skip.chunks, skip.folders
+			}
+			calls, asked = append(calls, s.call(from, encode(req), ask, below)), append(asked, from)
 		}
 	}
 	if len(calls) == 0 {

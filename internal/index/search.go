@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/index/shard"
+	"larkmoor.example/picket/internal/record"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
@@ -113,6 +114,12 @@ func (w *worker) search(body []byte) ([]byte, error) {
 		return nil, refusal.Unavailable(refusal.CatchingUp, "%s is catching up", w.Node.Name)
 	}
 	resp := wire.ShardSearchResponse{Candidates: w.describe(hits, &req), Progress: progress}
+	if req.KnownCovers == record.HashBytes(progress.Covers) {
+		resp.SameCovers, resp.Progress = true, &wire.Progress{
+			Permissions: progress.Permissions, PermissionsHistory: progress.PermissionsHistory,
+			Versions: progress.Versions, VersionsHistory: progress.VersionsHistory,
+		}
+	}
 	size := resp.SizeVT()
 	if cap(w.reply) < size {
 		w.reply = make([]byte, 2*size)
@@ -139,11 +146,12 @@ func (w *worker) describe(hits []shard.Hit, req *wire.ShardSearchRequest) []*wir
 		w.candidates = make([]wire.Candidate, len(hits))
 	}
 	w.pointers, w.passages = w.pointers[:0], w.passages[:0]
+	wanted := true
 	for i, hit := range hits {
 		start := len(w.passages)
 		first := slices.IndexFunc(hits, func(h shard.Hit) bool { return h.Key.ID == hit.Key.ID && h.Key.Doc == hit.Key.Doc })
-		// Another chunk of a document that was just read is cheap, and is likely to win with it.
-		if first < int(req.Passages) && start < replyLimit {
+		// Further chunks of the documents that were just read are cheap, and likely to win with them, until another gets ahead.
+		if wanted = wanted && first < int(req.Passages); wanted && start < replyLimit {
 			w.passages = w.appendPassage(w.passages, hit.Key, hit.Chunk, inlinePassage)
 		}
 		c := &w.candidates[i]

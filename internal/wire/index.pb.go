@@ -49,7 +49,9 @@ type ShardSearchRequest struct {
 	// once it has every shard's. Zero means all of them.
 	Expected float32 `protobuf:"fixed32,12,opt,name=expected,proto3" json:"expected,omitempty"`
 	// The caller understands Candidate.like.
-	Brief         bool `protobuf:"varint,13,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,13,opt,name=brief,proto3" json:"brief,omitempty"`
+	// record.HashBytes of a Progress.covers that the caller has, and needn't be sent.
+	KnownCovers   uint64 `protobuf:"fixed64,14,opt,name=known_covers,json=knownCovers,proto3" json:"known_covers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *ShardSearchRequest) GetBrief() bool {
 		return x.Brief
 	}
 	return false
+}
+
+func (x *ShardSearchRequest) GetKnownCovers() uint64 {
+	if x != nil {
+		return x.KnownCovers
+	}
+	return 0
 }
 
 type ChunkRef struct {
@@ -405,7 +414,9 @@ type ShardSearchResponse struct {
 	// Best first. Fewer than the limit means that there are no more.
 	Candidates []*Candidate `protobuf:"bytes,1,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// As it was when the search began.
-	Progress      *Progress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *Progress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// progress.covers is left out, since it is the one that known_covers names.
+	SameCovers    bool `protobuf:"varint,3,opt,name=same_covers,json=sameCovers,proto3" json:"same_covers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +463,13 @@ func (x *ShardSearchResponse) GetProgress() *Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *ShardSearchResponse) GetSameCovers() bool {
+	if x != nil {
+		return x.SameCovers
+	}
+	return false
 }
 
 // Answered with Progress, once it has reached both revisions or after wait_ms.
@@ -935,7 +953,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xfb\x02\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\"\x9e\x03\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -953,7 +971,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	" \x01(\rR\bpassages\x12%\n" +
 	"\x0eclosed_folders\x18\v \x03(\x06R\rclosedFolders\x12\x1a\n" +
 	"\bexpected\x18\f \x01(\x02R\bexpected\x12\x14\n" +
-	"\x05brief\x18\r \x01(\bR\x05brief\"V\n" +
+	"\x05brief\x18\r \x01(\bR\x05brief\x12!\n" +
+	"\fknown_covers\x18\x0e \x01(\x06R\vknownCovers\"V\n" +
 	"\bChunkRef\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -970,12 +989,14 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x16\n" +
 	"\x06covers\x18\x03 \x01(\fR\x06covers\x12/\n" +
 	"\x13permissions_history\x18\x04 \x01(\x06R\x12permissionsHistory\x12)\n" +
-	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\"\x80\x01\n" +
+	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\"\xa1\x01\n" +
 	"\x13ShardSearchResponse\x126\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x16.picket.wire.CandidateR\n" +
 	"candidates\x121\n" +
-	"\bprogress\x18\x02 \x01(\v2\x15.picket.wire.ProgressR\bprogress\"h\n" +
+	"\bprogress\x18\x02 \x01(\v2\x15.picket.wire.ProgressR\bprogress\x12\x1f\n" +
+	"\vsame_covers\x18\x03 \x01(\bR\n" +
+	"sameCovers\"h\n" +
 	"\x0fProgressRequest\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x17\n" +

@@ -143,7 +143,8 @@ const TextHashSize = 16
 
 // AppendTextHash adds what stands for a chunk's text in the trail.
 func AppendTextHash(dst []byte, text string) []byte {
-	sum := sha256.Sum256([]byte(text))
+	var room [512]byte // spares most texts a copy on the heap
+	sum := sha256.Sum256(append(room[:0], text...))
 	return append(dst, sum[:TextHashSize]...)
 }
 
