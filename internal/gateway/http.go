@@ -38,8 +38,8 @@ func (g *gateway) serve(ctx context.Context) error {
 		Handler: g.routes(), TLSConfig: tlsConfig, Protocols: new(http.Protocols),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 4096, MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 1 << 20},
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 5 * time.Minute, IdleTimeout: 5 * time.Minute,
-		MaxHeaderBytes: smallRequest,
-		ErrorLog:       slog.NewLogLogger(g.Log.Handler(), slog.LevelDebug),
+		MaxHeaderBytes: smallRequest, ConnContext: withCork,
+		ErrorLog: slog.NewLogLogger(g.Log.Handler(), slog.LevelDebug),
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
@@ -47,9 +47,9 @@ func (g *gateway) serve(ctx context.Context) error {
 	failed := make(chan error, 1)
 	go func() {
 		if tlsConfig != nil {
-			failed <- server.ServeTLS(listener, "", "")
+			failed <- server.ServeTLS(corkListener{listener}, "", "")
 		} else {
-			failed <- server.Serve(listener)
+			failed <- server.Serve(corkListener{listener})
 		}
 	}()
 	select {
@@ -71,7 +71,7 @@ func (g *gateway) routes() http.Handler {
 		withCodecs(), connect.WithRecover(g.recovered),
 		connect.WithReadMaxBytes(maxRequest), connect.WithCompressMinBytes(1<<20),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.metrics.observe), connect.UnaryInterceptorFunc(refuseUnparsed),
-			connect.UnaryInterceptorFunc(g.audit.Record), connect.UnaryInterceptorFunc(g.authorize)),
+			connect.UnaryInterceptorFunc(snapshotOnce), connect.UnaryInterceptorFunc(g.audit.Record), connect.UnaryInterceptorFunc(g.authorize)),
 	)
 	mux := http.NewServeMux()
 	var services []string
@@ -121,6 +121,9 @@ func (g *gateway) guard(lanes *lanes, next http.Handler) http.Handler {
 		}
 		r = r.WithContext(context.WithValue(credential.With(r.Context(), who), admissionKey{}, place))
 		r.Body = io.NopCloser(body) // net/http closes its own
+		if r.URL.Path == picketv1connect.SearchServiceSearchProcedure {
+			w = inOneWrite(w, r)
+		}
 		next.ServeHTTP(w, r)
 		return nil
 	}

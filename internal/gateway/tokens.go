@@ -29,6 +29,22 @@ func errOtherHistory() error {
 	return refusal.New(connect.CodeInvalidArgument, refusal.BadToken, "a token in at_least is of another history: another cluster's, or from before a restore")
 }
 
+// snapshotOnce heeds token.OnceHeader.
+func snapshotOnce(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		resp, err := next(ctx, req)
+		if err != nil || req.Header().Get(token.OnceHeader) == "" {
+			return resp, err
+		}
+		if found, ok := resp.Any().(*picketv1.SearchResponse); ok {
+			for _, r := range found.Results {
+				r.Snapshot = ""
+			}
+		}
+		return resp, nil
+	}
+}
+
 // DecodeToken implements picketv1connect.TokenServiceHandler.
 func (g *gateway) DecodeToken(_ context.Context, req *picketv1.DecodeTokenRequest) (*picketv1.DecodeTokenResponse, error) {
 	t, err := g.tokens.Decode(req.Token)

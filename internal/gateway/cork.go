@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// Left to net/http and TLS, an answer between these sizes leaves in three or more
+// writes. Each is a packet, which costs both ends more than the bytes in it.
+const leastCorked, mostCorked = 2 << 10, 128 << 10
+
+// inOneWrite is for unary calls. In the Connect protocol, their answer is one call of Write.
+func inOneWrite(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
+	if r.ProtoMajor != 1 || strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {
+		return w
+	}
+	return corkedWriter{w, r.Context().Value(corkKey{}).(*cork)}
+}
+
+type corkedWriter struct {
+	http.ResponseWriter
+	cork *cork
+}
+
+func (w corkedWriter) Write(body []byte) (int, error) {
+	if len(body) < leastCorked || len(body) > mostCorked {
+		return w.ResponseWriter.Write(body)
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.cork.hold()
+	n, err := w.ResponseWriter.Write(body)
+	return n, errors.Join(err, http.NewResponseController(w.ResponseWriter).Flush(), w.cork.release())
+}
+
+// A cork is a connection, under any TLS, that can hold back what is written to it.
+type cork struct {
+	*net.TCPConn
+	mu   sync.Mutex
+	held *[]byte // nil unless it is holding
+}
+
+var corkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (c *cork) hold() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = corkBuffers.Get().(*[]byte)
+}
+
+func (c *cork) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held == nil {
+		return c.TCPConn.Write(b)
+	}
+	*c.held = append(*c.held, b...)
+	return len(b), nil
+}
+
+func (c *cork) release() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, err := c.TCPConn.Write(*c.held)
+	*c.held = (*c.held)[:0]
+	corkBuffers.Put(c.held)
+	if c.held = nil; err != nil { // net/http believes that all was sent, and would use the connection again
+		_ = c.Close()
+	}
+	return err
+}
+
+type corkListener struct{ net.Listener }
+
+func (l corkListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &cork{TCPConn: conn.(*net.TCPConn)}, nil
+}
+
+type corkKey struct{}
+
+// withCork is the ConnContext of a server whose listener is a corkListener.
+func withCork(ctx context.Context, conn net.Conn) context.Context {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return context.WithValue(ctx, corkKey{}, conn)
+}
