@@ -34,3 +34,8 @@
 - `TestDamagedContentIsRepaired` once found its own port taken when it restarted a node. It looked like a collision between
   packages, but the node had just had that port: `Serve` returned when `Accept` woke, which is before the goroutine in `Close`
   has closed the socket. `Serve` now waits for it: `TestThePortIsFreeWhenServeReturns`.
+- A node that got SIGTERM as it started could exit with 1 and ask whether it was already running. Found on a second reading of 924665b,
+  which has `e2e/record` wait for a node's port before stopping it, by sending SIGTERM 0 to 42 ms after the exec, 240 times to each role.
+  Before `main`, about 9 ms in, the process dies of the signal, having touched nothing. After it, every exit was 0 on `127.0.0.1`, which
+  the tests use; on `localhost`, 13 of 960 had the lookup in `Listen` cancelled. No data was lost. `TestANodeThatIsStoppedAsItStartsEndsWell`.
+- With two bundles on one host, each `picket up` restarted the other's nodes for ever, for want of their keys: `TestUpRunsOnlyTheNodesOfItsBundle`.

@@ -138,7 +138,7 @@ func (w *world) submit(g *gateway, wr *write) *write {
 			}
 			encoded, err := command.MarshalVT()
 			w.must(err)
-			g.offerWrite(wr, encoded, retryPause)
+			g.offerWrite(wr, encoded, store.PollAhead(poller{g, wr.store}, command.RequestId, callTimeout), retryPause)
 		}
 		g.stamp(wr.store.Other(), send)
 		g.after(100*time.Millisecond, func() { send(token.Point{}, errTimeout) })
@@ -147,10 +147,10 @@ func (w *world) submit(g *gateway, wr *write) *write {
 }
 
 // offerWrite tries a write until it is settled, each time from the start, as a client's retry would.
-func (g *gateway) offerWrite(wr *write, encoded []byte, pause time.Duration) {
+func (g *gateway) offerWrite(wr *write, encoded []byte, replicas store.Poller, pause time.Duration) {
 	w, to := g.w, g.w.stores[wr.store][g.leader[wr.store]]
 	retry := func() {
-		g.after(pause, func() { g.offerWrite(wr, encoded, min(2*pause, time.Second)) })
+		g.after(pause, func() { g.offerWrite(wr, encoded, replicas, min(2*pause, time.Second)) })
 	}
 	call(&g.process, to, callTimeout, func(r *replica.Replica, reply func(*wire.Outcome, error)) {
 		queued, err := replica.NewWrite(encoded, reply)
@@ -164,7 +164,7 @@ func (g *gateway) offerWrite(wr *write, encoded []byte, pause time.Duration) {
 		case err != nil:
 			retry()
 		default:
-			store.Majority(poller{g, wr.store}, outcome.Point, callTimeout, func(_ *wire.Point, err error) {
+			store.Majority(replicas, outcome.Point, callTimeout, func(_ *wire.Point, err error) {
 				if err != nil {
 					retry()
 				} else {

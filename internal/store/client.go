@@ -94,7 +94,7 @@ func (c *Client) learn(resp *wire.PollResponse) {
 }
 
 // Latest returns a point that covers every write acknowledged before the call.
-func (c *Client) Latest(ctx context.Context) (*wire.Point, error) { return c.majority(ctx, nil) }
+func (c *Client) Latest(ctx context.Context) (*wire.Point, error) { return awaitMajority(ctx, c, nil) }
 
 // An answer is the end of a call made on another goroutine.
 type answer[T any] struct {
@@ -102,9 +102,9 @@ type answer[T any] struct {
 	err   error
 }
 
-func (c *Client) majority(ctx context.Context, atLeast *wire.Point) (*wire.Point, error) {
+func awaitMajority(ctx context.Context, p Poller, atLeast *wire.Point) (*wire.Point, error) {
 	answered := make(chan answer[*wire.Point], 1)
-	Majority(c, atLeast, pollTimeout, func(point *wire.Point, err error) { answered <- answer[*wire.Point]{point, err} })
+	Majority(p, atLeast, pollTimeout, func(point *wire.Point, err error) { answered <- answer[*wire.Point]{point, err} })
 	select {
 	case a := <-answered:
 		return a.value, a.err

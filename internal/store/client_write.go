@@ -35,10 +35,13 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 	if err != nil {
 		return nil, err
 	}
-	if command.RequestId == "" { // retries need one, and encodings merge when joined
-		id, _ := (&wire.Command{RequestId: rand.Text()}).MarshalVT()
+	requestID := command.RequestId
+	if requestID == "" { // retries need one, and encodings merge when joined
+		requestID = rand.Text()
+		id, _ := (&wire.Command{RequestId: requestID}).MarshalVT()
 		encoded = append(encoded, id...)
 	}
+	replicas := PollAhead(c, requestID, pollTimeout)
 	var outcome *wire.Outcome
 	var giveUp <-chan time.Time
 	for attempts := 0; ; {
@@ -47,7 +50,7 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 			attempts++
 		}
 		if outcome != nil {
-			if _, err = c.majority(ctx, outcome.Point); err == nil {
+			if _, err = awaitMajority(ctx, replicas, outcome.Point); err == nil {
 				return outcome, nil
 			}
 		}

@@ -467,7 +467,10 @@ type PollRequest struct {
 	// memory and small (64 KiB). All buckets, no audit details.
 	BringAfter *Point `protobuf:"bytes,1,opt,name=bring_after,json=bringAfter,proto3" json:"bring_after,omitempty"`
 	// If set, the reply waits until this revision is applied.
-	Await         uint64 `protobuf:"varint,2,opt,name=await,proto3" json:"await,omitempty"`
+	Await uint64 `protobuf:"varint,2,opt,name=await,proto3" json:"await,omitempty"`
+	// If set, the reply waits a while for a command with this request id to be
+	// applied. It only times the reply, whose point says what is applied.
+	AwaitRequest  string `protobuf:"bytes,3,opt,name=await_request,json=awaitRequest,proto3" json:"await_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +517,13 @@ func (x *PollRequest) GetAwait() uint64 {
 		return x.Await
 	}
 	return 0
+}
+
+func (x *PollRequest) GetAwaitRequest() string {
+	if x != nil {
+		return x.AwaitRequest
+	}
+	return ""
 }
 
 type PollResponse struct {
@@ -1035,11 +1045,12 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12-\n" +
 	"\achanges\x18\x04 \x03(\v2\x13.picket.wire.ChangeR\achanges\x12\x12\n" +
-	"\x04gone\x18\x05 \x01(\bR\x04gone\"X\n" +
+	"\x04gone\x18\x05 \x01(\bR\x04gone\"}\n" +
 	"\vPollRequest\x123\n" +
 	"\vbring_after\x18\x01 \x01(\v2\x12.picket.wire.PointR\n" +
 	"bringAfter\x12\x14\n" +
-	"\x05await\x18\x02 \x01(\x04R\x05await\"\xa4\x01\n" +
+	"\x05await\x18\x02 \x01(\x04R\x05await\x12#\n" +
+	"\rawait_request\x18\x03 \x01(\tR\fawaitRequest\"\xa4\x01\n" +
 	"\fPollResponse\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12(\n" +

@@ -441,6 +441,13 @@ func (m *PollRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AwaitRequest) > 0 {
+		i -= len(m.AwaitRequest)
+		copy(dAtA[i:], m.AwaitRequest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitRequest)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Await != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Await))
 		i--
@@ -1067,6 +1074,10 @@ func (m *PollRequest) SizeVT() (n int) {
 	}
 	if m.Await != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Await))
+	}
+	l = len(m.AwaitRequest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2307,6 +2318,38 @@ func (m *PollRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitRequest", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitRequest = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,7 @@ func (r recent) memory() int { return r.size + opMemory*(1+len(r.change.Ops)) }
 
 type waiter struct {
 	revision uint64
+	request  string // awaited in place of a revision
 	ticks    int
 	wake     func()
 }
@@ -58,10 +59,12 @@ type Feed struct {
 	total   int
 	dropped int // from recent's array
 	waiters []waiter
+	// served and servedBefore hold the latest request ids, for a poll that its command has overtaken.
+	served, servedBefore map[string]bool
 }
 
 // New returns a feed that doesn't serve yet.
-func New(now func() time.Time) *Feed { return &Feed{now: now} }
+func New(now func() time.Time) *Feed { return &Feed{now: now, served: map[string]bool{}} }
 
 // update changes the feed, and then wakes the waiters that are due.
 func (f *Feed) update(change func()) {
@@ -69,7 +72,7 @@ func (f *Feed) update(change func()) {
 	change()
 	var due []func()
 	f.waiters = slices.DeleteFunc(f.waiters, func(w waiter) bool {
-		if f.serving && w.ticks > 0 && w.revision > f.applied {
+		if f.serving && w.ticks > 0 && (w.revision > f.applied || w.request != "") {
 			return false
 		}
 		due = append(due, w.wake)
@@ -140,7 +143,7 @@ func (f *Feed) Await(revision uint64, ticks int, wake func()) {
 	f.mu.Lock()
 	waits := f.serving && revision > f.applied
 	if waits {
-		f.waiters = append(f.waiters, waiter{revision, ticks, wake})
+		f.waiters = append(f.waiters, waiter{revision: revision, ticks: ticks, wake: wake})
 	}
 	f.mu.Unlock()
 	if !waits {

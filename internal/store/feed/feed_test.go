@@ -2,6 +2,7 @@ package feed
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -79,4 +80,25 @@ func TestPolls(t *testing.T) {
 	poll(&wire.PollRequest{Await: 13})
 	f.SetServing(false)
 	require.ErrorIs(t, err, ErrNotServing)
+}
+
+func TestAwaitingARequest(t *testing.T) {
+	f, woken := serving(), 0
+	wake := func() { woken++ }
+	f.AwaitRequest("a", 2, wake)
+	f.Publish(7, 11, nil)
+	f.Served("b")
+	require.Zero(t, woken)
+	f.Served("a")
+	require.Equal(t, 1, woken)
+
+	for n := range keptRequests {
+		f.Served(strconv.Itoa(n))
+	}
+	f.AwaitRequest("a", 2, wake)
+	require.Equal(t, 2, woken, "the command overtook its poll")
+
+	f.AwaitRequest("never", 1, wake)
+	f.Tick()
+	require.Equal(t, 3, woken)
 }

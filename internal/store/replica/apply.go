@@ -61,6 +61,7 @@ func (r *Replica) apply(s *state.State, entries []*raftpb.Entry, writes []*Write
 		}
 		_, history := s.Applied()
 		r.feed.Publish(history, entry.GetIndex(), effect.Change)
+		r.feed.Served(effect.RequestID)
 		if len(writes) > 0 && writes[0].index == entry.GetIndex() {
 			writes[0].reply(effect.Outcome, effect.Rejection)
 			writes[0], writes = nil, writes[1:]

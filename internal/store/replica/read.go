@@ -11,12 +11,18 @@ import (
 
 // Any goroutine may call the methods in this file.
 
-// awaitLimit is how long a poll may wait for its revision.
-const awaitLimit = 5 * time.Second
+// How long a poll may wait for its revision, and for its request. A request
+// may never come, or come inside a fetched state.
+const (
+	awaitLimit   = 5 * time.Second
+	requestLimit = 250 * time.Millisecond
+)
 
-// Poll answers from memory, at once or when the awaited revision is applied.
+// Poll answers from memory, at once or when what it awaits is applied.
 func (r *Replica) Poll(req *wire.PollRequest, reply func(*wire.PollResponse, error)) {
-	r.feed.Poll(req, int(awaitLimit/TickEvery), reply)
+	r.feed.AwaitRequest(req.AwaitRequest, int(requestLimit/TickEvery), func() {
+		r.feed.Poll(req, int(awaitLimit/TickEvery), reply)
+	})
 }
 
 // Await calls wake when the revision is applied, when about that long has

@@ -32,6 +32,7 @@ type Effect struct {
 	// An entry with a command has either an Outcome or a Rejection.
 	Outcome   *wire.Outcome
 	Rejection error
+	RequestID string
 }
 
 // Apply applies the next entry of the log. An error is a fault of this disk.
@@ -96,14 +97,14 @@ func (s *State) command(machine Machine, batch *pebble.Batch, entry *wire.LogEnt
 	if err := command.UnmarshalVT(entry.Command); err != nil {
 		return Effect{Rejection: refusal.Invalid("malformed command: %v", err)}, nil
 	}
-	if effect, found, err := s.repeat(&command); found || err != nil {
-		return effect, err
+	effect, found, err := s.repeat(&command)
+	if !found && err == nil {
+		if effect, err = s.execute(machine, batch, &command, entry.Time); err == nil {
+			err = s.remember(batch, &command, effect)
+		}
 	}
-	effect, err := s.execute(machine, batch, &command, entry.Time)
-	if err != nil {
-		return effect, err
-	}
-	return effect, s.remember(batch, &command, effect)
+	effect.RequestID = command.RequestId
+	return effect, err
 }
 
 func (s *State) execute(machine Machine, batch *pebble.Batch, command *wire.Command, wall int64) (Effect, error) {
