@@ -24,7 +24,7 @@ func Principals(user Principal, appendGroups func([]Principal, Principal) []Prin
 	var found Set
 	found.add(user)
 	groups := make([]Principal, 0, 32)
-	for i := 0; i < len(found.Members); i++ {
+	for i := 0; i < len(found.Members); i++ { //nolint:intrange // it grows on the way
 		groups = appendGroups(groups[:0], found.Members[i])
 		for _, group := range groups {
 			found.add(group)
