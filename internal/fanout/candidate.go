@@ -79,8 +79,9 @@ func (c *Candidate) ref() *wire.ChunkRef {
 
 // A Ranking merges the shards' lists, as far as it is asked to.
 type Ranking struct {
-	// rest is what is left of each list, and heads the score of its first.
-	rest  [][]Candidate
+	search *Search
+	// next is a position in each source's list, and heads the score there.
+	next  []int
 	heads []float32
 	// seen is needed because two shards hold a partition while it moves. No two documents share a content id.
 	seen  map[[2]uint64]struct{}
@@ -93,18 +94,19 @@ var exhausted = float32(math.Inf(-1))
 func (s *Search) Rank() *Ranking {
 	n, limit := len(s.sources), s.query.GetLimit()
 	r := &Ranking{
-		rest: make([][]Candidate, n), heads: make([]float32, n),
+		search: s, next: make([]int, n), heads: make([]float32, n),
 		seen: make(map[[2]uint64]struct{}, limit), taken: make([]*Candidate, 0, limit),
 	}
 	for i := range s.sources {
-		r.setRest(i, s.sources[i].candidates)
+		r.peek(i)
 	}
 	return r
 }
 
-func (r *Ranking) setRest(i int, rest []Candidate) {
-	if r.rest[i], r.heads[i] = rest, exhausted; len(rest) > 0 {
-		r.heads[i] = rest[0].Score
+func (r *Ranking) peek(i int) {
+	r.heads[i] = exhausted
+	if c := r.search.candidate(&r.search.sources[i], r.next[i]); c != nil {
+		r.heads[i] = c.Score
 	}
 }
 
@@ -120,8 +122,9 @@ func (r *Ranking) Take(n int) []*Candidate {
 		if best < 0 {
 			break
 		}
-		c := &r.rest[best][0]
-		r.setRest(best, r.rest[best][1:])
+		c := r.search.sources[best].decoded[r.next[best]]
+		r.next[best]++
+		r.peek(best)
 		if before := len(r.seen); !c.dropped {
 			if r.seen[[2]uint64{c.ID, uint64(c.Chunk)}] = struct{}{}; len(r.seen) > before {
 				r.taken = append(r.taken, c)

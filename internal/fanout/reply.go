@@ -1,14 +1,13 @@
 package fanout
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -21,59 +20,81 @@ const (
 
 var errMalformed = errors.New("the replica's reply is malformed")
 
-// parseReply decodes a wire.ShardSearchResponse, and returns its candidates best first.
-// The generated decoder would make three objects of each, and copy its passage.
-func parseReply(reply []byte, from *source, knownCovers []byte) (candidates []Candidate, progress *wire.Progress, err error) {
-	count := 0
-	for f := (fields{rest: reply}); f.next(); {
-		if f.number == fieldCandidates {
-			count++
-		}
-	}
-	if count > maxAsk {
-		return nil, nil, errMalformed
-	}
-	candidates, documents := make([]Candidate, 0, count), make([]document, count)
-	f, sorted, sameCovers := fields{rest: reply}, true, false
+// A reply is a wire.ShardSearchResponse. Its candidates are decoded only when they
+// are wanted, which two in three never are. Their passages alias the encoding.
+type reply struct {
+	progress *wire.Progress
+	// count is the number of candidates, and last is the score of the worst.
+	count int
+	last  float32
+
+	decoded []*Candidate
+	unread  fields
+}
+
+func parseReply(encoded, knownCovers []byte) (r reply, err error) {
+	var last []byte
+	f, sameCovers := fields{rest: encoded}, false
 	for err == nil && f.next() {
-		switch i := len(candidates); f.number {
+		switch f.number {
 		case fieldCandidates:
-			documents[i].source, candidates = from, candidates[:i+1]
-			err = candidates[i].parse(f.bytes, &documents[i], candidates[:i])
-			sorted = sorted && (i == 0 || candidates[i].Score <= candidates[i-1].Score)
+			r.count, last = r.count+1, f.bytes
 		case fieldProgress:
-			progress = &wire.Progress{}
-			err = progress.UnmarshalVT(f.bytes)
+			r.progress = &wire.Progress{}
+			err = r.progress.UnmarshalVT(f.bytes)
 		case fieldSameCovers:
 			sameCovers = f.value != 0
 		}
 	}
-	if err != nil || len(f.rest) > 0 {
-		return nil, nil, errMalformed
+	for f := (fields{rest: last}); f.next(); {
+		if f.number == fieldScore {
+			r.last = f.float()
+		}
 	}
-	if sameCovers && progress != nil {
-		progress.Covers = knownCovers
+	if err != nil || len(f.rest) > 0 || r.progress == nil || r.count > maxAsk || !(r.last >= NoFloor) {
+		return reply{}, errMalformed
 	}
-	if !sorted {
-		slices.SortStableFunc(candidates, func(a, b Candidate) int { return cmp.Compare(b.Score, a.Score) })
+	if sameCovers {
+		r.progress.Covers = knownCovers
 	}
-	return candidates, progress, nil
+	r.decoded, r.unread = make([]*Candidate, 0, r.count), fields{rest: encoded}
+	return r, nil
 }
 
-// parse fills in own, unless the candidate shares the document of an earlier one.
-func (c *Candidate) parse(encoded []byte, own *document, earlier []Candidate) error {
-	c.document = own
-	f := fields{rest: encoded}
+// candidate returns a source's candidate i, which is at most one past those it has
+// returned, or nil if there are no more. A malformed one leaves the search incomplete.
+func (s *Search) candidate(from *source, i int) *Candidate {
+	for i == len(from.decoded) && from.unread.next() {
+		if from.unread.number != fieldCandidates {
+			continue
+		}
+		c := s.candidates.take()
+		if err := s.parse(c, from); err != nil {
+			from.progress, from.unread, from.err = nil, fields{}, err
+			return nil
+		}
+		from.decoded = append(from.decoded, c)
+	}
+	if i == len(from.decoded) {
+		return nil
+	}
+	return from.decoded[i]
+}
+
+// parse decodes the candidate that a source's reply has been read up to.
+func (s *Search) parse(c *Candidate, from *source) error {
+	var key content.Key
+	f, earlier := fields{rest: from.unread.bytes}, from.decoded
 	for f.next() {
 		switch f.number {
 		case fieldDocument:
-			own.Doc = string(f.bytes)
+			key.Doc = string(f.bytes)
 		case fieldContent:
-			own.ID = f.value
+			key.ID = f.value
 		case fieldChunk:
 			c.Chunk = uint32(f.value)
 		case fieldScore:
-			c.Score = math.Float32frombits(uint32(f.value))
+			c.Score = f.float()
 		case fieldPassage:
 			c.passage = f.bytes
 		case fieldLike:
@@ -83,10 +104,26 @@ func (c *Candidate) parse(encoded []byte, own *document, earlier []Candidate) er
 			c.document = earlier[f.value-1].document
 		}
 	}
-	if len(f.rest) > 0 || !(c.Score >= NoFloor) {
+	if len(f.rest) > 0 || !(c.Score >= from.last) || len(earlier) > 0 && c.Score > earlier[len(earlier)-1].Score {
 		return errMalformed
 	}
+	if c.document == nil {
+		c.document = s.documents.take()
+		c.Key, c.source = key, from
+	}
 	return nil
+}
+
+// A slab hands out new values, and allocates them many at a time.
+type slab[T any] []T
+
+func (s *slab[T]) take() *T {
+	if len(*s) == 0 {
+		*s = make([]T, 32)
+	}
+	first := &(*s)[0]
+	*s = (*s)[1:]
+	return first
 }
 
 // fields walks a message. If rest isn't empty at the end, it was malformed.
@@ -123,6 +160,8 @@ func (f *fields) next() bool {
 	}
 	return b != nil
 }
+
+func (f *fields) float() float32 { return math.Float32frombits(uint32(f.value)) }
 
 // cutVarint returns a nil rest if b doesn't start with one. Unlike protowire's, it is inlined.
 func cutVarint(b []byte) (value uint64, rest []byte) {

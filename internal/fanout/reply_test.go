@@ -20,13 +20,25 @@ func encodeReply(t testing.TB, candidates ...*wire.Candidate) []byte {
 	return reply
 }
 
+// decodeAll returns the candidates of a reply, up to any that is malformed.
+func decodeAll(s *Search, from *source, encoded []byte) (all []*Candidate, err error) {
+	if from.reply, err = parseReply(encoded, nil); err != nil {
+		return nil, err
+	}
+	for c := s.candidate(from, 0); c != nil; c = s.candidate(from, len(all)) {
+		all = append(all, c)
+	}
+	return all, from.err
+}
+
 // FuzzParseReply compares it with the generated decoder.
 func FuzzParseReply(f *testing.F) {
 	f.Add(encodeReply(f,
 		&wire.Candidate{Document: "a", Content: 5, Chunk: 300, Score: 0.5, Passage: []byte("text")},
-		&wire.Candidate{Like: 1, Score: -0.5}, &wire.Candidate{Document: "b", Content: 6}))
+		&wire.Candidate{Like: 1}, &wire.Candidate{Document: "b", Content: 6, Score: -0.5}))
 	f.Fuzz(func(t *testing.T, reply []byte) {
-		got, progress, err := parseReply(reply, nil, nil)
+		var from source
+		got, err := decodeAll(&Search{}, &from, reply)
 		var want wire.ShardSearchResponse
 		if want.UnmarshalVT(reply) != nil {
 			return
@@ -39,8 +51,7 @@ func FuzzParseReply(f *testing.F) {
 				c.Document, c.Content = want.Candidates[c.Like-1].Document, want.Candidates[c.Like-1].Content
 			}
 		}
-		slices.SortStableFunc(want.Candidates, func(a, b *wire.Candidate) int { return cmp.Compare(b.Score, a.Score) })
-		require.Equal(t, want.Progress.GetVersions(), progress.GetVersions())
+		require.Equal(t, want.Progress.GetVersions(), from.progress.GetVersions())
 		require.Len(t, got, len(want.Candidates))
 		for i, c := range want.Candidates {
 			require.Equal(t, []any{c.Document, c.Content, c.Chunk, c.Score, string(c.Passage)},
@@ -52,13 +63,16 @@ func FuzzParseReply(f *testing.F) {
 func TestAMalformedReplyIsRefused(t *testing.T) {
 	sound := encodeReply(t, &wire.Candidate{Document: "a"})
 	for name, reply := range map[string][]byte{
-		"cut short":   sound[:len(sound)-1],
-		"like itself": encodeReply(t, &wire.Candidate{Like: 1}),
-		"no score":    encodeReply(t, &wire.Candidate{Score: float32(math.NaN())}),
-		"too long":    encodeReply(t, slices.Repeat([]*wire.Candidate{{}}, maxAsk+1)...),
+		"cut short":    sound[:len(sound)-1],
+		"like itself":  encodeReply(t, &wire.Candidate{Like: 1}),
+		"no score":     encodeReply(t, &wire.Candidate{Score: float32(math.NaN())}),
+		"out of order": encodeReply(t, &wire.Candidate{Score: 0.1}, &wire.Candidate{Score: 0.2}, &wire.Candidate{}),
+		"too long":     encodeReply(t, slices.Repeat([]*wire.Candidate{{}}, maxAsk+1)...),
 	} {
-		_, _, err := parseReply(reply, nil, nil)
+		var from source
+		_, err := decodeAll(&Search{}, &from, reply)
 		require.ErrorIs(t, err, errMalformed, name)
+		require.Nil(t, from.progress, "%s: its partitions must not count as searched", name)
 	}
 }
 
@@ -72,13 +86,14 @@ func TestARankingIsASortWithoutRepeats(t *testing.T) {
 			for range r.IntN(8) {
 				proposed = append(proposed, &wire.Candidate{Content: r.Uint64N(4), Chunk: r.Uint32N(4), Score: float32(r.IntN(9)) / 8})
 			}
-			from := &s.sources[i]
-			from.candidates, _, _ = parseReply(encodeReply(t, proposed...), from, nil)
-			for j := range from.candidates {
+			slices.SortFunc(proposed, func(a, b *wire.Candidate) int { return cmp.Compare(b.Score, a.Score) })
+			candidates, err := decodeAll(s, &s.sources[i], encodeReply(t, proposed...))
+			require.NoError(t, err)
+			for _, c := range candidates {
 				if r.IntN(5) == 0 {
-					from.candidates[j].DropChunk()
+					c.DropChunk()
 				} else {
-					all = append(all, &from.candidates[j])
+					all = append(all, c)
 				}
 			}
 		}
@@ -104,31 +119,15 @@ func TestASharedLabelOpensOnlySealedText(t *testing.T) {
 	blob := sealer.Encode(5, &picketv1.Document{Id: "a", Title: "A", Chunks: chunks})
 	other := sealer.Encode(6, &picketv1.Document{Id: "a", Title: "B", Chunks: chunks})
 	s := &Search{index: &Index{sealer: sealer}}
-	c, _, err := parseReply(encodeReply(t, &wire.Candidate{Document: "a", Content: 5}, &wire.Candidate{Like: 1, Chunk: 1}), nil, nil)
+	c, err := decodeAll(s, &source{}, encodeReply(t, &wire.Candidate{Document: "a", Content: 5}, &wire.Candidate{Like: 1, Chunk: 1}))
 	require.NoError(t, err)
 	bare := func(b content.Blob, i int) []byte { return content.CutLabel(b.AppendPassage(nil, i)) }
 
-	require.False(t, s.open(&c[1], bare(blob, 1)), "no label has been verified yet")
-	require.False(t, s.open(&c[0], other.AppendPassage(nil, 0)))
-	require.True(t, s.open(&c[0], blob.AppendPassage(nil, 0)))
-	require.False(t, s.open(&c[1], bare(blob, 0)), "another position")
-	require.False(t, s.open(&c[1], bare(other, 1)), "another version")
-	require.True(t, s.open(&c[1], bare(blob, 1)))
+	require.False(t, s.open(c[1], bare(blob, 1)), "no label has been verified yet")
+	require.False(t, s.open(c[0], other.AppendPassage(nil, 0)))
+	require.True(t, s.open(c[0], blob.AppendPassage(nil, 0)))
+	require.False(t, s.open(c[1], bare(blob, 0)), "another position")
+	require.False(t, s.open(c[1], bare(other, 1)), "another version")
+	require.True(t, s.open(c[1], bare(blob, 1)))
 	require.Equal(t, []string{"A", "one"}, []string{c[1].Title, c[1].Text})
-}
-
-func BenchmarkParseReply(b *testing.B) {
-	var candidates []*wire.Candidate
-	for i := range 16 {
-		c := &wire.Candidate{Document: "d1234567", Content: 1 << 60, Chunk: 3, Score: 1 / float32(i+1), Passage: make([]byte, 170*(1-i/8))}
-		if i%3 == 2 {
-			c.Document, c.Content, c.Like = "", 0, 1
-		}
-		candidates = append(candidates, c)
-	}
-	reply := encodeReply(b, candidates...)
-	b.ReportAllocs()
-	for b.Loop() {
-		_, _, _ = parseReply(reply, nil, nil)
-	}
 }

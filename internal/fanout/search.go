@@ -21,10 +21,10 @@ const maxAsk = 4000
 
 // A source is what one shard has said to one search.
 type source struct {
-	shard      *shard
-	candidates []Candidate
-	progress   *wire.Progress // nil unless it has answered
-	err        error          // of its last call
+	shard *shard
+	// reply is its latest. It has no progress until the shard has answered.
+	reply
+	err error // of its last call
 	// ceiling bounds the scores of the chunks that it hasn't proposed.
 	ceiling float32
 	asked   int
@@ -40,10 +40,14 @@ type skip struct {
 
 // A Search gathers the candidates of one query, over one or more rounds.
 type Search struct {
-	index   *Index
-	query   *wire.ShardSearchRequest
-	need    token.Pair
-	sources []source
+	index    *Index
+	query    *wire.ShardSearchRequest
+	need     token.Pair
+	sources  []source
+	toppedUp bool
+
+	candidates slab[Candidate]
+	documents  slab[document]
 }
 
 // Search asks each shard for its likely share of the query's limit. Only
@@ -91,18 +95,17 @@ func (s *Search) call(from *source, body []byte, ask int, floor float32) call {
 		body = slices.Concat(body, encode(&wire.ShardSearchRequest{KnownCovers: record.HashBytes(covers)}))
 	}
 	return call{shard: from.shard, method: wire.MethodSearch, body: body, need: s.need, accept: func(resp []byte) error {
-		candidates, progress, err := parseReply(resp, from, covers)
+		r, err := parseReply(resp, covers)
 		if err != nil {
 			return err
 		}
-		if progress == nil || !pairOf(progress).Covers(s.need) {
+		if !pairOf(r.progress).Covers(s.need) {
 			return errBehind
 		}
-		from.candidates, from.progress, from.asked, from.ceiling = candidates, progress, ask, floor
-		if n := len(candidates); n >= ask {
-			from.ceiling = candidates[n-1].Score
+		if from.reply, from.asked, from.ceiling = r, ask, floor; r.count >= ask {
+			from.ceiling = r.last
 		}
-		if int32(countCovered(progress.Covers)) < from.shard.mostCovered() {
+		if int32(countCovered(r.progress.Covers)) < from.shard.mostCovered() {
 			return errShort
 		}
 		return nil
@@ -110,7 +113,7 @@ func (s *Search) call(from *source, body []byte, ask int, floor float32) call {
 }
 
 // TopUp goes back to the shards that may hold a chunk above the floor, and reports whether there were any.
-// The same round fetches the text that the other shards' winners lack, which saves a third.
+// The first time, it also fetches the text that the other shards' winners lack, which saves a round.
 func (s *Search) TopUp(ctx context.Context, floor float32, winners []*Candidate) bool {
 	var calls []call
 	var asked []*source
@@ -130,10 +133,12 @@ func (s *Search) TopUp(ctx context.Context, floor float32, winners []*Candidate)
 	if len(calls) == 0 {
 		return false
 	}
-	unsent := slices.DeleteFunc(slices.Clone(winners), func(c *Candidate) bool {
-		return c.Opened || len(c.passage) > 0 || slices.Contains(asked, c.source)
-	})
-	calls = s.appendFetches(calls, unsent)
+	if !s.toppedUp { // any more text must be afforded first
+		s.toppedUp = true
+		calls = s.appendFetches(calls, slices.DeleteFunc(slices.Clone(winners), func(c *Candidate) bool {
+			return c.Opened || len(c.passage) > 0 || slices.Contains(asked, c.source)
+		}))
+	}
 	s.again(ctx, calls)
 	for i, from := range asked {
 		from.err = calls[i].err

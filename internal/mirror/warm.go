@@ -44,5 +44,9 @@ func (s *state) warm(batch []lookup) (sum uint32) {
 			sum += uint32(names[max(1, l.in.ends[l.row])-1])
 		}
 	}
+	for _, l := range batch {
+		folder := &s.folders.rows[l.in.rows[l.row].parent]
+		sum += uint32(s.folders.links[folder.viewers].next) + uint32(s.folders.rows[folder.parent].level)
+	}
 	return sum
 }
