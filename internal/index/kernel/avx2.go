@@ -33,14 +33,16 @@ func scanAVX2(blocks []Block, list []uint32, t *Table, out []Sums) {
 	archsimd.ClearAVXUpperBits()
 }
 
-func aboveAVX2(sums []Sums, cuts []int8, masks []uint64) {
+func aboveAVX2(p *Picker, sums []Sums, cuts []byte, pending []uint64) (live int) {
+	cuts, pending = cuts[:len(sums)], pending[:len(sums)]
 	for i := range sums {
-		cut := archsimd.BroadcastInt8x32(cuts[i])
+		cut := archsimd.BroadcastInt8x32(int8(cuts[i]))
 		first := archsimd.LoadInt8x32Slice(sums[i][:32]).Greater(cut).ToBits()
 		second := archsimd.LoadInt8x32Slice(sums[i][32:]).Greater(cut).ToBits()
-		masks[i] = uint64(first) | uint64(second)<<32
+		live = p.keep(live, uint8(i), (uint64(first)|uint64(second)<<32)&pending[i])
 	}
 	archsimd.ClearAVXUpperBits()
+	return live
 }
 
 func dot16(c *[16]int8, q archsimd.Int16x16) archsimd.Int32x8 {

@@ -16,24 +16,24 @@ func table64(t *[32]int8) archsimd.Int8x64 {
 }
 
 // lookup64 needs no masks: a permute reads six bits, and the tables repeat every 16 entries.
-// It shifts by a vector for lookup32's reason.
-func lookup64(lo, hi archsimd.Int8x64, four archsimd.Uint16x32, signs *[BlockRows]uint8) archsimd.Int8x64 {
+// It shifts by multiplying, as lookup32 does, which also leaves the permutes' ports to them.
+func lookup64(lo, hi archsimd.Int8x64, sixteenth archsimd.Uint16x32, signs *[BlockRows]uint8) archsimd.Int8x64 {
 	c := archsimd.LoadUint8x64(signs)
-	return lo.Permute(c).Add(hi.Permute(c.AsUint16x32().ShiftRight(four).AsUint8x64()))
+	return lo.Permute(c).Add(hi.Permute(c.AsUint16x32().MulHigh(sixteenth).AsUint8x64()))
 }
 
 func scanAVX512(blocks []Block, list []uint32, t *Table, out []Sums) {
-	n, four := &t.nibbles, archsimd.BroadcastUint16x32(4)
+	n, sixteenth := &t.nibbles, archsimd.BroadcastUint16x32(1<<12)
 	t0, t1, t2, t3 := table64(&n[0]), table64(&n[1]), table64(&n[2]), table64(&n[3])
 	t4, t5, t6, t7 := table64(&n[4]), table64(&n[5]), table64(&n[6]), table64(&n[7])
 	t8, t9, t10, t11 := table64(&n[8]), table64(&n[9]), table64(&n[10]), table64(&n[11])
 	t12, t13, t14, t15 := table64(&n[12]), table64(&n[13]), table64(&n[14]), table64(&n[15])
 	for i, at := range list {
 		b := &blocks[at]
-		s0 := lookup64(t0, t1, four, &b[0]).Add(lookup64(t2, t3, four, &b[1]))
-		s1 := lookup64(t4, t5, four, &b[2]).Add(lookup64(t6, t7, four, &b[3]))
-		s2 := lookup64(t8, t9, four, &b[4]).Add(lookup64(t10, t11, four, &b[5]))
-		s3 := lookup64(t12, t13, four, &b[6]).Add(lookup64(t14, t15, four, &b[7]))
+		s0 := lookup64(t0, t1, sixteenth, &b[0]).Add(lookup64(t2, t3, sixteenth, &b[1]))
+		s1 := lookup64(t4, t5, sixteenth, &b[2]).Add(lookup64(t6, t7, sixteenth, &b[3]))
+		s2 := lookup64(t8, t9, sixteenth, &b[4]).Add(lookup64(t10, t11, sixteenth, &b[5]))
+		s3 := lookup64(t12, t13, sixteenth, &b[6]).Add(lookup64(t14, t15, sixteenth, &b[7]))
 		s0.Add(s1).Add(s2.Add(s3)).Store((*[BlockRows]int8)(&out[i]))
 	}
 	archsimd.ClearAVXUpperBits()
@@ -42,11 +42,14 @@ func scanAVX512(blocks []Block, list []uint32, t *Table, out []Sums) {
 // aboveAVX512 stays out of its caller, which also runs on processors without these instructions.
 //
 //go:noinline
-func aboveAVX512(sums []Sums, cuts []int8, masks []uint64) {
+func aboveAVX512(p *Picker, sums []Sums, cuts []byte, pending []uint64) (live int) {
+	cuts, pending = cuts[:len(sums)], pending[:len(sums)]
 	for i := range sums {
-		masks[i] = archsimd.LoadInt8x64((*[BlockRows]int8)(&sums[i])).Greater(archsimd.BroadcastInt8x64(cuts[i])).ToBits()
+		mask := archsimd.LoadInt8x64((*[BlockRows]int8)(&sums[i])).Greater(archsimd.BroadcastInt8x64(int8(cuts[i]))).ToBits()
+		live = p.keep(live, uint8(i), mask&pending[i])
 	}
 	archsimd.ClearAVXUpperBits()
+	return live
 }
 
 func multiplyAVX512(panels []Panel, f *Factor, out []Products) int16 {

@@ -42,14 +42,14 @@ func scan(blocks []Block, list []uint32, t *Table, out []Sums) {
 	}
 }
 
-func above(sums []Sums, cuts []int8, masks []uint64) {
+func above(p *Picker, sums []Sums, cuts []byte, pending []uint64) int {
 	switch active {
 	case avx512:
-		aboveAVX512(sums, cuts, masks)
+		return aboveAVX512(p, sums, cuts, pending)
 	case avx2:
-		aboveAVX2(sums, cuts, masks)
-	case portable:
-		abovePortable(sums, cuts, masks)
+		return aboveAVX2(p, sums, cuts, pending)
+	default:
+		return abovePortable(p, sums, cuts, pending)
 	}
 }
 

@@ -3,6 +3,7 @@ package kernel
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,20 +82,23 @@ func TestScan(t *testing.T) {
 func TestPick(t *testing.T) {
 	eachKernel(t, func(t *testing.T, rng *rand.Rand) {
 		n := []int{0, 1, 7, PickBlocks}[rng.IntN(4)]
-		blocks, sums, cuts := make([]uint32, n), make([]Sums, n), make([]int8, n)
+		blocks, sums, cuts := make([]uint32, n), make([]Sums, n), make([]byte, n)
 		pending, left, want := make([]uint64, n), make([]uint64, n), []uint32{}
 		for i := range sums {
-			blocks[i], cuts[i] = rng.Uint32N(1000), []int8{-128, 127, 120, int8(rng.Int())}[rng.IntN(4)]
+			blocks[i], cuts[i] = rng.Uint32N(1000), []byte{128, 127, 120, byte(rng.Int())}[rng.IntN(4)]
 			pending[i] = rng.Uint64() | rng.Uint64()
 			left[i] = pending[i]
 			for r := range sums[i] {
-				if sums[i][r] = int8(rng.Int()); sums[i][r] > cuts[i] && pending[i]>>r&1 != 0 {
+				if sums[i][r] = int8(rng.Int()); sums[i][r] > int8(cuts[i]) && pending[i]>>r&1 != 0 {
 					want = append(want, blocks[i]*BlockRows+uint32(r))
 					left[i] &^= 1 << r
 				}
 			}
 		}
-		require.Equal(t, want, new(Picker).Pick(blocks, sums, cuts, pending))
+		got := new(Picker).Pick(blocks, sums, cuts, pending)
+		slices.Sort(got)
+		slices.Sort(want)
+		require.Equal(t, want, got)
 		require.Equal(t, left, pending)
 	})
 }

@@ -43,3 +43,7 @@ func (t *top) aim() float32 {
 	seen, even := above/float32(max(1, t.k-1)), max(0, 1-t.bar*t.bar)/((dim-3)*t.bar+1/t.bar)
 	return t.bar + t.rarer*min(gapTrust*seen, even)
 }
+
+// least returns the product with its code that a row needs to enter the pool. The order of rows that are
+// well short of the aim matters little, so they get no slack.
+func (t *top) least() int32 { return int32(min(t.bar, t.aim()-codeSlack) * dotScale) }

@@ -1,6 +1,7 @@
 package nearest
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -29,7 +30,7 @@ type batch struct {
 	open    int // parts[open:] are the window being filled
 	limit   int // of that window's blocks
 
-	cuts   [windowBlocks]int8
+	cuts   [windowBlocks + 8]byte
 	picker kernel.Picker
 }
 
@@ -41,16 +42,13 @@ type part struct {
 	perTable   float32 // one over the length of the part of the query that the table stands for
 }
 
-func (b *batch) add(block uint32, rows uint64) {
-	b.blocks, b.pending = append(b.blocks, block), append(b.pending, rows)
-}
+const allRows = math.MaxUint64
 
 // addRows adds the first so many rows from a block on, at most a shell.
 func (b *batch) addRows(block, rows uint32) {
-	const all = math.MaxUint64
 	n := len(b.blocks) + blocksFor(int(rows))
 	b.blocks = append(b.blocks, block, block+1, block+2, block+3)[:n]
-	b.pending = append(b.pending, all, all, all, all)[:n]
+	b.pending = append(b.pending, allRows, allRows, allRows, allRows)[:n]
 	b.pending[n-1] = lowBits(rows)
 }
 
@@ -58,7 +56,7 @@ func (b *batch) addRows(block, rows uint32) {
 func (b *batch) window() int { return len(b.blocks) - len(b.sums) }
 
 // lowBits returns a mask of n%64 bits, or of 64 in place of none.
-func lowBits(n uint32) uint64 { return math.MaxUint64 >> ((64 - n) % 64) }
+func lowBits(n uint32) uint64 { return allRows >> ((64 - n) % 64) }
 
 // edgeStep is the width of a band of sums: about 0.6 of their deviation over unrelated rows.
 const edgeStep = 9
@@ -98,6 +96,7 @@ func (s *Searcher) scanWindow() {
 // finishBatch scores every row of the batch that may yet reach the bar, and empties it.
 func (s *Searcher) finishBatch() {
 	b := &s.batch
+	s.admit()
 	for parts := b.parts; len(parts) > 0; {
 		n := 1
 		for n < len(parts) && parts[n].end-parts[0].start <= windowBlocks {
@@ -106,6 +105,7 @@ func (s *Searcher) finishBatch() {
 		s.pick(parts[:n], s.lastCuts(), math.MinInt8)
 		parts = parts[n:]
 	}
+	s.admit()
 	b.blocks, b.pending, b.sums, b.parts, b.open = b.blocks[:0], b.pending[:0], b.sums[:0], b.parts[:0], 0
 }
 
@@ -136,12 +136,16 @@ func (s *Searcher) pick(parts []part, cuts *cutTable, edge int) bool {
 		if edge > cut+edgeStep/2 {
 			cut, all = edge, false
 		}
-		for j := p.start; j < p.end; j++ {
-			b.cuts[j-start] = int8(cut)
+		for j := p.start; j < p.end; j += 8 { // the next part overwrites the excess
+			binary.NativeEndian.PutUint64(b.cuts[j-start:], uint64(uint8(cut))*0x0101010101010101)
 		}
 	}
 	picked := b.picker.Pick(b.blocks[start:end], b.sums[start:end], b.cuts[:], b.pending[start:end])
 	s.score(s.rowsAt(picked))
+	// A walk steers by the bar. Row order can let a few contenders gather.
+	if s.walk.cells != nil || !s.top.full() || edge > math.MinInt8 || len(s.contenders) >= len(s.asking) {
+		s.admit()
+	}
 	return all
 }
 

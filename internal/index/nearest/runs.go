@@ -1,29 +1,40 @@
 package nearest
 
+import "slices"
+
 // scanRuns searches in row order: it reads the signs of every row in the filter, and of few others.
 func (s *Searcher) scanRuns() {
 	b := &s.batch
 	b.limit, s.share = firstBlocks, 1
 	for _, run := range s.filter.Runs {
-		for row := run.Start; row < run.End; {
-			block := row / blockRows
-			end := min(run.End, (block+1)*blockRows)
-			mask := lowBits(end-row) << (row % blockRows)
-			row = end
-			if last := len(b.blocks) - 1; b.window() > 0 && b.blocks[last] == block {
-				b.pending[last] |= mask
-				continue
-			}
-			if b.window() == windowBlocks {
+		for run.Start < run.End {
+			if run.Start = b.addRun(run); b.window() == windowBlocks {
 				s.closeWindow()
 			}
-			b.add(block, mask)
 		}
 	}
 	if b.window() > 0 {
 		s.closeWindow()
 	}
 	s.finishBatch()
+}
+
+// addRun adds as much of a run as the window has room for, and returns the first row left out.
+func (b *batch) addRun(run Run) uint32 {
+	first, at, before := run.Start/blockRows, len(b.blocks), uint64(0)
+	if b.window() > 0 && b.blocks[at-1] == first {
+		at, before = at-1, b.pending[at-1]
+	}
+	end := min(int(run.End), (int(first)+len(b.sums)+windowBlocks-at)*blockRows)
+	n := blocksFor(end) - int(first)
+	b.blocks, b.pending = slices.Grow(b.blocks[:at], n)[:at+n], slices.Grow(b.pending[:at], n)[:at+n]
+	blocks, pending := b.blocks[at:][:n], b.pending[at:][:n]
+	for i := range blocks {
+		blocks[i], pending[i] = first+uint32(i), allRows
+	}
+	pending[n-1] = lowBits(uint32(end))
+	pending[0] = pending[0]&(allRows<<(run.Start%blockRows)) | before
+	return uint32(end)
 }
 
 func (s *Searcher) closeWindow() {
@@ -45,4 +56,5 @@ func (s *Searcher) scoreAll() {
 		}
 	}
 	s.score(rows)
+	s.admit()
 }

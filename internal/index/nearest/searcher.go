@@ -1,11 +1,6 @@
 package nearest
 
-import (
-	"runtime"
-	"slices"
-
-	"larkmoor.example/picket/internal/index/kernel"
-)
+import "runtime"
 
 // Searcher runs one search at a time over any number of segments, and keeps its scratch for the next.
 type Searcher struct {
@@ -17,6 +12,8 @@ type Searcher struct {
 	query           query
 	top             top
 	batch           batch
+	contenders      []contender
+	asking          [8]uint32
 	dots            [scoreRows]int32
 	few             [fewRows]uint32
 	walk            walk
@@ -33,12 +30,8 @@ type Searcher struct {
 	already []uint32 // rows that an abandoned walk put in the result, sorted
 }
 
-const (
-	// scoreRows is how many codes are fetched from memory together.
-	scoreRows = 128
-	// yieldCost is how long a search runs before it lets other goroutines.
-	yieldCost = 400_000
-)
+// yieldCost is how long a search runs before it lets other goroutines.
+const yieldCost = 400_000
 
 // NewSearcher returns a searcher for one goroutine.
 func NewSearcher() *Searcher { return &Searcher{rowBlockCost: rowBlockCost} }
@@ -84,26 +77,6 @@ func (s *Searcher) Hits() []Hit {
 		s.top.order()
 	}
 	return s.top.pool[:min(len(s.top.pool), s.top.k)]
-}
-
-// score offers rows to the result by their codes.
-func (s *Searcher) score(rows []uint32) {
-	const unit = codeScale * queryScale
-	for part := range slices.Chunk(rows, scoreRows) {
-		kernel.Dots(s.seg.codes, part, &s.query.words, s.dots[:])
-		least := int32((s.top.bar - codeSlack) * unit)
-		for i, product := range s.dots[:len(part)] {
-			if product < least || !s.allows(part[i]) {
-				continue
-			}
-			s.top.add(Hit{Tag: s.tag, Row: part[i], Score: float32(product) * (1.0 / unit)})
-			least = int32((s.top.bar - codeSlack) * unit)
-		}
-		if s.top.crowded() {
-			s.top.settle(&s.query, s.seg)
-		}
-		s.spend(len(part) * scoreCost)
-	}
 }
 
 // spend counts work, and keeps a wide search from delaying narrow ones.

@@ -25,6 +25,8 @@ type Filter struct {
 	Runs []Run
 	// Allow may be nil. It is asked only about rows in Runs that score well enough to enter the result.
 	Allow func(row uint32) bool
+	// Prepare may be nil. It is told rows that Allow may be asked about next, so that their cache misses can overlap.
+	Prepare func(rows []uint32)
 }
 
 // Segment is an immutable set of rows. Any number of searches may read it at once.

@@ -35,8 +35,8 @@ func (s *Shard) Search(req *wire.ShardSearchRequest) []Hit {
 	q.engine.Expect(req.Expected)
 	for i := range v.parts {
 		q.part = &v.parts[i]
-		if runs := q.plan(); len(runs) > 0 {
-			q.engine.Search(q.part.segment.vectors, nearest.Filter{Runs: runs, Allow: q.allow}, uint32(i))
+		if q.filter.Runs = q.plan(); len(q.filter.Runs) > 0 {
+			q.engine.Search(q.part.segment.vectors, q.filter, uint32(i))
 		}
 	}
 	found := q.engine.Hits()
@@ -50,9 +50,10 @@ func (s *Shard) Search(req *wire.ShardSearchRequest) []Hit {
 
 // A searcher is the reusable state of one search.
 type searcher struct {
-	shard  *Shard
-	engine *nearest.Searcher
-	allow  func(row uint32) bool // allows, bound once
+	shard   *Shard
+	engine  *nearest.Searcher
+	filter  nearest.Filter // with its functions bound once
+	touched uint64         // keeps prepare's loads alive
 
 	req  *wire.ShardSearchRequest
 	view *view
@@ -72,7 +73,7 @@ type searcher struct {
 
 func newSearcher(s *Shard) *searcher {
 	q := &searcher{shard: s, engine: nearest.NewSearcher()}
-	q.allow = q.allows
+	q.filter = nearest.Filter{Allow: q.allows, Prepare: q.prepare}
 	q.engine.Exact = func(tag, row uint32, into *nearest.Vector) bool {
 		key, chunk := q.view.parts[tag].chunkAt(row)
 		return s.source.Vector(key, chunk, into)
@@ -94,7 +95,7 @@ func (q *searcher) start(v *view, req *wire.ShardSearchRequest) {
 
 // finish lets go of the view, so that an idle searcher keeps no segment alive.
 func (q *searcher) finish() {
-	q.view, q.req, q.part = nil, nil, nil
+	q.view, q.req, q.part, q.filter.Runs = nil, nil, nil, nil
 	clear(q.lists[:cap(q.lists)])
 	clear(q.filters[:cap(q.filters)])
 }
@@ -120,6 +121,22 @@ func (q *searcher) markFolders() {
 		}
 	}
 	q.open = q.granted.appendSpans(q.open[:0], q.barred)
+}
+
+// prepare loads what allows will read about some rows, in loops so tight that the cache misses overlap.
+func (q *searcher) prepare(rows []uint32) {
+	p, slots := q.part, make([]uint32, 0, 8)
+	for _, row := range rows {
+		slots = append(slots, p.slotOf(row))
+	}
+	for _, at := range slots {
+		q.touched += uint64(p.segment.slots[at].state()) + uint64(p.entries[at].pairs)
+	}
+	if len(q.req.Filter) > 0 && len(p.pairs) > 0 {
+		for _, at := range slots {
+			q.touched += p.pairs[min(int(p.entries[at].pairs), len(p.pairs)-1)]
+		}
+	}
 }
 
 // allows is the whole visibility rule, for a row of the part being searched.
