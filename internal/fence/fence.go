@@ -37,7 +37,8 @@ type Config struct {
 	// Poll asks one replica, and calls done exactly once, with an error if no reply comes in time.
 	Poll func(store token.Store, replica int, done func(*wire.PollResponse, error))
 	Now  func() Instant
-	// After calls do once wait has passed. With it, a store's rounds begin at least roundGap apart.
+	// After calls do once wait has passed. With it, a store's rounds begin at
+	// least roundGap apart, and most of them ask only a majority.
 	After func(wait time.Duration, do func())
 }
 

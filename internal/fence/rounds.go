@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,13 @@ const overdue = 20 * time.Millisecond
 
 // roundGap gathers queries: a round costs the same however many share it.
 const roundGap = 3 * time.Millisecond
+
+// A round asks only the majority that was quickest at most trustQuickest ago.
+// It asks the others too after a failure, or if anyone still waits after askRest.
+const (
+	trustQuickest = 250 * time.Millisecond
+	askRest       = 8 * time.Millisecond
+)
 
 // A tally is what one round has heard from one store.
 type tally struct {
@@ -42,15 +50,22 @@ type rounds struct {
 	// notBefore ends the gap after the newest round, and alarmed says that After will tell.
 	notBefore time.Duration
 	alarmed   bool
-	last      tally // kept only for a planted bug
+	// quickest is who answered first in a round that asked all, which began at raced.
+	quickest []int
+	raced    time.Duration
+	last     tally // kept only for a planted bug
 }
 
 type round struct {
 	tally
 	began      time.Duration
-	unanswered int
+	unanswered int // counts rest too
 	lastErr    error
 	waiters    []waiter
+	// first is asked at once, and rest is yet to be.
+	first, rest []int
+	racing      bool // all were asked at once
+	answered    []int
 }
 
 func (r *rounds) join(w waiter) {
@@ -85,6 +100,14 @@ func (r *rounds) begin() *round {
 	replicas := r.cfg.Replicas[r.store]
 	r.running = &round{began: now, unanswered: replicas, waiters: r.waiting, tally: tally{readings: make([]reading, 0, replicas)}}
 	r.waiting = nil
+	r.running.racing = r.cfg.After == nil || r.quickest == nil || now-r.raced >= trustQuickest
+	for replica := range replicas {
+		if r.running.racing || slices.Contains(r.quickest, replica) {
+			r.running.first = append(r.running.first, replica)
+		} else {
+			r.running.rest = append(r.running.rest, replica)
+		}
+	}
 	return r.running
 }
 
@@ -100,15 +123,40 @@ func (r *rounds) send(next *round) {
 	if next == nil {
 		return
 	}
-	for replica := range r.cfg.Replicas[r.store] {
-		r.cfg.Poll(r.store, replica, func(reply *wire.PollResponse, err error) { r.hear(next, reply, err) })
+	if len(next.first) < r.cfg.Replicas[r.store] {
+		r.cfg.After(askRest, func() { r.widen(next) })
+	}
+	r.poll(next, next.first)
+}
+
+func (r *rounds) poll(this *round, replicas []int) {
+	for _, replica := range replicas {
+		r.cfg.Poll(r.store, replica, func(reply *wire.PollResponse, err error) { r.hear(this, replica, reply, err) })
 	}
 }
 
-func (r *rounds) hear(this *round, reply *wire.PollResponse, err error) {
+// widen asks the rest of the replicas, if anyone still has a use for them.
+func (r *rounds) widen(this *round) {
+	var rest []int
+	r.mu.Lock()
+	if len(this.readings) >= r.cfg.majority(r.store) {
+		this.tell() // a query may have been finished by the other store's round
+	}
+	if len(this.waiters) > 0 && len(this.rest) > 0 {
+		rest, this.rest, r.quickest = this.rest, nil, nil
+	}
+	r.mu.Unlock()
+	r.poll(this, rest)
+}
+
+func (r *rounds) hear(this *round, replica int, reply *wire.PollResponse, err error) {
 	majority := r.cfg.majority(r.store)
 	r.mu.Lock()
-	this.count(reply, err, majority, r.cfg.Now().Elapsed)
+	if !this.count(reply, err, majority, r.cfg.Now().Elapsed) {
+		defer r.widen(this)
+	} else if this.answered = append(this.answered, replica); this.racing && len(this.answered) == majority {
+		r.quickest, r.raced = slices.Clone(this.answered), this.began
+	}
 	if heard := len(this.readings); heard+this.unanswered < majority {
 		this.err = refusal.Unavailable(refusal.NoMajority, "no majority of the %s answered: %s", r.store, refusal.Message(this.lastErr))
 	} else if heard < majority {
@@ -118,13 +166,7 @@ func (r *rounds) hear(this *round, reply *wire.PollResponse, err error) {
 	if planted.Built && this.err == nil {
 		r.last = this.tally
 	}
-	unsatisfied := this.waiters[:0]
-	for _, w := range this.waiters {
-		if !w(this.tally) {
-			unsatisfied = append(unsatisfied, w)
-		}
-	}
-	this.waiters = unsatisfied
+	this.tell()
 	if r.running == this {
 		r.running = nil
 	}
@@ -133,7 +175,12 @@ func (r *rounds) hear(this *round, reply *wire.PollResponse, err error) {
 	r.send(next)
 }
 
-func (r *round) count(reply *wire.PollResponse, err error, majority int, now time.Duration) {
+func (r *round) tell() {
+	r.waiters = slices.DeleteFunc(r.waiters, func(w waiter) bool { return w(r.tally) })
+}
+
+// count reports whether the reply gave a reading.
+func (r *round) count(reply *wire.PollResponse, err error, majority int, now time.Duration) bool {
 	r.unanswered--
 	r.final = r.unanswered == 0
 	point := token.PointOf(reply.GetPoint())
@@ -147,5 +194,7 @@ func (r *round) count(reply *wire.PollResponse, err error, majority int, now tim
 			r.point = token.Point{History: point.History, Revision: max(point.Revision, r.point.Revision)}
 		}
 		r.readings = append(r.readings, reading{clock: reply.Clock, sent: r.began, received: now})
+		return true
 	}
+	return false
 }
