@@ -15,13 +15,17 @@ const (
 	firstBlocks = 32
 	// batchBlocks is how many blocks' sums are kept for a second look.
 	batchBlocks = 16384
+	// The blocks that get two looks are a quarter of a scan in row order, but at least earlyBlocks,
+	// and a walk's first earlyWalkBlocks.
+	earlyBlocks, earlyWalkBlocks = 1024, 2048
 )
 
 // batch is some blocks of signs, their sums, and which of their rows may still be picked.
 //
 // Scoring a row costs a cache miss, and the higher the bar, the fewer rows need it. So as each window is
 // scanned, only its likeliest rows are scored. They bring the bar close to where it will end, and the
-// doubtful rows are then picked against that.
+// doubtful rows are then picked against that. Later windows find the bar high already, and get one look,
+// which spares storing their sums and reading them again.
 type batch struct {
 	blocks  []uint32
 	pending []uint64
@@ -29,6 +33,7 @@ type batch struct {
 	parts   []part
 	open    int // parts[open:] are the window being filled
 	limit   int // of that window's blocks
+	early   int // blocks still to come that get two looks
 
 	cuts   [windowBlocks + 8]byte
 	picker kernel.Picker
@@ -50,6 +55,11 @@ func (b *batch) addRows(block, rows uint32) {
 	b.blocks = append(b.blocks, block, block+1, block+2, block+3)[:n]
 	b.pending = append(b.pending, allRows, allRows, allRows, allRows)[:n]
 	b.pending[n-1] = lowBits(rows)
+}
+
+// truncate keeps only the first so many blocks and parts, which are scanned.
+func (b *batch) truncate(blocks, parts int) {
+	b.blocks, b.pending, b.sums, b.parts, b.open = b.blocks[:blocks], b.pending[:blocks], b.sums[:blocks], b.parts[:parts], parts
 }
 
 // window returns the number of blocks that are not yet scanned.
@@ -77,19 +87,29 @@ func (s *Searcher) scanWindow() {
 	}
 	s.spend((len(b.blocks) - start) * scanCost)
 
+	if b.early -= len(b.blocks) - start; b.early < 0 && s.top.full() {
+		s.pick(parts, s.lastCuts(), math.MinInt8)
+		b.truncate(start, b.open)
+		return
+	}
+	s.firstLook(parts, len(b.blocks)-start)
+	b.open, b.limit = len(b.parts), min(2*b.limit, windowBlocks)
+	if len(b.blocks) >= batchBlocks {
+		s.finishBatch()
+	}
+}
+
+// firstLook scores the likeliest rows of a window.
+func (s *Searcher) firstLook(parts []part, blocks int) {
 	// While the bar is low, take the sums in bands from the top: most of the rest then fall short.
 	edge := math.MinInt8
-	if b.limit == firstBlocks || !s.top.full() {
-		edge = s.firstEdge(len(b.blocks) - start)
+	if s.batch.limit == firstBlocks || !s.top.full() {
+		edge = s.firstEdge(blocks)
 	}
 	for !s.pick(parts, likelyCuts, edge) {
 		if edge -= edgeStep; edge < -3*edgeStep {
 			edge = math.MinInt8
 		}
-	}
-	b.open, b.limit = len(b.parts), min(2*b.limit, windowBlocks)
-	if len(b.blocks) >= batchBlocks {
-		s.finishBatch()
 	}
 }
 
@@ -106,7 +126,7 @@ func (s *Searcher) finishBatch() {
 		parts = parts[n:]
 	}
 	s.admit()
-	b.blocks, b.pending, b.sums, b.parts, b.open = b.blocks[:0], b.pending[:0], b.sums[:0], b.parts[:0], 0
+	b.truncate(0, 0)
 }
 
 func (s *Searcher) lastCuts() *cutTable {
@@ -130,6 +150,9 @@ func (s *Searcher) firstEdge(blocks int) int {
 func (s *Searcher) pick(parts []part, cuts *cutTable, edge int) bool {
 	b, start, end, all := &s.batch, parts[0].start, parts[len(parts)-1].end, true
 	aim := s.top.aim()
+	if s.walk.cells != nil && s.walk.best <= clearTopic {
+		aim = s.top.bar // the cells that such a walk skips use up all the recall that it can spare
+	}
 	for i := range parts {
 		p := &parts[i]
 		cut := cuts.at(p.need(p.along, aim) * p.perTable)

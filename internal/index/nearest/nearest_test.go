@@ -218,3 +218,36 @@ func TestSaveAndLoad(t *testing.T) {
 		require.ErrorIs(t, err, ErrDamaged)
 	}
 }
+
+// The best rows come last, where each window gets one look, and the runs start and end anywhere in blocks and windows.
+func TestLongScansFindLateRows(t *testing.T) {
+	rng, c := rand.New(rand.NewPCG(10, 1)), uniformCorpus(t, 3*earlyBlocks*blockRows, 24)
+	for i := range 4000 {
+		c.rows[len(c.rows)-1-7*i] = near(rng, c.queries[i%len(c.queries)], 1.5)
+	}
+	seg, s := build(t, c.rows), c.searcher()
+	var mean float64
+	for i, q := range c.queries {
+		f := someRuns(rng, len(c.rows), 0.8, []int{1, 14, 300, 20_000}[i%4])
+		mean += checked(t, s, seg, c.rows, &q, f, []int{1, 10, 100}[i%3]) / float64(len(c.queries))
+	}
+	require.Greater(t, mean, 0.95)
+}
+
+func TestEveryRowOfTheRunsIsOfferedOnce(t *testing.T) {
+	rng, c := rand.New(rand.NewPCG(11, 1)), uniformCorpus(t, 3*windowBlocks*blockRows+5, 8)
+	seg, s := build(t, c.rows), NewSearcher()
+	for i, q := range c.queries {
+		f, asked := someRuns(rng, len(c.rows), 0.8, []int{1, 14, 300, 20_000}[i%4]), []uint32{}
+		f.Allow = func(row uint32) bool { asked = append(asked, row); return false }
+		require.Empty(t, search(s, seg, &q, f, 10))
+		want := []uint32{}
+		for _, run := range f.Runs {
+			for row := run.Start; row < run.End; row++ {
+				want = append(want, row)
+			}
+		}
+		slices.Sort(asked)
+		require.Equal(t, want, asked)
+	}
+}

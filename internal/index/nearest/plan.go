@@ -37,7 +37,7 @@ func (s *Searcher) plan() {
 			return
 		}
 	}
-	s.scanRuns()
+	s.scanRuns(blocks)
 }
 
 func (s *Searcher) searchCells(rows, budget int) bool {

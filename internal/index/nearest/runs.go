@@ -3,9 +3,9 @@ package nearest
 import "slices"
 
 // scanRuns searches in row order: it reads the signs of every row in the filter, and of few others.
-func (s *Searcher) scanRuns() {
+func (s *Searcher) scanRuns(blocks int) {
 	b := &s.batch
-	b.limit, s.share = firstBlocks, 1
+	b.limit, b.early, s.share = firstBlocks, max(earlyBlocks, blocks/4), 1
 	for _, run := range s.filter.Runs {
 		for run.Start < run.End {
 			if run.Start = b.addRun(run); b.window() == windowBlocks {

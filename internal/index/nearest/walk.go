@@ -116,7 +116,7 @@ func (w *walk) blocksAhead(bar float32) (blocks int) {
 // walkCells searches in cell order. It gives up, and returns false, once finishing would cost more than budget.
 func (s *Searcher) walkCells(budget int) bool {
 	w, start, review := &s.walk, s.spent, budget/8
-	s.batch.limit = firstBlocks
+	s.batch.limit, s.batch.early = firstBlocks, earlyWalkBlocks
 	defer s.finishBatch()
 	defer s.scanWindow()
 	for {
