@@ -4,7 +4,7 @@ import "math"
 
 // boldness is how much of the estimated way from the bar to a kept row's score the aim goes. The estimate
 // is noisy, and aiming too high loses more than aiming too low saves.
-const boldness = 0.65
+const boldness = 0.6
 
 // gapTrust is how many times the result's own step the assumed one may be.
 const gapTrust = 2

@@ -37,6 +37,7 @@ type batch struct {
 
 	cuts   [windowBlocks + 8]byte
 	picker kernel.Picker
+	picked []uint32 // positions waiting to be scored
 }
 
 // part is consecutive blocks of a batch that share a cut: a shell, or a window in row order.
@@ -90,6 +91,7 @@ func (s *Searcher) scanWindow() {
 	if b.early -= len(b.blocks) - start; b.early < 0 && s.top.full() {
 		s.pick(parts, s.lastCuts(), math.MinInt8)
 		b.truncate(start, b.open)
+		s.scoreIfMany()
 		return
 	}
 	s.firstLook(parts, len(b.blocks)-start)
@@ -106,7 +108,9 @@ func (s *Searcher) firstLook(parts []part, blocks int) {
 	if s.batch.limit == firstBlocks || !s.top.full() {
 		edge = s.firstEdge(blocks)
 	}
-	for !s.pick(parts, likelyCuts, edge) {
+	for all := false; !all; {
+		all = s.pick(parts, likelyCuts, edge)
+		s.scorePicked()
 		if edge -= edgeStep; edge < -3*edgeStep {
 			edge = math.MinInt8
 		}
@@ -116,16 +120,17 @@ func (s *Searcher) firstLook(parts []part, blocks int) {
 // finishBatch scores every row of the batch that may yet reach the bar, and empties it.
 func (s *Searcher) finishBatch() {
 	b := &s.batch
-	s.admit()
+	s.scorePicked()
 	for parts := b.parts; len(parts) > 0; {
 		n := 1
 		for n < len(parts) && parts[n].end-parts[0].start <= windowBlocks {
 			n++
 		}
 		s.pick(parts[:n], s.lastCuts(), math.MinInt8)
+		s.scoreIfMany()
 		parts = parts[n:]
 	}
-	s.admit()
+	s.scorePicked()
 	b.truncate(0, 0)
 }
 
@@ -145,7 +150,7 @@ func (s *Searcher) firstEdge(blocks int) int {
 	return int(kernel.SumScale * (math.Sqrt(2*math.Log(max(ratio, 1))) - 0.8))
 }
 
-// pick scores the pending rows of a window whose sums exceed both their cut and edge.
+// pick picks the pending rows of a window whose sums exceed both their cut and edge.
 // It reports whether edge made no difference.
 func (s *Searcher) pick(parts []part, cuts *cutTable, edge int) bool {
 	b, start, end, all := &s.batch, parts[0].start, parts[len(parts)-1].end, true
@@ -163,13 +168,21 @@ func (s *Searcher) pick(parts []part, cuts *cutTable, edge int) bool {
 			binary.NativeEndian.PutUint64(b.cuts[j-start:], uint64(uint8(cut))*0x0101010101010101)
 		}
 	}
-	picked := b.picker.Pick(b.blocks[start:end], b.sums[start:end], b.cuts[:], b.pending[start:end])
-	s.score(s.rowsAt(picked))
-	// A walk steers by the bar. Row order can let a few contenders gather.
-	if s.walk.cells != nil || !s.top.full() || edge > math.MinInt8 || len(s.contenders) >= len(s.asking) {
-		s.admit()
-	}
+	b.picked = append(b.picked, b.picker.Pick(b.blocks[start:end], b.sums[start:end], b.cuts[:], b.pending[start:end])...)
 	return all
+}
+
+// scorePicked scores the rows picked so far.
+func (s *Searcher) scorePicked() {
+	s.score(s.rowsAt(s.batch.picked))
+	s.batch.picked = s.batch.picked[:0]
+}
+
+// scoreIfMany lets picked rows gather once there is a bar, so that more of their cache misses overlap.
+func (s *Searcher) scoreIfMany() {
+	if len(s.batch.picked) >= scoreRows || !s.top.full() {
+		s.scorePicked()
+	}
 }
 
 // rowsAt turns positions into rows, in place, and drops most that are not visible.

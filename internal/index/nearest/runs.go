@@ -56,5 +56,4 @@ func (s *Searcher) scoreAll() {
 		}
 	}
 	s.score(rows)
-	s.admit()
 }

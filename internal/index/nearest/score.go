@@ -8,8 +8,8 @@ import (
 
 const (
 	// scoreRows is how many codes are fetched from memory together.
-	scoreRows = 128
-	// admitRows is about how many contenders are sorted and put to the filter together.
+	scoreRows = 512
+	// admitRows is how many contenders are sorted and put to the filter together.
 	admitRows = 32
 
 	dotScale = codeScale * queryScale
@@ -21,22 +21,23 @@ type contender int64
 func (c contender) row() uint32    { return uint32(c) }
 func (c contender) product() int32 { return int32(c >> 32) }
 
-// score makes contenders of the rows whose codes come near the bar. The last of them wait for admit.
+// score offers rows to the result by their codes.
 func (s *Searcher) score(rows []uint32) {
-	least := s.top.least()
 	for part := range slices.Chunk(rows, scoreRows) {
 		kernel.Dots(s.seg.codes, part, &s.query.words, s.dots[:])
+		least := s.top.least()
 		for i, product := range s.dots[:len(part)] {
-			if product >= least {
-				s.contenders = append(s.contenders, contender(product)<<32|contender(part[i]))
+			if product < least {
+				continue
 			}
-		}
-		if len(s.contenders) >= admitRows {
-			s.admit()
-			least = s.top.least()
+			if s.contenders = append(s.contenders, contender(product)<<32|contender(part[i])); len(s.contenders) == admitRows {
+				s.admit()
+				least = s.top.least()
+			}
 		}
 		s.spend(len(part) * scoreCost)
 	}
+	s.admit()
 }
 
 // admit adds the contenders that the filter allows. Asking it costs several cache misses. So the best go

@@ -34,6 +34,7 @@ func BenchmarkShard(b *testing.B) {
 		eachKind(b, c, s, "limit5", 5)
 		eachKind(b, c, s, "limit10", 10)
 		eachKind(b, c, s, "limit100", 100)
+		b.Run("firstRound", func(b *testing.B) { firstRounds(b, c, s) })
 		eachKind(b, c, s, "filter20%", 5, record.HashPair("line", "motor"))
 		eachKind(b, c, s, "filter1%", 5, record.HashPair("line", "motor"), record.HashPair("year", "2020"))
 		b.Run("groups10000", func(b *testing.B) { timeSearches(b, s, withGroups(c.requests(larkmoor.Staff, 1000, 5), 10_000)) })
@@ -147,6 +148,21 @@ func eachKind(b *testing.B, c *corpus, s *Shard, name string, limit uint32, filt
 			})
 		}
 	})
+}
+
+// firstRounds times what a gateway first asks of each of 20 shards, for a limit of 10 and of 100.
+func firstRounds(b *testing.B, c *corpus, s *Shard) {
+	for _, round := range []struct{ limit, ask uint32 }{{10, 7}, {100, 16}} {
+		for kind := range larkmoor.Kinds {
+			b.Run(fmt.Sprint("limit", round.limit, "/", kind), func(b *testing.B) {
+				reqs := c.requests(kind, 4000, round.ask)
+				for _, req := range reqs {
+					req.Expected = float32(round.limit) / 20
+				}
+				timeSearches(b, s, reqs)
+			})
+		}
+	}
 }
 
 func timeSearches(b *testing.B, s *Shard, reqs []*wire.ShardSearchRequest) {
