@@ -2,30 +2,30 @@ package nearest
 
 import "math"
 
-// boldness is how much of the estimated way from the bar to a kept row's score the aim goes. The estimate
-// is noisy, and aiming too high loses more than aiming too low saves.
-const boldness = 0.6
-
-// gapTrust is how many times the result's own step the assumed one may be.
-const gapTrust = 2
-
-// Expect says that this search is one of several over like shares of the rows, and that on average only so
-// many of its hits will be among the best of them all. It follows Start. Zero means every hit.
-//
-// The search still returns k rows, but takes less care over those that are unlikely to be kept.
-func (s *Searcher) Expect(kept float32) {
-	if t := &s.top; kept > 0 && kept < float32(t.k) {
-		t.rarer = boldness * float32(math.Log(float64(t.k)/float64(max(kept, leastKept))))
-	}
-}
-
 const (
+	// boldness is how much of the estimated way from the bar to a kept row's score the aim goes. The estimate
+	// is noisy, and aiming too high loses more than aiming too low saves.
+	boldness = 0.6
+	// gapTrust is how many times the result's own step the assumed one may be.
+	gapTrust = 2
+	// mostKept is the share of its hits beyond which a search has no recall to spare, and aims at the bar.
+	mostKept = 1.0 / 3
 	// leastKept bounds how far a result is extrapolated.
 	leastKept = 0.1
 	// manyRows must be visible before the aim leaves the bar. Fewer may be a few documents, which the other
 	// searches have nothing like, and are cheap anyway.
 	manyRows = 8192
 )
+
+// Expect says that this search is one of several over like shares of the rows, and that on average only so
+// many of its hits will be among the best of them all. It follows Start. Zero means every hit.
+//
+// The search still returns k rows, but takes less care over those that are unlikely to be kept.
+func (s *Searcher) Expect(kept float32) {
+	if t := &s.top; kept > 0 && kept < mostKept*float32(t.k) {
+		t.rarer = boldness * float32(math.Log(float64(t.k)/float64(max(kept, leastKept))))
+	}
+}
 
 // aim returns the score that the cuts protect: the bar, or after Expect about what a hit needs to be kept.
 //

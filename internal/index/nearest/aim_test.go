@@ -2,6 +2,7 @@ package nearest
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -116,4 +117,18 @@ func TestExpectingFewScoresFewer(t *testing.T) {
 		}
 	}
 	require.Less(t, spent[0.5], spent[0]*2/3)
+}
+
+func TestNonsenseExpectationsChangeNothing(t *testing.T) {
+	c, s := uniformCorpus(t, 2*manyRows, 10), NewSearcher()
+	seg, all := build(t, c.rows), everything(len(c.rows))
+	for _, q := range c.queries {
+		want := slices.Clone(search(s, seg, &q, all, 7))
+		for _, kept := range []float64{-1, 7, 1e30, math.Inf(1), math.NaN()} {
+			s.Start(&q, 7, noFloor)
+			s.Expect(float32(kept))
+			s.Search(seg, all, 0)
+			require.Equal(t, want, s.Hits(), "expecting %v", kept)
+		}
+	}
 }
