@@ -50,14 +50,15 @@ type answer struct {
 	err     error
 }
 
-// hedgeBudget lets about one call in ten be hedged, so that overload doesn't feed itself.
+// hedgeBudget lets about one of a shard's calls in ten be hedged, so that overload doesn't
+// feed itself. Were it shared among shards, the slowest would get all of it, and double its load.
 type hedgeBudget struct{ spent atomic.Int64 }
 
-const hedgeCost, hedgeBurst = 10, 200
+const hedgeCost, hedgeBurst = 10, 50
 
-func (b *hedgeBudget) earn(calls int) {
+func (b *hedgeBudget) earn() {
 	if b.spent.Load() > 0 {
-		b.spent.Add(-int64(calls))
+		b.spent.Add(-1)
 	}
 }
 
@@ -81,9 +82,9 @@ type gathering struct {
 // With a pacer, the first calls wait for its beat.
 func (x *Index) gather(ctx context.Context, pacer *transport.Pacer, calls []call) {
 	g := gathering{Index: x, began: time.Now(), answers: newInbox(len(calls)), open: len(calls)}
-	x.budget.earn(len(calls))
 	for i := range calls {
 		c := &calls[i]
+		c.shard.budget.earn()
 		if c.err = errSilent; pacer != nil {
 			g.ask(c, c.shard.chooseForBeat(pacer.Beat(), c.need), pacer, 0)
 		} else {
@@ -194,7 +195,7 @@ func (g *gathering) press(c *call, patience time.Duration) {
 	now := time.Since(g.began)
 	waited := now - c.lastSent
 	switch untried := c.tried != 1<<len(c.shard.replicas)-1; {
-	case untried && (!hopeful || waited >= freeHedge || waited >= patience && g.budget.spend()):
+	case untried && (!hopeful || waited >= freeHedge || waited >= patience && c.shard.budget.spend()):
 		g.Hedges.Add(1)
 		g.askNext(c, now)
 	case !hopeful && waited >= lastChance:

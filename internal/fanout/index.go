@@ -32,7 +32,6 @@ type Index struct {
 	cluster *cluster.Live
 	dial    func(name string) *transport.Peer
 	sealer  *content.Sealer
-	budget  hedgeBudget
 	pacer   *transport.Pacer
 	// searching counts the searches in their first round.
 	searching atomic.Int32

@@ -16,6 +16,7 @@ type shard struct {
 	nextBar *wire.Progress // only probe touches it
 	// chosen is a beat's number, shifted, with the replica that its searches go to.
 	chosen atomic.Uint64
+	budget hedgeBudget
 }
 
 func (s *shard) probe(raiseBar bool) {
