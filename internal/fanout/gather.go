@@ -14,9 +14,11 @@ import (
 
 const (
 	// A call is hedged once it has taken twice as long as half of its siblings,
-	// and at least leastHedge longer. Before half have answered, it is after loneHedge.
-	leastHedge = 5 * time.Millisecond
-	loneHedge  = 10 * time.Millisecond
+	// and at least leastHedge longer. One that has none is after leastHedge.
+	leastHedge = 10 * time.Millisecond
+	// crowdHedge is when calls are hedged though half have not answered. When most
+	// are slow the search is usually a wide one, and the dearest to make twice.
+	crowdHedge = 40 * time.Millisecond
 	// freeHedge is when a call is hedged whatever the budget says. It is well past the
 	// queue that an index node allows, or overload would have every call sent twice.
 	freeHedge = time.Second
@@ -94,7 +96,10 @@ func (x *Index) gather(ctx context.Context, pacer *transport.Pacer, calls []call
 	if pacer != nil {
 		pacer.Release()
 	}
-	patience := loneHedge
+	patience := leastHedge
+	if len(calls) > 2 {
+		patience = crowdHedge
+	}
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	for halfway := false; g.open > 0; {
@@ -121,7 +126,7 @@ func (x *Index) gather(ctx context.Context, pacer *transport.Pacer, calls []call
 			for i := range calls {
 				g.press(&calls[i], patience)
 			}
-			timer.Reset(min(patience, loneHedge))
+			timer.Reset(leastHedge)
 		}
 	}
 }
@@ -143,14 +148,16 @@ func (g *gathering) ask(c *call, i int, pacer *transport.Pacer, now time.Duratio
 		return
 	}
 	c.tried, c.pending, c.lastSent = c.tried|1<<i, c.pending|1<<i, now
-	r, answers := c.shard.replicas[i], g.answers
+	r, answers, sent := c.shard.replicas[i], g.answers, g.began.Add(now)
 	peer := r.quick
 	if c.bulk {
 		peer = r.bulk
 	}
 	r.inFlight.Add(1)
 	r.send(peer, pacer, c.method, c.body, callTimeout, func(resp []byte, err error) {
-		r.inFlight.Add(-1)
+		if r.inFlight.Add(-1); err == nil && c.method == wire.MethodSearch {
+			r.noteSearch(time.Since(sent))
+		}
 		answers.put(answer{c, i, resp, err})
 	})
 }

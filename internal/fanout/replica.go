@@ -14,12 +14,18 @@ const (
 	callTimeout = 5 * time.Second
 	// A replica that has answered nothing for this many probes is down.
 	silentProbes = 5
+	// slowest is the most that one search counts against its replica.
+	slowest = 50 * time.Millisecond
+	// doubling is how many calls in flight make a replica count as twice as slow.
+	doubling = 6
 )
 
 type replica struct {
 	// bulk carries content, so that no search waits behind a load.
 	quick, bulk *transport.Peer
 	inFlight    atomic.Int32
+	// usual is a moving mean of the time that its searches take.
+	usual atomic.Int64
 	// unanswered counts the probes since its last reply of any kind.
 	unanswered atomic.Int32
 	// unready says that it answers, but refuses searches.
@@ -30,6 +36,19 @@ type replica struct {
 }
 
 func (r *replica) up() bool { return r.unanswered.Load() < silentProbes }
+
+func (r *replica) noteSearch(took time.Duration) {
+	r.usual.Add((int64(min(took, slowest)) - r.usual.Load()) / 32)
+}
+
+// forgive makes a replica seem a little quicker, so that one that was slow is tried again.
+func (r *replica) forgive() { r.usual.Add(-r.usual.Load() / 16) }
+
+// wait stands for how long a call would take there. It is under 1<<32.
+func (r *replica) wait() int64 {
+	usual := max(time.Duration(r.usual.Load()), time.Millisecond)
+	return int64(min(r.inFlight.Load(), 1<<14)+doubling) * usual.Microseconds()
+}
 
 // send calls done on the connection's reader.
 func (r *replica) send(peer *transport.Peer, pacer *transport.Pacer, m wire.Method, req []byte, timeout time.Duration, done func([]byte, error)) {

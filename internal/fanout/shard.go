@@ -31,6 +31,7 @@ func (s *shard) probe(raiseBar bool) {
 		if r.unanswered.Load() < silentProbes {
 			r.unanswered.Add(1)
 		}
+		r.forgive()
 		r.askProgress(&wire.ProgressRequest{}, nil)
 	}
 }
@@ -82,7 +83,7 @@ func (s *shard) mostCovered() (most int32) {
 }
 
 // choose returns the best replica outside the tried set, or -1: one that is up,
-// ready, has what is needed and is fresh, and among those the least busy.
+// ready, has what is needed and is fresh, and among those the one that should answer soonest.
 func (s *shard) choose(tried uint64, need token.Pair) int {
 	best, bestCost, bar := -1, int64(0), pairOf(s.bar.Load())
 	most := s.mostCovered()
@@ -92,10 +93,10 @@ func (s *shard) choose(tried uint64, need token.Pair) int {
 			continue
 		}
 		r := s.replicas[i]
-		at, cost := pairOf(r.progress.Load()), int64(r.inFlight.Load())
+		at, cost := pairOf(r.progress.Load()), r.wait()
 		for rank, flaw := range [...]bool{r.covered.Load() < most, !at.Covers(bar), !at.Covers(need), r.unready.Load(), !r.up()} {
 			if flaw {
-				cost += 16 << (8 * rank)
+				cost += 1 << (32 + rank)
 			}
 		}
 		if best < 0 || cost < bestCost {
