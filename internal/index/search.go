@@ -1,100 +1,22 @@
 package index
 
 import (
-	"context"
 	"math"
-	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/index/shard"
 	"larkmoor.example/picket/internal/record"
 	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
 
 const (
-	queueSize = 2048
-	// longestWait is the wait beyond which another replica will answer sooner.
-	longestWait = 250 * time.Millisecond
 	// inlinePassage is the largest passage that comes with a candidate.
 	inlinePassage = 8 << 10
 	maxPassage    = math.MaxInt32
-
-	// LeastThreads is what GOMAXPROCS should be at least. Go looks at the network
-	// only from an idle thread, or every 10 ms. On two cores, one wide search beside
-	// a merge would hold up every other call for that long. With more threads than
-	// cores, the kernel lets short work in.
-	LeastThreads = 6
-	// spareThreads are left by the pool, for the network and for merges.
-	spareThreads = 2
 )
-
-type call struct {
-	body    []byte
-	reply   transport.Reply
-	arrived time.Time
-}
-
-// A pool runs searches on a fixed number of goroutines, whose stacks and buffers stay warm.
-type pool struct {
-	*node
-	queue   chan call
-	workers int
-	// cost is a moving mean of the time that a search takes, in nanoseconds.
-	cost     atomic.Int64
-	overload error
-}
-
-func newPool(n *node, workers int) *pool {
-	return &pool{
-		node: n, queue: make(chan call, queueSize), workers: workers,
-		overload: refusal.Overloaded("%s has too many searches waiting", n.Node.Name),
-	}
-}
-
-func (n *node) serveSearches(ctx context.Context, tasks *sync.WaitGroup) {
-	p := newPool(n, max(LeastThreads, runtime.GOMAXPROCS(0))-spareThreads)
-	for range p.workers {
-		tasks.Go(func() { p.work(ctx) })
-	}
-	n.Server.HandleInline(wire.MethodSearch, p.admit)
-}
-
-func (p *pool) admit(_ context.Context, body []byte, reply transport.Reply) {
-	if time.Duration(int64(len(p.queue))*p.cost.Load()/int64(p.workers)) <= longestWait {
-		select {
-		case p.queue <- call{body, reply, time.Now()}:
-			return
-		default:
-		}
-	}
-	p.metrics.shed.Inc()
-	reply(nil, p.overload)
-}
-
-func (p *pool) work(ctx context.Context) {
-	w := worker{node: p.node}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case c := <-p.queue:
-			began := time.Now()
-			c.reply(w.search(c.body))
-			ended := time.Now()
-			// One search that was paused must not look like a slow node.
-			cost := p.cost.Load()
-			p.cost.Store(cost + (int64(min(ended.Sub(began), longestWait))-cost)/32)
-			p.metrics.searches.Observe(ended.Sub(c.arrived).Seconds())
-		}
-	}
-}
 
 // A worker's buffers are reused by its next search.
 type worker struct {

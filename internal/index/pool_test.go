@@ -25,3 +25,21 @@ func TestSearchesAreShedOnceTheyWouldWaitTooLong(t *testing.T) {
 		require.Equal(t, 2*queueSize-admitted, shed)
 	}
 }
+
+func TestAReserveClearsABacklog(t *testing.T) {
+	n := &node{}
+	n.metrics = newMetrics(n)
+	p := newPool(n, 4) // whose other workers never start
+	go p.standBy(t.Context())
+	answered := make(chan error, 2*backlog)
+	admit := func() { p.admit(t.Context(), nil, func(_ []byte, err error) { answered <- err }) }
+	for range backlog {
+		admit()
+	}
+	require.Empty(t, p.alarm)
+	require.Len(t, p.queue, backlog)
+	admit()
+	for range backlog {
+		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(<-answered))
+	}
+}

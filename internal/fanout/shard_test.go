@@ -1,0 +1,46 @@
+package fanout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/token"
+)
+
+func TestChooseWeighsSpeedAgainstLoad(t *testing.T) {
+	quick, slow := &replica{}, &replica{}
+	s := &shard{replicas: []*replica{quick, slow}}
+	for range 200 {
+		quick.noteSearch(4 * time.Millisecond)
+		slow.noteSearch(12 * time.Millisecond)
+	}
+	quick.inFlight.Store(doubling)
+	require.Equal(t, 0, s.choose(0, token.Pair{}), "busier, but quicker still")
+
+	quick.inFlight.Store(3 * doubling)
+	require.Equal(t, 1, s.choose(0, token.Pair{}), "it may have stalled")
+
+	quick.inFlight.Store(1 << 30)
+	slow.unready.Store(true)
+	require.Equal(t, 0, s.choose(0, token.Pair{}), "no load outweighs a flaw")
+
+	quick.inFlight.Store(0)
+	slow.unready.Store(false)
+	for range 20 {
+		slow.forgive()
+	}
+	require.Equal(t, 1, s.choose(0, token.Pair{}), "the slow one gets another chance")
+}
+
+func TestAShardHedgesOneCallInTen(t *testing.T) {
+	var s shard
+	hedges := 0
+	for range 10_000 {
+		if s.budget.earn(); s.budget.spend() {
+			hedges++
+		}
+	}
+	require.InDelta(t, 10_000/hedgeCost+hedgeBurst, hedges, 1)
+}
