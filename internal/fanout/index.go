@@ -16,7 +16,7 @@ import (
 
 const (
 	// beatGap is the longest that a search waits for others to share its calls' writes.
-	beatGap    = 3 * time.Millisecond
+	beatGap    = 2 * time.Millisecond
 	probeEvery = 250 * time.Millisecond
 	// A replica is stale if it lacks what another of its shard had this many probes ago.
 	staleProbes = 2

@@ -57,7 +57,7 @@ func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRe
 	mean := float64(query.Limit) / float64(len(l.shards))
 	// The slack is more than chance would need, since one document's chunks are often near each other.
 	ask := min(int(query.Limit)+1, int(mean+3*math.Sqrt(mean)+5))
-	first := s.request(ask, int(mean+math.Sqrt(mean)+1), NoFloor)
+	first := s.request(ask, int(mean+math.Sqrt(mean)+2), NoFloor)
 	first.Expected = float32(mean)
 	body := encode(first)
 	calls := make([]call, len(l.shards))
