@@ -68,6 +68,9 @@ func (w *worker) describe(hits []shard.Hit, req *wire.ShardSearchRequest) []*wir
 		w.candidates = make([]wire.Candidate, len(hits))
 	}
 	w.pointers, w.passages = w.pointers[:0], w.passages[:0]
+	for _, hit := range hits[:min(len(hits), int(req.Passages))] {
+		w.depot.Summon(hit.Key)
+	}
 	wanted := true
 	for i, hit := range hits {
 		start := len(w.passages)

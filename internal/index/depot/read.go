@@ -2,7 +2,10 @@ package depot
 
 import (
 	"errors"
+	"os"
 	"runtime/debug"
+
+	"golang.org/x/sys/unix"
 
 	"larkmoor.example/picket/internal/content"
 )
@@ -44,6 +47,19 @@ func (d *Depot) readRaw(slot Slot) ([]byte, place, error) {
 	raw := make([]byte, at.size)
 	_, err := f.ReadAt(raw, int64(at.offset))
 	return raw, at, err
+}
+
+// summoned is how much of a blob Summon asks for: the whole of most.
+const summoned = 16 << 10
+
+// Summon has the disk begin to read a blob, unless it is in memory. Chunk by
+// itself waits for one page after another, and then the next blob's.
+func (d *Depot) Summon(key content.Key) {
+	if f, at := d.acquire(SlotOf(key)); f != nil {
+		defer f.readers.RUnlock()
+		start := int(at.offset) &^ (os.Getpagesize() - 1)
+		_ = unix.Madvise(f.mapped[start:at.offset+min(at.size, summoned)], unix.MADV_WILLNEED) // Chunk meets any error
+	}
 }
 
 // Chunk checks one chunk of a blob in place, and lends the blob to use, which
