@@ -94,7 +94,7 @@ func (x *Index) gather(ctx context.Context, pacer *transport.Pacer, calls []call
 		}
 	}
 	if pacer != nil {
-		pacer.Release()
+		pacer.Release(x.beatGap())
 	}
 	patience := leastHedge
 	if len(calls) > 2 {

@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// beatGap is the longest that a search waits for others to share its calls' writes.
-	beatGap    = 2 * time.Millisecond
+	// A search waits for others to share its calls' writes: gapPerSearch for each
+	// that is under way, within these bounds. A busy gateway needs the saving more.
+	leastGap, mostGap = 2 * time.Millisecond, 4 * time.Millisecond
+	gapPerSearch      = 250 * time.Microsecond
+
 	probeEvery = 250 * time.Millisecond
 	// A replica is stale if it lacks what another of its shard had this many probes ago.
 	staleProbes = 2
@@ -42,7 +45,11 @@ type Index struct {
 
 // New returns an Index. dial must return a new connection each time. Call Run too.
 func New(live *cluster.Live, dial func(name string) *transport.Peer, sealer *content.Sealer) *Index {
-	return &Index{cluster: live, dial: dial, sealer: sealer, pacer: transport.NewPacer(beatGap), shards: map[int]*shard{}}
+	return &Index{cluster: live, dial: dial, sealer: sealer, pacer: transport.NewPacer(), shards: map[int]*shard{}}
+}
+
+func (x *Index) beatGap() time.Duration {
+	return min(mostGap, max(leastGap, time.Duration(x.searching.Load())*gapPerSearch))
 }
 
 // shard returns a shard without replicas for a number that the configuration doesn't list yet.

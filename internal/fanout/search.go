@@ -19,6 +19,10 @@ const NoFloor = -2
 // maxAsk bounds the candidates asked of one shard.
 const maxAsk = 4000
 
+// longList is the limit from which shards may take less care over what they are
+// unlikely to contribute. The ten best are then too far above that to be touched.
+const longList = 50
+
 // A source is what one shard has said to one search.
 type source struct {
 	shard *shard
@@ -57,8 +61,10 @@ func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRe
 	mean := float64(query.Limit) / float64(len(l.shards))
 	// The slack is more than chance would need, since one document's chunks are often near each other.
 	ask := min(int(query.Limit)+1, int(mean+3*math.Sqrt(mean)+5))
-	first := s.request(ask, int(mean+math.Sqrt(mean)+2), NoFloor)
-	first.Expected = float32(mean)
+	first := s.request(ask, int(mean+2*math.Sqrt(mean)+1.5), NoFloor)
+	if query.Limit >= longList {
+		first.Expected = float32(mean)
+	}
 	body := encode(first)
 	calls := make([]call, len(l.shards))
 	for i, shard := range l.shards {

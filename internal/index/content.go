@@ -69,6 +69,10 @@ func (n *node) fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchRe
 			return nil, err
 		}
 		defer n.reading.Release(1)
+	} else {
+		for _, ref := range req.Refs {
+			n.depot.Summon(content.Key{Doc: ref.Document, ID: ref.Content})
+		}
 	}
 	return collect(req.Refs, func(ref *wire.ChunkRef) (item []byte) {
 		key := content.Key{Doc: ref.Document, ID: ref.Content}

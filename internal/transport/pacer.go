@@ -10,7 +10,6 @@ import (
 // both ends far more than the bytes do. Calls leave on beats at least a gap
 // apart, so a call after a quiet spell leaves at once.
 type Pacer struct {
-	gap  time.Duration
 	beat atomic.Uint64
 
 	mu      sync.Mutex
@@ -19,8 +18,8 @@ type Pacer struct {
 	waiting map[*link]struct{}
 }
 
-// NewPacer returns a Pacer that holds no call for longer than gap.
-func NewPacer(gap time.Duration) *Pacer { return &Pacer{gap: gap, waiting: map[*link]struct{}{}} }
+// NewPacer returns a Pacer whose first beat is due.
+func NewPacer() *Pacer { return &Pacer{waiting: map[*link]struct{}{}} }
 
 // Beat numbers the coming beat. Calls share a write only if they choose the same peer for it.
 func (p *Pacer) Beat() uint64 { return p.beat.Load() }
@@ -31,10 +30,11 @@ func (p *Pacer) hold(l *link) {
 	p.waiting[l] = struct{}{}
 }
 
-// Release must follow every group of Peer.GoPaced calls. It sends them on the next beat.
-func (p *Pacer) Release() {
+// Release must follow every group of Peer.GoPaced calls. It sends them on the
+// next beat, which is gap after the last unless it has been set already.
+func (p *Pacer) Release(gap time.Duration) {
 	p.mu.Lock()
-	beat, wait, armed := p.beat.Load(), p.gap-time.Since(p.last), p.armed
+	beat, wait, armed := p.beat.Load(), gap-time.Since(p.last), p.armed
 	p.armed = true
 	p.mu.Unlock()
 	if wait <= 0 {

@@ -116,13 +116,13 @@ func TestAPeerThatStopsReadingBlocksNoSender(t *testing.T) {
 func TestPacedCallsAllLeave(t *testing.T) {
 	config := keys(t)
 	_, addr := serve(t, config, "127.0.0.1:0")
-	peer, pacer := dial(t, config, "versions-0", &addr), transport.NewPacer(time.Millisecond)
+	peer, pacer := dial(t, config, "versions-0", &addr), transport.NewPacer()
 	var calls sync.WaitGroup
 	for range 8 {
 		calls.Go(func() {
 			for failed, n := make(chan error), 0; n < 50; n++ {
 				peer.GoPaced(pacer, echo, nil, 0, func(_ []byte, err error) { failed <- err })
-				pacer.Release()
+				pacer.Release(time.Millisecond)
 				assert.NoError(t, <-failed)
 			}
 		})

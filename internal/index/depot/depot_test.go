@@ -112,6 +112,8 @@ func TestBlobsSurviveACrash(t *testing.T) {
 	d.put(100, 110)
 	for _, d := range []*fixture{d, d.crash(nil), d.crash(nil).crash(nil)} {
 		d.requireSound(0, 110)
+		d.Summon(large.Key())
+		d.Summon(blob(500).Key())
 		require.NoError(t, d.Chunk(large.Key(), 0, func(b content.Blob) { require.Equal(t, large, b) }))
 		require.ErrorIs(t, d.Chunk(large.Key(), 1, nil), content.ErrNoChunk)
 		require.ErrorIs(t, d.Chunk(blob(500).Key(), 0, nil), ErrAbsent)

@@ -152,12 +152,15 @@ func eachKind(b *testing.B, c *corpus, s *Shard, name string, limit uint32, filt
 
 // firstRounds times what a gateway first asks of each of 20 shards, for a limit of 10 and of 100.
 func firstRounds(b *testing.B, c *corpus, s *Shard) {
-	for _, round := range []struct{ limit, ask uint32 }{{10, 7}, {100, 16}} {
+	for _, round := range []struct {
+		limit, ask uint32
+		expected   float32
+	}{{10, 7, 0}, {100, 16, 5}} {
 		for kind := range larkmoor.Kinds {
 			b.Run(fmt.Sprint("limit", round.limit, "/", kind), func(b *testing.B) {
 				reqs := c.requests(kind, 4000, round.ask)
 				for _, req := range reqs {
-					req.Expected = float32(round.limit) / 20
+					req.Expected = round.expected
 				}
 				timeSearches(b, s, reqs)
 			})
