@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 )
 
 const (
-	judgeSize    = 512
+	// judgeSize keeps each read of the store too brief to be hedged, or to hold up a fence.
+	judgeSize    = 32
 	vouchTimeout = 30 * time.Second
 )
 
@@ -25,6 +27,8 @@ const (
 // searches at an older snapshot time to finish.
 func (r *replica) reclaim() {
 	suspected := map[depot.Held]bool{}
+	// Nodes that started together must not sweep together.
+	clock.Sleep(r.ctx, rand.N(r.Cluster.Config().Settings.StagingEpoch))
 	for clock.Sleep(r.ctx, r.Cluster.Config().Settings.StagingEpoch) {
 		if !r.view.Load().serving {
 			continue
