@@ -202,7 +202,7 @@ func (g *gathering) press(c *call, patience time.Duration) {
 	now := time.Since(g.began)
 	waited := now - c.lastSent
 	switch untried := c.tried != 1<<len(c.shard.replicas)-1; {
-	case untried && (!hopeful || waited >= freeHedge || waited >= patience && c.shard.budget.spend()):
+	case untried && (!hopeful || waited >= freeHedge || waited >= patience && c.shard.mayHedge(c.tried, c.need, waited)):
 		g.Hedges.Add(1)
 		g.askNext(c, now)
 	case !hopeful && waited >= lastChance:

@@ -3,6 +3,7 @@ package fanout
 import (
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"larkmoor.example/picket/internal/token"
 	"larkmoor.example/picket/internal/wire"
@@ -104,6 +105,13 @@ func (s *shard) choose(tried uint64, need token.Pair) int {
 		}
 	}
 	return best
+}
+
+// mayHedge spends the budget, but only on a replica that usually takes under half of what
+// has been waited. When all are slow, a second call only makes them slower.
+func (s *shard) mayHedge(tried uint64, need token.Pair, waited time.Duration) bool {
+	next := s.replicas[s.choose(tried, need)]
+	return next.up() && 2*time.Duration(next.usual.Load()) < waited && s.budget.spend()
 }
 
 func (s *shard) majority() int { return len(s.replicas)/2 + 1 }

@@ -44,3 +44,12 @@ func TestAShardHedgesOneCallInTen(t *testing.T) {
 	}
 	require.InDelta(t, 10_000/hedgeCost+hedgeBurst, hedges, 1)
 }
+
+func TestNoHedgeGoesToAReplicaThatIsAsSlow(t *testing.T) {
+	s := &shard{replicas: []*replica{{}, {}}}
+	s.replicas[1].usual.Store(int64(20 * time.Millisecond))
+	require.False(t, s.mayHedge(0b01, token.Pair{}, 30*time.Millisecond))
+	require.True(t, s.mayHedge(0b01, token.Pair{}, 50*time.Millisecond))
+	s.replicas[1].unanswered.Store(silentProbes)
+	require.False(t, s.mayHedge(0b01, token.Pair{}, 50*time.Millisecond))
+}
