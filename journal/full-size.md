@@ -1,6 +1,7 @@
 # What the full-size runs showed
 
-The figures are in `docs/performance.md`. This is what they changed, and what I would do with more time.
+This is the first full-size cluster: what it changed, and what I meant to do next. The second showed much of that to be wrong
+(`hedging.md`), and `docs/performance.md` has its figures.
 
 **No rehearsal.** Small clusters were refused three times for want of machines. When four came, I grew them to the full
 cluster at once, since it might not come again. Seven of the 60 index machines failed to start, so four spare machines and

@@ -68,5 +68,7 @@ At 300 searches a second the cluster still burned 20 cores. Sixty index nodes we
 the index (3 to 12 ms), with one gateway paused for most of the run. Fixed had a p50 of 12 to 15 ms in most seconds, and growing 17 to
 20. Their p99s overlapped, at 21 to 54 and 25 to 45, with one second near 86 each. The beat stays fixed.
 
-**Not tried:** polling only a majority and hedging to the rest; letting one index node relay
+`tail-at-full-size.md` has later settings.
+
+**Not tried:** letting one index node relay
 to others, so that a gateway sends 5 packets instead of 20.
