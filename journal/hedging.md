@@ -61,3 +61,8 @@ is under half of what has been waited. With that replica dead:
 So the aim, which costs recall, wasn't needed for this.
 
 **Not built:** deadlines on shard calls, and cancelling a hedge's loser. With so few hedges there is little to cancel.
+
+## On one machine
+
+None of this shows in CPU there. Sixty index nodes as processes on one Zen 3, e76c281 against 275e668, cost the same in three alternating
+runs (`docs/performance.md`), though the scan and the gateway had each measured cheaper alone. The shorter beat and the third passage probably spent it; I didn't time them apart.

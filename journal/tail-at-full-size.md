@@ -42,7 +42,9 @@ leave the cores idle behind a slow disk, so the other two join in when eight cal
 These machines evict idle pages within minutes. The first run at `limit` 100 after a pause shed searches for 15 s: each shard
 call waited for up to two page faults a passage, in turn. A worker now asks for all its blobs at once, with `MADV_WILLNEED`. From an emptied cache,
 reading a call's text took 0.5 ms against 1.2, and the client's p99 for a second was 39 to 101 against 41 to 194. Warm, it costs nothing that I could see.
-Cold and wide together can still pass 80 ms for some seconds.
+It isn't enough. The last cold start, at d8312e4 with ten passages a call, shed 1,140 searches in its first seconds. The choice of ten over eight was
+made warm, and may have cost this. Next I would have a shard send less text while its disk is slow, or keep text apart from the vectors, which are
+70% of the pages read.
 
 ## The aim at the global bar (275e668)
 
