@@ -64,5 +64,6 @@ So the aim, which costs recall, wasn't needed for this.
 
 ## On one machine
 
-None of this shows in CPU there. Sixty index nodes as processes on one Zen 3, e76c281 against 275e668, cost the same in three alternating
+At 10M chunks none of this shows in CPU. Sixty index nodes as processes on one Zen 3, e76c281 against 275e668, cost the same in three alternating
 runs (`docs/performance.md`), though the scan and the gateway had each measured cheaper alone. The shorter beat and the third passage probably spent it; I didn't time them apart.
+At 150M on a Zen 4, where the scan counts for more, a search went from 8.3 ms to 7.0 and the p99 from 53 to 17, in single runs hours apart.
