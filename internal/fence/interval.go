@@ -10,6 +10,7 @@ import (
 
 // A reading is a replica's clock at some moment between sent and received.
 type reading struct {
+	replica        int
 	clock          int64
 	sent, received time.Duration
 }

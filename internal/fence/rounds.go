@@ -64,8 +64,6 @@ type round struct {
 	waiters    []waiter
 	// first is asked at once, and rest is yet to be.
 	first, rest []int
-	racing      bool // all were asked at once
-	answered    []int
 }
 
 func (r *rounds) join(w waiter) {
@@ -100,9 +98,9 @@ func (r *rounds) begin() *round {
 	replicas := r.cfg.Replicas[r.store]
 	r.running = &round{began: now, unanswered: replicas, waiters: r.waiting, tally: tally{readings: make([]reading, 0, replicas)}}
 	r.waiting = nil
-	r.running.racing = r.cfg.After == nil || r.quickest == nil || now-r.raced >= trustQuickest
+	racing := r.cfg.After == nil || r.quickest == nil || now-r.raced >= trustQuickest
 	for replica := range replicas {
-		if r.running.racing || slices.Contains(r.quickest, replica) {
+		if racing || slices.Contains(r.quickest, replica) {
 			r.running.first = append(r.running.first, replica)
 		} else {
 			r.running.rest = append(r.running.rest, replica)
@@ -123,11 +121,14 @@ func (r *rounds) send(next *round) {
 	if next == nil {
 		return
 	}
-	if len(next.first) < r.cfg.Replicas[r.store] {
+	if !r.askedAll(next) {
 		r.cfg.After(askRest, func() { r.widen(next) })
 	}
 	r.poll(next, next.first)
 }
+
+// askedAll reports whether a round asked every replica at once.
+func (r *rounds) askedAll(this *round) bool { return len(this.first) == r.cfg.Replicas[r.store] }
 
 func (r *rounds) poll(this *round, replicas []int) {
 	for _, replica := range replicas {
@@ -152,10 +153,10 @@ func (r *rounds) widen(this *round) {
 func (r *rounds) hear(this *round, replica int, reply *wire.PollResponse, err error) {
 	majority := r.cfg.majority(r.store)
 	r.mu.Lock()
-	if !this.count(reply, err, majority, r.cfg.Now().Elapsed) {
+	if !this.count(replica, reply, err, majority, r.cfg.Now().Elapsed) {
 		defer r.widen(this)
-	} else if this.answered = append(this.answered, replica); this.racing && len(this.answered) == majority {
-		r.quickest, r.raced = slices.Clone(this.answered), this.began
+	} else if r.askedAll(this) && len(this.readings) == majority {
+		r.quickest, r.raced = this.answered(), this.began
 	}
 	if heard := len(this.readings); heard+this.unanswered < majority {
 		this.err = refusal.Unavailable(refusal.NoMajority, "no majority of the %s answered: %s", r.store, refusal.Message(this.lastErr))
@@ -175,12 +176,19 @@ func (r *rounds) hear(this *round, replica int, reply *wire.PollResponse, err er
 	r.send(next)
 }
 
+func (r *round) answered() (replicas []int) {
+	for _, reading := range r.readings {
+		replicas = append(replicas, reading.replica)
+	}
+	return replicas
+}
+
 func (r *round) tell() {
 	r.waiters = slices.DeleteFunc(r.waiters, func(w waiter) bool { return w(r.tally) })
 }
 
 // count reports whether the reply gave a reading.
-func (r *round) count(reply *wire.PollResponse, err error, majority int, now time.Duration) bool {
+func (r *round) count(replica int, reply *wire.PollResponse, err error, majority int, now time.Duration) bool {
 	r.unanswered--
 	r.final = r.unanswered == 0
 	point := token.PointOf(reply.GetPoint())
@@ -193,7 +201,7 @@ func (r *round) count(reply *wire.PollResponse, err error, majority int, now tim
 		if len(r.readings) < majority {
 			r.point = token.Point{History: point.History, Revision: max(point.Revision, r.point.Revision)}
 		}
-		r.readings = append(r.readings, reading{clock: reply.Clock, sent: r.began, received: now})
+		r.readings = append(r.readings, reading{replica: replica, clock: reply.Clock, sent: r.began, received: now})
 		return true
 	}
 	return false
