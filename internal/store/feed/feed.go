@@ -140,14 +140,19 @@ func (f *Feed) Tick() {
 // Await calls wake once the revision is applied, the ticks have passed, or the
 // replica isn't serving. It may do so at once. wake must not block.
 func (f *Feed) Await(revision uint64, ticks int, wake func()) {
+	f.wait(waiter{revision: revision, ticks: ticks, wake: wake})
+}
+
+// wait keeps a waiter, or wakes it at once if it has nothing to wait for.
+func (f *Feed) wait(w waiter) {
 	f.mu.Lock()
-	waits := f.serving && revision > f.applied
+	waits := f.serving && (w.revision > f.applied || w.request != "" && !f.served[w.request] && !f.servedBefore[w.request])
 	if waits {
-		f.waiters = append(f.waiters, waiter{revision: revision, ticks: ticks, wake: wake})
+		f.waiters = append(f.waiters, w)
 	}
 	f.mu.Unlock()
 	if !waits {
-		wake()
+		w.wake()
 	}
 }
 

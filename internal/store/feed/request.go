@@ -24,13 +24,5 @@ func (f *Feed) Served(request string) {
 // AwaitRequest is Await for a command whose revision isn't known yet. With no
 // request id it doesn't wait.
 func (f *Feed) AwaitRequest(request string, ticks int, wake func()) {
-	f.mu.Lock()
-	waits := f.serving && request != "" && !f.served[request] && !f.servedBefore[request]
-	if waits {
-		f.waiters = append(f.waiters, waiter{request: request, ticks: ticks, wake: wake})
-	}
-	f.mu.Unlock()
-	if !waits {
-		wake()
-	}
+	f.wait(waiter{request: request, ticks: ticks, wake: wake})
 }
