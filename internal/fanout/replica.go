@@ -64,8 +64,7 @@ func (r *replica) send(peer *transport.Peer, pacer *transport.Pacer, m wire.Meth
 
 // askProgress signals news, if not nil, once the replica has answered.
 func (r *replica) askProgress(req *wire.ProgressRequest, news chan<- struct{}) {
-	body, _ := req.MarshalVT() // numbers always encode
-	r.send(r.quick, nil, wire.MethodProgress, body, callTimeout, func(resp []byte, err error) {
+	r.send(r.quick, nil, wire.MethodProgress, encode(req), callTimeout, func(resp []byte, err error) {
 		var p wire.Progress
 		if err == nil && p.UnmarshalVT(resp) == nil {
 			r.progress.Store(&p)
