@@ -20,6 +20,9 @@ func PutDocuments(req *picketv1.PutDocumentsRequest, dimensions int) error {
 		if len(doc.GetMovedFrom()) > 0 && req.GetLoad() == nil {
 			return fmt.Errorf("document %s has moved_from, which needs load", quote(doc.GetId()))
 		}
+		if doc.GetEarlierReading() != nil && req.GetLoad() == nil {
+			return fmt.Errorf("document %s has earlier_reading, which needs load", quote(doc.GetId()))
+		}
 		return checkDocument(doc, dimensions)
 	}
 	return invalid(checkWrite(req, req.GetRequestId()), checkLoad(req.GetLoad()), each("documents", req.GetDocuments(), check))
@@ -41,6 +44,7 @@ func checkDocument(doc *picketv1.Document, dimensions int) error {
 		checkDimensions(doc.GetChunks(), dimensions),
 		checkChunks(doc.GetChunks()),
 		checkMovedFrom(doc.GetMovedFrom()),
+		checkEarlierReading(doc),
 	); err != nil {
 		return fmt.Errorf("document %s: %w", quote(doc.GetId()), err)
 	}

@@ -25,6 +25,17 @@ func checkLoad(load *picketv1.Load) error {
 
 func checkMovedFrom(ids []string) error { return checkPlaces("moved_from", ids) }
 
+func checkEarlierReading(doc *picketv1.Document) error {
+	for _, passage := range doc.GetEarlierReading().GetPassages() {
+		for _, position := range passage.GetChunks() {
+			if int(position) >= len(doc.GetChunks()) {
+				return fmt.Errorf("earlier_reading names chunk %d, but there are %d", position, len(doc.GetChunks()))
+			}
+		}
+	}
+	return nil
+}
+
 func checkPlaces(field string, ids []string) error {
 	if len(ids) > MaxMovedFrom {
 		return fmt.Errorf("%s has %d ids; the limit is %d", field, len(ids), MaxMovedFrom)

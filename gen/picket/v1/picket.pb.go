@@ -1223,8 +1223,10 @@ type Document struct {
 	MovedFrom []string `protobuf:"bytes,11,rep,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
 	// The metadata whose values are lists. Their items are kept as text too. No key may also be in metadata.
 	MetadataLists map[string]*structpb.ListValue `protobuf:"bytes,30,rep,name=metadata_lists,json=metadataLists,proto3" json:"metadata_lists,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a load, what an earlier reader made of the same file, if that differs. It is never stored.
+	EarlierReading *EarlierReading `protobuf:"bytes,40,opt,name=earlier_reading,json=earlierReading,proto3" json:"earlier_reading,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Document) Reset() {
@@ -1341,6 +1343,67 @@ func (x *Document) GetMetadataLists() map[string]*structpb.ListValue {
 	return nil
 }
 
+func (x *Document) GetEarlierReading() *EarlierReading {
+	if x != nil {
+		return x.EarlierReading
+	}
+	return nil
+}
+
+// Retracted text is known by its exact wording, which changes when a file is read in a better way.
+// So a load also looks for it in the earlier reading, and holds back the chunks that have taken its place.
+type EarlierReading struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Title         string                    `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
+	Passages      []*EarlierReading_Passage `protobuf:"bytes,2,rep,name=passages,proto3" json:"passages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierReading) Reset() {
+	*x = EarlierReading{}
+	mi := &file_picket_v1_picket_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierReading) ProtoMessage() {}
+
+func (x *EarlierReading) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierReading.ProtoReflect.Descriptor instead.
+func (*EarlierReading) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *EarlierReading) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
+}
+
+func (x *EarlierReading) GetPassages() []*EarlierReading_Passage {
+	if x != nil {
+		return x.Passages
+	}
+	return nil
+}
+
 // A chunk without a vector gets the embedding of its text, if the cluster has an Embedder.
 type Chunk struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1354,7 +1417,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[14]
+	mi := &file_picket_v1_picket_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1429,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[14]
+	mi := &file_picket_v1_picket_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1442,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Chunk) GetText() string {
@@ -1417,7 +1480,7 @@ type PutDocumentsResponse struct {
 
 func (x *PutDocumentsResponse) Reset() {
 	*x = PutDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[15]
+	mi := &file_picket_v1_picket_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1492,7 @@ func (x *PutDocumentsResponse) String() string {
 func (*PutDocumentsResponse) ProtoMessage() {}
 
 func (x *PutDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[15]
+	mi := &file_picket_v1_picket_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1505,7 @@ func (x *PutDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*PutDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{15}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PutDocumentsResponse) GetToken() string {
@@ -1476,7 +1539,7 @@ type RetractDocumentsRequest struct {
 
 func (x *RetractDocumentsRequest) Reset() {
 	*x = RetractDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1551,7 @@ func (x *RetractDocumentsRequest) String() string {
 func (*RetractDocumentsRequest) ProtoMessage() {}
 
 func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1564,7 @@ func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetractDocumentsRequest) GetRetractions() []*Retraction {
@@ -1531,7 +1594,7 @@ type Retraction struct {
 
 func (x *Retraction) Reset() {
 	*x = Retraction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1606,7 @@ func (x *Retraction) String() string {
 func (*Retraction) ProtoMessage() {}
 
 func (x *Retraction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1619,7 @@ func (x *Retraction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retraction.ProtoReflect.Descriptor instead.
 func (*Retraction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Retraction) GetDocumentId() string {
@@ -1589,7 +1652,7 @@ type RetractDocumentsResponse struct {
 
 func (x *RetractDocumentsResponse) Reset() {
 	*x = RetractDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1664,7 @@ func (x *RetractDocumentsResponse) String() string {
 func (*RetractDocumentsResponse) ProtoMessage() {}
 
 func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1677,7 @@ func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetractDocumentsResponse) GetToken() string {
@@ -1639,7 +1702,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1714,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1727,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetExpiryRequest) GetDocumentIds() []string {
@@ -1711,7 +1774,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1786,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1799,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetExpiryResponse) GetToken() string {
@@ -1792,7 +1855,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1867,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1880,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SearchRequest) GetUser() string {
@@ -1956,7 +2019,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2031,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2044,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Condition) GetEq() *structpb.Value {
@@ -2053,7 +2116,7 @@ type Within struct {
 
 func (x *Within) Reset() {
 	*x = Within{}
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2128,7 @@ func (x *Within) String() string {
 func (*Within) ProtoMessage() {}
 
 func (x *Within) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2141,7 @@ func (x *Within) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Within.ProtoReflect.Descriptor instead.
 func (*Within) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Within) GetFolders() []string {
@@ -2107,7 +2170,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2182,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2195,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Match) GetStart() uint32 {
@@ -2167,7 +2230,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2242,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2255,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SearchResponse) GetResults() []*Result {
@@ -2257,7 +2320,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2332,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2345,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Result) GetDocumentId() string {
@@ -2388,7 +2451,7 @@ type ContextChunk struct {
 
 func (x *ContextChunk) Reset() {
 	*x = ContextChunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2463,7 @@ func (x *ContextChunk) String() string {
 func (*ContextChunk) ProtoMessage() {}
 
 func (x *ContextChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2476,7 @@ func (x *ContextChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextChunk.ProtoReflect.Descriptor instead.
 func (*ContextChunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ContextChunk) GetChunk() uint32 {
@@ -2449,7 +2512,7 @@ type Citation struct {
 
 func (x *Citation) Reset() {
 	*x = Citation{}
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2524,7 @@ func (x *Citation) String() string {
 func (*Citation) ProtoMessage() {}
 
 func (x *Citation) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2537,7 @@ func (x *Citation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Citation.ProtoReflect.Descriptor instead.
 func (*Citation) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Citation) GetDocumentId() string {
@@ -2510,7 +2573,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2585,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2598,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckRequest) GetUser() string {
@@ -2570,7 +2633,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2645,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2658,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CheckResponse) GetAllowed() []bool {
@@ -2623,7 +2686,7 @@ type GetDocumentRequest struct {
 
 func (x *GetDocumentRequest) Reset() {
 	*x = GetDocumentRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2698,7 @@ func (x *GetDocumentRequest) String() string {
 func (*GetDocumentRequest) ProtoMessage() {}
 
 func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2711,7 @@ func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentRequest.ProtoReflect.Descriptor instead.
 func (*GetDocumentRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetDocumentRequest) GetUser() string {
@@ -2684,7 +2747,7 @@ type GetDocumentResponse struct {
 
 func (x *GetDocumentResponse) Reset() {
 	*x = GetDocumentResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2759,7 @@ func (x *GetDocumentResponse) String() string {
 func (*GetDocumentResponse) ProtoMessage() {}
 
 func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2772,7 @@ func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentResponse.ProtoReflect.Descriptor instead.
 func (*GetDocumentResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetDocumentResponse) GetDocument() *Document {
@@ -2742,7 +2805,7 @@ type DecodeTokenRequest struct {
 
 func (x *DecodeTokenRequest) Reset() {
 	*x = DecodeTokenRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2817,7 @@ func (x *DecodeTokenRequest) String() string {
 func (*DecodeTokenRequest) ProtoMessage() {}
 
 func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2830,7 @@ func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenRequest.ProtoReflect.Descriptor instead.
 func (*DecodeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DecodeTokenRequest) GetToken() string {
@@ -2790,7 +2853,7 @@ type DecodeTokenResponse struct {
 
 func (x *DecodeTokenResponse) Reset() {
 	*x = DecodeTokenResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2865,7 @@ func (x *DecodeTokenResponse) String() string {
 func (*DecodeTokenResponse) ProtoMessage() {}
 
 func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2878,7 @@ func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenResponse.ProtoReflect.Descriptor instead.
 func (*DecodeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DecodeTokenResponse) GetPermissionRevision() uint64 {
@@ -2835,6 +2898,60 @@ func (x *DecodeTokenResponse) GetVersionRevision() uint64 {
 func (x *DecodeTokenResponse) GetTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Time
+	}
+	return nil
+}
+
+// A chunk as it was read then.
+type EarlierReading_Passage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Text  string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	// The positions of the document's chunks that come from the same part of the file.
+	Chunks        []uint32 `protobuf:"varint,2,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierReading_Passage) Reset() {
+	*x = EarlierReading_Passage{}
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierReading_Passage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierReading_Passage) ProtoMessage() {}
+
+func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierReading_Passage.ProtoReflect.Descriptor instead.
+func (*EarlierReading_Passage) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *EarlierReading_Passage) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *EarlierReading_Passage) GetChunks() []uint32 {
+	if x != nil {
+		return x.Chunks
 	}
 	return nil
 }
@@ -2935,7 +3052,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\rKIND_REPLACED\x10\x02\x12\x12\n" +
 	"\x0eKIND_UNCHANGED\x10\x03\x12\x11\n" +
 	"\rKIND_OUTDATED\x10\x04\x12\x12\n" +
-	"\x0eKIND_RETRACTED\x10\x05\"\xbf\x05\n" +
+	"\x0eKIND_RETRACTED\x10\x05\"\x83\x06\n" +
 	"\bDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12=\n" +
@@ -2951,7 +3068,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	" \x01(\tR\abasedOn\x12\x1d\n" +
 	"\n" +
 	"moved_from\x18\v \x03(\tR\tmovedFrom\x12M\n" +
-	"\x0emetadata_lists\x18\x1e \x03(\v2&.picket.v1.Document.MetadataListsEntryR\rmetadataLists\x1a;\n" +
+	"\x0emetadata_lists\x18\x1e \x03(\v2&.picket.v1.Document.MetadataListsEntryR\rmetadataLists\x12B\n" +
+	"\x0fearlier_reading\x18( \x01(\v2\x19.picket.v1.EarlierReadingR\x0eearlierReading\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a\\\n" +
@@ -2959,7 +3077,13 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.google.protobuf.ListValueR\x05value:\x028\x01B\x13\n" +
 	"\x11_expected_versionB\x11\n" +
-	"\x0f_source_version\"\xac\x01\n" +
+	"\x0f_source_version\"\x9c\x01\n" +
+	"\x0eEarlierReading\x12\x14\n" +
+	"\x05title\x18\x01 \x01(\tR\x05title\x12=\n" +
+	"\bpassages\x18\x02 \x03(\v2!.picket.v1.EarlierReading.PassageR\bpassages\x1a5\n" +
+	"\aPassage\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
+	"\x06chunks\x18\x02 \x03(\rR\x06chunks\"\xac\x01\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12:\n" +
@@ -3133,7 +3257,7 @@ func file_picket_v1_picket_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_picket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_picket_v1_picket_proto_goTypes = []any{
 	(SearchMode)(0),                  // 0: picket.v1.SearchMode
 	(HeldChange_Reason)(0),           // 1: picket.v1.HeldChange.Reason
@@ -3152,40 +3276,42 @@ var file_picket_v1_picket_proto_goTypes = []any{
 	(*Load)(nil),                     // 14: picket.v1.Load
 	(*LoadOutcome)(nil),              // 15: picket.v1.LoadOutcome
 	(*Document)(nil),                 // 16: picket.v1.Document
-	(*Chunk)(nil),                    // 17: picket.v1.Chunk
-	(*PutDocumentsResponse)(nil),     // 18: picket.v1.PutDocumentsResponse
-	(*RetractDocumentsRequest)(nil),  // 19: picket.v1.RetractDocumentsRequest
-	(*Retraction)(nil),               // 20: picket.v1.Retraction
-	(*RetractDocumentsResponse)(nil), // 21: picket.v1.RetractDocumentsResponse
-	(*SetExpiryRequest)(nil),         // 22: picket.v1.SetExpiryRequest
-	(*SetExpiryResponse)(nil),        // 23: picket.v1.SetExpiryResponse
-	(*SearchRequest)(nil),            // 24: picket.v1.SearchRequest
-	(*Condition)(nil),                // 25: picket.v1.Condition
-	(*Within)(nil),                   // 26: picket.v1.Within
-	(*Match)(nil),                    // 27: picket.v1.Match
-	(*SearchResponse)(nil),           // 28: picket.v1.SearchResponse
-	(*Result)(nil),                   // 29: picket.v1.Result
-	(*ContextChunk)(nil),             // 30: picket.v1.ContextChunk
-	(*Citation)(nil),                 // 31: picket.v1.Citation
-	(*CheckRequest)(nil),             // 32: picket.v1.CheckRequest
-	(*CheckResponse)(nil),            // 33: picket.v1.CheckResponse
-	(*GetDocumentRequest)(nil),       // 34: picket.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),      // 35: picket.v1.GetDocumentResponse
-	(*DecodeTokenRequest)(nil),       // 36: picket.v1.DecodeTokenRequest
-	(*DecodeTokenResponse)(nil),      // 37: picket.v1.DecodeTokenResponse
-	nil,                              // 38: picket.v1.CheckNamesResponse.LongerEntry
-	nil,                              // 39: picket.v1.Document.MetadataEntry
-	nil,                              // 40: picket.v1.Document.MetadataListsEntry
-	nil,                              // 41: picket.v1.Chunk.MetadataEntry
-	nil,                              // 42: picket.v1.SearchRequest.FilterEntry
-	nil,                              // 43: picket.v1.SearchRequest.WhereEntry
-	nil,                              // 44: picket.v1.Result.MetadataEntry
-	nil,                              // 45: picket.v1.Result.MetadataListsEntry
-	nil,                              // 46: picket.v1.Result.ChunkMetadataEntry
-	nil,                              // 47: picket.v1.ContextChunk.MetadataEntry
-	(*timestamppb.Timestamp)(nil),    // 48: google.protobuf.Timestamp
-	(*structpb.Value)(nil),           // 49: google.protobuf.Value
-	(*structpb.ListValue)(nil),       // 50: google.protobuf.ListValue
+	(*EarlierReading)(nil),           // 17: picket.v1.EarlierReading
+	(*Chunk)(nil),                    // 18: picket.v1.Chunk
+	(*PutDocumentsResponse)(nil),     // 19: picket.v1.PutDocumentsResponse
+	(*RetractDocumentsRequest)(nil),  // 20: picket.v1.RetractDocumentsRequest
+	(*Retraction)(nil),               // 21: picket.v1.Retraction
+	(*RetractDocumentsResponse)(nil), // 22: picket.v1.RetractDocumentsResponse
+	(*SetExpiryRequest)(nil),         // 23: picket.v1.SetExpiryRequest
+	(*SetExpiryResponse)(nil),        // 24: picket.v1.SetExpiryResponse
+	(*SearchRequest)(nil),            // 25: picket.v1.SearchRequest
+	(*Condition)(nil),                // 26: picket.v1.Condition
+	(*Within)(nil),                   // 27: picket.v1.Within
+	(*Match)(nil),                    // 28: picket.v1.Match
+	(*SearchResponse)(nil),           // 29: picket.v1.SearchResponse
+	(*Result)(nil),                   // 30: picket.v1.Result
+	(*ContextChunk)(nil),             // 31: picket.v1.ContextChunk
+	(*Citation)(nil),                 // 32: picket.v1.Citation
+	(*CheckRequest)(nil),             // 33: picket.v1.CheckRequest
+	(*CheckResponse)(nil),            // 34: picket.v1.CheckResponse
+	(*GetDocumentRequest)(nil),       // 35: picket.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),      // 36: picket.v1.GetDocumentResponse
+	(*DecodeTokenRequest)(nil),       // 37: picket.v1.DecodeTokenRequest
+	(*DecodeTokenResponse)(nil),      // 38: picket.v1.DecodeTokenResponse
+	nil,                              // 39: picket.v1.CheckNamesResponse.LongerEntry
+	nil,                              // 40: picket.v1.Document.MetadataEntry
+	nil,                              // 41: picket.v1.Document.MetadataListsEntry
+	(*EarlierReading_Passage)(nil),   // 42: picket.v1.EarlierReading.Passage
+	nil,                              // 43: picket.v1.Chunk.MetadataEntry
+	nil,                              // 44: picket.v1.SearchRequest.FilterEntry
+	nil,                              // 45: picket.v1.SearchRequest.WhereEntry
+	nil,                              // 46: picket.v1.Result.MetadataEntry
+	nil,                              // 47: picket.v1.Result.MetadataListsEntry
+	nil,                              // 48: picket.v1.Result.ChunkMetadataEntry
+	nil,                              // 49: picket.v1.ContextChunk.MetadataEntry
+	(*timestamppb.Timestamp)(nil),    // 50: google.protobuf.Timestamp
+	(*structpb.Value)(nil),           // 51: google.protobuf.Value
+	(*structpb.ListValue)(nil),       // 52: google.protobuf.ListValue
 }
 var file_picket_v1_picket_proto_depIdxs = []int32{
 	4,  // 0: picket.v1.WritePermissionsRequest.changes:type_name -> picket.v1.PermissionChange
@@ -3196,69 +3322,71 @@ var file_picket_v1_picket_proto_depIdxs = []int32{
 	4,  // 5: picket.v1.HeldChange.change:type_name -> picket.v1.PermissionChange
 	1,  // 6: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
 	9,  // 7: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
-	38, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
+	39, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
 	6,  // 9: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
 	10, // 10: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
 	16, // 11: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
 	14, // 12: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
 	2,  // 13: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
-	39, // 14: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
-	17, // 15: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
-	48, // 16: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	40, // 17: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
-	41, // 18: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
-	15, // 19: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
-	20, // 20: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	48, // 21: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	42, // 22: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
-	0,  // 23: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	43, // 24: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
-	26, // 25: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
-	49, // 26: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	50, // 27: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	49, // 28: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	49, // 29: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	49, // 30: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	49, // 31: picket.v1.Condition.lte:type_name -> google.protobuf.Value
-	25, // 32: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	29, // 33: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
-	0,  // 34: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	44, // 35: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	27, // 36: picket.v1.Result.matches:type_name -> picket.v1.Match
-	27, // 37: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	45, // 38: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	46, // 39: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	30, // 40: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	47, // 41: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	31, // 42: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	16, // 43: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	48, // 44: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	50, // 45: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	25, // 46: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	50, // 47: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 48: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	7,  // 49: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	13, // 50: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	19, // 51: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	22, // 52: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	24, // 53: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	34, // 54: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	32, // 55: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	36, // 56: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	12, // 57: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	8,  // 58: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	18, // 59: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	21, // 60: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	23, // 61: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	28, // 62: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	35, // 63: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	33, // 64: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	37, // 65: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	57, // [57:66] is the sub-list for method output_type
-	48, // [48:57] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	40, // 14: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
+	18, // 15: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
+	50, // 16: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
+	41, // 17: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	17, // 18: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
+	42, // 19: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	43, // 20: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	15, // 21: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
+	21, // 22: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
+	50, // 23: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	44, // 24: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	0,  // 25: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
+	45, // 26: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	27, // 27: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
+	51, // 28: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	52, // 29: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	51, // 30: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	51, // 31: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	51, // 32: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	51, // 33: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	26, // 34: picket.v1.Condition.not:type_name -> picket.v1.Condition
+	30, // 35: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	0,  // 36: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
+	46, // 37: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	28, // 38: picket.v1.Result.matches:type_name -> picket.v1.Match
+	28, // 39: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	47, // 40: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	48, // 41: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	31, // 42: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	49, // 43: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	32, // 44: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	16, // 45: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	50, // 46: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	52, // 47: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	26, // 48: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	52, // 49: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 50: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	7,  // 51: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	13, // 52: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	20, // 53: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	23, // 54: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	25, // 55: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	35, // 56: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	33, // 57: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	37, // 58: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	12, // 59: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	8,  // 60: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	19, // 61: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	22, // 62: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	24, // 63: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	29, // 64: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	36, // 65: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	34, // 66: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	38, // 67: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	59, // [59:68] is the sub-list for method output_type
+	50, // [50:59] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }
@@ -3276,15 +3404,15 @@ func file_picket_v1_picket_proto_init() {
 	}
 	file_picket_v1_picket_proto_msgTypes[8].OneofWrappers = []any{}
 	file_picket_v1_picket_proto_msgTypes[13].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[17].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[22].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[18].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_picket_proto_rawDesc), len(file_picket_v1_picket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

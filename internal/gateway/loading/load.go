@@ -102,13 +102,13 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		return err
 	case allowed:
 		next.Retracted = false
-		p.reinstate(chunks)
+		p.reinstate(slices.Concat(chunks, earlierChunks(l.doc)))
 	case next.Retracted:
 		if p.forgotten {
 			p.screen(chunks) // for its marks
 		}
 	default:
-		next.RetractedChunks = p.screen(chunks)
+		next.RetractedChunks = union(p.screen(chunks), reworded(p.marks, l.doc))
 		if bytes.Equal(next.Digest, l.latest.GetDigest()) {
 			next.RetractedChunks = union(next.RetractedChunks, l.latest.GetRetractedChunks())
 		}
@@ -140,6 +140,9 @@ func (l *load) dropRetractedTitle() {
 	}
 	title := l.doc.GetTitle()
 	marked, _ := fingerprint.Marks(l.next.Marks).Find([]*picketv1.Chunk{{Text: title}})
+	if earlier := l.doc.GetEarlierReading(); earlier != nil && len(marked) == 0 {
+		marked, _ = fingerprint.Marks(l.next.Marks).Find([]*picketv1.Chunk{{Text: earlier.GetTitle()}})
+	}
 	heads := func(position uint32) bool {
 		line, _, _ := strings.Cut(l.doc.GetChunks()[position].GetText(), "\n")
 		return line == title || position == 0 && strings.HasPrefix(line, "#") && strings.Contains(line, title)
