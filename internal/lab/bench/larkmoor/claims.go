@@ -48,7 +48,8 @@ func (w *World) makeClaims() {
 	}
 }
 
-func (w *World) claimOf(doc uint32) uint32 {
+// ClaimOf returns the claim that a document belongs to.
+func (w *World) ClaimOf(doc uint32) uint32 {
 	s := w.stream(forClaims, 1, uint64(doc), 0)
 	return uint32(s.below(w.Claims))
 }
@@ -84,7 +85,7 @@ func (m Move) Changes(away bool) Changes {
 // Refile makes a folder in a document's claim, grants it to the claim's handler, and moves the
 // document there. Who may see the document stays the same. Each number makes another folder.
 func (w *World) Refile(doc uint32, number uint64) Changes {
-	claim := w.claimOf(doc)
+	claim := w.ClaimOf(doc)
 	folder := claimName(claim) + "-" + strconv.FormatUint(number, 36)
 	return Changes{
 		add(folder, "parent", claimName(claim)),
@@ -128,8 +129,8 @@ func (w *World) findDepartment(member Principal) uint8 {
 	return 0
 }
 
-func (w *World) drawDepartmentCentre(s *stream, department uint8) *Vector {
-	return &w.centres[w.departmentTopics.Draw(s.float())*departments+int(department)]
+func (w *World) drawDepartmentTopic(s *stream, department uint8) int {
+	return w.departmentTopics.Draw(s.float())*departments + int(department)
 }
 
 // A vocabulary has each word, after a space, as often as it is common.

@@ -42,6 +42,8 @@ type Doc struct {
 	Line, Year string
 	// Expires is edition 0's expiry, in microseconds since 1970.
 	Expires int64
+
+	world *World
 }
 
 // drawLength gives a mean of 13.6 chunks, with one document in 200 a long one.
@@ -58,10 +60,10 @@ func (w *World) Doc(doc uint32) Doc {
 	s := w.stream(forRules, uint64(doc), 0, 0)
 	d := Doc{
 		Rule: noRule, ID: doc, Folder: w.drawLeaf(&s), Claim: NoClaim, Chunks: uint32(w.drawLength(doc)),
-		Line: Lines[s.below(len(Lines))], Year: Years[s.below(len(Years))], Expires: Never,
+		Line: Lines[s.below(len(Lines))], Year: Years[s.below(len(Years))], Expires: Never, world: w,
 	}
 	if w.Claims > 0 {
-		d.Claim = w.claimOf(doc)
+		d.Claim = w.ClaimOf(doc)
 		d.Folder = w.ClaimFolders[d.Claim].Parent
 	}
 	if int(doc) == w.Documents-1 {
@@ -129,13 +131,15 @@ func (w *World) Vector(doc uint32, edition uint64, chunk uint32, v *Vector) {
 	}
 }
 
-// centreOf returns a document's own topic.
-func (w *World) centreOf(doc uint32) *Vector {
+// centreOf returns the centre of a document's own topic.
+func (w *World) centreOf(doc uint32) *Vector { return &w.centres[w.topicOf(doc)] }
+
+func (w *World) topicOf(doc uint32) int {
 	s := w.stream(forTopic, uint64(doc), 0, 0)
 	if w.Claims > 0 {
-		return w.drawDepartmentCentre(&s, departmentOf(int(w.ClaimFolders[w.claimOf(doc)].Parent)))
+		return w.drawDepartmentTopic(&s, departmentOf(int(w.ClaimFolders[w.ClaimOf(doc)].Parent)))
 	}
-	return w.drawCentre(&s)
+	return w.topics.Draw(s.float())
 }
 
 var words = strings.Fields(`the insurer shall indemnify policyholder against loss damage arising from flood fire theft storm
@@ -148,6 +152,9 @@ const MaxText = 1500
 
 // AppendText appends the text of one chunk: about 100 bytes, or 1,000 with claims, unlike any other chunk's.
 func (w *World) AppendText(dst []byte, doc uint32, edition uint64, chunk uint32) []byte {
+	if w.Typed {
+		return w.appendPassage(dst, doc, edition, chunk)
+	}
 	s := w.stream(forText, uint64(doc), edition, uint64(chunk))
 	end := len(dst) + 97
 	dst = strconv.AppendUint(append(dst, "Clause "...), s.next(), 36)
@@ -161,7 +168,12 @@ func (w *World) AppendText(dst []byte, doc uint32, edition uint64, chunk uint32)
 }
 
 // Title is the title of every edition.
-func (d *Doc) Title() string { return "File " + strconv.Itoa(int(d.ID)) + ", " + d.Line }
+func (d *Doc) Title() string {
+	if d.world.Typed {
+		return d.world.typedTitle(d.ID)
+	}
+	return "File " + strconv.Itoa(int(d.ID)) + ", " + d.Line
+}
 
 // Metadata is the metadata of every edition.
 func (d *Doc) Metadata() map[string]string {

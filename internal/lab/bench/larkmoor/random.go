@@ -22,6 +22,7 @@ const (
 	forQuery
 	forToggles
 	forClaims
+	forLanguage
 )
 
 func (w *World) stream(purpose, a, b, c uint64) stream {

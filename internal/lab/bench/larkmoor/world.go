@@ -4,6 +4,7 @@
 package larkmoor
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 )
@@ -22,6 +23,8 @@ type Config struct {
 	Uniform bool `json:"uniform"`
 	// Claims is the number of claims, each with a folder. With any, this is the claims workload.
 	Claims int `json:"claims,omitempty"`
+	// Typed makes the claims workload the typed one, whose text reads like prose. It needs Claims.
+	Typed bool `json:"typed,omitempty"`
 	// Dimensions, if it is more than a Vector has, is the length at which vectors are sent.
 	Dimensions int `json:"dimensions,omitempty"`
 }
@@ -59,12 +62,20 @@ type World struct {
 	departments      []uint8 // by user
 	departmentTopics Weighted
 	vocabulary       *vocabulary
+
+	// Only the typed workload has these.
+	language           *language
+	claimsByHandler    map[Principal][]uint32
+	claimsByDepartment [departments][]uint32
 }
 
 // New makes a world. Below 900,000 chunks it has fewer users; groups and folders never shrink.
 func New(config Config) (*World, error) {
 	if config.Chunks < MinChunks || config.Chunks > MaxChunks {
 		return nil, fmt.Errorf("a corpus has %d to %d chunks, not %d", MinChunks, MaxChunks, config.Chunks)
+	}
+	if config.Typed && config.Claims == 0 {
+		return nil, errors.New("the typed workload needs claims")
 	}
 	w := &World{Config: config}
 	for left := config.Chunks; left > 0; w.Documents++ {
@@ -76,6 +87,10 @@ func New(config Config) (*World, error) {
 	if w.Claims > 0 {
 		w.makeClaims()
 		w.makeMoves()
+	}
+	if w.Typed {
+		w.language = w.makeLanguage()
+		w.listClaims()
 	}
 	w.chooseVolatile()
 	w.makeToggles()
@@ -168,14 +183,23 @@ type Folder struct {
 // arguments give different vectors.
 func (w *World) Query(run, i uint64, v *Vector) (user uint32) {
 	s := w.stream(forQuery, run, i, 0)
-	kind := kindAt(s.below(100))
+	user, topic := w.drawAsker(&s)
+	s.around(&w.centres[topic], 1, v)
+	return user
+}
+
+// drawAsker picks who searches, and about what.
+func (w *World) drawAsker(s *stream) (user uint32, topic int) {
+	percentile := s.below(100)
+	kind := kindAt(percentile)
+	if w.Typed && percentile >= 5 && percentile < 9 { // four of staff's searches, which makes five in a hundred
+		kind = Auditor
+	}
 	user = w.byKind[kind][w.askers[kind].Draw(s.float())]
 	if w.Claims > 0 && s.chance(ownTopicShare) {
-		s.around(w.drawDepartmentCentre(&s, w.departments[user]), 1, v)
-	} else {
-		s.around(w.drawCentre(&s), 1, v)
+		return user, w.drawDepartmentTopic(s, w.departments[user])
 	}
-	return user
+	return user, w.topics.Draw(s.float())
 }
 
 // QueryNear makes search number i of a run that looks for one known vector.
