@@ -34,7 +34,7 @@ Only what differs is written, so the same command also finishes an interrupted i
 		"keep the Parquet columns and front-matter fields with these `names` as a document's metadata")
 	cmd.Flags().StringSliceVar(&options.ChunkMetadata, "chunk-metadata", nil,
 		"keep the Parquet columns with these `names` as a chunk's metadata")
-	loadFlags(cmd, &options.Source, &options.AllowUnknown)
+	loadFlags(cmd, &options.Source, &options.AllowUnknown, &options.AsOf)
 	cmd.Flags().BoolVar(&options.Folders, "folders", false, "put a folder's files in Picket folders that mirror its tree")
 	cmd.Flags().BoolVar(&options.Reinstate, "reinstate", false, "serve the retracted text that the files have")
 	cmd.Flags().StringVar(&options.Tree.As, "as", "", "the `name` of a folder or text file that is new to the cluster, in place of its own")

@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"larkmoor.example/picket/internal/admin/display"
 	"larkmoor.example/picket/internal/admin/importer"
+	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/validate"
 )
@@ -22,6 +24,7 @@ the source loaded, and that the files no longer list, are removed.
 
 A sync never lifts what a person or another source closed, and a missing row never opens
 access. Such changes are held back and listed, until picket lift applies them.
+A stale file only closes access, and the command exits with 1. A later --as-of says that it is current.
 
 On the way, nobody sees what neither the old nor the new permissions allow.
 The same command finishes an interrupted sync.`,
@@ -31,7 +34,7 @@ The same command finishes an interrupted sync.`,
 	target := addClientFlags(cmd)
 	var options importer.SyncOptions
 	ignoreColumnFlag(cmd, &options.IgnoredColumns)
-	loadFlags(cmd, &options.Source, &options.AllowUnknown)
+	loadFlags(cmd, &options.Source, &options.AllowUnknown, &options.AsOf)
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the differences and write nothing")
 	cmd.Flags().BoolVar(&options.Complete, "complete", false, "accept a file that seems to be cut short")
 	maxRemovals := cmd.Flags().Uint32("max-removals", 0,
@@ -74,10 +77,15 @@ The same command finishes an interrupted sync.`,
 }
 
 // loadFlags adds the flags that import and sync share.
-func loadFlags(cmd *cobra.Command, source *string, allowUnknown *bool) {
+func loadFlags(cmd *cobra.Command, source *string, allowUnknown *bool, asOf *time.Time) {
 	cmd.Flags().StringVar(source, "source", keys.DefaultSource,
 		"the feed that the files come from, which owns what they load")
 	cmd.Flags().BoolVar(allowUnknown, "allow-unknown", false,
 		"accept walls, levels and suspensions on names that nothing else mentions")
+	cmd.Flags().Func("as-of", "the `time` that the files speak for, in place of their own dates: now, a day, or an RFC 3339 time",
+		func(text string) (err error) {
+			*asOf, err = age.ParseAsOf(text, time.Now())
+			return err
+		})
 	cmd.PreRunE = func(*cobra.Command, []string) error { return validate.Source(*source) }
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/admin/importer/tree"
 )
@@ -18,6 +19,8 @@ import (
 type Options struct {
 	// Source names the feed that the files come from. Empty means the default one.
 	Source string
+	// AsOf, unless it is zero, is the date of the files. See package age.
+	AsOf time.Time
 	// AllowUnknown accepts restrictions on names that nothing else mentions.
 	AllowUnknown bool
 	// IgnoredColumns names columns of CSV and Parquet files to pass over.
@@ -73,7 +76,7 @@ type Report struct {
 // It keeps no record outside the cluster, and only the difference is written, so a repeat finishes an interrupted run.
 func Import(ctx context.Context, cluster Cluster, paths []string, options Options) (*Report, error) {
 	s := newSession(cluster, options.Progress)
-	s.source, s.allowUnknown = options.Source, options.AllowUnknown
+	s.source, s.allowUnknown, s.asOf = options.Source, options.AllowUnknown, options.AsOf
 	in, err := s.check(ctx, paths, options)
 	if err != nil {
 		return nil, s.explain(err)
@@ -101,7 +104,7 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	plan, replacing, err := l.planPermissions(ctx)
-	if _, misspelt := errors.AsType[*MisspeltError](err); misspelt {
+	if onlyRestricted(err) {
 		return cmp.Or(l.shortenExpiries(ctx), err)
 	} else if err != nil {
 		return err
@@ -142,9 +145,16 @@ func (l *loader) planPermissions(ctx context.Context) (plan rules.Plan, replacin
 	return plan, replacing, err
 }
 
+// onlyRestricted reports whether an error ends a load that has closed what it could, and says so itself.
+func onlyRestricted(err error) bool {
+	_, misspelt := errors.AsType[*MisspeltError](err)
+	_, stale := errors.AsType[*age.Error](err)
+	return misspelt || stale
+}
+
 // explain says where a failed run leaves the cluster.
 func (s *session) explain(err error) error {
-	if _, explained := errors.AsType[*MisspeltError](err); explained {
+	if onlyRestricted(err) {
 		return err
 	}
 	if errors.Is(err, context.Canceled) {

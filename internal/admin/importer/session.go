@@ -39,7 +39,9 @@ type session struct {
 	cluster   Cluster
 	progress  Progress
 	embedding embedding
-	wrote     atomic.Bool
+	// asOf is the date that the operator gave for the files, or zero.
+	asOf  time.Time
+	wrote atomic.Bool
 	permissionWrites
 }
 

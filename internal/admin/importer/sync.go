@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +23,8 @@ type SyncOptions struct {
 	Source         string
 	IgnoredColumns []string
 	DryRun         bool
+	// AsOf, unless it is zero, is the date of the files. See package age.
+	AsOf time.Time
 	// AllowUnknown accepts restrictions on names that nothing else mentions.
 	AllowUnknown bool
 	// Complete says that the files are whole, even if they seem to be cut short.
@@ -51,7 +54,7 @@ type SyncReport struct {
 // Sync makes a source's permissions those of the files, as far as that opens nothing that it may not.
 func Sync(ctx context.Context, cluster Cluster, paths []string, options SyncOptions) (*SyncReport, error) {
 	s := newSession(cluster, options.Progress)
-	s.source, s.allowUnknown = options.Source, options.AllowUnknown
+	s.source, s.allowUnknown, s.asOf = options.Source, options.AllowUnknown, options.AsOf
 	report, err := s.sync(ctx, paths, options)
 	if err != nil {
 		return nil, s.explain(err)

@@ -1,0 +1,218 @@
+// Package age tells whether a source's files are stale, as promise 9 defines it.
+//
+// A file is stale if it is dated before one that its source has loaded, or has the content of one that was
+// replaced within 30 days. Any other is the source's word, and so is one with a later --as-of.
+// The package does no I/O: the caller keeps each source's History in a store.
+package age
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// Memory is how long the content of a replaced file is remembered.
+	Memory = 30 * 24 * time.Hour
+	// mostReplaced bounds a History at about 600 KiB. It allows a changed file every three minutes.
+	mostReplaced = 20_000
+	// wrongClock is how far ahead a recorded date must be to come from a machine whose clock was wrong.
+	wrongClock = time.Hour
+)
+
+// A Digest stands for a file's content, whatever its order or spelling. It has 16 characters at most.
+type Digest string
+
+// A File is one file or folder of a load.
+type File struct {
+	// Name is only for messages.
+	Name     string
+	Modified time.Time
+	Digest   Digest
+}
+
+// A Load is what one command brings from a source.
+type Load struct {
+	Files []File
+	// Digest is that of all the files together, so that joining or splitting them disguises nothing.
+	Digest Digest
+	// AsOf is the date that the operator gave, or zero. It stands in for the files' own.
+	AsOf time.Time
+	// Whole says that the files are all that the source has, and not an addition.
+	Whole bool
+}
+
+// dateOf counts a date in the future as now, so that it doesn't make every later file stale.
+func (l Load) dateOf(file File, now time.Time) time.Time {
+	switch {
+	case !l.AsOf.IsZero():
+		return l.AsOf
+	case file.Modified.After(now):
+		return now
+	}
+	return file.Modified
+}
+
+func (l Load) digests() []Digest {
+	digests := []Digest{l.Digest}
+	for _, file := range l.Files {
+		digests = append(digests, file.Digest)
+	}
+	slices.Sort(digests)
+	return slices.Compact(digests)
+}
+
+// A History is what a source has loaded. The zero History is a new source's. Its JSON is a stored format.
+type History struct {
+	// Newest is the latest date of any file.
+	Newest time.Time `json:"newest"`
+	// Current has the digests of the last load, and Whole those of the last whole one.
+	Current []Digest `json:"current,omitempty"`
+	Whole   []Digest `json:"whole,omitempty"`
+	// Replaced says when each earlier digest was replaced, in seconds since 1970.
+	Replaced map[Digest]int64 `json:"replaced,omitempty"`
+	// Forgotten is the latest time that was dropped from Replaced for lack of room.
+	Forgotten int64 `json:"forgotten,omitempty"`
+}
+
+// A Stale is one finding against a load.
+type Stale struct {
+	// File is the file's name, or empty for all of the load's together.
+	File string
+	// Amended says that the file was part of the last whole load, and that only additions have followed.
+	Amended bool
+	Why     string
+}
+
+// Judge returns the load's stale files. The files of the last load are never stale, however old they are.
+func (h History) Judge(load Load, now time.Time) (stale []Stale) {
+	if slices.Contains(h.Current, load.Digest) || h.isOverruledBy(load, now) {
+		return nil
+	}
+	for _, file := range load.Files {
+		if slices.Contains(h.Current, file.Digest) {
+			continue
+		}
+		why := h.whyReplaced(file.Digest, now)
+		if date := load.dateOf(file, now); date.Before(h.Newest) {
+			why = fmt.Sprintf("it is dated %s, and its source has loaded one of %s", show(date), show(h.Newest))
+		}
+		if why != "" {
+			stale = append(stale, Stale{File: file.Name, Amended: slices.Contains(h.Whole, file.Digest), Why: why})
+		}
+	}
+	if why := h.whyReplaced(load.Digest, now); why != "" && len(load.Files) > 1 {
+		stale = append(stale, Stale{Amended: slices.Contains(h.Whole, load.Digest), Why: why})
+	}
+	return stale
+}
+
+// isOverruledBy reports whether the operator has said that the load is newer than any other.
+func (h History) isOverruledBy(load Load, now time.Time) bool {
+	return load.AsOf.After(h.Newest) || !load.AsOf.IsZero() && h.Newest.Sub(now) > wrongClock
+}
+
+func (h History) whyReplaced(digest Digest, now time.Time) string {
+	if replaced := h.Replaced[digest]; isRemembered(replaced, now) {
+		return "the same content was loaded before, and replaced at " + show(time.Unix(replaced, 0))
+	}
+	if isRemembered(h.Forgotten, now) {
+		return "its source has loaded too many files in 30 days to tell it from a replaced one"
+	}
+	return ""
+}
+
+func isRemembered(replaced int64, now time.Time) bool {
+	return now.Sub(time.Unix(replaced, 0)) <= Memory
+}
+
+// After returns the history once a load that isn't stale has begun.
+func (h History) After(load Load, now time.Time) History {
+	next := History{Newest: h.Newest, Current: load.digests(), Whole: h.Whole}
+	if h.isOverruledBy(load, now) {
+		next.Newest = load.AsOf
+	}
+	for _, file := range load.Files {
+		if date := load.dateOf(file, now); date.After(next.Newest) {
+			next.Newest = date
+		}
+	}
+	if load.Whole {
+		next.Whole = next.Current
+	}
+	next.remember(now, h)
+	return next
+}
+
+// Merge joins two histories of a source that have parted, as after a restore. The newer one's last load is current.
+func Merge(a, b History, now time.Time) History {
+	if b.Newest.After(a.Newest) {
+		a, b = b, a
+	}
+	merged := History{Newest: a.Newest, Current: a.Current, Whole: a.Whole}
+	merged.remember(now, a, b)
+	return merged
+}
+
+// remember fills Replaced with all that the earlier histories have, unless it is still current.
+func (h *History) remember(now time.Time, earlier ...History) {
+	h.Replaced = map[Digest]int64{}
+	for _, e := range earlier {
+		h.Forgotten = max(h.Forgotten, e.Forgotten)
+		for digest, replaced := range e.Replaced {
+			h.Replaced[digest] = max(h.Replaced[digest], replaced)
+		}
+		for _, digest := range slices.Concat(e.Current, e.Whole) {
+			h.Replaced[digest] = now.Unix()
+		}
+	}
+	maps.DeleteFunc(h.Replaced, func(digest Digest, replaced int64) bool {
+		return !isRemembered(replaced, now) || slices.Contains(h.Current, digest)
+	})
+	if excess := len(h.Replaced) - mostReplaced; excess > 0 {
+		h.Forgotten = max(h.Forgotten, slices.Sorted(maps.Values(h.Replaced))[excess-1])
+		maps.DeleteFunc(h.Replaced, func(_ Digest, replaced int64) bool { return replaced <= h.Forgotten })
+	}
+}
+
+func show(t time.Time) string { return t.Local().Format("2006-01-02T15:04:05.999Z07:00") }
+
+// An Error ends a load that has stale files.
+type Error struct {
+	Stale []Stale
+	// Outcome says what became of the load, in whole sentences.
+	Outcome string
+}
+
+func (e *Error) Error() string {
+	var text strings.Builder
+	for _, stale := range e.Stale {
+		if stale.File == "" {
+			fmt.Fprintf(&text, "the files, taken together, are stale: %s\n", stale.Why)
+		} else {
+			fmt.Fprintf(&text, "%s is stale: %s\n", stale.File, stale.Why)
+		}
+	}
+	return text.String() + e.Outcome + " If this is what the source says today, pass a later --as-of, such as --as-of now"
+}
+
+// ParseAsOf reads the value of --as-of. A time without a zone is local, and a day means its start.
+func ParseAsOf(text string, now time.Time) (time.Time, error) {
+	if text == "now" {
+		return now, nil
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		date, err := time.ParseInLocation(layout, strings.Replace(text, " ", "T", 1), now.Location())
+		switch {
+		case err != nil || date.Unix() <= 0:
+		case date.After(now):
+			return time.Time{}, fmt.Errorf("%s is in the future: it is now %s", text, show(now))
+		default:
+			return date, nil
+		}
+	}
+	return time.Time{}, errors.New(`write "now", a day such as 2026-03-01, or a time such as 2026-03-01T02:00:00Z`)
+}
