@@ -24,7 +24,7 @@ import (
 
 // Each release leaves testdata/VERSION.tar.gz, which all later ones must open. It
 // has a stopped cluster's data and cluster.json, a backup, and what clients kept.
-// Its only secrets, the gateways' and two named keys, guard nothing else. It has no
+// Its only secrets, the gateways' and some named keys, guard nothing else. It has no
 // certificates, since those expire.
 var newRelease = flag.String("release", "", "write testdata/`VERSION`.tar.gz from this code")
 
@@ -42,6 +42,8 @@ type keptByClients struct {
 	Key, RevokedKey string
 	// Token is that of the request "second-wording". Snapshot is from before cy's revocation.
 	Token, Snapshot string
+	// DirectoryKey is set if the archive has what fillRestricted writes. Release 0.1.0 could store none of that.
+	DirectoryKey string
 }
 
 func TestDataOfEveryRelease(t *testing.T) {
@@ -88,6 +90,9 @@ func testOldCluster(t *testing.T, old string, kept keptByClients) {
 		require.Zero(t, report.TooOld)
 	}
 	check()
+	if kept.DirectoryKey != "" {
+		requireRestricted(t, c, kept.DirectoryKey, true)
+	}
 
 	t.Log("after a crash, and fifty years on, all is the same")
 	c.Kill(c.All()...)
@@ -105,6 +110,9 @@ func testOldBackup(t *testing.T, old string, kept keptByClients) {
 	mustRun(t, "release", "--dir", c.Dir)
 	c.WaitReady()
 	requireOldContents(t, c, kept)
+	if kept.DirectoryKey != "" {
+		requireRestricted(t, c, kept.DirectoryKey, false)
+	}
 	require.Greater(t, requireOldDataWritable(open(t, c)), uint64(1_000_000), "numbers that the old cluster may have used")
 }
 
@@ -154,10 +162,13 @@ func TestWriteRelease(t *testing.T) {
 		t.Skip("it runs only with -release VERSION")
 	}
 	c, s := start(t, rig.Options{Options: releaseShape})
-	data, err := json.MarshalIndent(fillForRelease(c, s), "", "  ")
+	kept := fillForRelease(c, s)
+	kept.DirectoryKey = fillRestricted(c, s)
+	data, err := json.MarshalIndent(kept, "", "  ")
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(c.Dir, keptFile), data, 0o600))
 	mustRun(t, "backup", "--dir", c.Dir, filepath.Join(c.Dir, "backup"))
+	restrictFurther(c, s)
 
 	// Seals don't compress, so the filler stays out of the backup.
 	s.search(everything("bo"), s.share("bo", doc("filler", slices.Repeat([]string{"filler"}, fillerRows)...))...)
@@ -165,7 +176,9 @@ func TestWriteRelease(t *testing.T) {
 		saved, _ := filepath.Glob(filepath.Join(c.Dir, "data/index-0-0/segments/*.catalog"))
 		return len(saved) > 0
 	})
-	c.Stop("gateway-0", "index-0-0", "versions-0", "permissions-0")
+	c.Stop("index-0-0")
+	retractUnmarked(c, s)
+	c.Stop("gateway-0", "versions-0", "permissions-0")
 	tar(t, "-czf", filepath.Join("testdata", *newRelease+".tar.gz"), "-C", c.Dir, "cluster.json", "data", "backup", secretFile, keptFile)
 }
 
