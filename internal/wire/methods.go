@@ -15,6 +15,8 @@ const (
 	MethodCheckID  Method = 7 // GetRequest with only a request id and its author, GetResponse
 	// MethodAcceptLoss lets a majority of empty disks go on from what the others hold: Empty, Empty.
 	MethodAcceptLoss Method = 20
+	// MethodTestify is a store's call to a witness, which is any node outside it: Empty, Testimony.
+	MethodTestify Method = 21
 )
 
 // Calls to an index node. Numbers up to 79 are the index's own.

@@ -46,7 +46,9 @@ type Envelope struct {
 	HistoryPage    *HistoryPage    `protobuf:"bytes,11,opt,name=history_page,json=historyPage,proto3" json:"history_page,omitempty"`
 	Rehearsal      *Rehearsal      `protobuf:"bytes,12,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
 	// The id of a rehearsal that the sender has finished.
-	Rehearsed     uint64 `protobuf:"fixed64,13,opt,name=rehearsed,proto3" json:"rehearsed,omitempty"`
+	Rehearsed uint64 `protobuf:"fixed64,13,opt,name=rehearsed,proto3" json:"rehearsed,omitempty"`
+	// Always set: a leader of this term or a later one must hear the witnesses, unless one has.
+	HearFromTerm  uint64 `protobuf:"varint,14,opt,name=hear_from_term,json=hearFromTerm,proto3" json:"hear_from_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *Envelope) GetRehearsed() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetHearFromTerm() uint64 {
+	if x != nil {
+		return x.HearFromTerm
+	}
+	return 0
+}
+
 // An entry's place in the Raft log.
 type EntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -243,7 +252,7 @@ type Greeting struct {
 	Rejoin *EntryID `protobuf:"bytes,9,opt,name=rejoin,proto3" json:"rejoin,omitempty"`
 	// The last entry that the sender knows to be committed.
 	Committed *EntryID `protobuf:"bytes,10,opt,name=committed,proto3" json:"committed,omitempty"`
-	// The sender has not caught up since its start.
+	// The sender has not caught up since its start, and the store is older than that start.
 	Behind bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
 	// Its disk is a copy of another replica's.
 	Copied bool `protobuf:"varint,12,opt,name=copied,proto3" json:"copied,omitempty"`
@@ -832,8 +841,10 @@ type LogEntry struct {
 	// Becomes the history id, unless there is one.
 	Mint uint64 `protobuf:"fixed64,5,opt,name=mint,proto3" json:"mint,omitempty"`
 	// The wire.Protocol of the leader that wrote it. Protocol 1 left it out.
-	Protocol      uint32 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	Fork          *Fork  `protobuf:"bytes,7,opt,name=fork,proto3" json:"fork,omitempty"`
+	Protocol uint32 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Fork     *Fork  `protobuf:"bytes,7,opt,name=fork,proto3" json:"fork,omitempty"`
+	// The leader has heard the witnesses, and the store has all that they have seen.
+	Heard         bool `protobuf:"varint,8,opt,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +928,13 @@ func (x *LogEntry) GetFork() *Fork {
 	return nil
 }
 
+func (x *LogEntry) GetHeard() bool {
+	if x != nil {
+		return x.Heard
+	}
+	return false
+}
+
 // Gives a store that has gone back a new history id, and puts it on hold.
 type Fork struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -998,7 +1016,9 @@ type Lineage struct {
 	// The histories that the store has been put on hold for losing.
 	GivenUp []uint64 `protobuf:"fixed64,3,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// The term of the latest Fork.
-	ForkedTerm    uint64 `protobuf:"varint,4,opt,name=forked_term,json=forkedTerm,proto3" json:"forked_term,omitempty"`
+	ForkedTerm uint64 `protobuf:"varint,4,opt,name=forked_term,json=forkedTerm,proto3" json:"forked_term,omitempty"`
+	// The term of the latest entry that says heard.
+	HeardTerm     uint64 `protobuf:"varint,5,opt,name=heard_term,json=heardTerm,proto3" json:"heard_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1077,13 @@ func (x *Lineage) GetGivenUp() []uint64 {
 func (x *Lineage) GetForkedTerm() uint64 {
 	if x != nil {
 		return x.ForkedTerm
+	}
+	return 0
+}
+
+func (x *Lineage) GetHeardTerm() uint64 {
+	if x != nil {
+		return x.HeardTerm
 	}
 	return 0
 }
@@ -1441,7 +1468,7 @@ var File_picket_wire_replica_proto protoreflect.FileDescriptor
 
 const file_picket_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/replica.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xea\x04\n" +
+	"\x19picket/wire/replica.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\x90\x05\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0eto_incarnation\x18\x02 \x01(\x06R\rtoIncarnation\x12\x12\n" +
@@ -1456,7 +1483,8 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	" \x01(\v2\x1b.picket.wire.HistoryRequestR\x0ehistoryRequest\x12;\n" +
 	"\fhistory_page\x18\v \x01(\v2\x18.picket.wire.HistoryPageR\vhistoryPage\x124\n" +
 	"\trehearsal\x18\f \x01(\v2\x16.picket.wire.RehearsalR\trehearsal\x12\x1c\n" +
-	"\trehearsed\x18\r \x01(\x06R\trehearsed\"3\n" +
+	"\trehearsed\x18\r \x01(\x06R\trehearsed\x12$\n" +
+	"\x0ehear_from_term\x18\x0e \x01(\x04R\fhearFromTerm\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbd\x03\n" +
@@ -1504,7 +1532,7 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04lost\x18\x06 \x01(\bR\x04lost\x12!\n" +
-	"\fwith_history\x18\a \x01(\bR\vwithHistory\"\xd6\x01\n" +
+	"\fwith_history\x18\a \x01(\bR\vwithHistory\"\xec\x01\n" +
 	"\bLogEntry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1d\n" +
@@ -1513,18 +1541,21 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x0fhistory_keep_ms\x18\x04 \x01(\x04R\rhistoryKeepMs\x12\x12\n" +
 	"\x04mint\x18\x05 \x01(\x06R\x04mint\x12\x1a\n" +
 	"\bprotocol\x18\x06 \x01(\rR\bprotocol\x12%\n" +
-	"\x04fork\x18\a \x01(\v2\x11.picket.wire.ForkR\x04fork\"Z\n" +
+	"\x04fork\x18\a \x01(\v2\x11.picket.wire.ForkR\x04fork\x12\x14\n" +
+	"\x05heard\x18\b \x01(\bR\x05heard\"Z\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\x06R\x04lost\x12\x1a\n" +
-	"\bevidence\x18\x04 \x01(\tR\bevidence\"\x8b\x01\n" +
+	"\bevidence\x18\x04 \x01(\tR\bevidence\"\xaa\x01\n" +
 	"\aLineage\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12*\n" +
 	"\x05terms\x18\x02 \x03(\v2\x14.picket.wire.EntryIDR\x05terms\x12\x19\n" +
 	"\bgiven_up\x18\x03 \x03(\x06R\agivenUp\x12\x1f\n" +
 	"\vforked_term\x18\x04 \x01(\x04R\n" +
-	"forkedTerm\"\xed\x02\n" +
+	"forkedTerm\x12\x1d\n" +
+	"\n" +
+	"heard_term\x18\x05 \x01(\x04R\theardTerm\"\xed\x02\n" +
 	"\tLogHeader\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -49,6 +49,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HearFromTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HearFromTerm))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Rehearsed != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Rehearsed))
@@ -772,6 +777,16 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Heard {
+		i--
+		if m.Heard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Fork != nil {
 		size, err := m.Fork.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -905,6 +920,11 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeardTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardTerm))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ForkedTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkedTerm))
@@ -1312,6 +1332,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Rehearsed != 0 {
 		n += 9
 	}
+	if m.HearFromTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HearFromTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1565,6 +1588,9 @@ func (m *LogEntry) SizeVT() (n int) {
 		l = m.Fork.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Heard {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1612,6 +1638,9 @@ func (m *Lineage) SizeVT() (n int) {
 	}
 	if m.ForkedTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForkedTerm))
+	}
+	if m.HeardTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2117,6 +2146,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Rehearsed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HearFromTerm", wireType)
+			}
+			m.HearFromTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HearFromTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3637,6 +3685,26 @@ func (m *LogEntry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Heard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Heard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3912,6 +3980,25 @@ func (m *Lineage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForkedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardTerm", wireType)
+			}
+			m.HeardTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -778,6 +778,61 @@ func (x *PollResponse) GetReplica() uint32 {
 	return 0
 }
 
+// What a witness tells a store that may have gone back.
+type Testimony struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest point that the store has shown it. It is absent if the witness remembers none.
+	Seen *Point `protobuf:"bytes,1,opt,name=seen,proto3" json:"seen,omitempty"`
+	// The gateways in its cluster.json, which may be newer than the store's.
+	Gateways      []string `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Testimony) Reset() {
+	*x = Testimony{}
+	mi := &file_picket_wire_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Testimony) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Testimony) ProtoMessage() {}
+
+func (x *Testimony) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
+func (*Testimony) Descriptor() ([]byte, []int) {
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Testimony) GetSeen() *Point {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Testimony) GetGateways() []string {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
 type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After *Point                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -795,7 +850,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[9]
+	mi := &file_picket_wire_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +862,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[9]
+	mi := &file_picket_wire_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +875,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FollowRequest) GetAfter() *Point {
@@ -878,7 +933,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_picket_wire_store_proto_msgTypes[10]
+	mi := &file_picket_wire_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +945,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[10]
+	mi := &file_picket_wire_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +958,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Position) GetPoint() *Point {
@@ -973,7 +1028,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[11]
+	mi := &file_picket_wire_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1040,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[11]
+	mi := &file_picket_wire_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1053,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanRequest) GetBuckets() []byte {
@@ -1056,7 +1111,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_picket_wire_store_proto_msgTypes[12]
+	mi := &file_picket_wire_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1123,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[12]
+	mi := &file_picket_wire_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1136,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanResponse) GetPosition() *Position {
@@ -1130,7 +1185,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[13]
+	mi := &file_picket_wire_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1197,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[13]
+	mi := &file_picket_wire_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1210,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRequest) GetKeys() [][]byte {
@@ -1211,7 +1266,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_picket_wire_store_proto_msgTypes[14]
+	mi := &file_picket_wire_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1278,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[14]
+	mi := &file_picket_wire_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1291,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetResponse) GetPosition() *Position {
@@ -1324,7 +1379,10 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"point_term\x18\x06 \x01(\x04R\tpointTerm\x12+\n" +
 	"\x06roster\x18\a \x01(\v2\x13.picket.wire.RosterR\x06roster\x12\x16\n" +
 	"\x06unsure\x18\b \x01(\bR\x06unsure\x12\x18\n" +
-	"\areplica\x18\t \x01(\rR\areplica\"\xa4\x01\n" +
+	"\areplica\x18\t \x01(\rR\areplica\"O\n" +
+	"\tTestimony\x12&\n" +
+	"\x04seen\x18\x01 \x01(\v2\x12.picket.wire.PointR\x04seen\x12\x1a\n" +
+	"\bgateways\x18\x02 \x03(\tR\bgateways\"\xa4\x01\n" +
 	"\rFollowRequest\x12(\n" +
 	"\x05after\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05after\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\fR\abuckets\x12\x17\n" +
@@ -1379,7 +1437,7 @@ func file_picket_wire_store_proto_rawDescGZIP() []byte {
 	return file_picket_wire_store_proto_rawDescData
 }
 
-var file_picket_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_picket_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_picket_wire_store_proto_goTypes = []any{
 	(*Point)(nil),         // 0: picket.wire.Point
 	(*Roster)(nil),        // 1: picket.wire.Roster
@@ -1390,12 +1448,13 @@ var file_picket_wire_store_proto_goTypes = []any{
 	(*Batch)(nil),         // 6: picket.wire.Batch
 	(*PollRequest)(nil),   // 7: picket.wire.PollRequest
 	(*PollResponse)(nil),  // 8: picket.wire.PollResponse
-	(*FollowRequest)(nil), // 9: picket.wire.FollowRequest
-	(*Position)(nil),      // 10: picket.wire.Position
-	(*ScanRequest)(nil),   // 11: picket.wire.ScanRequest
-	(*ScanResponse)(nil),  // 12: picket.wire.ScanResponse
-	(*GetRequest)(nil),    // 13: picket.wire.GetRequest
-	(*GetResponse)(nil),   // 14: picket.wire.GetResponse
+	(*Testimony)(nil),     // 9: picket.wire.Testimony
+	(*FollowRequest)(nil), // 10: picket.wire.FollowRequest
+	(*Position)(nil),      // 11: picket.wire.Position
+	(*ScanRequest)(nil),   // 12: picket.wire.ScanRequest
+	(*ScanResponse)(nil),  // 13: picket.wire.ScanResponse
+	(*GetRequest)(nil),    // 14: picket.wire.GetRequest
+	(*GetResponse)(nil),   // 15: picket.wire.GetResponse
 }
 var file_picket_wire_store_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Command.stamp:type_name -> picket.wire.Point
@@ -1409,19 +1468,20 @@ var file_picket_wire_store_proto_depIdxs = []int32{
 	0,  // 8: picket.wire.PollResponse.point:type_name -> picket.wire.Point
 	6,  // 9: picket.wire.PollResponse.batch:type_name -> picket.wire.Batch
 	1,  // 10: picket.wire.PollResponse.roster:type_name -> picket.wire.Roster
-	0,  // 11: picket.wire.FollowRequest.after:type_name -> picket.wire.Point
-	0,  // 12: picket.wire.Position.point:type_name -> picket.wire.Point
-	0,  // 13: picket.wire.Position.highest_stamp:type_name -> picket.wire.Point
-	0,  // 14: picket.wire.Position.announced:type_name -> picket.wire.Point
-	10, // 15: picket.wire.ScanResponse.position:type_name -> picket.wire.Position
-	4,  // 16: picket.wire.ScanResponse.ops:type_name -> picket.wire.Op
-	10, // 17: picket.wire.GetResponse.position:type_name -> picket.wire.Position
-	4,  // 18: picket.wire.GetResponse.ops:type_name -> picket.wire.Op
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	0,  // 11: picket.wire.Testimony.seen:type_name -> picket.wire.Point
+	0,  // 12: picket.wire.FollowRequest.after:type_name -> picket.wire.Point
+	0,  // 13: picket.wire.Position.point:type_name -> picket.wire.Point
+	0,  // 14: picket.wire.Position.highest_stamp:type_name -> picket.wire.Point
+	0,  // 15: picket.wire.Position.announced:type_name -> picket.wire.Point
+	11, // 16: picket.wire.ScanResponse.position:type_name -> picket.wire.Position
+	4,  // 17: picket.wire.ScanResponse.ops:type_name -> picket.wire.Op
+	11, // 18: picket.wire.GetResponse.position:type_name -> picket.wire.Position
+	4,  // 19: picket.wire.GetResponse.ops:type_name -> picket.wire.Op
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_store_proto_init() }
@@ -1435,7 +1495,7 @@ func file_picket_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_store_proto_rawDesc), len(file_picket_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
