@@ -15,7 +15,7 @@ import (
 // MaxFolderDepth is how many folders may lie one inside another.
 const MaxFolderDepth = 256
 
-const maxSourceNote = 256 << 10
+const maxSourceNote = 1 << 20
 
 var (
 	sourceName = regexp.MustCompile(`^[a-z0-9._-]{1,64}$`)

@@ -85,7 +85,9 @@ type ListPermissionsRequest struct {
 	// Also asks for sources, held and pinned.
 	WithSources bool `protobuf:"varint,2,opt,name=with_sources,json=withSources,proto3" json:"with_sources,omitempty"`
 	// Asks only for held and source_notes.
-	OnlyHeld      bool `protobuf:"varint,3,opt,name=only_held,json=onlyHeld,proto3" json:"only_held,omitempty"`
+	OnlyHeld bool `protobuf:"varint,3,opt,name=only_held,json=onlyHeld,proto3" json:"only_held,omitempty"`
+	// Asks only for source_notes.
+	OnlyNotes     bool `protobuf:"varint,4,opt,name=only_notes,json=onlyNotes,proto3" json:"only_notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +143,13 @@ func (x *ListPermissionsRequest) GetOnlyHeld() bool {
 	return false
 }
 
+func (x *ListPermissionsRequest) GetOnlyNotes() bool {
+	if x != nil {
+		return x.OnlyNotes
+	}
+	return false
+}
+
 type ListPermissionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The adds, levels and suspensions that would rebuild the store, in no useful order.
@@ -155,7 +164,7 @@ type ListPermissionsResponse struct {
 	// Rows that were revoked while a source had them, each with that source. The pin ends for
 	// the source once it sends the row as missing.
 	Pinned []*PermissionChange `protobuf:"bytes,6,rep,name=pinned,proto3" json:"pinned,omitempty"`
-	// With with_sources or only_held, each source's source_note.
+	// With with_sources, only_held or only_notes, each source's source_note.
 	SourceNotes   map[string][]byte `protobuf:"bytes,7,rep,name=source_notes,json=sourceNotes,proto3" json:"source_notes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -621,12 +630,14 @@ var File_picket_v1_export_proto protoreflect.FileDescriptor
 
 const file_picket_v1_export_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/v1/export.proto\x12\tpicket.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16picket/v1/picket.proto\"w\n" +
+	"\x16picket/v1/export.proto\x12\tpicket.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16picket/v1/picket.proto\"\x96\x01\n" +
 	"\x16ListPermissionsRequest\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x01 \x01(\tR\tpageToken\x12!\n" +
 	"\fwith_sources\x18\x02 \x01(\bR\vwithSources\x12\x1b\n" +
-	"\tonly_held\x18\x03 \x01(\bR\bonlyHeld\"\xa8\x03\n" +
+	"\tonly_held\x18\x03 \x01(\bR\bonlyHeld\x12\x1d\n" +
+	"\n" +
+	"only_notes\x18\x04 \x01(\bR\tonlyNotes\"\xa8\x03\n" +
 	"\x17ListPermissionsResponse\x12=\n" +
 	"\vpermissions\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\vpermissions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +

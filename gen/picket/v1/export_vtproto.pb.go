@@ -50,6 +50,16 @@ func (m *ListPermissionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyNotes {
+		i--
+		if m.OnlyNotes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.OnlyHeld {
 		i--
 		if m.OnlyHeld {
@@ -568,6 +578,9 @@ func (m *ListPermissionsRequest) SizeVT() (n int) {
 	if m.OnlyHeld {
 		n += 2
 	}
+	if m.OnlyNotes {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -867,6 +880,26 @@ func (m *ListPermissionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyHeld = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyNotes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyNotes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -231,10 +231,12 @@ type WritePermissionsRequest struct {
 	CheckEffect bool `protobuf:"varint,8,opt,name=check_effect,json=checkEffect,proto3" json:"check_effect,omitempty"`
 	// The load may be stale or incomplete: it ends no pin, and is held back even by those that it ended before.
 	KeepPins bool `protobuf:"varint,9,opt,name=keep_pins,json=keepPins,proto3" json:"keep_pins,omitempty"`
-	// Replaces what the source keeps for its next load, up to 256 KiB. With this, changes may be empty.
-	SourceNote    []byte `protobuf:"bytes,10,opt,name=source_note,json=sourceNote,proto3" json:"source_note,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Replaces what the source keeps for its next load, up to 1 MiB. With this, changes may be empty.
+	SourceNote []byte `protobuf:"bytes,10,opt,name=source_note,json=sourceNote,proto3" json:"source_note,omitempty"`
+	// If set, a request with source_note fails unless this is the note that it replaces. Empty stands for none.
+	ExpectedSourceNote []byte `protobuf:"bytes,11,opt,name=expected_source_note,json=expectedSourceNote,proto3,oneof" json:"expected_source_note,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WritePermissionsRequest) Reset() {
@@ -333,6 +335,13 @@ func (x *WritePermissionsRequest) GetKeepPins() bool {
 func (x *WritePermissionsRequest) GetSourceNote() []byte {
 	if x != nil {
 		return x.SourceNote
+	}
+	return nil
+}
+
+func (x *WritePermissionsRequest) GetExpectedSourceNote() []byte {
+	if x != nil {
+		return x.ExpectedSourceNote
 	}
 	return nil
 }
@@ -503,8 +512,8 @@ func (*PermissionChange_Resume) isPermissionChange_Change() {}
 
 func (*PermissionChange_CopyRestrictions) isPermissionChange_Change() {}
 
-// Gives a document or folder that has a new id the walls, level and revocations of its
-// old id, and the parent too, unless that only mirrored its place. Both are "type:id".
+// Gives a document, folder, user or group that has a new id the walls, level, suspension and revocations
+// of its old id, and the parent too, unless that only mirrored its place. Both are "type:id".
 type CopyRestrictions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -2960,7 +2969,7 @@ var File_picket_v1_picket_proto protoreflect.FileDescriptor
 
 const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdb\x02\n" +
+	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xab\x03\n" +
 	"\x17WritePermissionsRequest\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\achanges\x12\x1d\n" +
 	"\n" +
@@ -2975,7 +2984,9 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\tkeep_pins\x18\t \x01(\bR\bkeepPins\x12\x1f\n" +
 	"\vsource_note\x18\n" +
 	" \x01(\fR\n" +
-	"sourceNote\"\xe1\x02\n" +
+	"sourceNote\x125\n" +
+	"\x14expected_source_note\x18\v \x01(\fH\x00R\x12expectedSourceNote\x88\x01\x01B\x17\n" +
+	"\x15_expected_source_note\"\xe1\x02\n" +
 	"\x10PermissionChange\x12+\n" +
 	"\x03add\x18\x01 \x01(\v2\x17.picket.v1.RelationshipH\x00R\x03add\x121\n" +
 	"\x06remove\x18\x02 \x01(\v2\x17.picket.v1.RelationshipH\x00R\x06remove\x12/\n" +
@@ -3394,6 +3405,7 @@ func file_picket_v1_picket_proto_init() {
 	if File_picket_v1_picket_proto != nil {
 		return
 	}
+	file_picket_v1_picket_proto_msgTypes[0].OneofWrappers = []any{}
 	file_picket_v1_picket_proto_msgTypes[1].OneofWrappers = []any{
 		(*PermissionChange_Add)(nil),
 		(*PermissionChange_Remove)(nil),

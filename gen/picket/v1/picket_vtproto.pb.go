@@ -54,6 +54,13 @@ func (m *WritePermissionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedSourceNote != nil {
+		i -= len(m.ExpectedSourceNote)
+		copy(dAtA[i:], m.ExpectedSourceNote)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExpectedSourceNote)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if len(m.SourceNote) > 0 {
 		i -= len(m.SourceNote)
 		copy(dAtA[i:], m.SourceNote)
@@ -2805,6 +2812,10 @@ func (m *WritePermissionsRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExpectedSourceNote != nil {
+		l = len(m.ExpectedSourceNote)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4142,6 +4153,40 @@ func (m *WritePermissionsRequest) UnmarshalVT(dAtA []byte) error {
 			m.SourceNote = append(m.SourceNote[:0], dAtA[iNdEx:postIndex]...)
 			if m.SourceNote == nil {
 				m.SourceNote = []byte{}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedSourceNote", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedSourceNote = append(m.ExpectedSourceNote[:0], dAtA[iNdEx:postIndex]...)
+			if m.ExpectedSourceNote == nil {
+				m.ExpectedSourceNote = []byte{}
 			}
 			iNdEx = postIndex
 		default:

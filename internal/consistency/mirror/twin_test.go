@@ -187,6 +187,7 @@ func (*memory) Closes([]byte)                   {}
 func (*memory) Opens([]byte, string)            {}
 func (*memory) OpensAfter(uint64, string)       {}
 func (*memory) Covers(*wire.Point, uint64) bool { return true }
+func (m *memory) Protocol() uint32              { return wire.Protocol }
 func (m *memory) Replaying() bool               { return m.Revision() == 0 }
 
 func (m *memory) Revision() uint64 { return m.revision + 1 }

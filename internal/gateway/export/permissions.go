@@ -28,6 +28,9 @@ func (s *Service) ListPermissions(
 
 // PermissionBuckets returns the buckets that a listing reads.
 func PermissionBuckets(req *picketv1.ListPermissionsRequest) keys.Set {
+	if req.GetOnlyNotes() {
+		return keys.NewSet(keys.Control)
+	}
 	if req.GetOnlyHeld() {
 		return keys.NewSet(keys.Pinned, keys.Control)
 	}

@@ -27,6 +27,8 @@ type Store struct {
 	NoLift bool
 	// Replaying applies writes as entries that release 0.1.0 left in the log.
 	Replaying bool
+	// Protocol is that of the release whose entries the writes are. It begins as this one's.
+	Protocol uint32
 
 	t     testing.TB
 	state *state.State
@@ -37,7 +39,7 @@ func New(t testing.TB) *Store {
 	opened, err := state.Open(disk.Disk{FS: vfs.NewMem(), Dir: "/", Log: slog.New(slog.DiscardHandler)}, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
-	return &Store{t: t, state: opened}
+	return &Store{Protocol: wire.Protocol, t: t, state: opened}
 }
 
 func (s *Store) encode(message interface{ MarshalVT() ([]byte, error) }) []byte {
@@ -54,7 +56,7 @@ func (s *Store) WritePermissions(
 		return nil, err
 	}
 	body := s.encode(&wire.PermissionCommand{Request: s.encode(req), MayLift: !s.NoLift && !s.Replaying})
-	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: body}), Protocol: wire.Protocol}
+	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: body}), Protocol: s.Protocol}
 	if s.Replaying {
 		entry.Protocol = 0
 	}

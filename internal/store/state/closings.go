@@ -34,6 +34,9 @@ type Guard interface {
 	// Replaying reports whether the entry is of protocol 1, and so must be applied as
 	// that protocol would have, whatever the replica had flushed.
 	Replaying() bool
+	// Protocol is the wire.Protocol of the release that logged the entry, or 0 while Replaying.
+	// A rule that came later must not apply, since other replicas have applied the entry without it.
+	Protocol() uint32
 	// Revision is the command's own. It is 0 while Replaying.
 	Revision() uint64
 	// OpensAfter notes that the command could open something that was last closed at a revision.
@@ -61,6 +64,8 @@ func closingsKey(revision uint64) []byte {
 type guard struct {
 	at    *wire.Point // nil in an entry of protocol 1
 	basis *wire.Point
+	// protocol is the entry's.
+	protocol uint32
 	// recordedAfter is the header's ClosingsAfter.
 	recordedAfter uint64
 
@@ -79,10 +84,15 @@ func (s *State) newGuard(entry *wire.LogEntry, command *wire.Command) *guard {
 	if s.header.ClosingsAfter == nil {
 		s.header.ClosingsAfter = new(at.Revision - 1)
 	}
-	return &guard{at: at, basis: command.Basis, recordedAfter: *s.header.ClosingsAfter, opened: map[uint64]string{}}
+	return &guard{
+		at: at, basis: command.Basis, protocol: entry.Protocol,
+		recordedAfter: *s.header.ClosingsAfter, opened: map[uint64]string{},
+	}
 }
 
 func (g *guard) Replaying() bool { return g.at == nil }
+
+func (g *guard) Protocol() uint32 { return g.protocol }
 
 func (g *guard) Revision() uint64 {
 	g.revisionUsed = true

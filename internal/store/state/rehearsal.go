@@ -45,7 +45,7 @@ func (s *State) Rehearse(machine Machine, encoded []byte) error {
 		return nil // its entry is dealt with when it comes
 	}
 	return s.use(func() error {
-		g := &guard{at: &wire.Point{Revision: 1}, basis: command.Basis, opened: map[uint64]string{}}
+		g := &guard{at: &wire.Point{Revision: 1}, basis: command.Basis, protocol: wire.Protocol, opened: map[uint64]string{}}
 		tx := s.commandTxn(g, &command)
 		tx.prefixes = map[string]bool{}
 		r := &rehearsal{command: encoded, done: make(chan struct{}), evaluation: evaluation{tx: tx}}
@@ -84,7 +84,7 @@ func (s *State) noteChange(change *wire.Change) {
 // evaluateEntry runs an entry's command, unless its rehearsal still holds.
 func (s *State) evaluateEntry(machine Machine, entry *wire.LogEntry, command *wire.Command) (evaluation, error) {
 	g := s.newGuard(entry, command)
-	if r := s.rehearsal; r != nil && entry.Protocol != 0 && bytes.Equal(r.command, entry.Command) {
+	if r := s.rehearsal; r != nil && entry.Protocol == wire.Protocol && bytes.Equal(r.command, entry.Command) {
 		s.rehearsal = nil
 		if <-r.done; r.holds() {
 			g.opened, g.closed = r.tx.opened, r.tx.closed
