@@ -138,11 +138,7 @@ func TestAClusterOfOtherDimensions(t *testing.T) {
 		require.Equal(t, before, textsOf(s.search(near("ana", "anything"))))
 	}))
 
-	t.Log("a backup goes only into a cluster with its embedding")
-	other := filepath.Join(t.TempDir(), "other")
-	mustRun(t, "init", "--dir", other, "--dimensions", "768")
-	_, err := rig.Run(t, "restore", "--dir", other, backup)
-	require.ErrorContains(t, err, `--dimensions 768 --embedding-model "ours"`)
+	t.Log("a backup keeps its vectors in a cluster with its embedding")
 	c := rig.Start(t, smallClusterWith(cluster.Embedding{Space: space}))
 	mustRun(t, "restore", "--dir", c.Dir, backup)
 	mustRun(t, "release", "--dir", c.Dir)

@@ -34,13 +34,20 @@ func backupCommand() *cobra.Command {
 }
 
 func restoreCommand() *cobra.Command {
-	return withSession(&cobra.Command{
+	var allowMissingVectors bool
+	cmd := withSession(&cobra.Command{
 		Use:   "restore --dir DIR BACKUP",
 		Short: "Load a backup into a new, running cluster, which then refuses reads until picket release",
-		Args:  cobra.ExactArgs(1),
+		Long: `Loads a backup into a new, running cluster, which then refuses reads until picket release.
+If the cluster has another embedding model or vector length, the text is embedded again.
+An interrupted restore goes on from where it was when it is run again.`,
+		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, s *operator.Session, args []string) error {
-		return backup.Restore(ctx, s, args[0])
+		return backup.Restore(ctx, s, args[0], allowMissingVectors)
 	})
+	cmd.Flags().BoolVar(&allowMissingVectors, "allow-missing-vectors", false,
+		"with another embedding: also restore the documents that can't be embedded again, without their vectors")
+	return cmd
 }
 
 func catchUpCommand() *cobra.Command {

@@ -63,3 +63,9 @@ func (s Space) Flags() string {
 	}
 	return flags
 }
+
+// HasWords reports whether a text is worth embedding. A retracted chunk that has none is recognised by all of its
+// bytes, which a vector would change.
+func HasWords(text string) bool {
+	return strings.ContainsFunc(text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) })
+}

@@ -3,13 +3,12 @@ package gateway
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
-	"unicode"
 
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/validate"
@@ -89,7 +88,7 @@ func (e *putEmbedder) withVectors(
 		docs[i] = proto.CloneOf(docs[i])
 		for position, chunk := range docs[i].Chunks {
 			_, heldBack := slices.BinarySearch(put.Version.RetractedChunks, uint32(position))
-			if !heldBack && len(chunk.Vector) == 0 && hasWords(chunk.Text) {
+			if !heldBack && len(chunk.Vector) == 0 && embed.HasWords(chunk.Text) {
 				chunks = append(chunks, chunk)
 			}
 		}
@@ -101,12 +100,6 @@ func (e *putEmbedder) withVectors(
 		chunk.Vector = e.vectors[chunk.Text]
 	}
 	return docs, nil
-}
-
-// hasWords reports whether a text is worth embedding. A retracted chunk that has none is recognised by all of its
-// bytes, which a vector would change.
-func hasWords(text string) bool {
-	return strings.ContainsFunc(text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) })
 }
 
 // embed adds the vectors of the chunks' texts to those that it has.

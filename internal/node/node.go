@@ -180,7 +180,7 @@ func (p *process) run(ctx context.Context) error {
 			Permissions: stores[0], Versions: stores[1],
 		})
 	default:
-		embedder, err := p.endpoint()
+		embedder, err := p.serveEndpoint()
 		if err != nil {
 			return err
 		}

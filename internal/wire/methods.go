@@ -56,6 +56,10 @@ const (
 // MethodListingPage is answered by gateways: ListingPage, a response of picket.v1.AccessService.
 const MethodListingPage Method = 120
 
+// MethodEmbed is answered by gateways with an embedding endpoint. Both messages are a picket.v1.Document:
+// the request's chunks have texts, and the response's have their vectors.
+const MethodEmbed Method = 130
+
 // MethodDrain has a gateway stop serving, and is answered once it has: Empty, Empty.
 const MethodDrain Method = 109
 

@@ -66,8 +66,8 @@ func FuzzReadEntry(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if e, err := readEntry(bufio.NewReader(bytes.NewReader(data)), int64(len(data))); err == nil {
 			require.LessOrEqual(t, len(e.key)+len(e.value)+len(e.blob)+3, len(data))
-			if version, blob, err := parseDocument(e); err == nil {
-				require.Equal(t, version.Retracted, blob == nil)
+			if d, err := parseDocument(e); err == nil {
+				require.Equal(t, d.version.Retracted, d.content == nil)
 			}
 		}
 	})

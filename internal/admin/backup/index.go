@@ -10,6 +10,8 @@ import (
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
 )
 
 const reportEvery = 10 * time.Second
@@ -50,4 +52,17 @@ func (x *index) layout(ctx context.Context) (operator.Placed, *fanout.Layout, er
 	}
 	layout, err := x.Layout(stored.Encoded)
 	return stored, layout, err
+}
+
+// remains returns what is left of a version's content. It returns nil, and no error, if the nodes answer and lack it.
+func (x *index) remains(ctx context.Context, layout *fanout.Layout, doc string, v *wire.Version) (blob content.Blob, _ error) {
+	began := time.Now()
+	err := operator.Retry(ctx, func() (err error) {
+		blob, err = x.FetchRemains(ctx, layout, content.Key{Doc: doc, ID: v.Content}, int(v.Shard))
+		if err != nil && time.Since(began) > missingFor && layout.Reachable() && refusal.ReasonOf(err) != refusal.Overload {
+			return ctx.Err()
+		}
+		return err
+	})
+	return blob, err
 }

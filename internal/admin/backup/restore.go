@@ -45,20 +45,23 @@ type restore struct {
 	gate     gate
 	// held is a point of the permission store that has the hold.
 	held *wire.Point
+	// reembedder is nil if the cluster has the backup's embedding.
+	reembedder *reembedder
 }
 
 // Restore loads a backup into a cluster that has never had data, and leaves it on hold.
 // The new cluster has its own history ids, so it refuses the old one's tokens.
-func Restore(ctx context.Context, s *operator.Session, dir string) error {
-	m, err := Verify(ctx, dir)
+//
+// If the cluster has another embedding, the text is embedded again. allowMissingVectors accepts documents that can't be.
+func Restore(ctx context.Context, s *operator.Session, dir string, allowMissingVectors bool) error {
+	m, err := readManifest(dir)
 	if err != nil {
 		return err
 	}
-	if space := s.Cluster.Config().Settings.Embedding.Space; space != m.Embedding.WithDefaults() {
-		return fmt.Errorf("the backup's vectors have %s, and this cluster's %s: restore into a cluster from picket init %s",
-			m.Embedding, space, m.Embedding.Flags())
-	}
 	r := &restore{Session: s, dir: dir, manifest: m, gate: unfinished(m)}
+	if err := r.check(ctx, allowMissingVectors); err != nil {
+		return err
+	}
 	loaded, err := r.begin(ctx)
 	if errors.Is(err, errFinished) {
 		s.Say("This backup is already restored. Reads are on hold: %s.", restoredHold(m))
@@ -81,6 +84,19 @@ func Restore(ctx context.Context, s *operator.Session, dir string) error {
 	}
 	s.Say("Done. Reads are on hold: %s.", restoredHold(m))
 	return nil
+}
+
+// check reads the whole backup before anything is written.
+func (r *restore) check(ctx context.Context, allowMissingVectors bool) error {
+	from, to := r.manifest.Embedding.WithDefaults(), r.Cluster.Config().Settings.Embedding
+	if from == to.Space {
+		return verifyRecords(ctx, r.dir, r.manifest, nil)
+	}
+	r.reembedder = &reembedder{Session: r.Session, to: to}
+	if err := verifyRecords(ctx, r.dir, r.manifest, r.reembedder.inspect); err != nil {
+		return err
+	}
+	return r.reembedder.announce(from, allowMissingVectors)
 }
 
 // begin takes steps 1 and 2, and reports whether an earlier run got past step 4.
@@ -180,7 +196,7 @@ func (r *restore) loadAll(ctx context.Context) error {
 	highest := r.manifest.VersionsUsed
 	err = withIndex(ctx, r.Session, r.manifest.Versions.Records, func(x *index) error {
 		return r.load(ctx, token.Versions, func(e entry) bool {
-			highest = max(highest, versionNumber(e))
+			highest = max(highest, recordOf(e).GetNumber())
 			return true
 		}, func(ctx context.Context, batch []entry) error { return r.writeDocuments(ctx, x, batch) })
 	})
@@ -207,21 +223,30 @@ func (r *restore) finish(ctx context.Context) error {
 }
 
 // load writes a store's chosen records in batches, several at a time. No key is in two.
+// If one batch fails, those under way are finished, since their vectors may have been paid for.
 func (r *restore) load(ctx context.Context, of token.Store, choose func(entry) bool, write func(context.Context, []entry) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(writers)
 	var batch []entry
-	size := 0
+	size, toEmbed := 0, 0
 	flush := func() {
 		full := batch
-		group.Go(func() error { return write(ctx, full) })
-		batch, size = nil, 0
+		group.Go(func() error {
+			if reading.Err() != nil {
+				return context.Cause(reading)
+			}
+			return write(ctx, full)
+		})
+		batch, size, toEmbed = nil, 0, 0
 	}
-	err := readRecords(ctx, filepath.Join(r.dir, fileNames[of]), *r.manifest.part(of), func(e entry) error {
+	err := readRecords(reading, filepath.Join(r.dir, fileNames[of]), *r.manifest.part(of), func(e entry) error {
 		if choose(e) {
 			batch, size = append(batch, e), size+len(e.key)+len(e.value)+len(e.blob)
 		}
-		if len(batch) == batchRecords || size >= batchBytes {
+		if of == token.Versions && r.reembedder != nil && r.reembedder.to.URL != "" {
+			toEmbed += int(recordOf(e).GetChunks())
+		}
+		if len(batch) == batchRecords || size >= batchBytes || toEmbed >= embedBatch {
 			flush()
 		}
 		return nil

@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
@@ -12,12 +14,20 @@ import (
 
 func isDocument(key []byte) bool { return keys.BucketOf(key) < keys.Partitions }
 
-func versionNumber(e entry) uint64 {
-	var version wire.Version
+// recordOf returns nil unless the entry is a document's.
+func recordOf(e entry) *wire.Version {
+	version := &wire.Version{}
 	if !isDocument(e.key) || version.UnmarshalVT(e.value) != nil {
-		return 0
+		return nil
 	}
-	return version.Number
+	return version
+}
+
+// A document is a record of the old cluster's, and its content unless it is retracted.
+type document struct {
+	key     []byte
+	version *wire.Version
+	content *picketv1.Document
 }
 
 // forgetRevisions clears what a record says of the old cluster's history, which means nothing in the new one's.
@@ -25,28 +35,59 @@ func forgetRevisions(version *wire.Version) {
 	version.Written, version.ExpiryWritten, version.RetractedAt, version.FirstWritten = 0, 0, 0, 0
 }
 
-// writeDocuments is a put that keeps the backup's records, version numbers
-// included. The content is sealed again, under this cluster's secret.
+// forgetPurgeRevision does the same for a purge, whose receipt would wait for the index to reach that revision.
+func forgetPurgeRevision(value []byte) ([]byte, error) {
+	var purge wire.PurgeRecord
+	if err := purge.UnmarshalVT(value); err != nil {
+		return nil, err
+	}
+	purge.Revision = 0
+	return purge.MarshalVT()
+}
+
+// writeDocuments is a put that keeps the backup's records, version numbers included.
 func (r *restore) writeDocuments(ctx context.Context, x *index, batch []entry) error {
-	versions := make([]*wire.Version, len(batch))
-	var live []*wire.Version
-	var blobs []content.Blob
-	for i, e := range batch {
-		if !isDocument(e.key) {
-			continue
+	var live []*document
+	var others []*wire.RawWrite_Entry
+	for _, e := range batch {
+		var err error
+		switch {
+		case bytes.HasPrefix(e.key, keys.PurgesPrefix):
+			e.value, err = forgetPurgeRevision(e.value)
+		case isDocument(e.key):
+			d, err := parseDocument(e)
+			if err != nil {
+				return err
+			}
+			if forgetRevisions(d.version); d.content != nil {
+				live = append(live, d)
+				continue
+			}
+			e.value, _ = d.version.MarshalVT() // a parsed record always encodes
 		}
-		version, blob, err := parseDocument(e)
 		if err != nil {
 			return err
 		}
-		forgetRevisions(version)
-		if versions[i] = version; blob != nil {
-			// A backup of format 1 has the text of retracted chunks.
-			sealed := x.sealer.Encode(version.Content, blob.Document()).Blank(version.RetractedChunks)
-			live, blobs = append(live, version), append(blobs, sealed)
+		others = append(others, &wire.RawWrite_Entry{Key: e.key, Value: e.value})
+	}
+	if r.reembedder != nil {
+		if err := r.reembedder.replaceVectors(ctx, x, live); err != nil {
+			return err
 		}
 	}
 	defer x.done.Add(int64(len(batch)))
+	return x.save(ctx, live, func(w operator.Write) error {
+		w.After, w.Entries = r.held, append(w.Entries, others...)
+		return r.gate.write(ctx, r.Session, token.Versions, w)
+	})
+}
+
+// save seals the documents' content under this cluster's secret, stages it, and has commit write their records.
+func (x *index) save(ctx context.Context, docs []*document, commit func(operator.Write) error) error {
+	blobs := make([]content.Blob, len(docs))
+	for i, d := range docs {
+		blobs[i] = x.sealer.Encode(d.version.Content, d.content).Blank(d.version.RetractedChunks)
+	}
 	return operator.Retry(ctx, func() error {
 		stored, layout, err := x.layout(ctx)
 		if err != nil {
@@ -56,17 +97,13 @@ func (r *restore) writeDocuments(ctx context.Context, x *index, batch []entry) e
 		if err != nil {
 			return err
 		}
-		for i, shard := range shards {
-			live[i].Shard = uint32(shard)
+		w := operator.Write{Epoch: &stored.Epoch, Bulk: true}
+		for i, d := range docs {
+			d.version.Shard = uint32(shards[i])
+			value, _ := d.version.MarshalVT() // a parsed record always encodes
+			w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: d.key, Value: value})
 		}
-		w := operator.Write{After: r.held, Epoch: &stored.Epoch, Bulk: true}
-		for i, e := range batch {
-			if versions[i] != nil {
-				e.value, _ = versions[i].MarshalVT() // a parsed record always encodes
-			}
-			w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: e.key, Value: e.value})
-		}
-		if err := r.gate.write(ctx, r.Session, token.Versions, w); err != nil {
+		if err := commit(w); err != nil {
 			return err
 		}
 		return x.Confirm(ctx, layout, stored.At.History, stored.Epoch, blobs, shards)

@@ -21,6 +21,11 @@ func Verify(ctx context.Context, dir string) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	return m, verifyRecords(ctx, dir, m, nil)
+}
+
+// verifyRecords also gives the content of each live document to inspect, unless that is nil.
+func verifyRecords(ctx context.Context, dir string, m *Manifest, inspect func(*picketv1.Document)) error {
 	for _, s := range token.Stores {
 		path := filepath.Join(dir, fileNames[s])
 		err := readRecords(ctx, path, *m.part(s), func(e entry) (err error) {
@@ -30,7 +35,10 @@ func Verify(ctx context.Context, dir string) (*Manifest, error) {
 			case s == token.Versions && keys.BucketOf(e.key) == keys.Roots:
 				err = new(picketv1.Root).UnmarshalVT(e.value)
 			case s == token.Versions && isDocument(e.key):
-				_, _, err = parseDocument(e)
+				var d *document
+				if d, err = parseDocument(e); err == nil && d.content != nil && inspect != nil {
+					inspect(d.content)
+				}
 			case keys.BucketOf(e.key).HoldsFacts():
 				_, err = keys.ParseFact(e.key, e.value)
 			}
@@ -40,32 +48,36 @@ func Verify(ctx context.Context, dir string) (*Manifest, error) {
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return m, nil
+	return nil
 }
 
 // belongs leaves out what describes the cluster and not its data: the hold, its keys, the placement and so on.
 func belongs(s token.Store, key []byte) bool {
 	if s == token.Versions {
-		return isDocument(key) || keys.BucketOf(key) == keys.Roots || keys.BucketOf(key) == keys.Retention
+		return keys.BucketOf(key) != keys.Control
 	}
 	own := [][]byte{keys.HoldKey, keys.AdminKeysKey, keys.RestoredKey}
 	return !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })
 }
 
-// parseDocument returns no blob for a retracted document.
-func parseDocument(e entry) (*wire.Version, content.Blob, error) {
-	version := &wire.Version{}
-	if err := version.UnmarshalVT(e.value); err != nil || version.Retracted {
-		return version, nil, err
+// parseDocument leaves out the text of retracted chunks, which a backup of format 1 has.
+func parseDocument(e entry) (*document, error) {
+	d := &document{key: e.key, version: &wire.Version{}}
+	if err := d.version.UnmarshalVT(e.value); err != nil || d.version.Retracted {
+		return d, err
 	}
 	blob, err := content.Parse(e.blob)
-	if err == nil && !blob.Is(keyOf(e, version)) {
-		err = errors.New("it has another document's content")
+	if err != nil {
+		return nil, err
 	}
-	return version, blob, err
+	if !blob.Is(keyOf(e, d.version)) {
+		return nil, errors.New("it has another document's content")
+	}
+	d.content = blob.Blank(d.version.RetractedChunks).Document()
+	return d, nil
 }
 
 func keyOf(e entry, version *wire.Version) content.Key {
