@@ -71,6 +71,8 @@ type gateway struct {
 
 	// unmirrored is the newest fence of the permission store that was taken for a credential while there was no mirror.
 	unmirrored floor
+	// keptFaults is what checkKept last found, or nil until it has looked.
+	keptFaults atomic.Pointer[[]string]
 	// hurryEpoch asks for the staging epoch to be closed early.
 	hurryEpoch atomic.Bool
 	// uncheckedLog paces a message that anyone can cause.
@@ -112,7 +114,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stop()
-	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.markRetracted, g.dropKept, g.sampleRevisions, g.lanes.regulate} {
+	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.markRetracted, g.dropKept, g.checkKept, g.sampleRevisions, g.lanes.regulate} {
 		workers.Go(func() { work(background) })
 	}
 	return g.serve(ctx)

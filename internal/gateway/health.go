@@ -60,6 +60,7 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 		status.Warnings = append(status.Warnings, "more than one admin key works, until picket rotate admin-key --end-old")
 	}
 	g.reportEndpoint(status)
+	g.reportKept(status)
 	if m, err := g.follower.Mirror(); err == nil {
 		at := m.Progress().Closed
 		status.Permissions, status.Versions = at[token.Permissions].Revision, at[token.Versions].Revision

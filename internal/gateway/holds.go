@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -18,60 +17,15 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// erasedPatience is how long a hold looks for a retracted version, which may have been erased.
-const erasedPatience = 5 * time.Second
-
 // Hold implements picketv1connect.RetentionServiceHandler.
 func (g *gateway) Hold(ctx context.Context, req *picketv1.HoldRequest) (*picketv1.HoldResponse, error) {
 	if err := validate.Hold(req); err != nil {
 		return nil, err
 	}
-	w, err := g.newWrite(ctx, token.Versions, req)
-	if err != nil {
-		return nil, err
-	}
-	return restage(ctx, g, func(bool) (*picketv1.HoldResponse, error) { return g.tryHold(ctx, w, req) })
-}
-
-func (g *gateway) tryHold(ctx context.Context, w *write, req *picketv1.HoldRequest) (*picketv1.HoldResponse, error) {
-	id, resp := req.DocumentId, &picketv1.HoldResponse{}
-	stored, err := g.readVersions(ctx, id)
-	latest := stored[id]
-	if err != nil || latest == nil {
-		return nil, cmp.Or(err, refusal.New(connect.CodeNotFound, refusal.Unknown, "no such document: %q", id))
-	}
-	hold := &wire.HoldRecord{Reason: req.Reason, Author: credential.Of(ctx).Name, Time: g.Clock.Now().UnixMicro()}
-	cmd := &wire.VersionCommand{
-		Seen:      []*wire.VersionCommand_Seen{keys.AsSeen(id, latest)},
-		Retention: &wire.VersionCommand_Retention{Id: id, Hold: hold},
-	}
-	var docs []*picketv1.Document
-	switch blob, err := g.remainsOf(ctx, id, latest); {
-	case err != nil:
-		return nil, err
-	case blob == nil:
-		resp.PartlyErased = true
-	default:
-		c := copyOf(blob.Document(), blob.Blanks(), &wire.VersionCommand_CopyOf{Id: id, Number: latest.Number})
-		cmd.Puts, docs, resp.PartlyErased = append(cmd.Puts, c.put), append(docs, c.doc), len(blob.Blanks()) > 0
-	}
-	resp.Token, _, err = g.stageAndCommit(ctx, w, cmd, docs)
-	return resp, err
-}
-
-// remainsOf returns nil, and no error, if the version is retracted and no node that is up has it.
-func (g *gateway) remainsOf(ctx context.Context, id string, v *wire.Version) (content.Blob, error) {
-	layout, err := g.currentLayout(ctx)
-	if err != nil {
-		return nil, err
-	}
-	brief, cancel := context.WithTimeout(ctx, erasedPatience)
-	defer cancel()
-	blob, err := g.index.FetchRemains(brief, layout, content.Key{Doc: id, ID: v.Content}, int(v.Shard))
-	if err != nil && v.Retracted && layout.Reachable() && refusal.ReasonOf(err) != refusal.Overload {
-		return nil, ctx.Err()
-	}
-	return blob, err
+	record := &wire.HoldRecord{Reason: req.Reason, Author: credential.Of(ctx).Name, Time: g.Clock.Now().UnixMicro()}
+	hold := &wire.VersionCommand_Retention{Id: req.DocumentId, Hold: record}
+	saved, partlyErased, err := g.writeWithCopies(ctx, req, &wire.VersionCommand{Retention: hold})
+	return &picketv1.HoldResponse{Token: saved, PartlyErased: partlyErased}, err
 }
 
 // ReleaseHold implements picketv1connect.RetentionServiceHandler.

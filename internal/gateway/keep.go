@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
 	"time"
 
@@ -67,7 +68,11 @@ func (g *gateway) addCopies(
 	if err != nil {
 		return nil, err
 	}
-	movedHolds, err := g.movedHolds(ctx, cmd.Puts, stored)
+	held, err := g.heldAmong(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	uncopied, err := g.copyLive(ctx, slices.Collect(maps.Keys(held)))
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +84,7 @@ func (g *gateway) addCopies(
 		if put.Version == nil {
 			continue
 		}
-		if put.Kept = latest.GetHeld() || movedHolds[put.Id]; put.Kept && !put.Version.Retracted {
+		if put.Kept = held[put.Id]; put.Kept && !put.Version.Retracted {
 			copies[i] = copyOf(docs[i], put.Version.RetractedChunks, of)
 		}
 		if !keepsSuperseded || put.Kept {
@@ -99,24 +104,24 @@ func (g *gateway) addCopies(
 		}
 	}
 	err = reads.Wait()
-	docs = slices.Clone(docs)
+	return appendCopies(cmd, slices.Clone(docs), append(copies, uncopied...)), err
+}
+
+// appendCopies adds the copies to a command, and returns the content of all of its puts.
+func appendCopies(cmd *wire.VersionCommand, docs []*picketv1.Document, copies []keptCopy) []*picketv1.Document {
 	for _, c := range copies {
 		if c.put != nil {
 			cmd.Puts, docs = append(cmd.Puts, c.put), append(docs, c.doc)
 		}
 	}
-	return docs, err
+	return docs
 }
 
-// movedHolds returns the new documents that a moved file's holds have reached.
-func (g *gateway) movedHolds(
-	ctx context.Context, puts []*wire.VersionCommand_Put, stored map[string]*wire.Version,
-) (map[string]bool, error) {
+// heldAmong returns those of the documents that have a hold.
+func (g *gateway) heldAmong(ctx context.Context, ids []string) (map[string]bool, error) {
 	req, held := &wire.GetRequest{}, map[string]bool{}
-	for _, put := range puts {
-		if stored[put.Id] == nil && put.Version.GetFirstId() != "" {
-			req.Keys = append(req.Keys, keys.Under(keys.HoldsPrefix, put.Id))
-		}
+	for _, id := range ids {
+		req.Keys = append(req.Keys, keys.Under(keys.HoldsPrefix, id))
 	}
 	ops, err := g.getLatest(ctx, token.Versions, req)
 	for _, op := range ops {
@@ -145,8 +150,13 @@ func (g *gateway) sweepKept(ctx context.Context) bool {
 	if err != nil || len(next) == 0 || keys.ParseEpoch(next[0].Value) >= before {
 		return false
 	}
-	command := &wire.Command{RequestId: rand.Text(), Author: g.Node.Name, Stamp: &wire.Point{}, Bulk: true}
-	w, sweep := write{gateway: g, store: token.Versions, command: command}, &wire.VersionCommand_Retention{SweepBefore: before}
-	_, err = w.commit(ctx, &wire.VersionCommand{Retention: sweep}, &wire.VersionResult{})
+	sweep := &wire.VersionCommand{Retention: &wire.VersionCommand_Retention{SweepBefore: before}, KeepsHeld: true}
+	_, err = g.ownWrite().commit(ctx, sweep, &wire.VersionResult{})
 	return err == nil
+}
+
+// ownWrite is a write to the version store that no client has asked for.
+func (g *gateway) ownWrite() *write {
+	command := &wire.Command{RequestId: rand.Text(), Author: g.Node.Name, Stamp: &wire.Point{}, Bulk: true}
+	return &write{gateway: g, store: token.Versions, command: command}
 }

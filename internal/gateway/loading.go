@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -38,7 +39,11 @@ func (b loadBackend) Content(ctx context.Context, id string, v *wire.Version) (*
 }
 
 func (b loadBackend) Write(ctx context.Context, req loading.Request, cmd *wire.VersionCommand) (string, error) {
-	return b.writeVersions(ctx, req, cmd)
+	if !slices.ContainsFunc(cmd.Withdrawals, func(file *wire.VersionCommand_Withdraw) bool { return file.MovedTo != "" }) {
+		return b.writeVersions(ctx, req, cmd)
+	}
+	saved, _, err := b.writeWithCopies(ctx, req, cmd) // a hold follows its file
+	return saved, err
 }
 
 func (b loadBackend) Token(at token.Point) string {

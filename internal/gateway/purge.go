@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,6 +39,7 @@ func (g *gateway) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*picke
 			Retracts:  []*wire.VersionCommand_Retract{{Id: id}},
 			Notes:     g.loading().MarkRetracted(brief, []string{id}, []*picketv1.Retraction{{DocumentId: id}}),
 			Retention: &wire.VersionCommand_Retention{Id: id, Purge: record},
+			KeepsHeld: true,
 		}); err != nil {
 			return nil, err
 		}
@@ -46,17 +47,25 @@ func (g *gateway) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*picke
 	return g.receipt(ctx, req.DocumentId)
 }
 
+// receipt refuses to speak for a document that has had text since its purge.
 func (g *gateway) receipt(ctx context.Context, id string) (*picketv1.PurgeReceipt, error) {
 	found, err := loadBackend{g}.Read(ctx, &wire.GetRequest{
-		Keys: [][]byte{keys.VersionKey(id), keys.Under(keys.PurgesPrefix, id)}, Prefixes: [][]byte{keys.BackupsPrefix},
+		Keys:     [][]byte{keys.VersionKey(id), keys.Under(keys.PurgesPrefix, id), keys.Under(keys.PurgedPrefix, id)},
+		Prefixes: [][]byte{keys.BackupsPrefix, keys.KeptPrefix(id)},
 	})
 	var version wire.Version
 	var purge wire.PurgeRecord
 	var backups []*wire.BackupRecord
+	var through uint64 // 0 if an earlier release purged it
+	var kept []uint64
 	for _, op := range found.GetOps() {
 		switch {
 		case bytes.HasPrefix(op.Key, keys.PurgesPrefix):
 			err = cmp.Or(err, purge.UnmarshalVT(op.Value))
+		case bytes.HasPrefix(op.Key, keys.PurgedPrefix):
+			through, _ = binary.Uvarint(op.Value)
+		case bytes.HasPrefix(op.Key, keys.KeptPrefix(id)):
+			kept = append(kept, keys.KeptNumber(op.Key))
 		case bytes.HasPrefix(op.Key, keys.BackupsPrefix):
 			backups = append(backups, &wire.BackupRecord{})
 			err = cmp.Or(err, backups[len(backups)-1].UnmarshalVT(op.Value))
@@ -64,9 +73,16 @@ func (g *gateway) receipt(ctx context.Context, id string) (*picketv1.PurgeReceip
 			err = cmp.Or(err, version.UnmarshalVT(op.Value))
 		}
 	}
-	if err != nil || purge.Time == 0 || !version.Retracted {
+	if err != nil || purge.Time == 0 || !version.Retracted || through != 0 && through != version.Number {
 		return nil, cmp.Or(err, refusal.New(connect.CodeNotFound, refusal.Unknown,
 			"%q has not been purged, or has been put again since", id))
+	}
+	if len(kept) > 0 {
+		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict,
+			"versions %v of %q have been kept since its purge: release any hold, and purge it again", kept, id)
+	}
+	if purge.FirstWritten != nil {
+		version.FirstWritten = *purge.FirstWritten
 	}
 	receipt := &picketv1.PurgeReceipt{DocumentId: id, Author: purge.Author, Time: timestamp(purge.Time)}
 	slices.SortFunc(backups, func(a, b *wire.BackupRecord) int { return cmp.Compare(a.Time, b.Time) })
@@ -81,19 +97,8 @@ func (g *gateway) receipt(ctx context.Context, id string) (*picketv1.PurgeReceip
 }
 
 func (g *gateway) askWhatRemains(ctx context.Context, req *wire.RemainsRequest, receipt *picketv1.PurgeReceipt) {
-	brief, cancel := context.WithTimeout(ctx, remainsTimeout)
-	defer cancel()
 	nodes := g.Cluster.Config().ByRole(cluster.Index)
-	answers := make([]*wire.RemainsResponse, len(nodes))
-	var calls sync.WaitGroup
-	for i, node := range nodes {
-		calls.Go(func() {
-			if resp := new(wire.RemainsResponse); g.peers.To(node.Name).Call(brief, wire.MethodRemains, req, resp) == nil {
-				answers[i] = resp
-			}
-		})
-	}
-	calls.Wait()
+	answers := askEach[wire.RemainsResponse](ctx, g, nodes, wire.MethodRemains, req)
 	for i, node := range nodes {
 		switch answer := answers[i]; {
 		case answer == nil:

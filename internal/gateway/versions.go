@@ -114,7 +114,7 @@ func (g *gateway) stage(ctx context.Context, cmd *wire.VersionCommand, docs []*p
 	if err != nil {
 		return nil, err
 	}
-	cmd.Epoch = new(keys.ParseEpoch(epoch))
+	cmd.Epoch, cmd.KeepsHeld = new(keys.ParseEpoch(epoch)), true
 	staged := &stagedPut{command: cmd, documents: docs, blobs: make([]content.Blob, len(docs)), layout: layout, history: history}
 	var live []*wire.Version
 	var blobs []content.Blob

@@ -1,7 +1,9 @@
 package keys
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"strings"
 	"time"
 )
@@ -12,12 +14,21 @@ const CopyPrefix = "\x00kept/"
 // IsCopy reports whether a document is a kept version's copy.
 func IsCopy(doc string) bool { return strings.HasPrefix(doc, CopyPrefix) }
 
+// CopyID is the id of the copy that a hold makes of a stored version. It follows from the version, so that a purge
+// can ask the index about a copy that was staged and never committed.
+func CopyID(doc string, number uint64) string {
+	sum := sha256.Sum256(KeptKey(doc, number))
+	return CopyPrefix + hex.EncodeToString(sum[:16])
+}
+
 // These begin the keys of the bucket Retention.
 var (
 	// HoldsPrefix and a document hold wire.HoldRecords.
 	HoldsPrefix = Retention.Key("h/")
 	// PurgesPrefix and a document hold a wire.PurgeRecord.
 	PurgesPrefix = Retention.Key("p/")
+	// PurgedPrefix and a document hold the last of its versions that a purge has covered, as a uvarint.
+	PurgedPrefix = Retention.Key("x/")
 	// BackupsPrefix and a random name hold a wire.BackupRecord.
 	BackupsPrefix = Retention.Key("b/")
 	// NextMinuteKey holds the first minute under which a kept version may still be listed.
@@ -28,8 +39,13 @@ var (
 func Under(prefix []byte, name string) []byte { return append(append([]byte{}, prefix...), name...) }
 
 // KeptPrefix begins the keys of a document's kept versions.
-func KeptPrefix(doc string) []byte {
-	return append(binary.AppendUvarint(Retention.Key("v/"), uint64(len(doc))), doc...)
+func KeptPrefix(doc string) []byte { return ofDocument("v/", doc) }
+
+// MovesPrefix and the id of a document whose file has moved to this one hold a wire.MoveRecord.
+func MovesPrefix(doc string) []byte { return ofDocument("m/", doc) }
+
+func ofDocument(prefix, doc string) []byte {
+	return append(binary.AppendUvarint(Retention.Key(prefix), uint64(len(doc))), doc...)
 }
 
 // KeptKey holds a wire.KeptVersion.
@@ -39,6 +55,13 @@ func KeptKey(doc string, number uint64) []byte {
 
 // KeptNumber returns the version's number in such a key.
 func KeptNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+// KeptDocument returns the document's id in such a key.
+func KeptDocument(key []byte) string {
+	rest := Name(key)[len("v/"):]
+	_, n := binary.Uvarint(rest)
+	return string(rest[n : len(rest)-8])
+}
 
 // MinutePrefix and a KeptKey make the key that lists a kept version by its since. The value is the document's id.
 func MinutePrefix(minute uint64) []byte {

@@ -77,6 +77,8 @@ func DescribeDocuments(req *picketv1.DescribeDocumentsRequest) error {
 		return invalid(checkKnown(req), checkDocumentIDs(req.GetDocumentIds()))
 	case len(req.GetDocumentIds()) > 0 || req.GetMakeSketches():
 		return invalid(errors.New("prefix goes with neither document_ids nor make_sketches"))
+	case keys.IsCopy(req.GetPrefix()) || strings.HasPrefix(keys.CopyPrefix, req.GetPrefix()):
+		return invalid(fmt.Errorf("prefix matches ids that begin with %q, which is reserved", keys.CopyPrefix))
 	case req.GetPage() >= keys.Partitions:
 		return invalid(errors.New("page must be 0, or a response's next_page"))
 	}
@@ -92,7 +94,7 @@ func WithdrawFiles(req *picketv1.WithdrawFilesRequest) error {
 		return cmp.Or(
 			checkKnown(file),
 			checkID("document_id", file.GetDocumentId()),
-			checkText("moved_to", file.GetMovedTo(), MaxID),
+			checkID("moved_to", cmp.Or(file.GetMovedTo(), file.GetDocumentId())), // it may be empty
 			checkPlaces("also_moved_to", file.GetAlsoMovedTo()),
 		)
 	}

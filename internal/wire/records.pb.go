@@ -685,14 +685,19 @@ type VersionCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Puts  []*VersionCommand_Put  `protobuf:"bytes,1,rep,name=puts,proto3" json:"puts,omitempty"`
 	// If set, the staging epoch of the content that the command names.
-	Epoch         *uint64                    `protobuf:"varint,2,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
-	Retracts      []*VersionCommand_Retract  `protobuf:"bytes,3,rep,name=retracts,proto3" json:"retracts,omitempty"`
-	Expire        *VersionCommand_Expire     `protobuf:"bytes,4,opt,name=expire,proto3" json:"expire,omitempty"`
-	Raw           *RawWrite                  `protobuf:"bytes,5,opt,name=raw,proto3" json:"raw,omitempty"`
-	Seen          []*VersionCommand_Seen     `protobuf:"bytes,6,rep,name=seen,proto3" json:"seen,omitempty"`
-	Notes         []*VersionCommand_Note     `protobuf:"bytes,7,rep,name=notes,proto3" json:"notes,omitempty"`
-	Withdrawals   []*VersionCommand_Withdraw `protobuf:"bytes,8,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
-	Retention     *VersionCommand_Retention  `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
+	Epoch       *uint64                    `protobuf:"varint,2,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	Retracts    []*VersionCommand_Retract  `protobuf:"bytes,3,rep,name=retracts,proto3" json:"retracts,omitempty"`
+	Expire      *VersionCommand_Expire     `protobuf:"bytes,4,opt,name=expire,proto3" json:"expire,omitempty"`
+	Raw         *RawWrite                  `protobuf:"bytes,5,opt,name=raw,proto3" json:"raw,omitempty"`
+	Seen        []*VersionCommand_Seen     `protobuf:"bytes,6,rep,name=seen,proto3" json:"seen,omitempty"`
+	Notes       []*VersionCommand_Note     `protobuf:"bytes,7,rep,name=notes,proto3" json:"notes,omitempty"`
+	Withdrawals []*VersionCommand_Withdraw `protobuf:"bytes,8,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	Retention   *VersionCommand_Retention  `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Every command that puts, holds, moves, purges or sweeps sets this. The entries that earlier releases left in
+	// the log lack it, and must have the effect that they had then.
+	KeepsHeld bool `protobuf:"varint,61,opt,name=keeps_held,json=keepsHeld,proto3" json:"keeps_held,omitempty"`
+	// It is only being tried, to learn which versions a hold would cover. So it needs no copies.
+	DryRun        bool `protobuf:"varint,62,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +793,20 @@ func (x *VersionCommand) GetRetention() *VersionCommand_Retention {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *VersionCommand) GetKeepsHeld() bool {
+	if x != nil {
+		return x.KeepsHeld
+	}
+	return false
+}
+
+func (x *VersionCommand) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
 }
 
 type VersionResult struct {
@@ -1089,8 +1108,10 @@ type PurgeRecord struct {
 	Author string                 `protobuf:"bytes,1,opt,name=author,proto3" json:"author,omitempty"`
 	Time   int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	// The copies that went with the document.
-	Copies        []string `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
-	Revision      uint64   `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Copies   []string `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	Revision uint64   `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The earliest first_written of the places that it covers.
+	FirstWritten  *uint64 `protobuf:"varint,5,opt,name=first_written,json=firstWritten,proto3,oneof" json:"first_written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,6 +1174,67 @@ func (x *PurgeRecord) GetRevision() uint64 {
 	return 0
 }
 
+func (x *PurgeRecord) GetFirstWritten() uint64 {
+	if x != nil && x.FirstWritten != nil {
+		return *x.FirstWritten
+	}
+	return 0
+}
+
+// Says that a file has moved from one document to another.
+type MoveRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last version of the old document, and the first of the new one, that have the file.
+	Last          uint64 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	First         uint64 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveRecord) Reset() {
+	*x = MoveRecord{}
+	mi := &file_picket_wire_records_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveRecord) ProtoMessage() {}
+
+func (x *MoveRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
+func (*MoveRecord) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MoveRecord) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *MoveRecord) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
 type BackupRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -1167,7 +1249,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1261,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1274,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupRecord) GetHost() string {
@@ -1243,7 +1325,7 @@ type RawWrite_Entry struct {
 
 func (x *RawWrite_Entry) Reset() {
 	*x = RawWrite_Entry{}
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1337,7 @@ func (x *RawWrite_Entry) String() string {
 func (*RawWrite_Entry) ProtoMessage() {}
 
 func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1395,7 @@ type PermissionPin_Wish struct {
 
 func (x *PermissionPin_Wish) Reset() {
 	*x = PermissionPin_Wish{}
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1407,7 @@ func (x *PermissionPin_Wish) String() string {
 func (*PermissionPin_Wish) ProtoMessage() {}
 
 func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1477,7 @@ type VersionCommand_Put struct {
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1489,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1597,7 @@ type VersionCommand_CopyOf struct {
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1609,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1669,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1681,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1752,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1764,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1821,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1833,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1882,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1894,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1949,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1961,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2008,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2020,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2127,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
-	"\x06target\x18\x04 \x01(\fR\x06target\"\xf0\r\n" +
+	"\x06target\x18\x04 \x01(\fR\x06target\"\xa8\x0e\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -2055,7 +2137,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04seen\x18\x06 \x03(\v2 .picket.wire.VersionCommand.SeenR\x04seen\x126\n" +
 	"\x05notes\x18\a \x03(\v2 .picket.wire.VersionCommand.NoteR\x05notes\x12F\n" +
 	"\vwithdrawals\x18\b \x03(\v2$.picket.wire.VersionCommand.WithdrawR\vwithdrawals\x12C\n" +
-	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x1a\xaa\x03\n" +
+	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x1d\n" +
+	"\n" +
+	"keeps_held\x18= \x01(\bR\tkeepsHeld\x12\x17\n" +
+	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\xaa\x03\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -2128,12 +2213,18 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"HoldRecord\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"m\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\xa9\x01\n" +
 	"\vPurgeRecord\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\tR\x06author\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06copies\x18\x03 \x03(\tR\x06copies\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\x80\x01\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12(\n" +
+	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01B\x10\n" +
+	"\x0e_first_written\"6\n" +
+	"\n" +
+	"MoveRecord\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\"\x80\x01\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -2154,7 +2245,7 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(*Version)(nil),                  // 1: picket.wire.Version
@@ -2170,36 +2261,37 @@ var file_picket_wire_records_proto_goTypes = []any{
 	(*HoldRecords)(nil),              // 11: picket.wire.HoldRecords
 	(*HoldRecord)(nil),               // 12: picket.wire.HoldRecord
 	(*PurgeRecord)(nil),              // 13: picket.wire.PurgeRecord
-	(*BackupRecord)(nil),             // 14: picket.wire.BackupRecord
-	(*RawWrite_Entry)(nil),           // 15: picket.wire.RawWrite.Entry
-	(*PermissionPin_Wish)(nil),       // 16: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 17: picket.wire.VersionCommand.Put
-	(*VersionCommand_CopyOf)(nil),    // 18: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 19: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 20: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 21: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 22: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 23: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 24: picket.wire.VersionCommand.Expire
-	(*Point)(nil),                    // 25: picket.wire.Point
+	(*MoveRecord)(nil),               // 14: picket.wire.MoveRecord
+	(*BackupRecord)(nil),             // 15: picket.wire.BackupRecord
+	(*RawWrite_Entry)(nil),           // 16: picket.wire.RawWrite.Entry
+	(*PermissionPin_Wish)(nil),       // 17: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 18: picket.wire.VersionCommand.Put
+	(*VersionCommand_CopyOf)(nil),    // 19: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 20: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 21: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 22: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 23: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 24: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 25: picket.wire.VersionCommand.Expire
+	(*Point)(nil),                    // 26: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
-	15, // 1: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	16, // 1: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	3,  // 2: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	16, // 3: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	17, // 4: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	23, // 5: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	24, // 6: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	17, // 3: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	18, // 4: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	24, // 5: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	25, // 6: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
 	3,  // 7: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	20, // 8: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	21, // 9: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	22, // 10: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	19, // 11: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	21, // 8: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	22, // 9: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	23, // 10: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	20, // 11: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
 	12, // 12: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
 	1,  // 13: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	25, // 14: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	18, // 15: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	26, // 14: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	19, // 15: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
 	12, // 16: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
 	13, // 17: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
 	1,  // 18: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
@@ -2218,18 +2310,19 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_store_proto_init()
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[6].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[14].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[16].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[12].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[15].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[17].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[22].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[18].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[23].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,7 +10,16 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
+// Promise 11 rests on one rule: a live version of a held document has a copy. Whatever puts such a version, replaces
+// it or brings a hold to it calls cover, and requireCopies sends the command back unless the copy is stored or comes
+// with it. So no retraction need wait for a copy.
+
 const mostHolds = 100
+
+type versionName struct {
+	id     string
+	number uint64
+}
 
 func (w *writer) holds(id string) []*wire.HoldRecord {
 	var records wire.HoldRecords
@@ -20,21 +29,73 @@ func (w *writer) holds(id string) []*wire.HoldRecord {
 	return records.Holds
 }
 
-// isHeld allows for a moved file, whose holds may reach its new place before its first version does.
-func (w *writer) isHeld(id string, latest, next *wire.Version) bool {
-	return latest.Held || latest.Number == 0 && next.FirstId != "" && len(w.holds(id)) > 0
+// isHeld also reports true of a moved file's new place that has no version yet.
+func (w *writer) isHeld(id string) bool {
+	if !w.keepsHeld {
+		return w.load(id).Held
+	}
+	return len(w.holds(id)) > 0
+}
+
+// putIsHeld reports whether a put must bring a copy of its version.
+func (w *writer) putIsHeld(id string, latest, next *wire.Version) bool {
+	if !w.keepsHeld {
+		return latest.Held || latest.Number == 0 && next.FirstId != "" && len(w.holds(id)) > 0
+	}
+	return w.isHeld(id)
+}
+
+// cover passes over a retracted version, whose text may have been erased.
+func (w *writer) cover(id string, versions ...*wire.Version) {
+	for _, v := range versions {
+		if w.keepsHeld && v.Number > 0 && !v.Retracted {
+			w.covered = append(w.covered, versionName{id, v.Number})
+		}
+	}
+}
+
+func (w *writer) requireCopies() {
+	for _, v := range w.covered {
+		if w.kept(keys.KeptKey(v.id, v.number)) == nil {
+			w.unseen = append(w.unseen, strconv.Quote(v.id))
+		}
+	}
 }
 
 func (w *writer) hold(id string, hold *wire.HoldRecord) {
-	v := w.existing(id)
-	if v == nil {
+	if w.existing(id) == nil {
 		return
 	}
 	if len(w.holds(id)) >= mostHolds {
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has %d holds already", id, mostHolds))
 	}
-	for _, place := range append(w.laterPlaces(v), id) {
-		w.addHolds(place, hold)
+	w.holdFile(id, hold)
+}
+
+// passHolds is all that holds and purges need to hear of a file that has moved, or was merged or split.
+func (w *writer) passHolds(from, to string) {
+	holds := w.holds(from)
+	if w.keepsHeld {
+		w.noteMove(from, to)
+	}
+	switch {
+	case len(holds) == 0:
+	case w.keepsHeld:
+		w.holdFile(to, holds...)
+	case w.isHeld(from):
+		w.addHolds(to, holds...)
+	}
+}
+
+// holdFile holds a document and all that its file has become, even where that has yet to be put.
+func (w *writer) holdFile(id string, holds ...*wire.HoldRecord) {
+	for _, place := range append(w.laterPlaces(w.load(id)), id) {
+		w.addHolds(place, holds...)
+		for _, next := range nextPlaces(w.load(place)) {
+			if w.keepsHeld && w.load(next).Number == 0 && !keys.IsCopy(next) {
+				w.addHolds(next, holds...)
+			}
+		}
 	}
 }
 
@@ -50,12 +111,14 @@ func (w *writer) addHolds(id string, added ...*wire.HoldRecord) {
 	if v := w.load(id); v.Number > 0 {
 		v.Held = true
 		w.save(id, v)
+		w.cover(id, v)
 	}
 }
 
 func (w *writer) release(r *wire.VersionCommand_Retention) {
-	v, key, holds := w.existing(r.Id), keys.Under(keys.HoldsPrefix, r.Id), w.holds(r.Id)
-	if v == nil || len(holds) == 0 {
+	key, holds := keys.Under(keys.HoldsPrefix, r.Id), w.holds(r.Id)
+	if len(holds) == 0 {
+		w.existing(r.Id)
 		return
 	}
 	var reasons []string
@@ -78,6 +141,8 @@ func (w *writer) release(r *wire.VersionCommand_Retention) {
 			w.keepFrom(r.Minute, r.Id, op.Key, kept)
 		}
 	}
-	v.Held = false
-	w.save(r.Id, v)
+	if v := w.load(r.Id); v.Held {
+		v.Held = false
+		w.save(r.Id, v)
+	}
 }

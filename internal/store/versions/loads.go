@@ -82,9 +82,7 @@ func (w *writer) withdraw(file *wire.VersionCommand_Withdraw) {
 	w.save(file.Id, v)
 	for _, id := range nextPlaces(v) {
 		w.passOn(v, id)
-		if v.Held {
-			w.addHolds(id, w.holds(file.Id)...)
-		}
+		w.passHolds(file.Id, id)
 	}
 }
 

@@ -2,6 +2,7 @@ package versions
 
 import (
 	"slices"
+	"strconv"
 
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
@@ -45,13 +46,23 @@ func (w *writer) scan(prefix []byte) (found []*wire.Op) {
 	return found
 }
 
-// load returns the zero Version for a document that never had one.
+// load returns the zero Version for a document that never had one. It does so for a kept copy too, and save refuses
+// one, so that only retention.go can change a copy, whatever a command or a record names.
 func (w *writer) load(id string) *wire.Version {
 	v := &wire.Version{}
+	if keys.IsCopy(id) {
+		return v
+	}
 	if value, ok := w.get(keys.VersionKey(id)); ok && w.err == nil {
 		w.err = v.UnmarshalVT(value)
 	}
 	return v
 }
 
-func (w *writer) save(id string, v *wire.Version) { w.setMessage(keys.VersionKey(id), v) }
+func (w *writer) save(id string, v *wire.Version) {
+	if keys.IsCopy(id) {
+		w.conflicts = append(w.conflicts, strconv.Quote(id)+" is a kept version's copy")
+		return
+	}
+	w.setMessage(keys.VersionKey(id), v)
+}

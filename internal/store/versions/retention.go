@@ -2,8 +2,6 @@ package versions
 
 import (
 	"encoding/binary"
-	"fmt"
-	"slices"
 
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
@@ -38,12 +36,15 @@ func (w *writer) putCopy(p *wire.VersionCommand_Put, numbers []uint64) (stored u
 			number = numbers[*of.Put]
 		}
 	}
+	if number <= w.purgedThrough(of.Id) {
+		return 0
+	}
 	key := keys.KeptKey(of.Id, number)
 	kept := w.kept(key)
 	if kept == nil {
 		kept, stored = &wire.KeptVersion{Copy: p.Id}, 1
 		p.Version.Number, p.Version.Expires, p.Version.Marked = 1, new(int64(0)), keys.RetractedExtent(p.Version)
-		w.save(p.Id, p.Version)
+		w.setMessage(keys.VersionKey(p.Id), p.Version)
 	}
 	w.keepFrom(of.Since, of.Id, key, kept)
 	return stored
@@ -86,41 +87,6 @@ func (w *writer) retain(r *wire.VersionCommand_Retention) {
 	}
 }
 
-// purge follows the document's retraction, in the same command. It covers the other places that its file has had.
-func (w *writer) purge(id string, record *wire.PurgeRecord) {
-	key, earlier := keys.Under(keys.PurgesPrefix, id), &wire.PurgeRecord{}
-	if value, ok := w.get(key); ok {
-		w.err = earlier.UnmarshalVT(value)
-	}
-	others := slices.Concat(w.earlierPlaces(id), w.laterPlaces(w.load(id)))
-	record.Copies, record.Revision = slices.Concat(earlier.Copies, others), w.tx.Revision()
-	for _, place := range append(others, id) {
-		if w.load(place).Held {
-			w.conflicts = append(w.conflicts, fmt.Sprintf("%q is on legal hold, so it can't be purged", place))
-		}
-		for _, op := range w.scan(keys.KeptPrefix(place)) {
-			kept := w.kept(op.Key)
-			record.Copies = append(record.Copies, kept.GetCopy())
-			w.drop(op.Key, kept)
-		}
-	}
-	slices.Sort(record.Copies)
-	record.Copies = slices.Compact(record.Copies)
-	w.setMessage(key, record)
-}
-
-// earlierPlaces returns the withdrawn documents whose file has become this one.
-func (w *writer) earlierPlaces(id string) []string {
-	first := w.load(id).FirstId
-	if first == "" {
-		return nil
-	}
-	return slices.DeleteFunc(append(w.laterPlaces(w.load(first)), first), func(place string) bool {
-		v := w.load(place)
-		return place == id || !v.Retracted || !slices.Contains(w.laterPlaces(v), id)
-	})
-}
-
 // sweep drops the versions that are listed under the next minute that has any, unless they are held or listed later too.
 func (w *writer) sweep(before uint64) {
 	minute := w.nextMinute()
@@ -132,7 +98,7 @@ func (w *writer) sweep(before uint64) {
 		listed = w.scan(keys.MinutePrefix(minute))
 		for _, op := range listed {
 			key := op.Key[len(keys.MinutePrefix(minute)):]
-			if kept := w.kept(key); kept.GetSince() == minute && !w.load(string(op.Value)).Held {
+			if kept := w.kept(key); kept.GetSince() == minute && !w.isHeld(string(op.Value)) {
 				w.drop(key, kept)
 			}
 			w.delete(op.Key)

@@ -29,7 +29,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err := checkEpoch(tx, cmd.Epoch); err != nil {
 		return nil, err
 	}
-	w := writer{tx: tx, err: raw.Apply(tx, cmd.Raw)}
+	w := writer{tx: tx, err: raw.Apply(tx, cmd.Raw), keepsHeld: cmd.KeepsHeld}
 	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts))}
 	if len(cmd.Puts) > 0 && w.err == nil {
 		w.usedThrough, w.err = readNumber(tx, keys.VersionsUsedKey)
@@ -64,6 +64,9 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 			v.ExpirySource, v.ExpiryShortened = "", false
 			w.save(id, v)
 		}
+	}
+	if !cmd.DryRun {
+		w.requireCopies()
 	}
 	if err := w.verdict(); err != nil {
 		return nil, err
@@ -100,6 +103,9 @@ type writer struct {
 	unseen []string
 	// usedThrough is the value of keys.VersionsUsedKey.
 	usedThrough uint64
+	// keepsHeld is the command's. covered lists the versions that it needs copies of. See holds.go.
+	keepsHeld bool
+	covered   []versionName
 }
 
 // prefetch reads the records that the puts will need, which the transaction then remembers.
@@ -143,7 +149,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 	case latest.SourceVersion != nil && *next.SourceVersion <= *latest.SourceVersion:
 	case retracted(latest) && !p.Reinstate:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is retracted, wholly or in part, so a put needs reinstate", p.Id))
-	case p.Unscreened && keys.HasRetractions(latest), p.Kept != w.isHeld(p.Id, latest, next):
+	case p.Unscreened && keys.HasRetractions(latest), p.Kept != w.putIsHeld(p.Id, latest, next):
 		w.unseen = append(w.unseen, strconv.Quote(p.Id))
 	case p.Revives && !p.Reinstate:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has text that was retracted from it, so the put needs reinstate", p.Id))
@@ -157,6 +163,9 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		}
 		w.guardPut(p, latest)
 		w.save(p.Id, next)
+		if p.Kept {
+			w.cover(p.Id, latest, next)
+		}
 		return next.Number
 	}
 	return 0

@@ -1,0 +1,220 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// This file copies the stored versions that a hold comes to cover. See store/versions/holds.go.
+
+// erasedPatience is how long a gateway looks for a retracted version, which may have been erased.
+const erasedPatience = 5 * time.Second
+
+// writeWithCopies commits a command that may bring holds to stored documents, with copies of their latest versions.
+// It also reports whether any of that text had been erased.
+func (g *gateway) writeWithCopies(
+	ctx context.Context, req writeRequest, cmd *wire.VersionCommand,
+) (saved string, partlyErased bool, _ error) {
+	w, err := g.newWrite(ctx, token.Versions, req)
+	if err != nil {
+		return "", false, err
+	}
+	w.command.Bulk, cmd.KeepsHeld = isBulkRestriction(cmd), true
+	seen := slices.Clip(cmd.Seen)
+	saved, err = restage(ctx, g, func(bool) (string, error) {
+		cmd.Puts, cmd.Seen, cmd.Epoch = nil, nil, nil
+		held, err := g.wouldHold(ctx, cmd)
+		if err != nil {
+			return "", err
+		}
+		uncopied, err := g.uncopied(ctx, held)
+		if err != nil {
+			return "", err
+		}
+		copies, err := g.copyStored(ctx, uncopied)
+		if err != nil {
+			return "", err
+		}
+		cmd.Seen = seen
+		for id, v := range uncopied {
+			cmd.Seen = append(cmd.Seen, keys.AsSeen(id, v.Version))
+		}
+		partlyErased = len(copies) < len(uncopied) ||
+			slices.ContainsFunc(copies, func(c keptCopy) bool { return len(c.put.Version.RetractedChunks) > 0 })
+		return g.commitWithCopies(ctx, w, cmd, copies)
+	})
+	return saved, partlyErased, err
+}
+
+func (g *gateway) commitWithCopies(ctx context.Context, w *write, cmd *wire.VersionCommand, copies []keptCopy) (string, error) {
+	if len(copies) == 0 {
+		return w.commit(ctx, cmd, &wire.VersionResult{})
+	}
+	saved, _, err := g.stageAndCommit(ctx, w, cmd, appendCopies(cmd, nil, copies))
+	return saved, err
+}
+
+// wouldHold has the store try a command, and returns the documents that it would write and leave held.
+func (g *gateway) wouldHold(ctx context.Context, cmd *wire.VersionCommand) (ids []string, _ error) {
+	fence, err := g.follower.Fence(ctx, token.Versions)
+	if err != nil {
+		return nil, err
+	}
+	cmd.DryRun = true
+	body, err := cmd.MarshalVT()
+	if cmd.DryRun = false; err != nil {
+		return nil, err
+	}
+	ops, err := g.Stores[token.Versions].DryRun(ctx, body, fence.Revision)
+	for _, op := range ops {
+		var v wire.Version
+		if err = cmp.Or(err, v.UnmarshalVT(op.Value)); v.Held {
+			ids = append(ids, string(keys.Name(op.Key)))
+		}
+	}
+	return ids, err
+}
+
+// An uncopiedVersion is the latest version of a document, and is not kept.
+type uncopiedVersion struct {
+	*wire.Version
+	purged bool
+}
+
+// uncopied returns those of the documents whose latest version has no copy.
+func (g *gateway) uncopied(ctx context.Context, ids []string) (map[string]uncopiedVersion, error) {
+	stored, err := g.readVersions(ctx, ids...)
+	if err != nil {
+		return nil, err
+	}
+	req, found, byKeptKey := &wire.GetRequest{}, map[string]uncopiedVersion{}, map[string]string{}
+	for id, v := range stored {
+		key := keys.KeptKey(id, v.Number)
+		req.Keys = append(req.Keys, key, keys.Under(keys.PurgedPrefix, id))
+		found[id], byKeptKey[string(key)] = uncopiedVersion{Version: v}, id
+	}
+	ops, err := g.getLatest(ctx, token.Versions, req)
+	for _, op := range ops {
+		id, isPurge := bytes.CutPrefix(op.Key, keys.PurgedPrefix)
+		if !isPurge {
+			delete(found, byKeptKey[string(op.Key)])
+		} else if v, ok := found[string(id)]; ok {
+			through, _ := binary.Uvarint(op.Value)
+			found[string(id)] = uncopiedVersion{v.Version, v.Number <= through}
+		}
+	}
+	return found, err
+}
+
+// copyLive returns the copies that held documents' live versions lack. Only an earlier release leaves any such.
+func (g *gateway) copyLive(ctx context.Context, held []string) ([]keptCopy, error) {
+	uncopied, err := g.uncopied(ctx, held)
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(uncopied, func(_ string, v uncopiedVersion) bool { return v.Retracted })
+	return g.copyStored(ctx, uncopied)
+}
+
+// copyStored leaves out the versions that are erased or purged.
+func (g *gateway) copyStored(ctx context.Context, versions map[string]uncopiedVersion) ([]keptCopy, error) {
+	ids := slices.Sorted(maps.Keys(versions))
+	copies := make([]keptCopy, len(ids))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelCopies)
+	for i, id := range ids {
+		v := versions[id]
+		if v.purged {
+			continue
+		}
+		reads.Go(func() error {
+			blob, err := g.remainsOf(ctx, id, v.Version)
+			if blob != nil {
+				// With a minute, it is swept if the document turns out not to be held.
+				of := &wire.VersionCommand_CopyOf{Id: id, Number: v.Number, Since: keys.Minute(g.Clock.Now())}
+				copies[i] = copyOf(blob.Document(), blob.Blanks(), of)
+				copies[i].doc.Id = keys.CopyID(id, v.Number)
+				copies[i].put.Id = copies[i].doc.Id
+			}
+			return err
+		})
+	}
+	err := reads.Wait()
+	return slices.DeleteFunc(copies, func(c keptCopy) bool { return c.put == nil }), err
+}
+
+// remainsOf returns nil, and no error, only if the version is retracted and known to be erased.
+func (g *gateway) remainsOf(ctx context.Context, id string, v *wire.Version) (content.Blob, error) {
+	layout, err := g.currentLayout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	brief, cancel := context.WithTimeout(ctx, erasedPatience)
+	defer cancel()
+	key := content.Key{Doc: id, ID: v.Content}
+	blob, err := g.index.FetchRemains(brief, layout, key, int(v.Shard))
+	if err == nil || v.Retracted && g.isErased(ctx, key) {
+		return blob, nil
+	}
+	if refusal.ReasonOf(err) == refusal.Overload {
+		return nil, err
+	}
+	return nil, refusal.Unavailable(refusal.Unreachable,
+		"nothing was done, since a legal hold must keep version %d of %q, which can't be read: %s", v.Number, id, refusal.Message(err))
+}
+
+// isErased reports whether a majority of each shard says that it lacks some content, and no node that it has it.
+// Silence says neither.
+func (g *gateway) isErased(ctx context.Context, key content.Key) bool {
+	nodes := g.Cluster.Config().ByRole(cluster.Index)
+	req := &wire.HoldsRequest{Slots: []*wire.Slot{{Document: keys.Hash(key.Doc), Content: key.ID}}}
+	lead := map[int]int{} // by shard, the voters that answer less those that don't
+	for i, answer := range askEach[wire.HoldsResponse](ctx, g, nodes, wire.MethodHolds, req) {
+		switch node := nodes[i]; {
+		case slices.Contains(answer.GetHeld(), true):
+			return false
+		case node.Copy:
+		case answer == nil:
+			lead[node.Shard]--
+		default:
+			lead[node.Shard]++
+		}
+	}
+	return !slices.ContainsFunc(slices.Collect(maps.Values(lead)), func(n int) bool { return n <= 0 })
+}
+
+// askEach returns each node's answer, or nil if it gave none within remainsTimeout.
+func askEach[T any, Resp interface {
+	*T
+	transport.Message
+}](ctx context.Context, g *gateway, nodes []cluster.Node, method wire.Method, req transport.Message) []Resp {
+	ctx, cancel := context.WithTimeout(ctx, remainsTimeout)
+	defer cancel()
+	answers := make([]Resp, len(nodes))
+	var calls sync.WaitGroup
+	for i, node := range nodes {
+		calls.Go(func() {
+			if resp := Resp(new(T)); g.peers.To(node.Name).Call(ctx, method, req, resp) == nil {
+				answers[i] = resp
+			}
+		})
+	}
+	calls.Wait()
+	return answers
+}

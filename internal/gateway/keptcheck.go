@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	// Checks are keptCheckInterval apart, and further if they would take over a hundredth of the time.
+	keptCheckInterval = 5 * time.Second
+	keptCheckRetry    = 50 * time.Millisecond
+	keptCheckBatch    = 1000
+)
+
+// checkKept compares the holds with their copies' records, again and again. It makes the copies that are lacking,
+// and has picket status fail for those that are lost. Index nodes report the content that they lack themselves.
+func (g *gateway) checkKept(ctx context.Context) {
+	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
+		if err := g.serving(ctx); err != nil { // status says why, and a restore may be halfway
+			if refusal.ReasonOf(err) == refusal.Held {
+				g.keptFaults.Store(new([]string))
+			}
+			pause = min(keptCheckRetry+pause/4*5, keptCheckInterval/5)
+			continue
+		}
+		began := time.Now()
+		faults, err := g.findKeptFaults(ctx)
+		pause = max(keptCheckInterval, 100*time.Since(began))
+		if err != nil {
+			faults, pause = append(faults, "it can't confirm that all held text is kept: "+refusal.Message(err)), keptCheckRetry*10
+		}
+		g.keptFaults.Store(&faults)
+	}
+}
+
+func (g *gateway) reportKept(status *wire.NodeStatus) {
+	if faults := g.keptFaults.Load(); faults != nil {
+		status.Faults = append(status.Faults, *faults...)
+	} else if status.Ready {
+		status.Faults = append(status.Faults, "it is checking the text that legal holds keep")
+	}
+}
+
+func (g *gateway) findKeptFaults(ctx context.Context) (faults []string, _ error) {
+	holds, err := g.getLatest(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.HoldsPrefix}})
+	var lost []string
+	for batch := range slices.Chunk(holds, keptCheckBatch) {
+		ids := make([]string, len(batch))
+		for i, op := range batch {
+			ids[i] = string(op.Key[len(keys.HoldsPrefix):])
+		}
+		found, failure := g.lostCopies(ctx, ids)
+		lost, err = append(lost, found...), cmp.Or(err, failure, g.makeLackingCopies(ctx, ids))
+	}
+	if len(lost) > 0 {
+		faults = append(faults, "text that a legal hold kept is lost, and only an earlier backup may have it: "+
+			refusal.List(lost)+"; this is reported until the hold is released")
+	}
+	return faults, err
+}
+
+func (g *gateway) makeLackingCopies(ctx context.Context, held []string) error {
+	copies, err := g.copyLive(ctx, held)
+	for i := 0; i < len(copies) && err == nil; i++ {
+		_, err = g.commitWithCopies(ctx, g.ownWrite(), &wire.VersionCommand{}, copies[i:i+1])
+	}
+	return err
+}
+
+// lostCopies names the documents' kept versions whose copy is retracted or has no record.
+func (g *gateway) lostCopies(ctx context.Context, ids []string) (lost []string, _ error) {
+	list := &wire.GetRequest{}
+	for _, id := range ids {
+		list.Prefixes = append(list.Prefixes, keys.KeptPrefix(id))
+	}
+	listed, err := g.getLatest(ctx, token.Versions, list)
+	// Each is read again beside its copy, since it may have been dropped meanwhile.
+	both, copyKeys := &wire.GetRequest{}, make([][]byte, len(listed))
+	for i, op := range listed {
+		var kept wire.KeptVersion
+		err = cmp.Or(err, kept.UnmarshalVT(op.Value))
+		copyKeys[i] = keys.VersionKey(kept.Copy)
+		both.Keys = append(both.Keys, op.Key, copyKeys[i])
+	}
+	ops, failure := g.getLatest(ctx, token.Versions, both)
+	values := map[string][]byte{}
+	for _, op := range ops {
+		values[string(op.Key)] = op.Value
+	}
+	for i, op := range listed {
+		var v wire.Version
+		err = cmp.Or(err, v.UnmarshalVT(values[string(copyKeys[i])]))
+		if bytes.Equal(values[string(op.Key)], op.Value) && (v.Number == 0 || v.Retracted) {
+			lost = append(lost, fmt.Sprintf("version %d of %q", keys.KeptNumber(op.Key), keys.KeptDocument(op.Key)))
+		}
+	}
+	return lost, cmp.Or(failure, err)
+}
