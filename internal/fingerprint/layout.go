@@ -22,6 +22,8 @@ var decorations = []struct {
 	{"<", regexp.MustCompile(`</?[a-zA-Z]+(?:\s[^<>]*)?/?>`)},
 	// The marks of footnotes.
 	{"]⁰¹²³⁴⁵⁶⁷⁸⁹", regexp.MustCompile(`\[\^[^\]\s]+\]|\[\d{1,3}\]|[⁰¹²³⁴-⁹]+`)},
+	// Plain digits count as such where they touch the end of a word, or of its punctuation.
+	{"123456789", regexp.MustCompile(`(\p{Ll}{3}[.,;:!?"'”’)]*)[1-9]\d{0,2}(?:,\d{1,2})*([.,;:!?"'”’)]*(?:\s|$))`)},
 	// The numbers and letters of clauses: within a sentence, after one, and at the start of a line.
 	{")", regexp.MustCompile(`([:;,] (?:and |or )?)\(?(?:[a-z]|[ivx]{1,5}|\d{1,2})\)\s`)},
 	{".", regexp.MustCompile(`(\. )` + clauseNumber)},

@@ -90,6 +90,15 @@ func Union(a, b Marks) Marks {
 	return setOf(append(a.list(), b.list()...))
 }
 
+// Without returns the marks that aren't among the others.
+func (m Marks) Without(others Marks) Marks {
+	excluded := make(map[mark]bool, len(others)/markSize)
+	for _, other := range others.list() {
+		excluded[other] = true
+	}
+	return setOf(slices.DeleteFunc(m.list(), func(m mark) bool { return excluded[m] }))
+}
+
 var (
 	headingLine = regexp.MustCompile(`(?m)^ {0,3}#{1,6}[ \t].*$`)
 	// A sentence also ends with its paragraph, and before an item of a list or a row of a table.
@@ -108,8 +117,12 @@ func Mark(retracted, kept []*picketv1.Chunk) Marks {
 		}
 		if len(sentences) < mostSentences {
 			sentences = append(sentences, markSentences(chunk.GetText())...)
-			if bare := undecorated(chunk.GetText()); bare != chunk.GetText() {
+			bare := undecorated(chunk.GetText())
+			if bare != chunk.GetText() {
 				sentences = append(sentences, markSentences(bare)...)
+			}
+			if parted := falseTenths.ReplaceAllString(bare, "$1$2"); parted != bare {
+				sentences = append(sentences, markSentences(parted)...)
 			}
 		}
 	}
@@ -204,6 +217,8 @@ func (f *finder) findWhole() {
 func search(marks []mark, chunks []*picketv1.Chunk) *finder {
 	f := newFinder(marks, chunks)
 	f.findWhole()
+	f.findFootnoted()
+	f.findBeforeDecimals(marks, chunks)
 	f.searchLaidOut(marks, chunks)
 	for i, chunk := range chunks {
 		m := newMark(f.chunk(i), wholeChunk)
