@@ -34,7 +34,10 @@ func (m *matcher) indexPassages(arrivals []string) passageIndex {
 		if isServed(m.stored[id]) && len(m.stored[id].GetSketch()) == 0 {
 			continue // release 0.1.0 stored it, and it may well be unchanged
 		}
-		had := fingerprint.ParsePassages(m.stored[id].GetSketch())
+		var had fingerprint.Passages
+		if !isVacant(m.stored[id]) { // a file that is back may bring its text from anywhere
+			had = fingerprint.ParsePassages(m.stored[id].GetSketch())
+		}
 		for _, hash := range m.files[id].passages {
 			if !had.Has(hash) && len(x.arrivals[hash]) < boilerplateArrivals {
 				x.arrivals[hash] = append(x.arrivals[hash], id)
