@@ -26,6 +26,7 @@ const (
 	Roots                                 // in the version store, a picket.v1.Root under its name
 	Directory                             // in the permission store, SCIM's users and groups
 	Retention                             // in the version store, legal holds, kept versions, purges and backups
+	Marks                                 // in the version store, the fingerprints of retracted text
 	bucketCount
 )
 
