@@ -31,11 +31,10 @@ func (w *world) dated(fromNow time.Duration, rows ...string) []string {
 	return paths
 }
 
-// syncOld syncs a file that was written yesterday.
-func (w *world) syncOld(rows ...string) []string {
-	report, err := importer.Sync(w.t.Context(), w, w.dated(-24*time.Hour, rows...), importer.SyncOptions{Source: "hr"})
-	require.NoError(w.t, err)
-	return stepsOf(report.Held)
+// syncOld syncs a file that was written yesterday, after a newer one.
+func (w *world) syncOld(rows ...string) {
+	_, err := importer.Sync(w.t.Context(), w, w.dated(-24*time.Hour, rows...), importer.SyncOptions{Source: "hr"})
+	require.ErrorContains(w.t, err, "--as-of")
 }
 
 func TestOnlyAWholeAndCurrentFileEndsAPin(t *testing.T) {
@@ -48,9 +47,14 @@ func TestOnlyAWholeAndCurrentFileEndsAPin(t *testing.T) {
 			}
 			w.sync("hr", whole...)
 		},
-		"an old file that lacks the row":    func(w *world) { w.syncOld(withoutBen...); w.sync("hr", whole...) },
-		"an old file, once the feed agrees": func(w *world) { w.sync("hr", withoutBen...); w.syncOld(whole...) },
-		"an import, once the feed agrees":   func(w *world) { w.sync("hr", withoutBen...); w.load("hr", whole...) },
+		"an old file that lacks the row": func(w *world) { w.syncOld(withoutBen...); w.sync("hr", whole...) },
+		"an old file, once the feed agrees": func(w *world) {
+			w.sync("hr", withoutBen...)
+			w.syncOld(whole...)
+			require.False(t, w.has(bensRow))
+			w.load("hr", whole...) // lists the row, which the stale file didn't even ask for
+		},
+		"an import, once the feed agrees": func(w *world) { w.sync("hr", withoutBen...); w.load("hr", whole...) },
 	} {
 		w := newWorld(t)
 		w.sync("hr", whole...)
@@ -86,12 +90,12 @@ func TestAnOldFileResumesNobody(t *testing.T) {
 		},
 	} {
 		w := newWorld(t)
-		w.syncOld(bensRow)
-		suspend(w)
-		report, err := importer.Import(t.Context(), w, w.dated(-time.Hour, resumed), importer.Options{Source: "hr"})
+		_, err := importer.Sync(t.Context(), w, w.dated(-48*time.Hour, bensRow), importer.SyncOptions{Source: "hr"})
 		require.NoError(t, err)
-		require.Len(t, report.Warnings, 1, name)
-		require.Len(t, w.syncOld(bensRow, resumed), 1, name)
+		suspend(w)
+		_, err = importer.Import(t.Context(), w, w.dated(-time.Hour, resumed), importer.Options{Source: "hr"})
+		require.ErrorContains(t, err, "--as-of", name)
+		w.syncOld(bensRow, resumed)
 		require.True(t, w.has(suspended), name)
 
 		_, err = importer.Sync(t.Context(), w, w.dated(time.Hour, bensRow, resumed), importer.SyncOptions{Source: "hr"})

@@ -3,53 +3,59 @@ package importer
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 )
 
-func (s *session) noteIn(current *rules.State) (note rules.Note, err error) {
-	encoded := current.Notes[s.sourceName()]
-	if len(encoded) > 0 && (json.Unmarshal(encoded, &note) != nil || note.Format != rules.NoteFormat) {
-		err = errors.New("this source was last loaded by a newer release or another program; name another with --source")
+// errNoteChanged says that another load of the source has begun since this one read its note.
+var errNoteChanged = errors.New("another load of this source began meanwhile")
+
+// untilNoteHolds repeats an attempt that another load has overtaken, so that its files are judged against that one's.
+func untilNoteHolds[T any](attempt func() (T, error)) (T, error) {
+	for {
+		if result, err := attempt(); !errors.Is(err, errNoteChanged) {
+			return result, err
+		}
 	}
-	return note, err
 }
 
-// saveNote comes before the changes, so that a run that is interrupted counts too.
-func (s *session) saveNote(ctx context.Context, note rules.Note) error {
-	encoded, err := json.Marshal(note)
-	if err == nil {
-		req := &picketv1.WritePermissionsRequest{Source: s.sourceName(), SourceNote: encoded, RequestId: rand.Text()}
-		_, err = patiently(ctx, s.cluster.WritePermissions, req)
+func (s *session) noteIn(current *rules.State) (rules.Note, error) {
+	return rules.ParseNote(current.Notes[s.sourceName()])
+}
+
+// saveNote replaces the note that current has. It comes before the changes, so that a run that is interrupted counts too.
+func (s *session) saveNote(ctx context.Context, current *rules.State, note rules.Note) error {
+	encoded, err := note.Encode()
+	if err != nil {
+		return err
+	}
+	_, err = patiently(ctx, s.cluster.WritePermissions, &picketv1.WritePermissionsRequest{
+		Source: s.sourceName(), RequestId: rand.Text(),
+		SourceNote: encoded, ExpectedSourceNote: append([]byte{}, current.Notes[s.sourceName()]...),
+	})
+	if isConflict(err) {
+		return errNoteChanged
 	}
 	return err
 }
 
-// dateSuspensions notes when an import's suspensions were written, and leaves out resumptions that are older than the last.
-func (l *loader) dateSuspensions(ctx context.Context, wanted *rules.Set) (*rules.Set, error) {
-	if !wanted.HasSuspensions() {
-		return wanted, nil
+// withoutRepeats leaves out the stale files that may be loaded again, and that bring nothing new. A file
+// that stays the same for months, beside others of its source that change, so needs no operator.
+func withoutRepeats(stale []age.Stale, diff *rules.Diff, mayRepeat func(age.Stale) bool) []age.Stale {
+	return slices.DeleteFunc(slices.Clone(stale), func(s age.Stale) bool { return mayRepeat(s) && diff.Repeats(s.File) })
+}
+
+// closeOnly applies what stale files close, and then fails. It leaves the source's note as it is.
+func (s *session) closeOnly(ctx context.Context, diff *rules.Diff, stale []age.Stale) error {
+	s.endsPins = false
+	if err := s.apply(ctx, "restrictions", diff.Closings()); err != nil {
+		return err
 	}
-	current, err := l.readPermissions(ctx, onlyHeld)
-	if err != nil {
-		return nil, err
-	}
-	note, err := l.noteIn(current)
-	if err != nil {
-		return nil, err
-	}
-	rest := note.WithoutOldResumes(wanted)
-	if n := wanted.Len() - rest.Len(); n > 0 {
-		l.report.Warnings = append(l.report.Warnings, fmt.Sprintf(
-			"%d rows with suspended,false are left out, since their file is older than one that suspended somebody; "+
-				"picket resume ends a suspension", n))
-	}
-	if next := note.AfterLoad(wanted); !next.Suspended.Equal(note.Suspended) {
-		err = l.saveNote(ctx, next)
-	}
-	return rest, err
+	return &age.Error{Stale: stale, Outcome: fmt.Sprintf(
+		"Nothing was granted, and no document loaded. Changes that close access: %d applied.", s.changed)}
 }

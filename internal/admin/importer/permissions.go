@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/validate"
 )
@@ -24,10 +26,14 @@ func (l *loader) planRows(
 		return plan, err
 	}
 	l.report.Warnings = append(l.report.Warnings, warnings...)
-	if wanted, err = l.dateSuspensions(ctx, wanted); err != nil || wanted.Len() == 0 {
+	if wanted.Len() == 0 {
+		return plan, nil
+	}
+	stale, err := untilNoteHolds(func() ([]age.Stale, error) { return l.recordFiles(ctx, wanted) })
+	if err != nil {
 		return plan, err
 	}
-	if !replacing && wanted.Len() <= validate.MaxItems {
+	if len(stale) == 0 && !replacing && wanted.Len() <= validate.MaxItems {
 		// No need to read the store, unless a name is in doubt or the rows pass through a folder cycle.
 		problems, _, err := l.checkNames(ctx, wanted, nil, documents, rules.Keep)
 		if err != nil {
@@ -48,9 +54,12 @@ func (l *loader) planRows(
 		return plan, err
 	}
 	diff, err := rules.Compare(current, wanted, l.sourceName(), rules.Keep)
-	switch {
-	case err != nil:
+	if err != nil {
 		return plan, err
+	}
+	switch stale = withoutRepeats(stale, diff, func(age.Stale) bool { return true }); {
+	case len(stale) > 0:
+		return plan, l.closeOnly(ctx, diff, stale)
 	case len(problems) > 0:
 		return plan, l.restrictOnly(ctx, diff, problems)
 	case diff.Unfinished():
@@ -58,6 +67,29 @@ func (l *loader) planRows(
 			"another import or sync is unfinished, and its temporary walls hide documents; run it again")
 	}
 	return l.plan(ctx, diff, replacing)
+}
+
+// recordFiles returns an import's stale files of permissions, and adds the others to their source's note.
+func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set) ([]age.Stale, error) {
+	load := wanted.Load(l.asOf, rules.Keep)
+	if len(load.Files) == 0 {
+		return nil, nil
+	}
+	current, err := l.readPermissions(ctx, onlyNotes)
+	if err != nil {
+		return nil, err
+	}
+	note, err := l.noteIn(current)
+	if err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	stale := note.Judge(load, now)
+	if load = load.Without(stale); len(load.Files) == 0 {
+		return stale, nil
+	}
+	note.History = note.After(load, now)
+	return stale, l.saveNote(ctx, current, note)
 }
 
 // checkNames returns a problem for each restriction that would protect nothing, and the other rows.
@@ -131,6 +163,7 @@ const (
 	rulesOnly listing = iota
 	withSources
 	onlyHeld
+	onlyNotes
 )
 
 func (s *session) readPermissions(ctx context.Context, what listing) (current *rules.State, err error) {
@@ -140,7 +173,7 @@ func (s *session) readPermissions(ctx context.Context, what listing) (current *r
 			current = &rules.State{}
 		}
 		page, err := patiently(ctx, s.cluster.ListPermissions, &picketv1.ListPermissionsRequest{
-			PageToken: token, WithSources: what == withSources, OnlyHeld: what == onlyHeld,
+			PageToken: token, WithSources: what == withSources, OnlyHeld: what == onlyHeld, OnlyNotes: what == onlyNotes,
 		})
 		advance(len(page.GetPermissions()))
 		return page, cmp.Or(err, current.AddPage(page))

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -63,6 +64,7 @@ func (*world) AwaitIndex(context.Context, *picketv1.AwaitIndexRequest) (*picketv
 func (w *world) rawFile(text string) []string {
 	path := filepath.Join(w.dir, "f.csv")
 	require.NoError(w.t, os.WriteFile(path, []byte(text), 0o600))
+	require.NoError(w.t, os.Chtimes(path, time.Now(), time.Now())) // the kernel's clock lags
 	return []string{path}
 }
 
@@ -94,17 +96,17 @@ func (w *world) byHand(rows ...string) {
 	require.NoError(w.t, err)
 }
 
-// sync returns what is held back for the source.
+// sync returns what is held back for the source. It vouches for the date, so that the rows may be an earlier file's.
 func (w *world) sync(source string, rows ...string) []string {
 	w.t.Helper()
-	report, err := importer.Sync(w.t.Context(), w, w.file(rows...), importer.SyncOptions{Source: source})
+	report, err := importer.Sync(w.t.Context(), w, w.file(rows...), importer.SyncOptions{Source: source, AsOf: time.Now()})
 	require.NoError(w.t, err)
 	return stepsOf(report.Held)
 }
 
 func (w *world) load(source string, rows ...string) []string {
 	w.t.Helper()
-	report, err := importer.Import(w.t.Context(), w, w.file(rows...), importer.Options{Source: source})
+	report, err := importer.Import(w.t.Context(), w, w.file(rows...), importer.Options{Source: source, AsOf: time.Now()})
 	require.NoError(w.t, err)
 	return stepsOf(report.Held)
 }

@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer"
+	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 )
 
@@ -287,15 +289,20 @@ func (s *story) runLoad() {
 	}
 	// The guards against bad files are off, so the store alone must keep the promise.
 	var err error
+	var asOf time.Time
+	if len(s.log)%3 > 0 {
+		asOf = time.Now()
+	}
 	if isSync {
-		options := importer.SyncOptions{Source: feed, AllowUnknown: true, Complete: true, MaxRemovals: new(1000)}
+		options := importer.SyncOptions{Source: feed, AllowUnknown: true, Complete: true, MaxRemovals: new(1000), AsOf: asOf}
 		_, err = importer.Sync(s.t.Context(), s, s.file(rows...), options)
 	} else {
-		_, err = importer.Import(s.t.Context(), s, s.file(rows...), importer.Options{Source: feed, AllowUnknown: true})
+		_, err = importer.Import(s.t.Context(), s, s.file(rows...), importer.Options{Source: feed, AllowUnknown: true, AsOf: asOf})
 	}
 	s.write = nil
 	if err != nil {
-		s.must(errors.Is(err, errInterrupted) || strings.Contains(err.Error(), "inside itself"), "%v", err)
+		_, stale := errors.AsType[*age.Error](err)
+		s.must(stale && asOf.IsZero() || errors.Is(err, errInterrupted) || strings.Contains(err.Error(), "inside itself"), "%v", err)
 	} else if !disturbed {
 		s.checkDone(feed, file, isSync)
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 )
 
@@ -55,7 +56,7 @@ type SyncReport struct {
 func Sync(ctx context.Context, cluster Cluster, paths []string, options SyncOptions) (*SyncReport, error) {
 	s := newSession(cluster, options.Progress)
 	s.source, s.allowUnknown, s.asOf = options.Source, options.AllowUnknown, options.AsOf
-	report, err := s.sync(ctx, paths, options)
+	report, err := untilNoteHolds(func() (*SyncReport, error) { return s.sync(ctx, paths, options) })
 	if err != nil {
 		return nil, s.explain(err)
 	}
@@ -71,7 +72,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	if err != nil {
 		return nil, err
 	}
-	wanted, warnings := note.WithoutOldResumes(files), []string(nil)
+	wanted, warnings := files, []string(nil)
 	if !options.Complete {
 		if wanted, warnings, err = s.withoutCutRows(ctx, wanted, current, note); err != nil {
 			return nil, err
@@ -85,25 +86,31 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	if err != nil {
 		return nil, err
 	}
-	s.endsPins = len(problems) == 0 && !note.IsNewerThan(files) &&
-		(options.Complete || !note.MayBeCut(files) && len(warnings) == 0)
-	refusal := checkComplete(diff, note, files, len(current.From(s.sourceName())), options)
+	now, own, load := time.Now(), current.From(s.sourceName()), files.Load(s.asOf, rules.Drop)
+	stale := withoutRepeats(note.Judge(load, now), diff, func(s age.Stale) bool { return s.Amended || note.LacksDigests() })
+	s.endsPins = len(problems) == 0 && len(stale) == 0 && (options.Complete || !note.MayBeCut(files) && len(warnings) == 0)
+	refusal := checkComplete(diff, note, files, len(own), options)
 	switch {
 	case options.DryRun:
-		report := dryRun(diff, refusal, problems, warnings)
-		report.Write = s.request(changesOf(diff.AtOnce()), false)
-		return report, nil
+		return s.dryRun(diff, refusal, stale, problems, warnings), nil
+	case refusal != nil && len(stale) > 0:
+		return nil, errors.Join(refusal, &age.Error{Stale: stale, Outcome: "Nothing was written."})
 	case refusal != nil:
 		return nil, refusal
-	case len(problems) > 0:
-		if err := s.saveNote(ctx, note.AfterLoad(files)); err != nil {
+	case len(stale) > 0:
+		return nil, s.closeOnly(ctx, diff, stale)
+	}
+	load.Whole = len(problems) == 0 // files that only get to restrict replace none
+	note.History = note.WithStored(own).After(load, now)
+	if len(problems) > 0 {
+		if err := s.saveNote(ctx, current, note); err != nil {
 			return nil, err
 		}
 		return nil, s.restrictOnly(ctx, diff, problems)
 	}
 	plan, err := s.plan(ctx, diff, false)
 	if err == nil {
-		err = s.saveNote(ctx, note.AfterSync(files, options.Complete))
+		err = s.saveNote(ctx, current, note.WithTails(files, options.Complete, now))
 	}
 	if err != nil {
 		return nil, err
@@ -163,12 +170,18 @@ func checkComplete(diff *rules.Diff, note rules.Note, wanted *rules.Set, own int
 	return nil
 }
 
-func dryRun(diff *rules.Diff, refusal error, problems, warnings []string) *SyncReport {
+func (s *session) dryRun(diff *rules.Diff, refusal error, stale []age.Stale, problems, warnings []string) *SyncReport {
 	report := &SyncReport{Shared: diff.Shared, Warnings: warnings, Refusal: refusal}
 	if len(problems) > 0 {
 		report.Refusal = errors.Join(refusal, &MisspeltError{Problems: problems, Outcome: "Nothing would be granted."})
 	}
-	for _, step := range diff.Steps {
+	steps, write := diff.Steps, diff.AtOnce()
+	if len(stale) > 0 {
+		steps, write = diff.Closings(), diff.Closings()
+		report.Refusal = errors.Join(report.Refusal, &age.Error{Stale: stale, Outcome: "Nothing would be granted."})
+	}
+	report.Write = s.request(changesOf(write), false)
+	for _, step := range steps {
 		switch {
 		case diff.HoldsBack(step):
 			report.HeldSteps = append(report.HeldSteps, step)

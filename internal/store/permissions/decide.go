@@ -36,6 +36,8 @@ type edit struct {
 	lift bool
 	// mayLift says that the caller has the scope lift.
 	mayLift bool
+	// protocol2 is the writer's.
+	protocol2 bool
 }
 
 func (e edit) byHand() bool { return e.source == keys.ByHand }
@@ -205,6 +207,8 @@ func (s *slot) agree(source string) {
 
 // close pins the slot before an edit takes access away, unless a source only takes back what was its own.
 func (s *slot) close(e edit) {
+	// Whoever closes it agrees, unless the load is in doubt and the pin is older.
+	s.keepsPins = s.keepsPins && s.pin.GetClosed() && !e.protocol2
 	feeds := s.others(e.source, keys.ByHand)
 	if e.byHand() || len(feeds) > 0 {
 		pin := s.ensurePin()
@@ -216,7 +220,6 @@ func (s *slot) close(e edit) {
 			s.wish(edit{source: source, present: true, target: s.target}, notSentSince)
 		}
 	}
-	s.keepsPins = false // whoever closes it agrees
 	s.agree(e.source)
 }
 

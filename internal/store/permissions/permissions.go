@@ -48,7 +48,8 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		return replay(k, &req)
 	}
 	w := &writer{
-		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, tree: newTree(k), groups: map[string][]string{},
+		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, protocol2: tx.Protocol() < min(3, wire.Protocol),
+		tree: newTree(k), groups: map[string][]string{},
 	}
 	result, err := w.write()
 	if cmd.DocumentsUnchecked && refusal.ReasonOf(err) == refusal.Unknown && slices.ContainsFunc(w.unknown, isDocument) {
@@ -76,6 +77,9 @@ type writer struct {
 	*records
 	req             *picketv1.WritePermissionsRequest
 	mayLift, dryRun bool
+	// protocol2 says that the last release logged the entry. Other replicas may have applied it under
+	// that release, so the rules that came since must not apply.
+	protocol2 bool
 
 	tree  *tree
 	walls *wallIndex
@@ -133,7 +137,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	before := w.load(key)
 	e := edit{
 		source: source, present: present, target: target,
-		missing: change.Missing, mayLift: w.mayLift,
+		missing: change.Missing, mayLift: w.mayLift, protocol2: w.protocol2,
 	}
 	e.lift = w.req.Lift && !before.isClosedBy(e)
 	after := before.clone()

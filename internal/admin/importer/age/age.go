@@ -65,6 +65,20 @@ func (l Load) digests() []Digest {
 	return slices.Compact(digests)
 }
 
+// Without returns the load less its stale files. It is empty if they are stale together.
+func (l Load) Without(stale []Stale) Load {
+	if len(stale) == 0 {
+		return l
+	}
+	l.Files = slices.DeleteFunc(slices.Clone(l.Files), func(file File) bool {
+		return slices.ContainsFunc(stale, func(s Stale) bool { return s.File == file.Name || s.File == "" })
+	})
+	if len(l.Files) > 0 {
+		l.Digest = l.Files[0].Digest // all of them together must not pass for current
+	}
+	return l
+}
+
 // A History is what a source has loaded. The zero History is a new source's. Its JSON is a stored format.
 type History struct {
 	// Newest is the latest date of any file.

@@ -60,6 +60,7 @@ func (s *Set) ReadCSV(file string, r io.Reader, ignored []string) error {
 	t.ignored = ignored
 	rows := newReader(bytes.NewReader(text), t.separator)
 	end := fileEnd{file: file, written: writtenAt(r), unterminated: !bytes.HasSuffix(text, []byte("\n"))}
+	counted := make([]bool, s.Len())
 	for lastCell := ""; ; {
 		cells, err := rows.Read()
 		if errors.Is(err, io.EOF) {
@@ -76,13 +77,28 @@ func (s *Set) ReadCSV(file string, r io.Reader, ignored []string) error {
 		if rule, ok, err := t.parse(at.Line, trimmed(cells)); err != nil {
 			return at.Wrap(err)
 		} else if ok {
-			end.add(rule)
 			lastCell = cells[len(cells)-1]
-			if err := s.Add(rule, at); err != nil {
+			if err := s.addRow(rule, at, &end, counted); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// addRow adds a row to the set and to its file's end. counted says which of the earlier files' rows this one has had.
+func (s *Set) addRow(r Rule, at textfile.Position, end *fileEnd, counted []bool) error {
+	size := s.Len()
+	place, err := s.add(r, at)
+	end.add(r)
+	switch {
+	case place == size:
+		s.digest.add(r)
+		end.digest.add(r)
+	case place < len(counted) && !counted[place]:
+		counted[place] = true
+		end.digest.add(r)
+	}
+	return err
 }
 
 func whyNoTable(head []byte) error {

@@ -2,8 +2,6 @@ package rules
 
 import (
 	"fmt"
-	"io"
-	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -18,9 +16,9 @@ const mostLostAtTheEnd = 10
 type fileEnd struct {
 	file    string
 	written time.Time
-	// These say that some row has suspended,true, and that some row has suspended,false.
-	suspends, resumes bool
-	last              Rule
+	// digest is that of the file's rows, each counted once.
+	digest digest
+	last   Rule
 	// tail has the last rows, and sometimes a few more.
 	tail []Rule
 	// unterminated says that the last line has no line end.
@@ -31,23 +29,9 @@ type fileEnd struct {
 	unsorted bool
 }
 
-// writtenAt returns when a file was last written. A date in the future, or none, counts as now.
-func writtenAt(r io.Reader) time.Time {
-	now := time.Now()
-	if file, ok := r.(fs.File); ok {
-		if info, err := file.Stat(); err == nil && info.ModTime().Before(now) {
-			return info.ModTime()
-		}
-	}
-	return now
-}
-
 func (e *fileEnd) add(r Rule) {
 	e.unsorted = e.unsorted || r.Object < e.last.Object
 	e.last = r
-	if r.Relation == Suspended {
-		e.suspends, e.resumes = e.suspends || r.Value != 0, e.resumes || r.Value == 0
-	}
 	if len(e.tail) == 8*mostLostAtTheEnd {
 		e.tail = append(e.tail[:0], lastRows(e.tail, mostLostAtTheEnd)...)
 	}

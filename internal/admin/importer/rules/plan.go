@@ -1,11 +1,8 @@
 package rules
 
 import (
-	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"larkmoor.example/picket/internal/keys"
 )
@@ -34,13 +31,7 @@ func (p Plan) Steps() []Step { return slices.Concat(p.Close, p.Open) }
 // a run that was cut off leaves them shut, and its repeat finds and lifts them.
 const holdPrefix = keys.HoldPrefix
 
-func holdNameFor(wanted *Set) string {
-	var digest uint64
-	for r := range wanted.All() {
-		digest += xxh3.HashStringSeed(r.Subject, xxh3.HashStringSeed(r.Object, uint64(r.Relation)<<8|uint64(r.Value)))
-	}
-	return fmt.Sprintf("%s%016x", holdPrefix, digest)
-}
+func holdNameFor(wanted *Set) string { return holdPrefix + digestOf(wanted.rules).String() }
 
 // holdOf returns the hold that a rule is part of, or "".
 func holdOf(r Rule) string {

@@ -39,7 +39,13 @@ func restricting(sets ...*Set) map[string]bool {
 // The store keeps the walls and level of what leaves a group or folder, so leaving only closes. So does
 // joining and leaving again in one write, which gives the walls and not the grants. Those pairs come
 // last, after the walls that they are to bring, and from an even place, so that no write parts them.
-func (d *Diff) Restrictions() []Step {
+func (d *Diff) Restrictions() []Step { return d.restrictions(true) }
+
+// Closings is Restrictions for stale files. It puts nothing into a group or folder, not even into one that
+// has no grants yet: that would open access once the place got one.
+func (d *Diff) Closings() []Step { return d.restrictions(false) }
+
+func (d *Diff) restrictions(mayEnter bool) []Step {
 	var granted []string
 	for r := range d.current.All() {
 		if r.Relation == Viewer {
@@ -60,8 +66,10 @@ func (d *Diff) Restrictions() []Step {
 			if d.closes(s) {
 				steps = push(steps, s)
 			}
-		case s.Remove,
-			s.Relation == Member && restricts[place] && !memberGrants[place],
+		case s.Remove:
+			steps = push(steps, s)
+		case !mayEnter && s.Relation == Parent:
+		case mayEnter && s.Relation == Member && restricts[place] && !memberGrants[place],
 			s.Relation == Parent && placed && !folderGrants[place] && strings.HasPrefix(name, "doc:"):
 			steps = push(steps, s)
 		case restricts[place] && (s.Relation == Member || !d.current.isInside(place, name)):

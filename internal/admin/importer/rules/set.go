@@ -25,6 +25,8 @@ type Set struct {
 	// from says where each rule stood, if the set was read from files.
 	from []textfile.Position
 	ends []fileEnd
+	// digest is that of all the files' rows.
+	digest digest
 }
 
 // push is append that always doubles. With millions of rules, append's smaller steps spend more on copying than on reading.
@@ -75,14 +77,19 @@ func (s *Set) Put(r Rule) (place int) {
 // Add is Put for a row of a file, which must not contradict an earlier one.
 // A set is filled with Add alone or with Put alone.
 func (s *Set) Add(r Rule, at textfile.Position) error {
-	place := s.Put(r)
+	_, err := s.add(r, at)
+	return err
+}
+
+func (s *Set) add(r Rule, at textfile.Position) (place int, err error) {
+	place = s.Put(r)
 	if place == len(s.from) {
 		s.from = push(s.from, at)
 	}
 	if earlier := s.rules[place]; !earlier.same(r) {
-		return fmt.Errorf("%s: %q contradicts %q at %s", at, r, earlier, s.from[place])
+		return place, fmt.Errorf("%s: %q contradicts %q at %s", at, r, earlier, s.from[place])
 	}
-	return nil
+	return place, nil
 }
 
 // Get returns the rule in the same slot as r.
@@ -95,7 +102,7 @@ func (s *Set) Get(r Rule) (Rule, bool) {
 
 // without returns a set that was read from files, less some of its rows.
 func (s *Set) without(drop func(place int) bool) *Set {
-	rest := &Set{ends: s.ends}
+	rest := &Set{ends: s.ends, digest: s.digest}
 	for place, r := range s.rules {
 		if !drop(place) {
 			rest.Put(r)

@@ -1,0 +1,245 @@
+package importer_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer"
+	"larkmoor.example/picket/internal/admin/importer/age"
+	"larkmoor.example/picket/internal/admin/importer/rules"
+)
+
+const day = 24 * time.Hour
+
+var (
+	everyDay = list("group:claims,member,user:zed", "doc:claim,viewer,group:claims", "folder:open,viewer,user:cy",
+		"folder:board,viewer,user:zed", "group:claims,member,user:carl")
+	monday = slices.Concat(list("group:claims,member,user:ana", "user:zed,level,3", "doc:minutes,parent,folder:open",
+		"user:carl,suspended,false"), everyDay)
+	tuesday = slices.Concat(list("user:zed,level,1", "doc:minutes,parent,folder:board", "user:carl,suspended,true"), everyDay)
+)
+
+// named writes a file that was modified some time ago.
+func (w *world) named(name string, ago time.Duration, rows ...string) string {
+	path, at := filepath.Join(w.dir, name), time.Now().Add(-ago)
+	require.NoError(w.t, os.WriteFile(path, []byte(strings.Join(rows, "\n")+"\n"), 0o600))
+	require.NoError(w.t, os.Chtimes(path, at, at))
+	return path
+}
+
+// run loads files from the source hr with the command, "sync" or "import".
+func (w *world) run(command string, asOf time.Time, paths ...string) (err error) {
+	if command == "sync" {
+		_, err = importer.Sync(w.t.Context(), w, paths, importer.SyncOptions{Source: "hr", AsOf: asOf})
+	} else {
+		_, err = importer.Import(w.t.Context(), w, paths, importer.Options{Source: "hr", AsOf: asOf})
+	}
+	return err
+}
+
+func (w *world) accepts(command string, paths ...string) {
+	w.t.Helper()
+	require.NoError(w.t, w.run(command, time.Time{}, paths...))
+}
+
+func (w *world) findsStale(command string, paths ...string) {
+	w.t.Helper()
+	require.ErrorContains(w.t, w.run(command, time.Time{}, paths...), "--as-of")
+}
+
+func TestAStaleFileOpensNothing(t *testing.T) {
+	respelt := list("Subject;Object;Relation", "user:ana;group:claims#member;MEMBER")
+	for _, row := range slices.Backward(monday) {
+		cells := strings.Split(strings.NewReplacer("false", "No", ",3", ",3.0").Replace(row), ",")
+		respelt = append(respelt, cells[2]+" ; "+cells[0]+" ; "+cells[1])
+	}
+	for name, files := range map[string]func(*world) []string{
+		"its old date": func(w *world) []string { return list(w.named("mon.csv", 2*day, monday...)) },
+		"never loaded": func(w *world) []string { return list(w.named("sun.csv", 3*day, monday[:len(monday)-1]...)) },
+		"copied":       func(w *world) []string { return list(w.named("copy.csv", 0, monday...)) },
+		"dated ahead":  func(w *world) []string { return list(w.named("copy.csv", -day, monday...)) },
+		"respelt":      func(w *world) []string { return list(w.named("copy.csv", 0, respelt...)) },
+		"split": func(w *world) []string {
+			return list(w.named("a.csv", 0, monday[:5]...), w.named("b.csv", 0, monday[3:]...))
+		},
+		"beside a new file": func(w *world) []string {
+			return list(w.named("new.csv", 0, monday[4], "doc:new,viewer,user:zed"), w.named("copy.csv", 0, monday...))
+		},
+	} {
+		for _, command := range list("sync", "import") {
+			t.Run(command+", "+name, func(t *testing.T) {
+				w := newWorld(t)
+				w.accepts("sync", w.named("mon.csv", 2*day, monday...))
+				w.accepts("sync", w.named("tue.csv", day, tuesday...))
+				for range 2 {
+					w.findsStale(command, files(w)...)
+					require.Subset(t, tuesday, w.rows())
+					require.Subset(t, w.rows(), tuesday[:3])
+				}
+				require.ErrorContains(t, w.run(command, time.Now().Add(-36*time.Hour), files(w)...), "--as-of")
+
+				require.NoError(t, w.run(command, time.Now(), files(w)...))
+				require.Subset(t, w.rows(), monday[:3])
+				w.accepts(command, files(w)...)
+			})
+		}
+	}
+}
+
+func TestACopyOfAnImportedFileUndoesNoLaterImport(t *testing.T) {
+	for _, first := range list("sync", "import") {
+		w := newWorld(t)
+		w.accepts(first, w.named("mon.csv", 2*day, monday...))
+		w.accepts("import", w.named("urgent.csv", day, tuesday[:3]...))
+		w.findsStale(first, w.named("copy.csv", 0, monday...))
+		require.Subset(t, w.rows(), tuesday[:3])
+	}
+}
+
+func TestAStaleFileStillClosesAndTheCurrentOneMendsThat(t *testing.T) {
+	w := newWorld(t)
+	current := w.named("tue.csv", day, tuesday...)
+	w.accepts("sync", current)
+	stale := w.named("mon.csv", 2*day, append(slices.Clone(tuesday[:len(tuesday)-1]), "doc:claim,blocked,user:cy")...)
+
+	report, err := importer.Sync(t.Context(), w, list(stale), importer.SyncOptions{Source: "hr", DryRun: true})
+	require.NoError(t, err)
+	require.ErrorContains(t, report.Refusal, "--as-of")
+	w.holds(tuesday)
+
+	w.findsStale("sync", stale)
+	w.holds(tuesday[:len(tuesday)-1], list("doc:claim,blocked,user:cy"))
+	w.accepts("sync", current)
+	w.holds(tuesday, list("doc:claim,blocked,user:cy"))
+}
+
+func TestAStaleFileJoinsNoGroupThatMayGetGrantsLater(t *testing.T) {
+	w := newWorld(t)
+	rows := append(slices.Clone(everyDay), "doc:claim,blocked,group:deal", "group:deal,member,user:zed")
+	w.accepts("sync", w.named("tue.csv", day, rows...))
+	w.findsStale("sync", w.named("mon.csv", 2*day, append(slices.Clone(rows), "group:deal,member,user:carl")...))
+	w.holds(rows, list("doc:claim,blocked,user:carl"))
+}
+
+func TestAStaleFileWithALowerClearanceEndsNoPin(t *testing.T) {
+	w := newWorld(t)
+	current := w.named("tue.csv", day, everyDay[0], "user:zed,level,3")
+	w.accepts("sync", current)
+	w.byHand("user:zed,level,2")
+	w.findsStale("sync", w.named("mon.csv", 2*day, everyDay[0], "user:zed,level,1"))
+	w.accepts("sync", current)
+	require.False(t, w.has("user:zed,level,3"))
+}
+
+func TestHonestNightsNeedNoDate(t *testing.T) {
+	staffOf := func(night int) []string {
+		return append(numbered(night+1, "group:claims,member,user:u%d"), "doc:claim,viewer,group:claims")
+	}
+	for name, night := range map[string]func(w *world, night int, ago time.Duration, static string){
+		"nothing changes": func(w *world, _ int, ago time.Duration, _ string) {
+			w.accepts("sync", w.named("a.csv", ago, staffOf(0)...))
+		},
+		"one of the files never changes": func(w *world, night int, ago time.Duration, static string) {
+			w.accepts("sync", static, w.named("a.csv", ago, staffOf(night)...))
+		},
+		"an import by day": func(w *world, night int, ago time.Duration, static string) {
+			w.accepts("sync", static, w.named("a.csv", ago, staffOf(night/2)...))
+			w.accepts("import", w.named("extra.csv", ago-time.Hour, fmt.Sprint("doc:extra,viewer,user:u", night)))
+		},
+		"two imports in turn, and a revocation by hand": func(w *world, night int, ago time.Duration, static string) {
+			w.accepts("import", static)
+			w.accepts("import", w.named("a.csv", ago, staffOf(night/2)...))
+			w.byHand("-folder:open,viewer,user:cy")
+		},
+		"a typing error that is taken out again": func(w *world, night int, ago time.Duration, _ string) {
+			w.accepts("sync", w.named("a.csv", ago, staffOf(0)...))
+			typo := w.named("a.csv", ago-time.Hour, append(staffOf(0), fmt.Sprint("doc:claim,blocked,user:typo", night))...)
+			require.ErrorContains(w.t, w.run("sync", time.Time{}, typo), "is unknown")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			static := w.named("static.csv", 400*day, "folder:open,viewer,user:cy", "folder:open,level,1")
+			for n := range 6 {
+				night(w, n, time.Duration(6-n)*day, static)
+			}
+			require.True(t, w.has(staffOf(0)[0]))
+		})
+	}
+}
+
+func TestALoadThatIsOvertakenIsJudgedAgain(t *testing.T) {
+	for _, command := range list("sync", "import") {
+		w := newWorld(t)
+		w.write = func(req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
+			w.write = nil
+			w.accepts("sync", w.named("tue.csv", day, tuesday...))
+			return w.store.WritePermissions(t.Context(), req)
+		}
+		w.findsStale(command, w.named("mon.csv", 2*day, monday...))
+		w.holds(tuesday)
+	}
+}
+
+func TestTheLastReleasesNoteStillDatesItsSource(t *testing.T) {
+	w := newWorld(t)
+	static, before := w.named("static.csv", 400*day, everyDay...), monday[:3]
+	_, err := w.try(&picketv1.WritePermissionsRequest{Source: "hr", SourceNote: fmt.Appendf(nil,
+		`{"format":1,"newest":%q,"suspended":"0001-01-01T00:00:00Z","last":[{"file":"static.csv","written":"2025-01-01T00:00:00Z",`+
+			`"rows":[{"Object":"group:claims","Relation":0,"Subject":"user:carl","Value":0,"Source":""}],"terminated":true}],"lost":null}`,
+		time.Now().Add(-2*day).Format(time.RFC3339))}, slices.Concat(everyDay, before)...)
+	require.NoError(t, err)
+
+	w.findsStale("import", w.named("old.csv", 3*day, "group:claims,member,user:leaver"))
+	w.accepts("sync", static, w.named("a.csv", day, tuesday[:3]...))
+	w.findsStale("sync", static, w.named("a.csv", 0, before...))
+	w.holds(tuesday)
+}
+
+// Whatever the files hold, nobody sees anything after a stale one that they didn't see before it.
+func TestNoStaleFileShowsAnybodyAnything(t *testing.T) {
+	staleLoads := 0
+	for seed := range uint64(60) {
+		s := &story{
+			world: newWorld(t), r: rand.New(rand.NewPCG(seed, 21)), files: map[string][]table{},
+			sayers: map[string]map[string]bool{}, closed: map[string]map[string]bool{},
+		}
+		for night := range 30 {
+			s.changeByHand()
+			_, rows := s.export("hr")
+			ago := time.Duration(40-night+s.r.IntN(2)*s.r.IntN(5)) * time.Hour
+			paths, command := list(s.named("f.csv", ago, rows...)), s.pick(list("sync", "sync", "import"))
+			s.look()
+			before := s.now
+			var err error
+			if command == "sync" {
+				options := importer.SyncOptions{Source: "hr", AllowUnknown: true, Complete: true, MaxRemovals: new(1000)}
+				_, err = importer.Sync(t.Context(), s, paths, options)
+			} else {
+				_, err = importer.Import(t.Context(), s, paths, importer.Options{Source: "hr", AllowUnknown: true})
+			}
+			s.log = append(s.log, fmt.Sprint(command, rows, err))
+			if s.look(); errors.As(err, new(*age.Error)) {
+				staleLoads++
+				for _, pair := range s.now.visible() {
+					s.must(slices.Contains(before.visible(), pair), "%s became visible", pair)
+				}
+				for place, r := range s.now {
+					lowered := r.Relation == rules.Level && r.Value < before[place].Value
+					s.must(r == before[place] || r.Restricts() || lowered, "%s is new", r)
+				}
+			}
+		}
+	}
+	require.Greater(t, staleLoads, 400)
+}
