@@ -31,6 +31,8 @@ var (
 	PurgedPrefix = Retention.Key("x/")
 	// BackupsPrefix and a random name hold a wire.BackupRecord.
 	BackupsPrefix = Retention.Key("b/")
+	// AllKeptPrefix begins every KeptKey, and AllMinutesPrefix every MinutePrefix.
+	AllKeptPrefix, AllMinutesPrefix = Retention.Key("v/"), Retention.Key("t/")
 	// NextMinuteKey holds the first minute under which a kept version may still be listed.
 	NextMinuteKey = Retention.Key("next")
 )

@@ -31,8 +31,10 @@ type catchUp struct {
 	closed gate
 	// best has, for each history of each store, the survivor with the last log.
 	best [2][]*survivor
-	// unused says why each of the other replicas could not be used.
-	unused []error
+	// contentDirs are where the old index nodes kept their content.
+	contentDirs []string
+	// problems says what could not be read or brought in.
+	problems []error
 }
 
 var errEarlierRun = errors.New("an interrupted catch-up had other replicas of the stores than these: name the same ones")
@@ -67,7 +69,7 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string) error {
 	if err := c.apply(ctx); err != nil {
 		return fmt.Errorf("the catch-up is unfinished, so run it again: %w", err)
 	}
-	problems := errors.Join(append(c.unused, c.reach(token.Permissions), c.reach(token.Versions))...)
+	problems := errors.Join(append(c.problems, c.reach(token.Permissions), c.reach(token.Versions))...)
 	if problems != nil {
 		return fmt.Errorf("all that could be read is applied, but: %w", problems)
 	}
@@ -75,10 +77,11 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string) error {
 }
 
 func (c *catchUp) open(paths []string, scratch string) error {
-	dirs, err := findReplicas(paths)
+	dirs, contentDirs, err := findReplicas(paths)
 	if err != nil {
 		return err
 	}
+	c.contentDirs = contentDirs
 	for i, dir := range dirs {
 		old, err := openSurvivor(dir, filepath.Join(scratch, strconv.Itoa(i)), c.origin.Backup)
 		switch {
@@ -86,7 +89,7 @@ func (c *catchUp) open(paths []string, scratch string) error {
 			return fmt.Errorf("%s: %w", dir, err)
 		case errors.Is(err, errEmpty):
 		case err != nil:
-			c.unused = append(c.unused, fmt.Errorf("%s could not be used, and may have had later writes: %w", dir, err))
+			c.problems = append(c.problems, fmt.Errorf("%s could not be used, and may have had later writes: %w", dir, err))
 		default:
 			c.add(old)
 		}
@@ -121,12 +124,12 @@ func (c *catchUp) apply(ctx context.Context) error {
 	for _, old := range slices.Concat(c.best[token.Versions], c.best[token.Permissions]) {
 		var err error
 		switch {
-		case !c.isNews(old):
-			c.Say("What survives of the %s has nothing newer than this cluster has.", old.of)
 		case old.of == token.Versions:
-			err = c.documents(ctx, old)
-		default:
+			err = c.versions(ctx, old)
+		case c.isNews(old):
 			err = c.permissions(ctx, old)
+		default:
+			c.sayNoNews(old)
 		}
 		if err != nil {
 			return err
@@ -140,6 +143,10 @@ func (c *catchUp) isNews(old *survivor) bool {
 		return true
 	}
 	return old.end.Index > c.origin.has(old.of, old.history()) && c.origin.CaughtUp[old.history()].End.before(old.end)
+}
+
+func (c *catchUp) sayNoNews(old *survivor) {
+	c.Say("What survives of the %s has nothing newer than this cluster has.", old.of)
 }
 
 func (c *catchUp) noteCaughtUp(ctx context.Context, old *survivor) error {

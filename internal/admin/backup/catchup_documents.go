@@ -2,8 +2,8 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,42 +15,73 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// documents applies the survivor's retractions, expiries and supersessions. Clients may be
-// writing too, so each record is replaced only if it is still as it was read.
-func (c *catchUp) documents(ctx context.Context, old *survivor) error {
-	if err := c.repeatHolds(ctx, old); err != nil { // before any of their text is retracted
+// versions brings in one history of the version store. Holds and their copies come before any text is retracted, and
+// releases and purges after. Clients may be writing too, so each record is replaced only if it is still as it was read.
+func (c *catchUp) versions(ctx context.Context, old *survivor) error {
+	ours, err := c.readEdits(ctx, token.Versions)
+	if err != nil {
 		return err
 	}
+	holds, err := c.readHolds(ctx, old, ours)
+	if err != nil {
+		return err
+	}
+	steps := []func(context.Context) error{
+		holds.add,
+		holds.keepVersions,
+		func(ctx context.Context) error { return c.carryOthers(ctx, old, ours) },
+		func(ctx context.Context) error { return c.documents(ctx, old, holds.isHeld) },
+		holds.release,
+		holds.purge,
+		func(ctx context.Context) error { return c.noteCaughtUp(ctx, old) },
+	}
+	if !c.isNews(old) {
+		// The operator may have found an index node's disk, or released a hold that was in a purge's way.
+		c.sayNoNews(old)
+		holds.forgetTheirs()
+		steps = []func(context.Context) error{holds.keepVersions, holds.purge}
+	}
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writer returns a batcher of raw entries for one of our stores.
+func (c *catchUp) writer(ctx context.Context, to token.Store) *batcher[*wire.RawWrite_Entry] {
+	return &batcher[*wire.RawWrite_Entry]{send: func(entries []*wire.RawWrite_Entry) error {
+		_, err := write(ctx, c.Session, to, operator.Write{Entries: entries, Bulk: true})
+		return err
+	}}
+}
+
+// documents applies the survivor's retractions, expiries and supersessions.
+func (c *catchUp) documents(ctx context.Context, old *survivor, isHeld func(doc string) bool) error {
 	at, err := c.Fence(ctx, token.Versions)
 	if err != nil {
 		return err
 	}
-	out := batcher[*wire.RawWrite_Entry]{send: func(entries []*wire.RawWrite_Entry) error {
-		_, err := write(ctx, c.Session, token.Versions, operator.Write{Entries: entries, Bulk: true})
-		return err
-	}}
+	out := c.writer(ctx, token.Versions)
 	var lost []string
-	known := c.origin.has(token.Versions, old.history())
 	err = compare(ctx, c.Session, old, keys.Through(keys.Partitions-1), func(p pair) error {
-		if p.theirs == nil || !p.differs() || keys.IsCopy(string(keys.Name(p.key))) {
+		doc := string(keys.Name(p.key))
+		if !p.differs() && !isHeld(doc) || keys.IsCopy(doc) {
 			return nil
 		}
-		ours, theirs := &wire.Version{}, &wire.Version{}
-		if err := ours.UnmarshalVT(p.ours.GetValue()); err != nil {
+		ours, theirs, err := parsePair[wire.Version](p)
+		if err != nil {
 			return err
 		}
-		if err := theirs.UnmarshalVT(p.theirs.Value); err != nil {
-			return err
+		merged := proto.CloneOf(ours)
+		if p.theirs != nil && c.isLater(old, theirs) {
+			merged = mergeVersions(ours, theirs, c.origin.VersionsUsed)
+			if merged.Withdrawn && !theirs.Retracted {
+				lost = append(lost, strconv.Quote(doc))
+			}
 		}
-		// Release 0.1.0 kept no revisions in its records, and only it made backups of format 1.
-		written := max(theirs.Written, theirs.ExpiryWritten)
-		if written <= known && (written > 0 || c.origin.Backup.Format > 1) {
-			return nil
-		}
-		merged := restrictVersion(ours, theirs, ours.Number > c.origin.VersionsUsed)
-		if !theirs.Retracted && (merged.Withdrawn || merged.Number == 0) {
-			lost = append(lost, fmt.Sprintf("%q", keys.Name(p.key)))
-		}
+		merged.Held = merged.Held || merged.Number > 0 && isHeld(doc)
 		if proto.Equal(merged, ours) {
 			return nil
 		}
@@ -63,21 +94,15 @@ func (c *catchUp) documents(ctx context.Context, old *survivor) error {
 		if err != nil {
 			return err
 		}
-		return out.add(swap(p.key, string(p.ours.GetValue()), string(value))...)
+		return out.add(p.set(value))
 	})
 	if err == nil {
 		err = out.flush()
 	}
-	if err == nil {
-		err = c.repeatPurges(ctx, old)
-	}
-	if err == nil {
-		err = c.noteCaughtUp(ctx, old)
-	}
 	if err != nil {
 		return err
 	}
-	c.Say("Retracted, withdrew or set the expiry of %d documents.", out.count)
+	c.Say("Retracted, withdrew, held or set the expiry of %d documents.", out.count)
 	if len(lost) > 0 {
 		c.Say("%d documents have text that is newer than the backup, and are not served until they are put again: %s.",
 			len(lost), refusal.List(slices.Sorted(slices.Values(lost))))
@@ -85,39 +110,59 @@ func (c *catchUp) documents(ctx context.Context, old *survivor) error {
 	return nil
 }
 
-// restrictVersion returns our record with all that theirs hides hidden too. Ours is empty if the
-// backup lacks the document. putHere says that it was put after the restore, and so is the newer.
-func restrictVersion(ours, theirs *wire.Version, putHere bool) *wire.Version {
-	if ours.Number == 0 {
-		if !keys.HasRetractions(theirs) && theirs.Expires == nil {
-			return ours
-		}
-		// A record with no content keeps the restrictions, for when the document is loaded again.
-		ours = &wire.Version{Number: theirs.Number, Origin: theirs.Origin, Sketch: theirs.Sketch, Retracted: true, Withdrawn: true}
-	}
-	v := proto.CloneOf(ours)
-	if theirs.Expires != nil && (v.Expires == nil || *theirs.Expires < *v.Expires) {
-		v.Expires, v.ExpirySource, v.ExpiryShortened = theirs.Expires, theirs.ExpirySource, theirs.ExpiryShortened
-	}
-	v.Marks, v.Forgotten = fingerprint.Union(v.Marks, theirs.Marks), v.Forgotten || theirs.Forgotten
-	v.Overflowed = v.Overflowed || theirs.Overflowed
+// isLater reports whether a survivor's record was written after what this cluster has of its history.
+func (c *catchUp) isLater(old *survivor, theirs *wire.Version) bool {
+	written := max(theirs.Written, theirs.ExpiryWritten)
+	// Release 0.1.0 kept no revisions in its records, and only it made backups of format 1.
+	return written > c.origin.has(token.Versions, old.history()) || written == 0 && c.origin.Backup.Format == 1
+}
 
-	sameText := ours.Content == theirs.Content
-	if sameText {
-		v.RetractedChunks = slices.Compact(slices.Sorted(slices.Values(slices.Concat(v.RetractedChunks, theirs.RetractedChunks))))
-	} else if keys.Unmarked(theirs) {
-		v.Forgotten = true
+// mergeVersions returns a record that hides all that either hides. Ours is empty if the backup lacks the document.
+// Versions above versionsUsed were put in this cluster.
+//
+// It starts from the whole of the later record, so a field that it doesn't name is carried too. If that is theirs and
+// we lack its text, the result is withdrawn, and keeps the restrictions for when the document is loaded again.
+func mergeVersions(ours, theirs *wire.Version, versionsUsed uint64) *wire.Version {
+	putHere, sameText := ours.Number > versionsUsed, ours.Number > 0 && ours.Content == theirs.Content
+	v, earlier := proto.CloneOf(ours), theirs
+	if ours.Number == 0 || ours.Number <= theirs.Number && theirs.Number <= versionsUsed {
+		v, earlier = proto.CloneOf(theirs), ours
+		forgetRevisions(v)
+		v.Written, v.ExpiryWritten, v.RetractedAt, v.FirstWritten = ours.Written, ours.ExpiryWritten, ours.RetractedAt, ours.FirstWritten
+		v.Shard, v.Held, v.SourceVersion = ours.Shard, ours.Held, ours.SourceVersion
+		if !sameText && keys.Unmarked(v) {
+			v.Forgotten, v.Marked = true, keys.RetractedExtent(v)
+		}
 	}
+	addRestrictions(v, earlier, sameText)
+
 	switch {
-	case keys.WhollyRetracted(theirs):
+	case keys.WhollyRetracted(ours) || keys.WhollyRetracted(theirs):
 		v.Retracted, v.Withdrawn = true, false
-	case keys.WhollyRetracted(v), sameText && !theirs.Retracted, putHere && !keys.HasRetractions(theirs):
+	case sameText && !ours.Retracted && !theirs.Retracted, putHere && !keys.HasRetractions(theirs):
 	default:
-		v.Retracted, v.Withdrawn, v.MovedTo = true, true, theirs.MovedTo
+		v.Retracted, v.Withdrawn = true, true
 	}
 	// The source may send the lost version again, but not an earlier one.
 	if lost := theirs.GetSourceVersion(); !sameText && lost > v.GetSourceVersion()+1 {
 		v.SourceVersion = new(lost - 1)
 	}
 	return v
+}
+
+// addRestrictions gives a record the expiry and the retractions of another of the same document.
+func addRestrictions(v, other *wire.Version, sameText bool) {
+	// A load may lift only an expiry that it has set itself, and never brought forward.
+	isFirmer := other.Expires != nil && !keys.Postpones(v.Expires, other.Expires) && (other.ExpirySource == "" || other.ExpiryShortened)
+	if keys.Postpones(other.Expires, v.Expires) || isFirmer && v.ExpirySource != "" {
+		v.Expires, v.ExpirySource, v.ExpiryShortened = other.Expires, other.ExpirySource, other.ExpiryShortened
+	}
+	v.Marks = fingerprint.Union(v.Marks, other.Marks)
+	v.Forgotten, v.Overflowed = v.Forgotten || other.Forgotten, v.Overflowed || other.Overflowed
+	if sameText {
+		v.RetractedChunks, v.Marked = append(v.RetractedChunks, other.RetractedChunks...), max(v.Marked, other.Marked)
+		keys.SortRetracted(v)
+	} else if keys.Unmarked(other) {
+		v.Forgotten = true
+	}
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,7 +25,7 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 	if err != nil {
 		return err
 	}
-	ours, err := c.readEdits(ctx)
+	ours, err := c.readEdits(ctx, token.Permissions)
 	if err == nil {
 		err = c.credentials(ctx, old, ours)
 	}
@@ -40,6 +39,9 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 		return err
 	}
 	n, err := c.restrictPermissions(ctx, old, ours)
+	if err == nil {
+		err = c.carryOthers(ctx, old, ours)
+	}
 	if err == nil {
 		err = c.noteCaughtUp(ctx, old)
 	}
@@ -77,18 +79,10 @@ func (c *catchUp) beginCopy(ctx context.Context, old *survivor) (whyNot string, 
 	if err != nil {
 		return "", err
 	}
-	backup := c.origin.Backup
-	otherHistory := func(history uint64) bool {
-		return history != backup.Permissions.History && history != backup.Versions.History
-	}
-	histories := slices.Collect(maps.Keys(c.origin.CaughtUp))
-	for _, s := range slices.Concat(c.best[:]...) {
-		histories = append(histories, s.history())
-	}
 	switch {
 	case hold == "":
 		whyNot = "this cluster has been released"
-	case slices.ContainsFunc(histories, otherHistory):
+	case !c.hasOneHistory():
 		whyNot = "the old stores have had more than one history"
 	case old.certain() < c.origin.has(token.Permissions, old.history()):
 		whyNot = "what survives of the permission store may lack restrictions that this cluster has"
@@ -196,7 +190,7 @@ func (c *catchUp) restrict(ctx context.Context, batch []restriction) (err error)
 	if command.Request, err = req.MarshalVT(); err != nil {
 		return err
 	}
-	_, err = c.Send(ctx, token.Permissions, operator.Write{Author: author, Bulk: true}, command)
+	_, err = send(ctx, c.Session, token.Permissions, operator.Write{Bulk: true}, command)
 	if refusal.ReasonOf(err) != refusal.TooManyWalls {
 		return err
 	}
@@ -212,13 +206,13 @@ func (c *catchUp) restrict(ctx context.Context, batch []restriction) (err error)
 func (c *catchUp) laterPins(ctx context.Context, old *survivor, ours *edits) (map[string]*wire.RawWrite_Entry, error) {
 	pins := map[string]*wire.RawWrite_Entry{}
 	err := compare(ctx, c.Session, old, keys.NewSet(keys.Pinned), func(p pair) error {
-		var our, their wire.PermissionPin
-		if err := errors.Join(our.UnmarshalVT(p.ours.GetValue()), their.UnmarshalVT(p.theirs.GetValue())); err != nil {
+		our, their, err := parsePair[wire.PermissionPin](p)
+		if err != nil {
 			return err
 		}
 		stricter := !our.Closed || slices.ContainsFunc(our.Agreed, func(source string) bool { return !slices.Contains(their.Agreed, source) })
 		if their.Closed && stricter && !ours.areOursAlone(p) {
-			pins[string(p.key)] = swap(p.key, string(p.ours.GetValue()), string(p.theirs.Value))[0]
+			pins[string(p.key)] = p.set(p.theirs.Value)
 		}
 		return nil
 	})

@@ -3,7 +3,10 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"iter"
+
+	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/keys"
@@ -18,6 +21,35 @@ type pair struct {
 
 func (p pair) differs() bool {
 	return (p.ours == nil) != (p.theirs == nil) || !bytes.Equal(p.ours.GetValue(), p.theirs.GetValue())
+}
+
+// set returns the entry that gives the key a value, provided that ours is still as it was read.
+func (p pair) set(value []byte) *wire.RawWrite_Entry {
+	return &wire.RawWrite_Entry{Key: bytes.Clone(p.key), Value: bytes.Clone(value), Expected: append([]byte{}, p.ours.GetValue()...)}
+}
+
+// parsePair decodes both records. One that is absent is empty.
+func parsePair[T any, M interface {
+	*T
+	UnmarshalVT([]byte) error
+}](p pair) (ours, theirs M, _ error) {
+	ours, theirs = new(T), new(T)
+	return ours, theirs, errors.Join(ours.UnmarshalVT(p.ours.GetValue()), theirs.UnmarshalVT(p.theirs.GetValue()))
+}
+
+// clone returns a pair that outlasts the call that was given p.
+func (p pair) clone() pair {
+	return pair{key: bytes.Clone(p.key), ours: proto.CloneOf(p.ours), theirs: proto.CloneOf(p.theirs)}
+}
+
+// version returns the survivor's record of a document, which is empty if it has none.
+func (s *survivor) version(doc string) (*wire.Version, error) {
+	v := &wire.Version{}
+	found, err := s.Get([][]byte{keys.VersionKey(doc)}, nil)
+	if len(found) > 0 {
+		err = v.UnmarshalVT(found[0].Value)
+	}
+	return v, err
 }
 
 // records yields a survivor's records in key order. No buckets means all.

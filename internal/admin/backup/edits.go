@@ -12,25 +12,31 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// edits are clients' writes to the permission store since the restore.
+// edits are clients' writes to a store since the restore.
 type edits struct {
 	// some is true in doubt.
 	some bool
 	// before has what each key held before the first of them, or nil if it was absent.
+	// It is nil itself if the store's history no longer tells.
 	before map[string]*wire.Op
 }
 
-func (c *catchUp) readEdits(ctx context.Context) (*edits, error) {
-	now, err := c.Fence(ctx, token.Permissions)
+// readEdits leaves out the version store's documents, whose records say for themselves when they were written.
+func (c *catchUp) readEdits(ctx context.Context, of token.Store) (*edits, error) {
+	now, err := c.Fence(ctx, of)
 	if err != nil {
 		return nil, err
 	}
+	after, buckets := c.origin.LoadedAt, keys.Set(nil)
+	if of == token.Versions {
+		after, buckets = token.Point{History: now.History}, otherBuckets()
+	}
 	e, nodes := &edits{before: map[string]*wire.Op{}}, cluster.Names(c.Cluster.Config().Nodes)
-	for after := c.origin.LoadedAt; after.Revision < now.Revision; {
+	for after.Revision < now.Revision {
 		var batch *wire.Batch
 		err := operator.Retry(ctx, func() (err error) {
-			req := &wire.FollowRequest{After: after.Wire(), Audit: true, WaitMs: 100}
-			batch, err = c.Stores[token.Permissions].Follow(ctx, req)
+			req := &wire.FollowRequest{After: after.Wire(), Buckets: buckets, Audit: true, WaitMs: 100}
+			batch, err = c.Stores[of].Follow(ctx, req)
 			return err
 		})
 		if err != nil || batch.Gone {
@@ -57,6 +63,11 @@ func (e *edits) add(change *wire.Change) {
 			e.before[string(op.Key)] = &wire.Op{Value: bytes.Clone(op.Old)}
 		}
 	}
+}
+
+func (e *edits) mayHaveChanged(key []byte) bool {
+	_, edited := e.before[string(key)]
+	return edited || e.before == nil
 }
 
 // areOursAlone reports whether a client has changed the key here, and the old cluster left it as it was.

@@ -7,6 +7,7 @@ import (
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -42,6 +43,12 @@ func write(ctx context.Context, s *operator.Session, to token.Store, w operator.
 		err = errOvertaken
 	}
 	return at, err
+}
+
+// send is write for any command of a store's state machine.
+func send(ctx context.Context, s *operator.Session, to token.Store, w operator.Write, body transport.Message) (*wire.Point, error) {
+	w.Author = author
+	return s.Send(ctx, to, w, body)
 }
 
 // readRecord returns "" for an absent record.

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/operator"
@@ -41,7 +42,7 @@ func forgetPurgeRevision(value []byte) ([]byte, error) {
 	if err := purge.UnmarshalVT(value); err != nil {
 		return nil, err
 	}
-	purge.Revision = 0
+	purge.Revision, purge.FirstWritten = 0, nil
 	return purge.MarshalVT()
 }
 
@@ -76,14 +77,18 @@ func (r *restore) writeDocuments(ctx context.Context, x *index, batch []entry) e
 		}
 	}
 	defer x.done.Add(int64(len(batch)))
-	return x.save(ctx, live, func(w operator.Write) error {
-		w.After, w.Entries = r.held, append(w.Entries, others...)
+	return x.save(ctx, live, func(epoch uint64) error {
+		w := operator.Write{Entries: slices.Clone(others), After: r.held, Epoch: &epoch, Bulk: true}
+		for _, d := range live {
+			value, _ := d.version.MarshalVT() // a parsed record always encodes
+			w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: d.key, Value: value})
+		}
 		return r.gate.write(ctx, r.Session, token.Versions, w)
 	})
 }
 
 // save seals the documents' content under this cluster's secret, stages it, and has commit write their records.
-func (x *index) save(ctx context.Context, docs []*document, commit func(operator.Write) error) error {
+func (x *index) save(ctx context.Context, docs []*document, commit func(epoch uint64) error) error {
 	blobs := make([]content.Blob, len(docs))
 	for i, d := range docs {
 		blobs[i] = x.sealer.Encode(d.version.Content, d.content).Blank(d.version.RetractedChunks)
@@ -97,13 +102,10 @@ func (x *index) save(ctx context.Context, docs []*document, commit func(operator
 		if err != nil {
 			return err
 		}
-		w := operator.Write{Epoch: &stored.Epoch, Bulk: true}
 		for i, d := range docs {
 			d.version.Shard = uint32(shards[i])
-			value, _ := d.version.MarshalVT() // a parsed record always encodes
-			w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: d.key, Value: value})
 		}
-		if err := commit(w); err != nil {
+		if err := commit(stored.Epoch); err != nil {
 			return err
 		}
 		return x.Confirm(ctx, layout, stored.At.History, stored.Epoch, blobs, shards)

@@ -3,6 +3,8 @@ package backup
 import (
 	"bytes"
 	"iter"
+	"slices"
+	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
@@ -39,8 +41,8 @@ type ownerFacts struct {
 	level, wanted uint8
 	// These are our parent of the owner and the survivor's, if they differ.
 	movedFrom, movedTo []byte
-	// known says that we have some fact of the owner.
-	known bool
+	// placedByHand says that a person chose the survivor's parent, so that no load may choose another.
+	placedByHand bool
 }
 
 func newRestrictor(old *survivor, emit func(...restriction) error) (*restrictor, error) {
@@ -72,9 +74,15 @@ func (r *restrictor) take(p pair) error {
 		}
 		r.ownerFacts = ownerFacts{owner: ours}
 	}
-	r.known = r.known || p.ours != nil
 
 	switch relation := ours.Relation; {
+	case ours.Restricts() && p.ours != nil && p.theirs != nil && bytes.Equal(ours.Target, theirs.Target):
+		if relation == keys.Level {
+			r.level = ours.Level()
+		}
+		if hasOtherSources(theirs, ours) { // or our own source could lift it
+			return r.emit(restriction{change: theirs.Change(true), unless: p.ours})
+		}
 	case relation == keys.Level && ours.Bucket != keys.Principals:
 		r.level, r.wanted = ours.Level(), theirs.Level()
 	case relation == keys.Level:
@@ -88,12 +96,22 @@ func (r *restrictor) take(p pair) error {
 		}
 	case relation == keys.Parent:
 		r.movedFrom, r.movedTo = ours.Target, theirs.Target
+		r.placedByHand = p.theirs != nil && slices.Contains(sourcesOf(theirs), keys.ByHand)
 	case p.ours != nil:
 		return r.emit(restriction{change: ours.Change(false)})
 	case relation == keys.MemberOf:
 		return r.wallLikeGroup(theirs.Name(), string(theirs.Target))
 	}
 	return nil
+}
+
+func sourcesOf(f keys.Fact) []string { return strings.Split(f.Sources(), ",") }
+
+// hasOtherSources reports whether their fact has a source that ours lacks, unless ours is made by hand.
+func hasOtherSources(theirs, ours keys.Fact) bool {
+	have := sourcesOf(ours)
+	return !slices.Contains(have, keys.ByHand) &&
+		slices.ContainsFunc(sourcesOf(theirs), func(source string) bool { return !slices.Contains(have, source) })
 }
 
 func (r *restrictor) wallLikeGroup(member, group string) error {
@@ -111,9 +129,9 @@ func (r *restrictor) wallLikeGroup(member, group string) error {
 }
 
 // endOwner gives a document or folder its level, and the restrictions of the folders that it has moved between.
-// A document of which we have no fact is visible to nobody already.
+// It does so too for one that the backup lacks, since a load will bring that back with its grants.
 func (r *restrictor) endOwner() error {
-	if len(r.movedTo) > 0 && (r.known || r.owner.Bucket == keys.Folders) {
+	if len(r.movedTo) > 0 {
 		for folder, err := range r.ancestors("folder:" + string(r.movedTo)) {
 			if err != nil {
 				return err
@@ -140,6 +158,9 @@ func (r *restrictor) endOwner() error {
 	}
 	if len(r.movedFrom) > 0 { // after the level, which this may raise further
 		fact.Relation, fact.Target = keys.Parent, r.movedFrom
+		last = append(last, restriction{change: fact.Change(false)})
+	} else if r.placedByHand { // removing the parent that we lack pins it
+		fact.Relation, fact.Target = keys.Parent, r.movedTo
 		last = append(last, restriction{change: fact.Change(false)})
 	}
 	return r.emit(last...)

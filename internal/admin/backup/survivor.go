@@ -20,6 +20,7 @@ import (
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/store/permissions"
@@ -54,34 +55,50 @@ type survivor struct {
 	lastEntry time.Time
 }
 
-// findReplicas returns the directories of store replicas at or under the paths, damaged ones included.
-func findReplicas(paths []string) (dirs []string, err error) {
-	var found []fs.FileInfo
+// findReplicas returns the directories of store replicas, and of index nodes' content, at or under the paths.
+// It includes damaged ones.
+func findReplicas(paths []string) (stores, contents []string, _ error) {
 	for _, path := range paths {
-		// Disks are often mounted elsewhere, and linked to.
-		manifests, err := doublestar.Glob(os.DirFS(path), "**/"+disk.LogName+"/MANIFEST-*", doublestar.WithFailOnIOErrors())
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+		logs, logErr := foldersWith(path, disk.LogName+"/MANIFEST-*")
+		blobs, blobErr := foldersWith(path, "*"+blobstore.Suffix)
+		if err := cmp.Or(logErr, blobErr); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
 		}
-		for _, manifest := range manifests {
-			dir, err := filepath.Abs(filepath.Join(path, manifest, "..", ".."))
-			if err != nil {
-				return nil, err
-			}
-			info, err := os.Stat(dir)
-			if err != nil {
-				return nil, err
-			}
-			if !slices.ContainsFunc(found, func(other fs.FileInfo) bool { return os.SameFile(info, other) }) {
-				dirs, found = append(dirs, dir), append(found, info)
-			}
-		}
-		if len(manifests) == 0 {
-			return nil, fmt.Errorf("%s holds no data of a store: name a data directory of a permissions or versions node, "+
+		if len(logs) == 0 && len(blobs) == 0 {
+			return nil, nil, fmt.Errorf("%s holds no data of a store: name a data directory of a permissions or versions node, "+
 				"or a directory above it", path)
 		}
+		stores, contents = append(stores, logs...), append(contents, blobs...)
 	}
-	return dirs, nil
+	return distinct(stores), distinct(contents), nil
+}
+
+// foldersWith returns the folders at or under a path in which the pattern matches.
+func foldersWith(path, pattern string) (folders []string, _ error) {
+	root, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	// Disks are often mounted elsewhere, and linked to.
+	matches, err := doublestar.Glob(os.DirFS(root), "**/"+pattern, doublestar.WithFailOnIOErrors())
+	for _, match := range matches {
+		folders = append(folders, filepath.Join(root, match, strings.Repeat("../", 1+strings.Count(pattern, "/"))))
+	}
+	return slices.Compact(folders), err
+}
+
+// distinct leaves out the folders that it has seen under another name.
+func distinct(folders []string) []string {
+	var seen []fs.FileInfo
+	return slices.DeleteFunc(folders, func(folder string) bool {
+		info, err := os.Stat(folder)
+		if err != nil {
+			return false // opening it will say why
+		}
+		repeated := slices.ContainsFunc(seen, func(other fs.FileInfo) bool { return os.SameFile(info, other) })
+		seen = append(seen, info)
+		return repeated
+	})
 }
 
 // openSurvivor works on a copy in scratch, so that the replica's own files stay as they are.

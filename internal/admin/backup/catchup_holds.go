@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// legalHolds brings in a survivor's holds and releases, with their authors and dates, and its kept versions
+// (catchup_kept.go) and purges (catchup_purges.go).
+//
+// A hold on either side stays, unless the old cluster is known to have released it. In doubt it stays, and
+// so do the copies that it keeps, even if that leaves a purge undone.
+type legalHolds struct {
+	*catchUp
+	old *survivor
+	// of has each document that either side holds.
+	of map[string]*heldDocument
+	// purges are the survivor's that are later than ours.
+	purges []*purge
+	// purged has the purge that covers each document or copy.
+	purged map[string]*purge
+}
+
+type heldDocument struct {
+	ours, theirs []*wire.HoldRecord
+	// stored is our record as it is encoded.
+	stored []byte
+	// untouched says that ours are an earlier state of theirs, so that any that they lack was released.
+	untouched bool
+	// settled says that theirs have nothing to add: only this cluster has changed them, or an earlier run has added them.
+	settled bool
+}
+
+func (c *catchUp) readHolds(ctx context.Context, old *survivor, edited *edits) (*legalHolds, error) {
+	h := &legalHolds{catchUp: c, old: old, of: map[string]*heldDocument{}, purged: map[string]*purge{}}
+	return h, compare(ctx, c.Session, old, keys.NewSet(keys.Retention), func(p pair) error {
+		if doc, ok := bytes.CutPrefix(p.key, keys.PurgesPrefix); ok {
+			return h.readPurge(string(doc), p.clone())
+		}
+		doc, ok := bytes.CutPrefix(p.key, keys.HoldsPrefix)
+		if !ok {
+			return nil
+		}
+		ours, theirs, err := parsePair[wire.HoldRecords](p)
+		h.of[string(doc)] = &heldDocument{
+			ours: ours.Holds, theirs: theirs.Holds, stored: bytes.Clone(p.ours.GetValue()),
+			untouched: c.followsOurs(old) && !edited.mayHaveChanged(p.key), settled: edited.areOursAlone(p),
+		}
+		return err
+	})
+}
+
+// forgetTheirs is for a survivor whose holds an earlier run has brought in.
+func (h *legalHolds) forgetTheirs() {
+	for _, d := range h.of {
+		d.settled, d.untouched = true, false
+	}
+}
+
+func (h *legalHolds) isHeld(doc string) bool { return h.of[doc] != nil && len(h.of[doc].ours) > 0 }
+
+// oursAlone returns our holds for which the survivor has none with the same reason.
+func (d *heldDocument) oursAlone() []*wire.HoldRecord { return without(d.ours, d.theirs) }
+
+func without(holds, others []*wire.HoldRecord) []*wire.HoldRecord {
+	return slices.DeleteFunc(slices.Clone(holds), func(hold *wire.HoldRecord) bool {
+		return slices.ContainsFunc(others, func(other *wire.HoldRecord) bool { return other.Reason == hold.Reason })
+	})
+}
+
+// add places the survivor's holds beside ours. Where both have a reason, the survivor's author and date count.
+func (h *legalHolds) add(ctx context.Context) error {
+	out := h.writer(ctx, token.Versions)
+	for doc, d := range h.of {
+		if d.settled {
+			continue
+		}
+		d.ours = slices.Concat(d.theirs, d.oursAlone())
+		value, err := (&wire.HoldRecords{Holds: d.ours}).MarshalVT()
+		if err == nil && !bytes.Equal(value, d.stored) {
+			err = out.add(swap(keys.Under(keys.HoldsPrefix, doc), string(d.stored), string(value))...)
+		}
+		if d.stored = value; err != nil {
+			return err
+		}
+	}
+	return out.flush()
+}
+
+// release ends the holds that the old cluster has released.
+//
+// A release that a purge has followed is final. Any other may have been followed by a new hold, on a replica that is
+// lost or, for the same reason and so without a trace, in this cluster once it serves.
+func (h *legalHolds) release(ctx context.Context) error {
+	unreleased, err := readHold(ctx, h.Session)
+	if err != nil {
+		return err
+	}
+	var doubtful []string
+	for _, doc := range slices.Sorted(maps.Keys(h.of)) {
+		switch d := h.of[doc]; {
+		case !d.untouched || len(d.oursAlone()) == 0:
+		case h.purged[doc] != nil || unreleased != "" && h.old.isMajority():
+			if err := h.releaseOursAlone(ctx, doc, d); err != nil {
+				return err
+			}
+		default:
+			doubtful = append(doubtful, strconv.Quote(doc))
+		}
+	}
+	if len(doubtful) > 0 {
+		h.Say("%d documents keep holds that the old cluster released, since they may have been placed again: %s. "+
+			"See picket audit kept.", len(doubtful), refusal.List(doubtful))
+	}
+	return nil
+}
+
+func (h *legalHolds) releaseOursAlone(ctx context.Context, doc string, d *heldDocument) error {
+	for _, hold := range d.oursAlone() {
+		_, err := send(ctx, h.Session, token.Versions, operator.Write{}, &wire.VersionCommand{
+			Raw:       &wire.RawWrite{Entries: h.unchanged(doc)},
+			Retention: &wire.VersionCommand_Retention{Id: doc, Reason: hold.Reason, Minute: keys.Minute(time.Now())},
+			KeepsHeld: true,
+		})
+		if err != nil {
+			return fmt.Errorf("releasing the hold on %q: %w", doc, err)
+		}
+		d.ours = without(d.ours, []*wire.HoldRecord{hold})
+		d.stored, _ = (&wire.HoldRecords{Holds: d.ours}).MarshalVT() // parsed records always encode
+	}
+	return nil
+}
+
+// unchanged returns the precondition that a document's holds are as this catch-up has left them.
+func (h *legalHolds) unchanged(doc string) []*wire.RawWrite_Entry {
+	var stored string
+	if d := h.of[doc]; d != nil {
+		stored = string(d.stored)
+	}
+	return swap(keys.Under(keys.HoldsPrefix, doc), stored, stored)
+}

@@ -1,0 +1,172 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/index/blobstore"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A wantedCopy is a version that this cluster should keep, and doesn't.
+type wantedCopy struct {
+	of *wire.VersionCommand_CopyOf
+	// theirs names the content of the survivor's copy, if it has one.
+	theirs content.Key
+	saved  bool
+}
+
+// keepVersions makes the copies that the survivor has and we lack, and those that a new hold needs of our own versions.
+// Text that is newer than the backup can come only from the disks of the old cluster's index nodes.
+func (h *legalHolds) keepVersions(ctx context.Context) error {
+	wanted, err := h.theirCopies(ctx)
+	if err != nil || len(wanted) == 0 && len(h.of) == 0 {
+		return err
+	}
+	err = withIndex(ctx, h.Session, int64(len(wanted)), func(x *index) error {
+		if err := h.salvage(ctx, x, wanted); err != nil {
+			return err
+		}
+		for docs := range slices.Chunk(h.mayNeedOurText(wanted), batchRecords) {
+			if err := h.copyOurs(ctx, x, docs, wanted); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	var lost []string
+	for _, key := range slices.Sorted(maps.Keys(wanted)) {
+		if w := wanted[key]; !w.saved && h.isHeld(w.of.Id) {
+			lost = append(lost, fmt.Sprintf("version %d of %q", w.of.Number, w.of.Id))
+		}
+	}
+	if len(lost) > 0 {
+		h.problems = append(h.problems, fmt.Errorf("legal holds cover text that is newer than the backup: %s; "+
+			"run this again with the data directories of the old index nodes too, and don't erase those", refusal.List(lost)))
+	}
+	return err
+}
+
+// theirCopies returns, by key, the survivor's kept versions that we lack.
+func (h *legalHolds) theirCopies(ctx context.Context) (map[string]*wantedCopy, error) {
+	wanted := map[string]*wantedCopy{}
+	return wanted, compare(ctx, h.Session, h.old, keys.NewSet(keys.Retention), func(p pair) error {
+		if p.ours != nil || !bytes.HasPrefix(p.key, keys.AllKeptPrefix) {
+			return nil
+		}
+		_, kept, err := parsePair[wire.KeptVersion](p)
+		of := &wire.VersionCommand_CopyOf{Id: keys.KeptDocument(p.key), Number: keys.KeptNumber(p.key), Since: kept.Since}
+		// With no hold and no minute, nothing would ever drop it. A higher number belongs to this cluster's own versions.
+		if err != nil || of.Since == 0 && !h.isHeld(of.Id) || of.Number > h.origin.VersionsUsed {
+			return err
+		}
+		record, err := h.old.version(kept.Copy)
+		wanted[string(p.key)] = &wantedCopy{of: of, theirs: content.Key{Doc: kept.Copy, ID: record.Content}}
+		return err
+	})
+}
+
+// salvage takes what it can from the old index nodes' disks. One that can't be read only leaves copies wanted.
+func (h *legalHolds) salvage(ctx context.Context, x *index, wanted map[string]*wantedCopy) error {
+	bySlot := map[blobstore.Slot]*wantedCopy{}
+	for _, w := range wanted {
+		bySlot[blobstore.SlotOf(w.theirs)] = w
+	}
+	isWanted := func(slot blobstore.Slot) bool { return bySlot[slot] != nil }
+	for i := 0; i < len(h.contentDirs) && len(bySlot) > 0; i++ {
+		var saving error
+		err := blobstore.Salvage(h.contentDirs[i], isWanted, func(blob content.Blob) error {
+			slot := blobstore.SlotOf(blob.Key())
+			if w := bySlot[slot]; w != nil {
+				delete(bySlot, slot)
+				saving = h.saveCopy(ctx, x, w, blob)
+			}
+			return saving
+		})
+		if saving != nil {
+			return saving
+		} else if err != nil {
+			h.Say("Not all of %s could be read: %v.", h.contentDirs[i], err)
+		}
+	}
+	return nil
+}
+
+// mayNeedOurText returns the documents that are held, or of which a copy is still wanted.
+func (h *legalHolds) mayNeedOurText(wanted map[string]*wantedCopy) []string {
+	docs := slices.DeleteFunc(slices.Collect(maps.Keys(h.of)), func(doc string) bool { return !h.isHeld(doc) })
+	for _, w := range wanted {
+		if !w.saved {
+			docs = append(docs, w.of.Id)
+		}
+	}
+	slices.Sort(docs)
+	return slices.Compact(docs)
+}
+
+// copyOurs keeps our latest version of each document if the survivor keeps it, or if it is held and still the latest.
+func (h *legalHolds) copyOurs(ctx context.Context, x *index, docs []string, wanted map[string]*wantedCopy) error {
+	req := &wire.GetRequest{}
+	for _, doc := range docs {
+		req.Keys, req.Prefixes = append(req.Keys, keys.VersionKey(doc)), append(req.Prefixes, keys.KeptPrefix(doc))
+	}
+	stored, err := h.Read(ctx, token.Versions, req)
+	if err != nil {
+		return err
+	}
+	_, layout, err := x.layout(ctx)
+	if err != nil {
+		return err
+	}
+	for _, doc := range docs {
+		ours := &wire.Version{}
+		theirs, err := h.old.version(doc)
+		if err = cmp.Or(err, ours.UnmarshalVT(stored.Values[string(keys.VersionKey(doc))])); err != nil {
+			return err
+		}
+		key := string(keys.KeptKey(doc, ours.Number))
+		w := wanted[key]
+		if w == nil && h.isHeld(doc) && ours.Number >= theirs.Number {
+			w = &wantedCopy{of: &wire.VersionCommand_CopyOf{Id: doc, Number: ours.Number}}
+		}
+		if w == nil || ours.Number == 0 || ours.Retracted || stored.Values[key] != nil {
+			continue
+		}
+		wanted[key] = w
+		blob, err := x.remains(ctx, layout, doc, ours)
+		if blob != nil {
+			err = h.saveCopy(ctx, x, w, blob)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// saveCopy keeps some content as a version's copy. The store ignores it if this cluster has purged that version.
+func (h *legalHolds) saveCopy(ctx context.Context, x *index, w *wantedCopy, blob content.Blob) error {
+	d := &document{
+		content: blob.Document(),
+		version: &wire.Version{Content: rand.Uint64(), Chunks: uint32(blob.Chunks()), RetractedChunks: blob.Blanks()},
+	}
+	d.content.Id, w.saved = cmp.Or(w.theirs.Doc, keys.CopyID(w.of.Id, w.of.Number)), true
+	dropVectors(d.content)
+	defer x.done.Add(1)
+	return x.save(ctx, []*document{d}, func(epoch uint64) error {
+		put := &wire.VersionCommand_Put{Id: d.content.Id, Version: d.version, CopyOf: w.of}
+		command := &wire.VersionCommand{Puts: []*wire.VersionCommand_Put{put}, Epoch: &epoch, KeepsHeld: true}
+		_, err := send(ctx, h.Session, token.Versions, operator.Write{Bulk: true}, command)
+		return err
+	})
+}

@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/keys"
+)
+
+// ownStep has the prefixes of the records that carryOthers leaves alone, with the step that carries them.
+// Documents and facts have steps of their own too.
+var ownStep = [][]byte{
+	keys.Control.Key(""),   // credentials; the rest describes the old cluster itself
+	keys.Pinned.Key(""),    // copyPins
+	keys.Derived.Key(""),   // the permission store makes them from the facts
+	keys.Directory.Key(""), // they must agree with the memberships, so they come only with an exact copy
+	keys.HoldsPrefix,       // legalHolds.add and release
+	keys.PurgesPrefix,      // legalHolds.purge
+	keys.AllKeptPrefix,     // legalHolds.keepVersions
+	keys.AllMinutesPrefix,  // the version store makes these two from the kept versions
+	keys.NextMinuteKey,
+}
+
+// otherBuckets are those that hold neither documents nor facts.
+func otherBuckets() keys.Set {
+	set := keys.NewSet()
+	for bucket := keys.Principals + 1; int(bucket) < 8*len(set); bucket++ {
+		set.Add(bucket)
+	}
+	return set
+}
+
+// carryOthers brings in every record that has no step of its own, so that a new kind of record can't be missed.
+// It adds those that we lack, and replaces those that only the old cluster has changed. It deletes none.
+func (c *catchUp) carryOthers(ctx context.Context, old *survivor, ours *edits) error {
+	out, follows := c.writer(ctx, old.of), c.followsOurs(old)
+	err := compare(ctx, c.Session, old, otherBuckets(), func(p pair) error {
+		switch {
+		case p.theirs == nil || !p.differs() || ours.areOursAlone(p):
+		case slices.ContainsFunc(ownStep, func(prefix []byte) bool { return bytes.HasPrefix(p.key, prefix) }):
+		case p.ours == nil || follows && !ours.mayHaveChanged(p.key):
+			return out.add(p.set(p.theirs.Value))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return out.flush()
+}
+
+// followsOurs reports whether all that this cluster has of the old stores is an earlier state of the survivor's.
+func (c *catchUp) followsOurs(old *survivor) bool {
+	return c.hasOneHistory() && old.certain() >= c.origin.has(old.of, old.history())
+}
+
+// hasOneHistory reports whether every survivor, now and in earlier runs, continues the backup's own history.
+func (c *catchUp) hasOneHistory() bool {
+	for history := range c.origin.CaughtUp {
+		if history != c.origin.Backup.Permissions.History && history != c.origin.Backup.Versions.History {
+			return false
+		}
+	}
+	for _, of := range token.Stores {
+		if slices.ContainsFunc(c.best[of], func(s *survivor) bool { return s.history() != c.origin.Backup.part(of).History }) {
+			return false
+		}
+	}
+	return true
+}

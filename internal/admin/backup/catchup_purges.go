@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A purge is one of the survivor's that this cluster has yet to repeat.
+type purge struct {
+	doc    string
+	stored pair
+	record *wire.PurgeRecord
+	// blocked says that a hold of ours keeps some of its text.
+	blocked bool
+}
+
+func (h *legalHolds) readPurge(doc string, p pair) error {
+	ours, theirs, err := parsePair[wire.PurgeRecord](p)
+	if err != nil || p.theirs == nil || p.ours != nil && theirs.Time <= ours.Time {
+		return err
+	}
+	later := &purge{doc: doc, stored: p, record: theirs}
+	h.purges = append(h.purges, later)
+	for _, covered := range append(slices.Clone(theirs.Copies), doc) {
+		h.purged[covered] = later
+	}
+	theirs.Copies = append(theirs.Copies, slices.DeleteFunc(ours.Copies, func(id string) bool { return !keys.IsCopy(id) })...)
+	return nil
+}
+
+// purge drops the kept versions that the survivor's purges dropped, and then records those purges.
+// Their documents have been retracted by then.
+func (h *legalHolds) purge(ctx context.Context) error {
+	if len(h.purges) == 0 {
+		return nil
+	}
+	if err := h.dropPurged(ctx); err != nil {
+		return err
+	}
+	at, err := h.Fence(ctx, token.Versions)
+	if err != nil {
+		return err
+	}
+	out := h.writer(ctx, token.Versions)
+	var blocked []string
+	for _, p := range h.purges {
+		if p.blocked {
+			blocked = append(blocked, strconv.Quote(p.doc))
+			continue
+		}
+		slices.Sort(p.record.Copies)
+		p.record.Copies = slices.Compact(p.record.Copies)
+		p.record.Revision, p.record.FirstWritten = at.Revision, new(uint64(0))
+		value, _ := p.record.MarshalVT() // a parsed record always encodes
+		if err := out.add(p.stored.set(value)); err != nil {
+			return err
+		}
+	}
+	if len(blocked) > 0 {
+		h.problems = append(h.problems, fmt.Errorf("the old cluster purged %s, which this one holds, so the text is "+
+			"retracted but still kept: if the holds should end, release them and run this again", refusal.List(blocked)))
+	}
+	return out.flush()
+}
+
+func (h *legalHolds) dropPurged(ctx context.Context) error {
+	out := batcher[[]*wire.RawWrite_Entry]{send: func(drops [][]*wire.RawWrite_Entry) error {
+		return h.writer(ctx, token.Versions).send(slices.Concat(drops...))
+	}}
+	err := compare(ctx, h.Session, h.old, keys.NewSet(keys.Retention), func(p pair) error {
+		if p.theirs != nil || !bytes.HasPrefix(p.key, keys.AllKeptPrefix) {
+			return nil
+		}
+		kept, _, err := parsePair[wire.KeptVersion](p)
+		doc := keys.KeptDocument(p.key)
+		covering := cmp.Or(h.purged[kept.Copy], h.purged[doc])
+		if err != nil || covering == nil {
+			return err
+		}
+		// What was put here is the purged text again, unless the old cluster went on to put the document too.
+		if theirs, err := h.old.version(doc); err != nil || keys.KeptNumber(p.key) > h.origin.VersionsUsed && !theirs.Retracted {
+			return err
+		}
+		if d := h.of[doc]; d != nil && len(d.oursAlone()) > 0 {
+			covering.blocked = true
+			return nil
+		}
+		covering.record.Copies = append(covering.record.Copies, kept.Copy)
+		return out.add(append(h.unchanged(doc),
+			&wire.RawWrite_Entry{Key: bytes.Clone(p.key), Delete: true},
+			&wire.RawWrite_Entry{Key: keys.VersionKey(kept.Copy), Delete: true}))
+	})
+	if err != nil {
+		return err
+	}
+	return out.flush()
+}
