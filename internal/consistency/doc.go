@@ -134,6 +134,14 @@
 //	gateway/document.go                    GetDocument
 //	gateway/check.go                       Check
 //
+// A title may repeat a retracted chunk. So a retraction withholds its document's title, until the record has a
+// gateway's check that clears it. The check usually comes in the same write.
+//
+//	keys/title.go                 when a title is withheld
+//	gateway/loading/title.go      the check
+//	consistency/mirror/title.go   what the mirror keeps of it
+//	gateway/search/title.go       results, scores and samples without the title
+//
 // # Seals
 //
 // Text comes from the index, which is not trusted. Each put gives its content a random id, and

@@ -46,6 +46,9 @@ func (c *Candidate) Size() int {
 	return c.labelSize + c.Body.Size()
 }
 
+// Reflects returns the revision of the version store that the candidate's shard had taken in.
+func (c *Candidate) Reflects() uint64 { return c.source.progress.GetVersions() }
+
 // DropChunk sets a candidate aside, and has its shard skip the chunk from now on.
 func (c *Candidate) DropChunk() {
 	skip := c.drop()

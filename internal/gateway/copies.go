@@ -48,7 +48,7 @@ func (g *gateway) confirmCopies(ctx context.Context, put *stagedPut, result *wir
 		}
 		blob := put.blobs[i]
 		if repeated {
-			blob = g.sealer.Encode(version.Content, put.documents[i]).Blank(version.RetractedChunks)
+			blob = g.seal(version, put.documents[i])
 		}
 		blobs, shards = append(blobs, blob), append(shards, int(version.Shard))
 	}

@@ -99,6 +99,9 @@ func (g *gateway) fetchDocument(
 	if err != nil {
 		return nil, err
 	}
+	if latest.TitleWithheld {
+		blob = blob.Untitled(nil)
+	}
 	doc := blob.Document()
 	for i := range doc.Chunks {
 		if i >= len(visible) || !visible[i] {

@@ -85,7 +85,7 @@ func (g *gateway) addCopies(
 			continue
 		}
 		if put.Kept = held[put.Id]; put.Kept && !put.Version.Retracted {
-			copies[i] = copyOf(docs[i], put.Version.RetractedChunks, of)
+			copies[i] = copyOf(asStored(put.Version, docs[i]), put.Version.RetractedChunks, of)
 		}
 		if !keepsSuperseded || put.Kept {
 			continue
@@ -98,7 +98,7 @@ func (g *gateway) addCopies(
 					return refusal.Unavailable(refusal.Unreachable,
 						"the version of %q that this supersedes must be kept, and can't be read: %s", put.Id, refusal.Message(err))
 				}
-				copies[i] = copyOf(old, latest.RetractedChunks, of)
+				copies[i] = copyOf(asStored(latest, old), latest.RetractedChunks, of)
 				return nil
 			})
 		}

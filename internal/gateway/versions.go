@@ -122,7 +122,7 @@ func (g *gateway) stage(ctx context.Context, cmd *wire.VersionCommand, docs []*p
 		if v := put.Version; v != nil && !v.Retracted {
 			v.Content = rand.Uint64()
 			staged.firstContent = cmp.Or(staged.firstContent, v.Content)
-			staged.blobs[i] = g.sealer.Encode(v.Content, docs[i]).Blank(v.RetractedChunks)
+			staged.blobs[i] = g.seal(v, docs[i])
 			live, blobs = append(live, v), append(blobs, staged.blobs[i])
 		}
 	}

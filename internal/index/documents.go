@@ -14,7 +14,7 @@ type document struct{ content, digest uint64 }
 type documents struct {
 	names names.Table
 	byKey map[uint64]document
-	// partlyRetracted has the whole records of the few that have retracted chunks.
+	// partlyRetracted has the whole records of the few that have retracted chunks, or a title to erase.
 	partlyRetracted map[blobstore.Slot]*wire.Version
 }
 
@@ -24,7 +24,7 @@ func newDocuments() *documents {
 
 func (d *documents) set(name []byte, version *wire.Version, digest uint64) {
 	d.byKey[d.names.Add(name)] = document{version.Content, digest}
-	if len(version.RetractedChunks) > 0 {
+	if !partOf(version).none() {
 		d.partlyRetracted[blobstore.Slot{Doc: keys.HashBytes(name), ID: version.Content}] = version
 	}
 	if d.names.SweepDue(len(d.byKey)) {

@@ -29,7 +29,7 @@ type reclaimer struct {
 	sweeps int
 	// pending holds the erasures that have been found and must wait.
 	pending map[blobstore.Slot]pendingErasure
-	// blanked counts the chunks that are known to be blank in each copy of a partly retracted blob.
+	// blanked counts the parts that are known to be blank in each copy of a partly retracted blob.
 	blanked map[blobstore.Held]int
 }
 
@@ -118,7 +118,7 @@ func (c *reclaimer) suspects() (suspects []blobstore.Held) {
 			if !live || c.documents.partlyRetracted[held.Slot] != nil {
 				c.unswept.noteDocument(held.Slot.Doc) // it is not in order yet, or blanked must keep it
 			}
-			if live && len(c.documents.partlyRetracted[held.Slot].GetRetractedChunks()) <= blanks {
+			if live && partOf(c.documents.partlyRetracted[held.Slot]).parts() <= blanks {
 				continue
 			}
 			if !live && !token.SameOrigin(held.Tag.History, c.versions.at.History) {
@@ -159,11 +159,11 @@ func (c *reclaimer) identify(blobs []blobstore.Held) (docs []string, identified 
 
 // judge makes garbage of what is due to be erased. It returns the blobs that are live and have nothing more to lose.
 func (c *reclaimer) judge(blobs []blobstore.Held, docs []string, read *reading) (live []blobstore.Held, err error) {
-	toBlank := map[blobstore.Slot][]uint32{}
+	toBlank, toUntitle := map[blobstore.Slot][]uint32{}, map[blobstore.Slot][]byte{}
 	for i, held := range blobs {
 		version := read.versions[docs[i]]
 		found := erasable(held, version, read.now)
-		if !found.whole && c.isBlank(held, found.chunks) {
+		if !found.whole && c.isBlank(held, found) {
 			found = erasure{}
 			if version.GetContent() == held.Slot.ID {
 				live = append(live, held)
@@ -174,19 +174,22 @@ func (c *reclaimer) judge(blobs []blobstore.Held, docs []string, read *reading) 
 			c.drop(held)
 		case !due.none():
 			toBlank[held.Slot] = due.chunks
+			if len(due.untitledSeal) > 0 {
+				toUntitle[held.Slot] = due.untitledSeal
+			}
 		}
 	}
-	return live, c.blobs.Blank(c.ctx, toBlank)
+	return live, errors.Join(c.blobs.Blank(c.ctx, toBlank), c.blobs.Untitle(c.ctx, toUntitle))
 }
 
-func (c *reclaimer) isBlank(held blobstore.Held, chunks []uint32) bool {
-	if len(chunks) <= c.blanked[held] {
+func (c *reclaimer) isBlank(held blobstore.Held, e erasure) bool {
+	if e.parts() <= c.blanked[held] {
 		return true
 	}
-	if blob, err := c.blobs.Read(held.Slot); err != nil || !blob.AreBlank(chunks) {
+	if blob, err := c.blobs.Read(held.Slot); err != nil || !e.isDone(blob) {
 		return false
 	}
-	c.blanked[held] = len(chunks)
+	c.blanked[held] = e.parts()
 	return true
 }
 

@@ -126,6 +126,10 @@ type Version struct {
 	ExpirySource string `protobuf:"bytes,20,opt,name=expiry_source,json=expirySource,proto3" json:"expiry_source,omitempty"`
 	// That load has brought the expiry forward, so a file with a later one may be stale.
 	ExpiryShortened bool `protobuf:"varint,21,opt,name=expiry_shortened,json=expiryShortened,proto3" json:"expiry_shortened,omitempty"`
+	// A document with retractions has its title withheld until this clears it.
+	TitleCheck *TitleCheck `protobuf:"bytes,70,opt,name=title_check,json=titleCheck,proto3" json:"title_check,omitempty"`
+	// The fingerprint.Marks of its titles, now or earlier, that repeated retracted text.
+	RetractedTitles []byte `protobuf:"bytes,71,opt,name=retracted_titles,json=retractedTitles,proto3" json:"retracted_titles,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -349,6 +353,93 @@ func (x *Version) GetExpiryShortened() bool {
 	return false
 }
 
+func (x *Version) GetTitleCheck() *TitleCheck {
+	if x != nil {
+		return x.TitleCheck
+	}
+	return nil
+}
+
+func (x *Version) GetRetractedTitles() []byte {
+	if x != nil {
+		return x.RetractedTitles
+	}
+	return nil
+}
+
+// What a gateway found when it compared a version's title with its document's retracted text.
+type TitleCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of the version's chunks were retracted then.
+	RetractedChunks uint32 `protobuf:"varint,1,opt,name=retracted_chunks,json=retractedChunks,proto3" json:"retracted_chunks,omitempty"`
+	// The title repeats retracted text, or that can no longer be told.
+	Retracted bool `protobuf:"varint,2,opt,name=retracted,proto3" json:"retracted,omitempty"`
+	// With retracted, the seal of the content's label without the title, which lets index nodes erase it.
+	UntitledSeal []byte `protobuf:"bytes,3,opt,name=untitled_seal,json=untitledSeal,proto3" json:"untitled_seal,omitempty"`
+	// The revision that stored this, if it came after the retraction.
+	Written       uint64 `protobuf:"varint,4,opt,name=written,proto3" json:"written,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TitleCheck) Reset() {
+	*x = TitleCheck{}
+	mi := &file_picket_wire_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TitleCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TitleCheck) ProtoMessage() {}
+
+func (x *TitleCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TitleCheck.ProtoReflect.Descriptor instead.
+func (*TitleCheck) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TitleCheck) GetRetractedChunks() uint32 {
+	if x != nil {
+		return x.RetractedChunks
+	}
+	return 0
+}
+
+func (x *TitleCheck) GetRetracted() bool {
+	if x != nil {
+		return x.Retracted
+	}
+	return false
+}
+
+func (x *TitleCheck) GetUntitledSeal() []byte {
+	if x != nil {
+		return x.UntitledSeal
+	}
+	return nil
+}
+
+func (x *TitleCheck) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
 // Which shard searches each partition.
 type Placement struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -363,7 +454,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_picket_wire_records_proto_msgTypes[1]
+	mi := &file_picket_wire_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +466,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[1]
+	mi := &file_picket_wire_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +479,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Placement) GetGeneration() uint64 {
@@ -424,7 +515,7 @@ type RawWrite struct {
 
 func (x *RawWrite) Reset() {
 	*x = RawWrite{}
-	mi := &file_picket_wire_records_proto_msgTypes[2]
+	mi := &file_picket_wire_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +527,7 @@ func (x *RawWrite) String() string {
 func (*RawWrite) ProtoMessage() {}
 
 func (x *RawWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[2]
+	mi := &file_picket_wire_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +540,7 @@ func (x *RawWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawWrite.ProtoReflect.Descriptor instead.
 func (*RawWrite) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RawWrite) GetEntries() []*RawWrite_Entry {
@@ -485,7 +576,7 @@ type PermissionCommand struct {
 
 func (x *PermissionCommand) Reset() {
 	*x = PermissionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[3]
+	mi := &file_picket_wire_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +588,7 @@ func (x *PermissionCommand) String() string {
 func (*PermissionCommand) ProtoMessage() {}
 
 func (x *PermissionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[3]
+	mi := &file_picket_wire_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +601,7 @@ func (x *PermissionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionCommand.ProtoReflect.Descriptor instead.
 func (*PermissionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PermissionCommand) GetRequest() []byte {
@@ -566,7 +657,7 @@ type PermissionResult struct {
 
 func (x *PermissionResult) Reset() {
 	*x = PermissionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[4]
+	mi := &file_picket_wire_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +669,7 @@ func (x *PermissionResult) String() string {
 func (*PermissionResult) ProtoMessage() {}
 
 func (x *PermissionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[4]
+	mi := &file_picket_wire_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +682,7 @@ func (x *PermissionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionResult.ProtoReflect.Descriptor instead.
 func (*PermissionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PermissionResult) GetChanged() []bool {
@@ -625,7 +716,7 @@ type PermissionPin struct {
 
 func (x *PermissionPin) Reset() {
 	*x = PermissionPin{}
-	mi := &file_picket_wire_records_proto_msgTypes[5]
+	mi := &file_picket_wire_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +728,7 @@ func (x *PermissionPin) String() string {
 func (*PermissionPin) ProtoMessage() {}
 
 func (x *PermissionPin) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[5]
+	mi := &file_picket_wire_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +741,7 @@ func (x *PermissionPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin.ProtoReflect.Descriptor instead.
 func (*PermissionPin) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PermissionPin) GetClosed() bool {
@@ -704,7 +795,7 @@ type VersionCommand struct {
 
 func (x *VersionCommand) Reset() {
 	*x = VersionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[6]
+	mi := &file_picket_wire_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +807,7 @@ func (x *VersionCommand) String() string {
 func (*VersionCommand) ProtoMessage() {}
 
 func (x *VersionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[6]
+	mi := &file_picket_wire_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +820,7 @@ func (x *VersionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand.ProtoReflect.Descriptor instead.
 func (*VersionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VersionCommand) GetPuts() []*VersionCommand_Put {
@@ -821,7 +912,7 @@ type VersionResult struct {
 
 func (x *VersionResult) Reset() {
 	*x = VersionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +924,7 @@ func (x *VersionResult) String() string {
 func (*VersionResult) ProtoMessage() {}
 
 func (x *VersionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +937,7 @@ func (x *VersionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionResult.ProtoReflect.Descriptor instead.
 func (*VersionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VersionResult) GetVersions() []uint64 {
@@ -880,7 +971,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +983,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +996,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyRecord) GetHash() []byte {
@@ -955,7 +1046,7 @@ type KeptVersion struct {
 
 func (x *KeptVersion) Reset() {
 	*x = KeptVersion{}
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1058,7 @@ func (x *KeptVersion) String() string {
 func (*KeptVersion) ProtoMessage() {}
 
 func (x *KeptVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1071,7 @@ func (x *KeptVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptVersion.ProtoReflect.Descriptor instead.
 func (*KeptVersion) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeptVersion) GetCopy() string {
@@ -1007,7 +1098,7 @@ type HoldRecords struct {
 
 func (x *HoldRecords) Reset() {
 	*x = HoldRecords{}
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1110,7 @@ func (x *HoldRecords) String() string {
 func (*HoldRecords) ProtoMessage() {}
 
 func (x *HoldRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1123,7 @@ func (x *HoldRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecords.ProtoReflect.Descriptor instead.
 func (*HoldRecords) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HoldRecords) GetHolds() []*HoldRecord {
@@ -1054,7 +1145,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1157,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1170,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HoldRecord) GetReason() string {
@@ -1118,7 +1209,7 @@ type PurgeRecord struct {
 
 func (x *PurgeRecord) Reset() {
 	*x = PurgeRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1221,7 @@ func (x *PurgeRecord) String() string {
 func (*PurgeRecord) ProtoMessage() {}
 
 func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1234,7 @@ func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecord.ProtoReflect.Descriptor instead.
 func (*PurgeRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PurgeRecord) GetAuthor() string {
@@ -1193,7 +1284,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1296,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1309,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveRecord) GetLast() uint64 {
@@ -1249,7 +1340,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1352,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1365,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupRecord) GetHost() string {
@@ -1325,7 +1416,7 @@ type RawWrite_Entry struct {
 
 func (x *RawWrite_Entry) Reset() {
 	*x = RawWrite_Entry{}
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1428,7 @@ func (x *RawWrite_Entry) String() string {
 func (*RawWrite_Entry) ProtoMessage() {}
 
 func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1441,7 @@ func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawWrite_Entry.ProtoReflect.Descriptor instead.
 func (*RawWrite_Entry) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{2, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *RawWrite_Entry) GetKey() []byte {
@@ -1395,7 +1486,7 @@ type PermissionPin_Wish struct {
 
 func (x *PermissionPin_Wish) Reset() {
 	*x = PermissionPin_Wish{}
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1498,7 @@ func (x *PermissionPin_Wish) String() string {
 func (*PermissionPin_Wish) ProtoMessage() {}
 
 func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1511,7 @@ func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_Wish.ProtoReflect.Descriptor instead.
 func (*PermissionPin_Wish) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{5, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *PermissionPin_Wish) GetSource() string {
@@ -1477,7 +1568,7 @@ type VersionCommand_Put struct {
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1580,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1593,7 @@ func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Put.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Put) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *VersionCommand_Put) GetId() string {
@@ -1597,7 +1688,7 @@ type VersionCommand_CopyOf struct {
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1700,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1713,7 @@ func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_CopyOf.ProtoReflect.Descriptor instead.
 func (*VersionCommand_CopyOf) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *VersionCommand_CopyOf) GetId() string {
@@ -1669,7 +1760,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1772,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1785,7 @@ func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retention.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retention) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 2}
 }
 
 func (x *VersionCommand_Retention) GetId() string {
@@ -1752,7 +1843,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1855,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1868,7 @@ func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Seen.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Seen) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 3}
 }
 
 func (x *VersionCommand_Seen) GetId() string {
@@ -1821,7 +1912,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1924,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1937,7 @@ func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Note.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Note) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 4}
 }
 
 func (x *VersionCommand_Note) GetId() string {
@@ -1882,7 +1973,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1985,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1998,7 @@ func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Withdraw.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Withdraw) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 5}
 }
 
 func (x *VersionCommand_Withdraw) GetId() string {
@@ -1949,7 +2040,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2052,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2065,7 @@ func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retract.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retract) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 6}
 }
 
 func (x *VersionCommand_Retract) GetId() string {
@@ -2008,7 +2099,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2111,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2124,7 @@ func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Expire.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 7}
 }
 
 func (x *VersionCommand_Expire) GetIds() []string {
@@ -2054,7 +2145,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xbe\a\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xa3\b\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -2085,14 +2176,23 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\fretracted_at\x18\x13 \x01(\x04R\vretractedAt\x12)\n" +
 	"\x10retracted_sketch\x18\x16 \x01(\fR\x0fretractedSketch\x12#\n" +
 	"\rexpiry_source\x18\x14 \x01(\tR\fexpirySource\x12)\n" +
-	"\x10expiry_shortened\x18\x15 \x01(\bR\x0fexpiryShortened\"?\n" +
+	"\x10expiry_shortened\x18\x15 \x01(\bR\x0fexpiryShortened\x128\n" +
+	"\vtitle_check\x18F \x01(\v2\x17.picket.wire.TitleCheckR\n" +
+	"titleCheck\x12)\n" +
+	"\x10retracted_titles\x18G \x01(\fR\x0fretractedTitles\"?\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x0eORIGIN_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
 	"\vORIGIN_FILE\x10\x02B\n" +
 	"\n" +
 	"\b_expiresB\x11\n" +
-	"\x0f_source_version\"U\n" +
+	"\x0f_source_version\"\x94\x01\n" +
+	"\n" +
+	"TitleCheck\x12)\n" +
+	"\x10retracted_chunks\x18\x01 \x01(\rR\x0fretractedChunks\x12\x1c\n" +
+	"\tretracted\x18\x02 \x01(\bR\tretracted\x12#\n" +
+	"\runtitled_seal\x18\x03 \x01(\fR\funtitledSeal\x12\x18\n" +
+	"\awritten\x18\x04 \x01(\x04R\awritten\"U\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2245,61 +2345,63 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(*Version)(nil),                  // 1: picket.wire.Version
-	(*Placement)(nil),                // 2: picket.wire.Placement
-	(*RawWrite)(nil),                 // 3: picket.wire.RawWrite
-	(*PermissionCommand)(nil),        // 4: picket.wire.PermissionCommand
-	(*PermissionResult)(nil),         // 5: picket.wire.PermissionResult
-	(*PermissionPin)(nil),            // 6: picket.wire.PermissionPin
-	(*VersionCommand)(nil),           // 7: picket.wire.VersionCommand
-	(*VersionResult)(nil),            // 8: picket.wire.VersionResult
-	(*KeyRecord)(nil),                // 9: picket.wire.KeyRecord
-	(*KeptVersion)(nil),              // 10: picket.wire.KeptVersion
-	(*HoldRecords)(nil),              // 11: picket.wire.HoldRecords
-	(*HoldRecord)(nil),               // 12: picket.wire.HoldRecord
-	(*PurgeRecord)(nil),              // 13: picket.wire.PurgeRecord
-	(*MoveRecord)(nil),               // 14: picket.wire.MoveRecord
-	(*BackupRecord)(nil),             // 15: picket.wire.BackupRecord
-	(*RawWrite_Entry)(nil),           // 16: picket.wire.RawWrite.Entry
-	(*PermissionPin_Wish)(nil),       // 17: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 18: picket.wire.VersionCommand.Put
-	(*VersionCommand_CopyOf)(nil),    // 19: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 20: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 21: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 22: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 23: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 24: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 25: picket.wire.VersionCommand.Expire
-	(*Point)(nil),                    // 26: picket.wire.Point
+	(*TitleCheck)(nil),               // 2: picket.wire.TitleCheck
+	(*Placement)(nil),                // 3: picket.wire.Placement
+	(*RawWrite)(nil),                 // 4: picket.wire.RawWrite
+	(*PermissionCommand)(nil),        // 5: picket.wire.PermissionCommand
+	(*PermissionResult)(nil),         // 6: picket.wire.PermissionResult
+	(*PermissionPin)(nil),            // 7: picket.wire.PermissionPin
+	(*VersionCommand)(nil),           // 8: picket.wire.VersionCommand
+	(*VersionResult)(nil),            // 9: picket.wire.VersionResult
+	(*KeyRecord)(nil),                // 10: picket.wire.KeyRecord
+	(*KeptVersion)(nil),              // 11: picket.wire.KeptVersion
+	(*HoldRecords)(nil),              // 12: picket.wire.HoldRecords
+	(*HoldRecord)(nil),               // 13: picket.wire.HoldRecord
+	(*PurgeRecord)(nil),              // 14: picket.wire.PurgeRecord
+	(*MoveRecord)(nil),               // 15: picket.wire.MoveRecord
+	(*BackupRecord)(nil),             // 16: picket.wire.BackupRecord
+	(*RawWrite_Entry)(nil),           // 17: picket.wire.RawWrite.Entry
+	(*PermissionPin_Wish)(nil),       // 18: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 19: picket.wire.VersionCommand.Put
+	(*VersionCommand_CopyOf)(nil),    // 20: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 21: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 22: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 23: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 24: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 25: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 26: picket.wire.VersionCommand.Expire
+	(*Point)(nil),                    // 27: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
-	16, // 1: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
-	3,  // 2: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	17, // 3: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	18, // 4: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	24, // 5: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	25, // 6: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	3,  // 7: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	21, // 8: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	22, // 9: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	23, // 10: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	20, // 11: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	12, // 12: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 13: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	26, // 14: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	19, // 15: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	12, // 16: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	13, // 17: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	1,  // 18: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	2,  // 1: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
+	17, // 2: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	4,  // 3: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
+	18, // 4: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	19, // 5: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	25, // 6: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	26, // 7: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	4,  // 8: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	22, // 9: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	23, // 10: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	24, // 11: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	21, // 12: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	13, // 13: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 14: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	27, // 15: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	20, // 16: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	13, // 17: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	14, // 18: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	1,  // 19: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -2309,20 +2411,20 @@ func file_picket_wire_records_proto_init() {
 	}
 	file_picket_wire_store_proto_init()
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[6].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[12].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[15].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[17].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[7].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[13].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[16].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[18].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[23].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[19].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[24].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,7 @@ import (
 
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/durable"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/keys"
@@ -173,6 +174,9 @@ func (x *index) fetch(ctx context.Context, layout *fanout.Layout, e *entry) erro
 	}
 	if err != nil {
 		return fmt.Errorf("the document %q: %w", keys.Name(e.key), err)
+	}
+	if e.blob != nil && keys.TitleWithheld(string(keys.Name(e.key)), version) {
+		e.blob = content.Blob(e.blob).Untitled(version.TitleCheck.GetUntitledSeal())
 	}
 	return nil
 }

@@ -196,12 +196,14 @@ func (s *state) applyVersion(d *document, op *wire.Op) error {
 			expires = *v.Expires
 		}
 	}
+	title := titleOf(name, &v)
 	*d = document{
 		rule: d.rule, number: v.Number, content: v.Content, expires: expires, chunks: v.Chunks,
-		shard: uint16(v.Shard), retracted: v.Retracted, someRetracted: len(v.RetractedChunks) > 0,
+		shard: uint16(v.Shard), retracted: v.Retracted, someRetracted: len(v.RetractedChunks) > 0 || title != Title{},
 	}
 	r := &s.retractions[s.documents.number(s.documents.hash(name))]
 	r.noteChunks(name, v.RetractedChunks)
+	r.noteTitle(name, title)
 	r.noteUnmarked(name, &v)
 	return nil
 }

@@ -25,6 +25,7 @@ type Snapshot struct {
 // A Version is what a reader may know of a document that passed the recheck.
 type Version struct {
 	access.Version
+	Title
 	// Shard is where the content was first made durable.
 	Shard int
 }
@@ -87,7 +88,8 @@ func (s *state) version(i id, d *document) Version {
 		Number: d.number, Content: d.content, Expires: d.expires, Chunks: d.chunks, Retracted: d.retracted,
 	}}
 	if d.someRetracted {
-		latest.RetractedChunks = s.retractions[s.documents.number(uint64(i))].chunks[string(s.documents.name(i))]
+		r, name := &s.retractions[s.documents.number(uint64(i))], s.documents.name(i)
+		latest.RetractedChunks, latest.Title = r.chunks[string(name)], r.titles[string(name)]
 	}
 	return latest
 }

@@ -41,13 +41,14 @@ type document struct {
 	chunks    uint32
 	shard     uint16
 	retracted bool
-	// someRetracted says that retractions has chunks of it.
+	// someRetracted says that retractions has chunks of it, or its title.
 	someRetracted bool
 }
 
 // retractions holds, by the document's name, what few documents have.
 type retractions struct {
 	chunks map[string][]uint32
+	titles map[string]Title
 	// unmarked is no part of any recheck: see Mirror.Unmarked.
 	unmarked map[string]struct{}
 }

@@ -10,7 +10,7 @@ import (
 
 // noteUnmarked leaves out whole retractions by release 0.1.0, which erased their text within minutes.
 func (r *retractions) noteUnmarked(doc []byte, v *wire.Version) {
-	if !keys.Unmarked(v) || v.Retracted && v.Written == 0 {
+	if !keys.Unmarked(v) && !keys.TitleUnchecked(string(doc), v) || v.Retracted && v.Written == 0 {
 		delete(r.unmarked, string(doc))
 		return
 	}
@@ -20,7 +20,8 @@ func (r *retractions) noteUnmarked(doc []byte, v *wire.Version) {
 	r.unmarked[string(doc)] = struct{}{}
 }
 
-// Unmarked lists the documents with retracted text whose fingerprints are still to be stored.
+// Unmarked lists the documents with retracted text whose fingerprints are still to be stored, or whose titles
+// are still to be checked.
 func (m *Mirror) Unmarked() (docs []string) {
 	for i := range m.state.retractions {
 		m.mu.RLock()

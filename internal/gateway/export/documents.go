@@ -78,11 +78,15 @@ func (s *Service) FetchDocuments(ctx context.Context, req *picketv1.FetchDocumen
 		fetches.Go(func() error {
 			key := content.Key{Doc: id, ID: version.GetContent()}
 			blob, err := s.fetch(ctx, key, int(version.GetShard()), version.GetRetractedChunks())
-			if err == nil {
-				size.Add(int64(blob.PlainSize()))
-				stored.Content = blob.Document()
+			if err != nil {
+				return err
 			}
-			return err
+			if keys.TitleWithheld(id, version) {
+				blob = blob.Untitled(nil)
+			}
+			size.Add(int64(blob.PlainSize()))
+			stored.Content = blob.Document()
+			return nil
 		})
 	}
 	if err := fetches.Wait(); err != nil {

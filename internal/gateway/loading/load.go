@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"path"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,7 +44,9 @@ func (l *load) plan(ctx context.Context) (step, error) {
 	if err := l.inheritRetractions(ctx); err != nil {
 		return step{}, err
 	}
-	l.dropRetractedTitle()
+	if err := l.screenTitle(ctx); err != nil {
+		return step{}, err
+	}
 	if l.next.Retracted && keys.WhollyRetracted(l.latest) {
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_RETRACTED), nil
@@ -133,26 +133,6 @@ func (l *load) isPartOf(whole *wire.Version) bool {
 	return l.latest == nil && 3*l.next.Chunks <= 2*whole.GetChunks()
 }
 
-// dropRetractedTitle names a document after its file, if its title is retracted text or heads a held-back chunk.
-func (l *load) dropRetractedTitle() {
-	if !l.GetFiles() || l.next.Retracted {
-		return
-	}
-	title := l.doc.GetTitle()
-	marked, _ := fingerprint.Marks(l.next.Marks).Find([]*picketv1.Chunk{{Text: title}})
-	if earlier := l.doc.GetEarlierReading(); earlier != nil && len(marked) == 0 {
-		marked, _ = fingerprint.Marks(l.next.Marks).Find([]*picketv1.Chunk{{Text: earlier.GetTitle()}})
-	}
-	heads := func(position uint32) bool {
-		line, _, _ := strings.Cut(l.doc.GetChunks()[position].GetText(), "\n")
-		return line == title || position == 0 && strings.HasPrefix(line, "#") && strings.Contains(line, title)
-	}
-	if len(marked) > 0 || slices.ContainsFunc(l.next.RetractedChunks, heads) {
-		l.doc.Title = strings.TrimSuffix(path.Base(l.doc.GetId()), path.Ext(l.doc.GetId()))
-		l.next.Digest = fingerprint.Digest(l.doc)
-	}
-}
-
 // mayReinstate reports whether the caller asks for retracted text back, and knew of the last retraction.
 func (l *load) mayReinstate() (bool, error) {
 	last := token.Point{History: l.stored.at.History, Revision: l.next.RetractedAt}
@@ -173,6 +153,7 @@ func (l *load) unchanged(ctx context.Context) (bool, error) {
 	switch {
 	case latest == nil, latest.Retracted, next.Retracted, latest.Chunks != next.Chunks,
 		!slices.Equal(latest.RetractedChunks, next.RetractedChunks), !equal(latest.Expires, next.Expires),
+		latest.TitleCheck.GetRetracted() && !next.TitleCheck.GetRetracted(),
 		next.SourceVersion != nil && !equal(latest.SourceVersion, next.SourceVersion):
 		return false, nil
 	case len(latest.Digest) > 0:

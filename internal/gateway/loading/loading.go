@@ -35,6 +35,8 @@ type Backend interface {
 	Read(ctx context.Context, req *wire.GetRequest) (*wire.GetResponse, error)
 	// Content returns what is left of a version. A chunk that has been erased is empty.
 	Content(ctx context.Context, id string, v *wire.Version) (*picketv1.Document, error)
+	// UntitledSeal returns the seal with which index nodes can erase a version's title.
+	UntitledSeal(ctx context.Context, id string, v *wire.Version) ([]byte, error)
 	// Write commits a client's command to the version store, and returns its token.
 	Write(ctx context.Context, req Request, cmd *wire.VersionCommand) (string, error)
 	// Search is the API's.

@@ -44,7 +44,7 @@ func (s Service) MarkRetracted(
 	defer enough()
 	group.SetLimit(parallelDocuments)
 	for id, v := range stored.of {
-		if keys.SortRetracted(v); !keys.Unmarked(v) || ctx.Err() != nil {
+		if keys.SortRetracted(v); !keys.Unmarked(v) && !keys.TitleUnchecked(id, v) || ctx.Err() != nil {
 			continue
 		}
 		group.Go(func() error {
@@ -53,6 +53,7 @@ func (s Service) MarkRetracted(
 				return err
 			}
 			note := &wire.VersionCommand_Note{Id: id, Number: v.Number, Learned: mark(v, doc.GetChunks())}
+			s.checkTitle(ctx, id, v, doc, note.Learned)
 			mu.Lock()
 			defer mu.Unlock()
 			if notes, size = append(notes, note), size+note.SizeVT(); size > notesBudget {

@@ -133,6 +133,7 @@ func (s Service) planPut(
 	if len(p.marks) > 0 || put.Version.Overflowed || latest.Overflowed {
 		put.Version.RetractedAt, put.Version.RetractedSketch = latest.RetractedAt, latest.RetractedSketch
 	}
+	s.screenPutTitle(ctx, doc, put, latest)
 	return step{put: put, read: []string{doc.GetId()}}, ctx.Err()
 }
 

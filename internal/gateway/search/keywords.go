@@ -8,6 +8,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/access"
 	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/refusal"
@@ -30,10 +31,17 @@ type keywords struct {
 	reweighed int
 	// confirmed has the winners that have been scored from their text.
 	confirmed map[*fanout.Candidate]places
+	// titlesChanged is what the shards must reach for the candidates that were dropped for their titles.
+	// titlesAreLate says that they didn't in time.
+	titlesChanged token.Point
+	titlesAreLate bool
 }
 
-// places says where the words matched.
-type places struct{ inTitle, inText []keyword.Match }
+// places says where the words matched, in a chunk that was shown with this title.
+type places struct {
+	title           string
+	inTitle, inText []keyword.Match
+}
 
 // maxReweighs bounds how often a search starts again because its samples have changed under it. After that, its weights
 // are those of a slightly earlier snapshot, which was fenced for it too.
@@ -106,13 +114,15 @@ func (s *search) weighAndAsk(ctx context.Context) error {
 		err := s.Host.AtSnapshot(ctx, s.bound, s.user, func(snap *mirror.Snapshot) {
 			hints := snap.Hints()
 			sameHints, s.hints, time = hints.Equal(s.hints), hints, snap.Token.Time
-			samples, settled = k.sampling.Draw(func(batch []*fanout.Candidate) { recheckSampled(snap, batch) })
+			samples, settled = k.sampling.Draw(func(batch []*fanout.Candidate) { k.recheckSampled(snap, batch) })
 		})
 		switch {
 		case err != nil:
 			return err
 		case !k.sampling.Complete() && k.sampling.Overloaded() != nil:
 			return k.sampling.Overloaded()
+		case round < maxRounds && s.awaitTitles(ctx):
+			s.askForSamples(ctx, time)
 		case settled && sameHints:
 			s.useWeights(k.terms.Weigh(samples))
 			s.ask(ctx, time)
@@ -136,7 +146,7 @@ func (s *search) weightsAreStale(snap *mirror.Snapshot, hints mirror.Hints) bool
 	if k == nil || k.sampling == nil || k.unweighed || k.reweighed == maxReweighs {
 		return false
 	}
-	samples, settled := k.sampling.Draw(func(batch []*fanout.Candidate) { recheckSampled(snap, batch) })
+	samples, settled := k.sampling.Draw(func(batch []*fanout.Candidate) { k.recheckSampled(snap, batch) })
 	return !settled || !hints.Equal(s.hints) || !bytes.Equal(k.terms.Weigh(samples), k.request.Weights)
 }
 
@@ -146,10 +156,11 @@ func (s *search) reweigh(ctx context.Context) error {
 	return s.weighAndAsk(ctx)
 }
 
-func recheckSampled(snap *mirror.Snapshot, batch []*fanout.Candidate) {
+func (k *keywords) recheckSampled(snap *mirror.Snapshot, batch []*fanout.Candidate) {
 	snap.Warm(len(batch), func(i int) string { return batch[i].Doc })
 	for _, c := range batch {
-		if _, ok := snap.Recheck(c.Doc, access.Chunk{Content: c.ID, Position: c.Chunk}); ok {
+		if version, ok := snap.Recheck(c.Doc, access.Chunk{Content: c.ID, Position: c.Chunk}); ok {
+			k.dropIfTitleIsStale(snap, c, version)
 			continue
 		}
 		if latest, ok := snap.Latest(c.Doc); ok && latest.Content == c.ID {
@@ -160,19 +171,19 @@ func recheckSampled(snap *mirror.Snapshot, batch []*fanout.Candidate) {
 	}
 }
 
-// confirmWords scores an opened winner from its sealed text, and reports whether it matches with the score that it
-// was ranked by.
-func (s *search) confirmWords(c *fanout.Candidate) bool {
+// confirmWords scores an opened winner from its sealed text and the title that it is shown with. It reports whether it
+// matches with the score that it was ranked by, and whether it matches at all.
+func (s *search) confirmWords(c *fanout.Candidate, title string) (confirmed, matches bool) {
 	k := s.keywords
 	if k == nil {
-		return true
+		return true, true
 	}
-	if _, ok := k.confirmed[c]; ok {
-		return true
+	if known, ok := k.confirmed[c]; ok && known.title == title {
+		return true, true
 	}
 	r := keyword.NewReader()
 	defer r.Close()
-	r.Read(c.Title, c.Text)
+	r.Read(title, c.Text)
 	points, matches := k.scorer.Score(r)
 	score := points.Score()
 	if len(s.vector) > 0 {
@@ -180,12 +191,11 @@ func (s *search) confirmWords(c *fanout.Candidate) bool {
 		matches = matches || !k.terms.HasPhrases() && c.Similarity >= k.request.MinSimilarity
 	}
 	if !matches || score != c.Score {
-		s.lostText = s.lostText || matches // it belongs somewhere in the answer
-		return false
+		return false, matches
 	}
 	inTitle, inText := k.terms.Matches(r)
-	k.confirmed[c] = places{inTitle, inText}
-	return true
+	k.confirmed[c] = places{title, inTitle, inText}
+	return true, true
 }
 
 // matchesOf returns where the words stand in a confirmed winner. A search without keywords has no matches.

@@ -16,7 +16,7 @@ type verdict struct {
 	snapshot token.Token
 	hints    mirror.Hints
 	winners  []*fanout.Candidate
-	versions []uint64
+	versions []mirror.Version
 	// context has each winner's, if any was asked for. neighbours lists those of its chunks that are not winners.
 	context    [][]*fanout.Candidate
 	neighbours []*fanout.Candidate
@@ -29,7 +29,7 @@ type verdict struct {
 func (s *search) recheck(ctx context.Context) (*verdict, error) {
 	v := &verdict{
 		minScore: fanout.NoMinScore,
-		winners:  make([]*fanout.Candidate, 0, s.limit), versions: make([]uint64, 0, s.limit),
+		winners:  make([]*fanout.Candidate, 0, s.limit), versions: make([]mirror.Version, 0, s.limit),
 	}
 	ranking := s.found.Rank()
 	next, quota := ranking.Take(s.limit), s.newQuota()
@@ -44,8 +44,9 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 				case !ok || !s.isWithin(snap, c.Doc) || s.page.shown[idOf(c)]:
 					v.dropped = true
 					s.drop(snap, c)
+				case s.keywords.dropIfTitleIsStale(snap, c, version):
 				case quota.take(c):
-					v.winners, v.versions = append(v.winners, c), append(v.versions, version.Number)
+					v.winners, v.versions = append(v.winners, c), append(v.versions, version)
 				}
 			}
 		}

@@ -37,9 +37,10 @@ func errIncomplete() error {
 }
 
 func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
+	lost := s.lostText || s.keywords.lacksSamples() || s.droppedStaleTitles()
 	resp := &picketv1.SearchResponse{
 		Snapshot: s.Tokens.Encode(v.snapshot),
-		Partial:  s.lostText || s.keywords.lacksSamples() || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints),
+		Partial:  lost || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints),
 		Mode:     s.mode,
 		Results:  make([]*picketv1.Result, len(v.winners)),
 	}
@@ -58,8 +59,9 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 	results := make([]picketv1.Result, len(v.winners))
 	for i, c := range v.winners {
 		r := &results[i]
-		r.DocumentId, r.Version, r.Chunk, r.Score = c.Doc, v.versions[i], c.Chunk, min(1, max(-1, c.Score))
-		r.Text, r.Title, r.Metadata, r.Snapshot = c.Text, c.Title, c.Metadata, resp.Snapshot
+		r.DocumentId, r.Version, r.Chunk, r.Score = c.Doc, v.versions[i].Number, c.Chunk, min(1, max(-1, c.Score))
+		r.Text, r.Snapshot = c.Text, resp.Snapshot
+		r.Title, r.Metadata = labelOf(c, v.versions[i])
 		r.MetadataLists, r.ChunkMetadata, r.Context = c.Lists, c.ChunkMetadata, v.contextOf(i)
 		r.TitleMatches, r.Matches = s.keywords.matchesOf(c)
 		resp.Results[i] = r

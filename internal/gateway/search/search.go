@@ -131,6 +131,8 @@ func (s *search) ask(ctx context.Context, time int64) {
 // to recheck again. Otherwise every winner has its text.
 func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again bool, err error) {
 	switch {
+	case mayAsk && s.awaitTitles(ctx):
+		return true, s.askAgain(ctx, v.snapshot.Time)
 	case mayAsk && v.reweigh:
 		return true, s.reweigh(ctx)
 	case mayAsk && !v.hints.Equal(s.hints): // the user's groups have changed
@@ -151,12 +153,20 @@ func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again b
 	if len(missing) > 0 && !s.refenced { // perhaps reclaimed, so a newer snapshot has no use for it
 		return true, s.refence(ctx)
 	}
-	for _, c := range v.winners {
-		if !c.Opened || !s.where.Matches(c.Metadata, c.Lists) {
+	for i, c := range v.winners {
+		title, metadata := labelOf(c, v.versions[i])
+		if !c.Opened || !s.where.Matches(metadata, c.Lists) {
 			c.DropDocument()
 			again = true
-		} else if !s.confirmWords(c) {
+			continue
+		}
+		switch confirmed, matches := s.confirmWords(c, title); {
+		case confirmed:
+		case !s.refenced: // its shard may know that its title has been withheld since
+			return true, s.refence(ctx)
+		default:
 			s.dropChunk(c)
+			s.lostText = s.lostText || matches // it belongs somewhere in the answer
 			again = true
 		}
 	}

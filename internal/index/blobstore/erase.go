@@ -1,11 +1,13 @@
 package blobstore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"os"
 	"slices"
 
+	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/lab/planted"
 )
 
@@ -15,11 +17,25 @@ type gap struct{ start, end int64 }
 // Blank replaces blobs by copies in which the given chunks are blank. The originals become garbage, for Erase. It
 // passes over blobs that are damaged, or are put again meanwhile.
 func (d *Store) Blank(ctx context.Context, chunks map[Slot][]uint32) error {
+	return rewrite(ctx, d, chunks, content.Blob.Blank)
+}
+
+// Untitle is Blank for titles. It takes the seal of each blob's label without its title.
+func (d *Store) Untitle(ctx context.Context, seals map[Slot][]byte) error {
+	return rewrite(ctx, d, seals, content.Blob.Untitled)
+}
+
+// rewrite replaces each of some blobs that edit changes, given the blob's argument.
+func rewrite[T any](ctx context.Context, d *Store, arguments map[Slot]T, edit func(content.Blob, T) content.Blob) error {
 	m := mover{writer: &d.writer}
-	for slot, blank := range chunks {
+	for slot, argument := range arguments {
 		e, _ := d.lookup(slot)
-		if blob, err := d.Read(slot); err == nil && !blob.AreBlank(blank) {
-			if err := m.move(ctx, item{slot, e}, blob.Blank(blank)); err != nil {
+		blob, err := d.Read(slot)
+		if err != nil {
+			continue
+		}
+		if edited := edit(blob, argument); !bytes.Equal(edited, blob) {
+			if err := m.move(ctx, item{slot, e}, edited); err != nil {
 				return err
 			}
 		}

@@ -38,7 +38,8 @@
 //     is folded in after some thousands. That takes about 8 µs.
 //   - A folder that is made, moves or changes level is grafted onto its parent, and all folders are ordered again
 //     every few seconds. A batch takes 0.3 ms among a million folders.
-//   - A new version makes a tiny segment, and marks the old rows dead. That takes about 55 µs.
+//   - A new version makes a tiny segment, and marks the old rows dead. That takes about 55 µs. So does a title that is
+//     withheld or cleared (title.go).
 //
 // # Merges and restarts
 //

@@ -156,5 +156,5 @@ func (s *Shard) canRevive(u Update, at place) bool {
 			return false
 		}
 	}
-	return seg.key(at.slot) == u.content()
+	return seg.key(at.slot) == u.content() && seg.untitled(at.slot) == u.untitled()
 }

@@ -128,7 +128,7 @@ func (w wordSearch) hasPhrases(m *match) bool {
 	if !w.scorer.HasPhrases() {
 		return true
 	}
-	title, text, ok := w.shard.source.Text(m.Key, m.Chunk)
+	title, text, ok := w.shard.textOf(w.view.parts[m.part].segment, m.row)
 	w.effort.Spend(readingEffort + 2*len(text))
 	if !ok {
 		return true

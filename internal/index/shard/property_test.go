@@ -61,6 +61,9 @@ func (w world) changeVersion() Update {
 		v.RetractedChunks = append(v.RetractedChunks, w.rng.Uint32N(v.Chunks))
 		slices.Sort(v.RetractedChunks)
 		v.RetractedChunks = slices.Compact(v.RetractedChunks)
+		if retracted := uint32(len(v.RetractedChunks)); (retracted+v.Chunks)%2 == 0 { // otherwise the title is withheld
+			v.TitleCheck = &wire.TitleCheck{RetractedChunks: retracted}
+		}
 	}
 	return Update{name, v}
 }

@@ -212,7 +212,8 @@ func (h *handover) match(segments []*segment) (others []ranked) {
 // this replica still searches, if it has heard of a retraction first.
 func (s *Shard) hasSameRows(own *segment, slot uint32, copied *segment, to uint32) bool {
 	have, rows := own.rowsOf(slot), copied.rowsOf(to)
-	if own.key(slot) != copied.key(to) || have.End-have.Start != rows.End-rows.Start {
+	if own.key(slot) != copied.key(to) || have.End-have.Start != rows.End-rows.Start ||
+		own.untitled(slot) != copied.untitled(to) {
 		return false
 	}
 	for row := rows.Start; row < rows.End; row++ {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/metadata"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -68,7 +67,8 @@ func (s *Shard) updateInPlace(updates []Update) (arrivals []ranked) {
 			continue
 		}
 		d := s.doc(key)
-		if seg := s.byNumber[d.segment]; seg != nil && seg.id(d.slot) == u.Version.Content {
+		seg := s.byNumber[d.segment]
+		if seg != nil && seg.id(d.slot) == u.Version.Content && seg.untitled(d.slot) == u.untitled() {
 			s.setRetractions(key, u.Version)
 			seg.slots[d.slot].expires.Store(u.expires())
 			seg.noteChange(d.slot)
@@ -129,7 +129,7 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (unreadable [
 	for _, a := range arrivals {
 		u := updates[a.input]
 		pace.step(64 * int(u.Version.Chunks))
-		blob, err := s.source.Read(u.content())
+		blob, terms, err := s.readIndexed(u)
 		if err != nil {
 			unreadable = append(unreadable, u.content())
 		}
@@ -138,7 +138,8 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (unreadable [
 			continue
 		}
 		addToSections(blob)
-		addBlob(catalog, vectors, u.content(), blob)
+		catalog.add(u.content(), uint32(blob.Chunks()), terms)
+		vectors.add(blob)
 		added = append(added, a)
 	}
 	awaitSections()
@@ -162,9 +163,4 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (unreadable [
 	}
 	s.reindex(seg)
 	return unreadable
-}
-
-func addBlob(catalog *catalogBuilder, vectors vectorBuilder, key content.Key, blob content.Blob) {
-	catalog.add(key, uint32(blob.Chunks()), blob.AppendTerms(make([]metadata.Term, 0, 16)))
-	vectors.add(blob)
 }

@@ -50,7 +50,7 @@ func (s *Shard) rereadWords(seg *segment) (*inverted.Index, error) {
 			return nil, err
 		}
 		key, chunk := seg.chunkAt(row)
-		title, text, ok := s.source.Text(key, chunk)
+		title, text, ok := s.textOf(seg, row)
 		if !ok && seg.slots[seg.slotOf(row)].state().is(live) {
 			s.log.Error("a chunk can't be read either, so this replica won't find it by words", "document", key.Doc)
 		}

@@ -51,6 +51,9 @@ func (w *twin) checkWords(q *query) {
 	visible := w.visible(&unlimited)
 	for _, h := range visible {
 		title, text, _ := w.source.Text(h.Key, h.Chunk)
+		if v := w.versions[h.Key.Doc]; len(v.RetractedChunks) > int(v.TitleCheck.GetRetractedChunks()) {
+			title = ""
+		}
 		r.Read(title, text)
 		points, matches := scorer.Score(r)
 		if matches {
@@ -130,12 +133,14 @@ func TestRetractedWordsLeaveTheDisk(t *testing.T) {
 		}
 
 		struck := &wire.Version{Content: w.versions["d1"].Content, Chunks: 4, RetractedChunks: []uint32{1}}
-		w.update(Update{"d0", nil}, Update{"d1", struck})
+		struck.TitleCheck = &wire.TitleCheck{RetractedChunks: 1}
+		untitled := &wire.Version{Content: w.versions["d2"].Content, Chunks: 4, TitleCheck: &wire.TitleCheck{Retracted: true}}
+		w.update(Update{"d0", nil}, Update{"d1", struck}, Update{"d2", untitled})
 		for range purgeSweeps {
 			w.shard.Erase()
 			require.Eventually(t, func() bool { return !w.shard.eraseDue.Load() }, time.Minute, time.Millisecond)
 		}
-		require.Eventually(t, gone("title0", "secret0x0", "secret1x1"), time.Minute, time.Millisecond)
+		require.Eventually(t, gone("title0", "secret0x0", "secret1x1", "title2"), time.Minute, time.Millisecond)
 		require.True(t, w.onDisk("secret1x2") && w.onDisk("title1"))
 
 		// A restart before the purge doesn't forget it.

@@ -178,6 +178,8 @@ func (b backend) Read(_ context.Context, req *wire.GetRequest) (*wire.GetRespons
 	return &wire.GetResponse{Position: view.Position, Ops: ops}, err
 }
 
+func (backend) UntitledSeal(context.Context, string, *wire.Version) ([]byte, error) { return nil, nil }
+
 func (b backend) Content(ctx context.Context, id string, asked *wire.Version) (*picketv1.Document, error) {
 	found, err := b.Read(ctx, &wire.GetRequest{Keys: [][]byte{keys.VersionKey(id)}})
 	require.NoError(b.t, err)

@@ -59,6 +59,7 @@ func (w *writer) note(n *wire.VersionCommand_Note) {
 		v.Marked, v.Forgotten = learned.Marked, v.Forgotten || learned.Forgotten
 	}
 	v.Marks = fingerprint.Union(v.Marks, learned.Marks)
+	w.noteTitle(v, learned)
 	w.save(n.Id, v)
 }
 

@@ -142,7 +142,11 @@ func (v *view) checkResult(hit Hit, query *larkmoor.Vector, words *keyword.Score
 	}
 	var room [larkmoor.MaxText]byte
 	text := v.World.AppendText(room[:0], d.ID, version.Edition, hit.Chunk)
-	if hit.Digest != xxh3.HashSeed(text, labelDigest(d.Title(), d.Metadata())) {
+	title := d.Title()
+	if version.WithoutLast && hit.Digest == xxh3.HashSeed(text, labelDigest("", d.Metadata())) {
+		title = "" // it is withheld until it has been compared with the retracted chunk
+	}
+	if hit.Digest != xxh3.HashSeed(text, labelDigest(title, d.Metadata())) {
 		return fmt.Errorf("wrong text, title or metadata")
 	}
 	if !terms.admits(&d.Doc) {
@@ -150,7 +154,7 @@ func (v *view) checkResult(hit Hit, query *larkmoor.Vector, words *keyword.Score
 	}
 	exact := v.score(query, d.ID, version.Edition, hit.Chunk)
 	if words != nil {
-		return terms.checkMatch(words, d.Title(), string(text), exact, len(v.World.Widen(query)))
+		return terms.checkMatch(words, title, string(text), exact, len(v.World.Widen(query)))
 	}
 	if off := math.Abs(float64(hit.Score - exact)); off > scoreTolerance || math.IsNaN(off) {
 		return fmt.Errorf("wrong score: %.4f for %.4f", hit.Score, exact)
@@ -175,6 +179,9 @@ func (v *view) checkDocument(asked uint32, hit Hit) error {
 	want := v.World.Document(&d.Doc, version.Edition, version.Expires)
 	if version.WithoutLast {
 		want.Chunks[d.Chunks-1].Text = ""
+		if hit != HitOfDocument(v.World, want, version.Number) {
+			want.Title = "" // as in checkResult
+		}
 	}
 	if hit != HitOfDocument(v.World, want, version.Number) {
 		return fmt.Errorf("%s: wrong text, title or metadata", want.Id)

@@ -172,7 +172,7 @@ func (c *Checker) judgeDocument(e *history.Event, req *picketv1.GetDocumentReque
 	if s == nil {
 		return
 	}
-	same := got.GetId() == id && got.GetTitle() == s.version.GetTitle() &&
+	same := got.GetId() == id && s.mayBeTitled(got.GetTitle()) &&
 		maps.Equal(got.GetMetadata(), s.version.GetMetadata()) && len(got.GetChunks()) == len(s.version.Chunks) &&
 		sameLists(got.GetMetadataLists(), s.version.GetMetadataLists())
 	for i, chunk := range got.GetChunks() {

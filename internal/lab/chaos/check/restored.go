@@ -80,8 +80,8 @@ func (c *Checker) judgeRestoredSearch(e *history.Event, req *picketv1.SearchRequ
 	}
 	for _, r := range resp.GetResults() {
 		found, allowed := visible[r.GetText()]
-		same := allowed && found.version.GetId() == r.GetDocumentId() && found.version.GetTitle() == r.GetTitle() &&
-			found.version.number == r.GetVersion()
+		same := allowed && found.version.GetId() == r.GetDocumentId() && found.version.number == r.GetVersion() &&
+			found.document.states.at(atLast.Point.Versions).mayBeTitled(r.GetTitle())
 		c.expect(rule, &atLast, same, "%s may not see this there, or got it twice: %v", req.GetUser(), r)
 		delete(visible, r.GetText())
 	}

@@ -118,7 +118,7 @@ func (s *search) judgeResult(r *picketv1.Result, resp *picketv1.SearchResponse) 
 		s.expect(Allowed, e, false, "chunk %d of %s, version %d, is retracted or does not exist", position, id, v.number)
 		return
 	}
-	s.expect(Text, e, r.GetText() == v.Chunks[position].GetText() && r.GetTitle() == v.GetTitle() &&
+	s.expect(Text, e, r.GetText() == v.Chunks[position].GetText() && state.mayBeTitled(r.GetTitle()) &&
 		maps.Equal(r.GetMetadata(), v.GetMetadata()) && r.GetSnapshot() == resp.GetSnapshot(), "wrong text, title, metadata or token in %v", r)
 	if s.returned[place{v, position}] || !s.selects(v) {
 		s.expect(WellFormed, e, false, "returned twice, or against the filters of %v: %v", s.req, r)

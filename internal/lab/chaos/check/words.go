@@ -55,8 +55,13 @@ func (q *wordQuery) timesIn(words []string) (times float64) {
 // scoreWords returns a chunk's score if the query is one word, and whether it matches once room is added to its
 // similarity.
 func (s *search) scoreWords(v *version, position int, room float64) (score float64, matches bool) {
+	return s.scoreTitled(v, v.GetTitle(), position, room)
+}
+
+// scoreTitled is scoreWords for the title that a chunk was shown with.
+func (s *search) scoreTitled(v *version, title string, position int, room float64) (score float64, matches bool) {
 	text := split(v.Chunks[position].GetText())
-	inTitle := min(1, s.words.timesIn(split(v.GetTitle())))
+	inTitle := min(1, s.words.timesIn(split(title)))
 	times := inTitle + s.words.timesIn(text)
 	score = (times/(times+k1*(1-b+b*float64(len(text))/usualLength)) + titleShare*inTitle) / mostScore
 	if len(s.req.GetVector()) == 0 || s.req.GetMode() == picketv1.SearchMode_SEARCH_MODE_KEYWORD {
@@ -72,7 +77,7 @@ func (s *search) scoreWords(v *version, position int, room float64) (score float
 // judgeWords checks that a result matches. The score of several words depends on what else the user may see, and on
 // how much of that has been indexed, so only a lone word's is checked.
 func (s *search) judgeWords(r *picketv1.Result, v *version) {
-	score, matches := s.scoreWords(v, int(r.GetChunk()), scoreError)
+	score, matches := s.scoreTitled(v, r.GetTitle(), int(r.GetChunk()), scoreError)
 	s.expect(WellFormed, s.event, matches, "%q doesn't match %v", s.req.GetText(), r)
 	if matches && len(s.words.words) == 1 && len(split(r.GetText())) <= exactLength {
 		off := math.Abs(score - float64(r.GetScore()))

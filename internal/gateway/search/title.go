@@ -1,0 +1,69 @@
+package search
+
+import (
+	"context"
+	"time"
+
+	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/fanout"
+)
+
+// A shard indexes a document again when its title is withheld or cleared. Until it has, its matches, scores and
+// samples of that document are wrong. So a search by words drops those, waits for the shard, and begins again.
+
+// titleTimeout bounds that wait. After it, the answer is partial.
+const titleTimeout = 2 * time.Second
+
+// labelOf returns the title and metadata that may be shown of an opened candidate.
+func labelOf(c *fanout.Candidate, version mirror.Version) (title string, metadata map[string]string) {
+	if version.TitleWithheld {
+		return "", content.MetadataWithout(c.Title, c.Metadata)
+	}
+	return c.Title, c.Metadata
+}
+
+// dropIfTitleIsStale drops a candidate whose shard had not heard of the last change to its title.
+func (k *keywords) dropIfTitleIsStale(snap *mirror.Snapshot, c *fanout.Candidate, version mirror.Version) bool {
+	at := snap.Token.Pair[token.Versions]
+	// A restored record may name a revision of another history.
+	if k == nil || version.TitleChanged <= c.Reflects() || version.TitleChanged > at.Revision {
+		return false
+	}
+	c.DropDocument()
+	k.titlesChanged = token.Point{History: at.History, Revision: max(k.titlesChanged.Revision, version.TitleChanged)}
+	return true
+}
+
+// droppedStaleTitles reports whether candidates were dropped for their titles, and not asked for again.
+func (s *search) droppedStaleTitles() bool {
+	return s.keywords != nil && !s.indexed[token.Versions].Covers(s.keywords.titlesChanged)
+}
+
+// awaitTitles reports whether the shards have caught up with the titles of dropped candidates, and must be asked again.
+func (s *search) awaitTitles(ctx context.Context) bool {
+	if !s.droppedStaleTitles() || s.keywords.titlesAreLate {
+		return false
+	}
+	need := s.indexed
+	need[token.Versions] = s.keywords.titlesChanged
+	ctx, cancel := context.WithTimeout(ctx, titleTimeout)
+	defer cancel()
+	if s.keywords.titlesAreLate = s.Index.Await(ctx, s.layout, need, need) != nil; s.keywords.titlesAreLate {
+		return false
+	}
+	s.indexed = need
+	return true
+}
+
+// askAgain begins again with the samples, if the query has any.
+func (s *search) askAgain(ctx context.Context, time int64) error {
+	if s.keywords.sampling == nil {
+		s.ask(ctx, time)
+		return nil
+	}
+	s.keywords.scorer = nil
+	s.askForSamples(ctx, time)
+	return s.weighAndAsk(ctx)
+}

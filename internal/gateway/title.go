@@ -1,0 +1,34 @@
+package gateway
+
+import (
+	"context"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// seal makes a version's content. What is retracted from the start, a chunk or the title, is never stored.
+func (g *gateway) seal(v *wire.Version, doc *picketv1.Document) content.Blob {
+	return g.sealer.Encode(v.Content, asStored(v, doc)).Blank(v.RetractedChunks)
+}
+
+// asStored leaves out a title that is known to be retracted.
+func asStored(v *wire.Version, doc *picketv1.Document) *picketv1.Document {
+	if v.TitleCheck.GetRetracted() {
+		return content.Untitled(doc)
+	}
+	return doc
+}
+
+func (b loadBackend) UntitledSeal(ctx context.Context, id string, v *wire.Version) ([]byte, error) {
+	layout, err := b.currentLayout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	blob, err := b.index.FetchRemains(ctx, layout, content.Key{Doc: id, ID: v.Content}, int(v.Shard))
+	if err != nil {
+		return nil, err
+	}
+	return b.sealer.UntitledSeal(blob)
+}

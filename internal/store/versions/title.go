@@ -1,0 +1,22 @@
+package versions
+
+import (
+	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// noteTitle stores a gateway's check of a version's title. A title that is retracted stays so.
+func (w *writer) noteTitle(v, learned *wire.Version) {
+	known, check := v.TitleCheck, learned.TitleCheck
+	switch {
+	case check == nil || known.GetRetracted():
+		return
+	case known != nil && !check.Retracted && check.RetractedChunks <= known.RetractedChunks:
+		return
+	}
+	check.Written = known.GetWritten()
+	if v.Written != w.tx.Revision() {
+		check.Written = w.tx.Revision()
+	}
+	v.TitleCheck, v.RetractedTitles = check, fingerprint.Union(v.RetractedTitles, learned.RetractedTitles)
+}
