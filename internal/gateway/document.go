@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -103,6 +104,7 @@ func (g *gateway) fetchDocument(
 		blob = blob.Untitled(nil)
 	}
 	doc := blob.Document()
+	doc.Title = cmp.Or(doc.Title, latest.TitleInstead)
 	for i := range doc.Chunks {
 		if i >= len(visible) || !visible[i] {
 			doc.Chunks[i] = &picketv1.Chunk{}

@@ -1,6 +1,11 @@
 package keys
 
-import "larkmoor.example/picket/internal/wire"
+import (
+	"path"
+	"strings"
+
+	"larkmoor.example/picket/internal/wire"
+)
 
 // TitleWithheld reports whether a document must be served and searched without its title: the title repeats retracted
 // text, or no gateway has checked that yet. It needs only what mirrors and index nodes have of the record.
@@ -21,11 +26,5 @@ func TitleUnchecked(doc string, v *wire.Version) bool {
 	return retracted > 0 || v.GetRetractedAt() > 0 || v.GetForgotten() || v.GetOverflowed()
 }
 
-// TitleChanged returns a revision since which a version's title has been withheld, or served, as it is now.
-// It is 0 if the title has always been served.
-func TitleChanged(doc string, v *wire.Version) uint64 {
-	if TitleWithheld(doc, v) {
-		return v.GetWritten()
-	}
-	return v.GetTitleCheck().GetWritten()
-}
+// FileTitle returns what a file is called in place of a withheld title: its name, without folders or an extension.
+func FileTitle(doc string) string { return strings.TrimSuffix(path.Base(doc), path.Ext(doc)) }

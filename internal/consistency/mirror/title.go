@@ -9,12 +9,21 @@ import (
 type Title struct {
 	// TitleWithheld says that the title repeats retracted text, or may.
 	TitleWithheld bool
+	// TitleInstead is shown in place of a withheld title, but is not searched. Only a file has one.
+	TitleInstead string
 	// TitleChanged is a revision of the version store since which that has been as it is.
 	TitleChanged uint64
 }
 
 func titleOf(doc []byte, v *wire.Version) Title {
-	return Title{TitleWithheld: keys.TitleWithheld(string(doc), v), TitleChanged: keys.TitleChanged(string(doc), v)}
+	if !keys.TitleWithheld(string(doc), v) {
+		return Title{TitleChanged: v.TitleCheck.GetWritten()}
+	}
+	title := Title{TitleWithheld: true, TitleChanged: v.Written}
+	if v.Origin == wire.Version_ORIGIN_FILE {
+		title.TitleInstead = keys.FileTitle(string(doc))
+	}
+	return title
 }
 
 func (r *retractions) noteTitle(doc []byte, title Title) {

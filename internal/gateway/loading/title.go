@@ -2,9 +2,7 @@ package loading
 
 import (
 	"context"
-	"path"
 	"slices"
-	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/content"
@@ -109,7 +107,7 @@ func (l *load) screenTitle(ctx context.Context) error {
 	screenTitle(l.doc, l.next, !known || l.next.Forgotten, reinstates)
 	if l.GetFiles() && l.next.TitleCheck.Retracted {
 		l.doc.Metadata = content.MetadataWithout(l.doc.Title, l.doc.Metadata)
-		l.doc.Title = strings.TrimSuffix(path.Base(l.doc.GetId()), path.Ext(l.doc.GetId()))
+		l.doc.Title = keys.FileTitle(l.doc.GetId())
 		l.next.TitleCheck.Retracted, l.next.Digest = false, fingerprint.Digest(l.doc)
 	}
 	return nil

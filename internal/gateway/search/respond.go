@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"context"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -62,6 +63,7 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 		r.DocumentId, r.Version, r.Chunk, r.Score = c.Doc, v.versions[i].Number, c.Chunk, min(1, max(-1, c.Score))
 		r.Text, r.Snapshot = c.Text, resp.Snapshot
 		r.Title, r.Metadata = labelOf(c, v.versions[i])
+		r.Title = cmp.Or(r.Title, v.versions[i].TitleInstead)
 		r.MetadataLists, r.ChunkMetadata, r.Context = c.Lists, c.ChunkMetadata, v.contextOf(i)
 		r.TitleMatches, r.Matches = s.keywords.matchesOf(c)
 		resp.Results[i] = r
