@@ -96,14 +96,18 @@ func TestTheTrailHoldsEveryResponse(t *testing.T) {
 		}
 	}
 	for want, args := range map[string][]string{
-		"PASS":                  {"audit", "verify", "--from", "1h"},
+		"UNCERTAIN":             {"audit", "verify", "--from", "1h"},
 		first.ResponseId:        {"audit", "who", "--doc", "memo"},
 		"There are older ones":  {"audit", "who", "--doc", "memo", "--limit", "1"},
 		"ana may not see memo":  {"explain", "--user", "ana", "--doc", "memo"},
 		"ana may see version 1": {"explain", "--user", "ana", "--doc", "memo", "--at", first.Snapshot},
 	} {
 		out, err := rig.Run(t, append(args, "--dir", c.Dir)...)
-		require.NoError(t, err)
+		if args[0] == "audit" {
+			require.ErrorContains(t, err, "exit status 3", "the range has the crash")
+		} else {
+			require.NoError(t, err)
+		}
 		require.Contains(t, out, want)
 	}
 

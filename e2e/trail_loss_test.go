@@ -67,7 +67,7 @@ func TestTheWindowAfterACrashIsNamed(t *testing.T) {
 	for _, args := range [][]string{{"verify"}, {"who", "--doc", "memo"}} {
 		args = slices.Concat([]string{"audit"}, args, []string{"--dir", c.Dir})
 		picketFails(t, "window after a crash", append(args, "--strict")...)
-		out := picket(t, args...)
+		out := picketFails(t, "window after a crash", args...)
 		require.Regexp(t, "Uncertain: gateway-0: it crashed.* sent nothing more between", out)
 	}
 

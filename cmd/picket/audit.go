@@ -25,12 +25,18 @@ func auditCommand() *cobra.Command {
 	return cmd
 }
 
-var errUncertain = errors.New("the range has a window after a crash, which only that gateway's disk vouches for")
+// uncertain is the error for a range in which nothing is known to be wrong or missing, but which has the window
+// after a crash. See journal/window-after-a-crash.md.
+func uncertain(strict bool) error {
+	err := errors.New("the range has a window after a crash, which only that gateway's disk vouches for")
+	if strict {
+		return err
+	}
+	return exitError{err, verify.UncertainExitCode}
+}
 
-// strictFlag is off by default because a crash alone loses nothing, and would fail every audit for as long as the
-// history is kept. Turn it on to certify one range. See journal/window-after-a-crash.md.
 func strictFlag(cmd *cobra.Command, strict *bool) {
-	cmd.Flags().BoolVar(strict, "strict", false, "also exit with 1 for the uncertain window after a gateway's crash")
+	cmd.Flags().BoolVar(strict, "strict", false, "exit with 1, not 3, for the uncertain window after a gateway's crash")
 }
 
 func auditVerifyCommand() *cobra.Command {
@@ -41,7 +47,8 @@ func auditVerifyCommand() *cobra.Command {
 		Short: "Prove that every response was allowed and fresh, and the trails whole",
 		Long: `Checks each response in the gateways' trails against the stores' history, and the
 trails against their anchors. It exits with 1 if it finds anything, if part of a
-trail is or may be missing, or if the range has no response to check.`,
+trail is or may be missing, or if the range has no response to check. Otherwise
+it exits with 3 if a gateway crashed in the range, which leaves a window uncertain.`,
 		Example: "  picket audit verify --dir DIR --from 24h",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 1 && cmd.Flags().Changed("report") { // its file may follow after a space
@@ -74,8 +81,8 @@ trail is or may be missing, or if the range has no response to check.`,
 		if err == nil && !report.Passed {
 			err = errors.New("the audit has findings")
 		}
-		if err == nil && strict && len(report.Uncertain) > 0 {
-			err = errUncertain
+		if err == nil && len(report.Uncertain) > 0 {
+			err = uncertain(strict)
 		}
 		return err
 	})
@@ -89,7 +96,8 @@ func auditWhoCommand() *cobra.Command {
 		Use:   "who --dir DIR (--doc DOC | --user USER)",
 		Short: "Show who was shown a document, or what a person was shown",
 		Long: `Lists the responses that held a document, newest first. It exits with 1, and names
-the time, if part of the range is or may be missing, or is older than history_keep.`,
+the time, if part of the range is or may be missing, or is older than history_keep.
+Otherwise it exits with 3 if a gateway crashed in the range, which leaves a window uncertain.`,
 		Example: "  picket audit who --dir DIR --doc claim-17 --from 2027-01-05",
 		Args:    cobra.NoArgs,
 	}
@@ -128,8 +136,8 @@ the time, if part of the range is or may be missing, or is older than history_ke
 		if err == nil && len(found.Problems) > 0 {
 			err = errors.New("the list may be incomplete")
 		}
-		if err == nil && strict && len(found.Uncertain) > 0 {
-			err = errUncertain
+		if err == nil && len(found.Uncertain) > 0 {
+			err = uncertain(strict)
 		}
 		return err
 	}
@@ -148,6 +156,9 @@ func whoSaw(
 			found.Showings = slices.Concat(earlier.Showings, found.Showings)
 			if len(found.Problems) == 0 {
 				found.Problems = earlier.Problems
+			}
+			if len(found.Uncertain) == 0 {
+				found.Uncertain = earlier.Uncertain
 			}
 		}
 	}

@@ -16,7 +16,7 @@ import (
 func auditChangesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "changes --dir DIR [TYPE:ID]",
-		Short:   "List who granted, revoked, put or retracted what, oldest first",
+		Short:   "List who granted, revoked, put, retracted, held or purged what, oldest first",
 		Example: "  picket audit changes --dir DIR --from 24h user:ana",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -34,7 +34,7 @@ func auditChangesCommand() *cobra.Command {
 		service := client.Service(c, picketv1connect.NewAuditServiceClient)
 		req := &picketv1.ListChangesRequest{Name: strings.Join(names, ""), From: timestampOf(from), To: timestampOf(to)}
 		table := display.NewTable(cmd.OutOrStdout(), *asCSV,
-			"time", "author", "action", "object", "subject", "version", "detail", "sources")
+			"time", "author", "action", "object", "subject", "version", "detail", "sources", "made by")
 		var incomplete error
 		_, err = printPages(table, func(token string) (*picketv1.ListChangesResponse, error) {
 			req.PageToken = token
@@ -45,7 +45,7 @@ func auditChangesCommand() *cobra.Command {
 					version = fmt.Sprint(change.Version)
 				}
 				table.Row(display.Time(change.Time), change.Author, change.Action, change.Object, change.Subject,
-					version, change.Detail, strings.Join(change.Sources, " "))
+					version, change.Detail, strings.Join(change.Sources, " "), change.Source)
 			}
 			if page.GetKeptSince() != nil {
 				incomplete = fmt.Errorf("the history before %s is no longer kept", display.Time(page.KeptSince))

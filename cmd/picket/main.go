@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -34,12 +35,21 @@ func rootCommand() *cobra.Command {
 	return root
 }
 
+// An exitError ends the program with another code than 1.
+type exitError struct {
+	error
+	code int
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "picket:", display.SafeLines(err.Error()))
+		if own, ok := errors.AsType[exitError](err); ok {
+			os.Exit(own.code)
+		}
 		os.Exit(1)
 	}
 }

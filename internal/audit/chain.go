@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,6 +62,9 @@ func (s *Service) keepChains(ctx context.Context) {
 }
 
 func (s *Service) keepChain(ctx context.Context) error {
+	if err := s.anchorClosed(ctx); err != nil {
+		return fmt.Errorf("anchoring the end of its last chain: %w", err)
+	}
 	dir := s.keeper.Dir(s.Node.Name)
 	age := min(time.Hour, s.Cluster.Config().Settings.HistoryKeep/16)
 	writer, err := trail.Create(trail.Options{Dir: dir, Revision: s.witness.revision, SegmentAge: age})
@@ -116,11 +120,13 @@ func (s *Service) keepOpen(ctx context.Context, c *chain) (err error) {
 	return err
 }
 
-// close ends a chain. If its last copy or anchor fails, the tidier makes it later.
+// close ends a chain. If its last copy or anchor fails, it is made later.
 func (s *Service) close(ctx context.Context, c *chain) error {
 	err, end := c.Close(), wire.Anchor_END_CLOSED
 	if err != nil { // entries whose sync failed may be on disk
 		end = wire.Anchor_END_RECOVERED
+	} else {
+		err = s.noteClosed(c)
 	}
 	var last sync.WaitGroup
 	last.Go(func() {

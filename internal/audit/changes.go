@@ -157,13 +157,17 @@ func (s *Service) snapshotAt(ctx context.Context, when time.Time) (token.Token, 
 
 // bucketsNaming returns where a store keeps what is said of a name.
 func bucketsNaming(of token.Store, name string) keys.Set {
+	buckets := past.RuleBuckets(of)
 	switch doc, isDocument := strings.CutPrefix(name, "doc:"); {
 	case isDocument:
-		return keys.NewSet(keys.Partition(doc))
+		buckets = keys.NewSet(keys.Partition(doc))
 	case name != "" && of == token.Versions:
 		return nil
 	}
-	return past.RuleBuckets(of)
+	if of == token.Versions {
+		buckets.Add(keys.Retention)
+	}
+	return buckets
 }
 
 // A changeFeed reads one store's changes in some buckets, up to a revision and a time.

@@ -1,13 +1,16 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -16,21 +19,45 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// describeChange says what one write did, leaving out what bears on nobody's access.
-func describeChange(of token.Store, change *wire.Change) (all []*picketv1.RecordedChange, _ error) {
-	describe := describeFact
-	if of == token.Versions {
-		describe = describeVersion
+// SourceOf returns what the history records as the source of a write request.
+func SourceOf(req proto.Message) string {
+	switch req := req.(type) {
+	case *picketv1.WritePermissionsRequest:
+		sources := map[string]bool{}
+		for _, change := range req.Changes {
+			sources[cmp.Or(change.Source, req.Source, keys.ByHand)] = true
+		}
+		return strings.Join(slices.Sorted(maps.Keys(sources)), ",")
+	case *picketv1.PutDocumentsRequest:
+		if req.Load != nil {
+			return cmp.Or(req.Load.Source, keys.DefaultSource)
+		}
+	case *picketv1.WithdrawFilesRequest:
+		return keys.FolderSource
 	}
+	return keys.ByHand
+}
+
+// describeChange says what one write did, leaving out what bears on nobody's access and on no kept text.
+func describeChange(of token.Store, change *wire.Change) (all []*picketv1.RecordedChange, _ error) {
 	for _, op := range netOps(change.Ops) {
+		describe := describeFact
+		switch {
+		case keys.BucketOf(op.Key) == keys.Retention:
+			describe = describeRetention
+		case of == token.Versions:
+			describe = describeVersion
+		}
 		found, err := describe(op)
 		if err != nil {
 			return nil, err
 		}
 		all = append(all, found...)
 	}
+	all = joinPurges(all)
 	for _, c := range all {
-		c.Time, c.Author, c.Revision = timestamppb.New(time.UnixMicro(change.Time)), change.Author, change.Revision
+		c.Time, c.Revision = timestamppb.New(time.UnixMicro(change.Time)), change.Revision
+		c.Author, c.Source = change.Author, change.Source
 	}
 	return all, nil
 }
@@ -100,11 +127,6 @@ func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 		add("withdrawn", "its file is gone")
 	case keys.WhollyRetracted(&is) && !keys.WhollyRetracted(&was):
 		add("retracted", "")
-	}
-	if is.Held && !was.Held {
-		add("held", "")
-	} else if was.Held && !is.Held {
-		add("hold released", "")
 	}
 	var chunks []string
 	for _, chunk := range is.RetractedChunks {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larkmoor.example/picket/internal/audit"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/refusal"
@@ -43,7 +44,7 @@ type write struct {
 
 // newWrite must be called after the request has arrived, since it takes the stamp.
 func (g *gateway) newWrite(ctx context.Context, s token.Store, req writeRequest) (*write, error) {
-	cmd := &wire.Command{RequestId: req.GetRequestId(), Author: credential.Of(ctx).Name}
+	cmd := &wire.Command{RequestId: req.GetRequestId(), Author: credential.Of(ctx).Name, Source: audit.SourceOf(req)}
 	w := &write{gateway: g, store: s, command: cmd}
 	basedOn := ""
 	if req, ok := req.(interface{ GetBasedOn() string }); ok {

@@ -470,6 +470,68 @@ func (x *Anchor) GetRecoveredAt() int64 {
 	return 0
 }
 
+// The file trail-closed, in which a gateway that stops cleanly leaves its chain's last anchor.
+type ClosedChain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1.
+	Format        uint32  `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Chain         uint64  `protobuf:"fixed64,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Anchor        *Anchor `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosedChain) Reset() {
+	*x = ClosedChain{}
+	mi := &file_picket_wire_audit_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosedChain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosedChain) ProtoMessage() {}
+
+func (x *ClosedChain) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_audit_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosedChain.ProtoReflect.Descriptor instead.
+func (*ClosedChain) Descriptor() ([]byte, []int) {
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClosedChain) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *ClosedChain) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *ClosedChain) GetAnchor() *Anchor {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
 // Asks any node which files it has of one gateway's trail.
 type ListTrailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -483,7 +545,7 @@ type ListTrailRequest struct {
 
 func (x *ListTrailRequest) Reset() {
 	*x = ListTrailRequest{}
-	mi := &file_picket_wire_audit_proto_msgTypes[3]
+	mi := &file_picket_wire_audit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +557,7 @@ func (x *ListTrailRequest) String() string {
 func (*ListTrailRequest) ProtoMessage() {}
 
 func (x *ListTrailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[3]
+	mi := &file_picket_wire_audit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +570,7 @@ func (x *ListTrailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrailRequest.ProtoReflect.Descriptor instead.
 func (*ListTrailRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListTrailRequest) GetAnchor() bool {
@@ -541,7 +603,7 @@ type ListTrailResponse struct {
 
 func (x *ListTrailResponse) Reset() {
 	*x = ListTrailResponse{}
-	mi := &file_picket_wire_audit_proto_msgTypes[4]
+	mi := &file_picket_wire_audit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +615,7 @@ func (x *ListTrailResponse) String() string {
 func (*ListTrailResponse) ProtoMessage() {}
 
 func (x *ListTrailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[4]
+	mi := &file_picket_wire_audit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +628,7 @@ func (x *ListTrailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrailResponse.ProtoReflect.Descriptor instead.
 func (*ListTrailResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListTrailResponse) GetFiles() []string {
@@ -615,7 +677,7 @@ type ReadTrailRequest struct {
 
 func (x *ReadTrailRequest) Reset() {
 	*x = ReadTrailRequest{}
-	mi := &file_picket_wire_audit_proto_msgTypes[5]
+	mi := &file_picket_wire_audit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +689,7 @@ func (x *ReadTrailRequest) String() string {
 func (*ReadTrailRequest) ProtoMessage() {}
 
 func (x *ReadTrailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[5]
+	mi := &file_picket_wire_audit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +702,7 @@ func (x *ReadTrailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTrailRequest.ProtoReflect.Descriptor instead.
 func (*ReadTrailRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadTrailRequest) GetFile() string {
@@ -676,7 +738,7 @@ type ReadTrailResponse struct {
 
 func (x *ReadTrailResponse) Reset() {
 	*x = ReadTrailResponse{}
-	mi := &file_picket_wire_audit_proto_msgTypes[6]
+	mi := &file_picket_wire_audit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +750,7 @@ func (x *ReadTrailResponse) String() string {
 func (*ReadTrailResponse) ProtoMessage() {}
 
 func (x *ReadTrailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[6]
+	mi := &file_picket_wire_audit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +763,7 @@ func (x *ReadTrailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTrailResponse.ProtoReflect.Descriptor instead.
 func (*ReadTrailResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadTrailResponse) GetData() []byte {
@@ -731,7 +793,7 @@ type WriteTrailRequest struct {
 
 func (x *WriteTrailRequest) Reset() {
 	*x = WriteTrailRequest{}
-	mi := &file_picket_wire_audit_proto_msgTypes[7]
+	mi := &file_picket_wire_audit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +805,7 @@ func (x *WriteTrailRequest) String() string {
 func (*WriteTrailRequest) ProtoMessage() {}
 
 func (x *WriteTrailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[7]
+	mi := &file_picket_wire_audit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +818,7 @@ func (x *WriteTrailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteTrailRequest.ProtoReflect.Descriptor instead.
 func (*WriteTrailRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteTrailRequest) GetGateway() string {
@@ -797,7 +859,7 @@ type WriteTrailResponse struct {
 
 func (x *WriteTrailResponse) Reset() {
 	*x = WriteTrailResponse{}
-	mi := &file_picket_wire_audit_proto_msgTypes[8]
+	mi := &file_picket_wire_audit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +871,7 @@ func (x *WriteTrailResponse) String() string {
 func (*WriteTrailResponse) ProtoMessage() {}
 
 func (x *WriteTrailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[8]
+	mi := &file_picket_wire_audit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +884,7 @@ func (x *WriteTrailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteTrailResponse.ProtoReflect.Descriptor instead.
 func (*WriteTrailResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteTrailResponse) GetShort() bool {
@@ -843,7 +905,7 @@ type PruneTrailRequest struct {
 
 func (x *PruneTrailRequest) Reset() {
 	*x = PruneTrailRequest{}
-	mi := &file_picket_wire_audit_proto_msgTypes[9]
+	mi := &file_picket_wire_audit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +917,7 @@ func (x *PruneTrailRequest) String() string {
 func (*PruneTrailRequest) ProtoMessage() {}
 
 func (x *PruneTrailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[9]
+	mi := &file_picket_wire_audit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +930,7 @@ func (x *PruneTrailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneTrailRequest.ProtoReflect.Descriptor instead.
 func (*PruneTrailRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PruneTrailRequest) GetGateway() string {
@@ -898,7 +960,7 @@ type ListingPage struct {
 
 func (x *ListingPage) Reset() {
 	*x = ListingPage{}
-	mi := &file_picket_wire_audit_proto_msgTypes[10]
+	mi := &file_picket_wire_audit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +972,7 @@ func (x *ListingPage) String() string {
 func (*ListingPage) ProtoMessage() {}
 
 func (x *ListingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[10]
+	mi := &file_picket_wire_audit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +985,7 @@ func (x *ListingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPage.ProtoReflect.Descriptor instead.
 func (*ListingPage) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListingPage) GetGateway() string {
@@ -966,7 +1028,7 @@ type ChangesCursor struct {
 
 func (x *ChangesCursor) Reset() {
 	*x = ChangesCursor{}
-	mi := &file_picket_wire_audit_proto_msgTypes[11]
+	mi := &file_picket_wire_audit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1040,7 @@ func (x *ChangesCursor) String() string {
 func (*ChangesCursor) ProtoMessage() {}
 
 func (x *ChangesCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[11]
+	mi := &file_picket_wire_audit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1053,7 @@ func (x *ChangesCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesCursor.ProtoReflect.Descriptor instead.
 func (*ChangesCursor) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangesCursor) GetEnd() *Moment {
@@ -1021,7 +1083,7 @@ type TrailEntry_Shown struct {
 
 func (x *TrailEntry_Shown) Reset() {
 	*x = TrailEntry_Shown{}
-	mi := &file_picket_wire_audit_proto_msgTypes[12]
+	mi := &file_picket_wire_audit_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1095,7 @@ func (x *TrailEntry_Shown) String() string {
 func (*TrailEntry_Shown) ProtoMessage() {}
 
 func (x *TrailEntry_Shown) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[12]
+	mi := &file_picket_wire_audit_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1196,11 @@ const file_picket_wire_audit_proto_rawDesc = "" +
 	"END_CLOSED\x10\x01\x12\x11\n" +
 	"\rEND_RECOVERED\x10\x02\x12\f\n" +
 	"\bEND_LOST\x10\x03\x12\x12\n" +
-	"\x0eEND_UNANCHORED\x10\x04\"D\n" +
+	"\x0eEND_UNANCHORED\x10\x04\"h\n" +
+	"\vClosedChain\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
+	"\x05chain\x18\x02 \x01(\x06R\x05chain\x12+\n" +
+	"\x06anchor\x18\x03 \x01(\v2\x13.picket.wire.AnchorR\x06anchor\"D\n" +
 	"\x10ListTrailRequest\x12\x16\n" +
 	"\x06anchor\x18\x01 \x01(\bR\x06anchor\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\"\x83\x01\n" +
@@ -1183,38 +1249,40 @@ func file_picket_wire_audit_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_audit_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_wire_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_picket_wire_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_picket_wire_audit_proto_goTypes = []any{
 	(TrailEntry_Call)(0),       // 0: picket.wire.TrailEntry.Call
 	(Anchor_End)(0),            // 1: picket.wire.Anchor.End
 	(*Moment)(nil),             // 2: picket.wire.Moment
 	(*TrailEntry)(nil),         // 3: picket.wire.TrailEntry
 	(*Anchor)(nil),             // 4: picket.wire.Anchor
-	(*ListTrailRequest)(nil),   // 5: picket.wire.ListTrailRequest
-	(*ListTrailResponse)(nil),  // 6: picket.wire.ListTrailResponse
-	(*ReadTrailRequest)(nil),   // 7: picket.wire.ReadTrailRequest
-	(*ReadTrailResponse)(nil),  // 8: picket.wire.ReadTrailResponse
-	(*WriteTrailRequest)(nil),  // 9: picket.wire.WriteTrailRequest
-	(*WriteTrailResponse)(nil), // 10: picket.wire.WriteTrailResponse
-	(*PruneTrailRequest)(nil),  // 11: picket.wire.PruneTrailRequest
-	(*ListingPage)(nil),        // 12: picket.wire.ListingPage
-	(*ChangesCursor)(nil),      // 13: picket.wire.ChangesCursor
-	(*TrailEntry_Shown)(nil),   // 14: picket.wire.TrailEntry.Shown
+	(*ClosedChain)(nil),        // 5: picket.wire.ClosedChain
+	(*ListTrailRequest)(nil),   // 6: picket.wire.ListTrailRequest
+	(*ListTrailResponse)(nil),  // 7: picket.wire.ListTrailResponse
+	(*ReadTrailRequest)(nil),   // 8: picket.wire.ReadTrailRequest
+	(*ReadTrailResponse)(nil),  // 9: picket.wire.ReadTrailResponse
+	(*WriteTrailRequest)(nil),  // 10: picket.wire.WriteTrailRequest
+	(*WriteTrailResponse)(nil), // 11: picket.wire.WriteTrailResponse
+	(*PruneTrailRequest)(nil),  // 12: picket.wire.PruneTrailRequest
+	(*ListingPage)(nil),        // 13: picket.wire.ListingPage
+	(*ChangesCursor)(nil),      // 14: picket.wire.ChangesCursor
+	(*TrailEntry_Shown)(nil),   // 15: picket.wire.TrailEntry.Shown
 }
 var file_picket_wire_audit_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.TrailEntry.call:type_name -> picket.wire.TrailEntry.Call
 	2,  // 1: picket.wire.TrailEntry.snapshot:type_name -> picket.wire.Moment
 	2,  // 2: picket.wire.TrailEntry.presented:type_name -> picket.wire.Moment
 	2,  // 3: picket.wire.TrailEntry.floor:type_name -> picket.wire.Moment
-	14, // 4: picket.wire.TrailEntry.shown:type_name -> picket.wire.TrailEntry.Shown
+	15, // 4: picket.wire.TrailEntry.shown:type_name -> picket.wire.TrailEntry.Shown
 	1,  // 5: picket.wire.Anchor.end:type_name -> picket.wire.Anchor.End
 	2,  // 6: picket.wire.Anchor.acknowledged:type_name -> picket.wire.Moment
-	2,  // 7: picket.wire.ChangesCursor.end:type_name -> picket.wire.Moment
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 7: picket.wire.ClosedChain.anchor:type_name -> picket.wire.Anchor
+	2,  // 8: picket.wire.ChangesCursor.end:type_name -> picket.wire.Moment
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_audit_proto_init() }
@@ -1228,7 +1296,7 @@ func file_picket_wire_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_audit_proto_rawDesc), len(file_picket_wire_audit_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

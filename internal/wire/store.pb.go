@@ -169,7 +169,9 @@ type Command struct {
 	// In place of a body: takes the next step of bringing an earlier release's records up to date.
 	Upgrade bool `protobuf:"varint,9,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	// Names the secret that signs the write's token, or is 0.
-	Signer        uint64 `protobuf:"fixed64,60,opt,name=signer,proto3" json:"signer,omitempty"`
+	Signer uint64 `protobuf:"fixed64,60,opt,name=signer,proto3" json:"signer,omitempty"`
+	// The feed that it speaks for, or "hand", for the audit history.
+	Source        string `protobuf:"bytes,70,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *Command) GetSigner() uint64 {
 		return x.Signer
 	}
 	return 0
+}
+
+func (x *Command) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 type Outcome struct {
@@ -431,8 +440,10 @@ type Change struct {
 	Ops   []*Op  `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`
 	// The leader's clock, in microseconds since 1970, and the author. Only where
 	// a reader asks for the audit details.
-	Time          int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
-	Author        string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	Time   int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	Author string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	// As in Command. It is one of the audit details.
+	Source        string `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +509,13 @@ func (x *Change) GetTime() int64 {
 func (x *Change) GetAuthor() string {
 	if x != nil {
 		return x.Author
+	}
+	return ""
+}
+
+func (x *Change) GetSource() string {
+	if x != nil {
+		return x.Source
 	}
 	return ""
 }
@@ -1326,7 +1344,7 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"F\n" +
 	"\x06Roster\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x06R\fincarnations\x12\x18\n" +
-	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\xab\x02\n" +
+	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\xc3\x02\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -1338,7 +1356,8 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x05basis\x18\a \x01(\v2\x12.picket.wire.PointR\x05basis\x12\x19\n" +
 	"\bbased_on\x18\b \x01(\bR\abasedOn\x12\x18\n" +
 	"\aupgrade\x18\t \x01(\bR\aupgrade\x12\x16\n" +
-	"\x06signer\x18< \x01(\x06R\x06signer\"w\n" +
+	"\x06signer\x18< \x01(\x06R\x06signer\x12\x16\n" +
+	"\x06source\x18F \x01(\tR\x06source\"w\n" +
 	"\aOutcome\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
@@ -1349,13 +1368,14 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x18\n" +
 	"\aexisted\x18\x04 \x01(\bR\aexisted\x12\x10\n" +
-	"\x03old\x18\x05 \x01(\fR\x03old\"\x9d\x01\n" +
+	"\x03old\x18\x05 \x01(\fR\x03old\"\xb5\x01\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x12.picket.wire.PointR\x05stamp\x12!\n" +
 	"\x03ops\x18\x03 \x03(\v2\x0f.picket.wire.OpR\x03ops\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x16\n" +
-	"\x06author\x18\x05 \x01(\tR\x06author\"\xa8\x01\n" +
+	"\x06author\x18\x05 \x01(\tR\x06author\x12\x16\n" +
+	"\x06source\x18\x06 \x01(\tR\x06source\"\xa8\x01\n" +
 	"\x05Batch\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +

@@ -521,7 +521,7 @@ type WhoSawResponse struct {
 	// There are older ones: see next_page_token.
 	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// Parts of the range whose trail is missing, uncertain, damaged or no longer kept. The list is complete only
-	// without any.
+	// without any of these and without any uncertain window.
 	Problems []*TrailProblem `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Windows that follow a gateway's last entry before a crash. They hold no response unless that gateway's disk
 	// also went back, by too little for its anchor or its second copy to show.
@@ -926,17 +926,21 @@ type RecordedChange struct {
 	// The credential: "admin" or "key:NAME".
 	Author string `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
 	// Of permissions: granted, revoked, walled, unwalled, joined, left, moved, unfiled, level set, suspended or resumed.
-	// Of documents: put, retracted, withdrawn, expiry set, held or hold released.
+	// Of documents: put, retracted, withdrawn, expiry set, held, hold released or purged.
 	Action string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
 	// As in a Relationship.
 	Object  string `protobuf:"bytes,4,opt,name=object,proto3" json:"object,omitempty"`
 	Subject string `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
-	Detail  string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
+	// For a hold or its release, the reason.
+	Detail string `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The feeds that have the permission, or had it until it was removed, or "hand".
 	Sources []string `protobuf:"bytes,7,rep,name=sources,proto3" json:"sources,omitempty"`
 	Version uint64   `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// In the permission store, or for documents the version store.
-	Revision      uint64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The feed that made this change, "folders" for a file that left its folder, or "hand". A request that spoke for
+	// several has them all, joined by commas. It is empty for a restore, and for what an earlier release wrote.
+	Source        string `protobuf:"bytes,10,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,6 +1038,13 @@ func (x *RecordedChange) GetRevision() uint64 {
 	return 0
 }
 
+func (x *RecordedChange) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 var File_picket_v1_audit_proto protoreflect.FileDescriptor
 
 const file_picket_v1_audit_proto_rawDesc = "" +
@@ -1126,7 +1137,7 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x129\n" +
 	"\n" +
-	"kept_since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tkeptSince\"\x8a\x02\n" +
+	"kept_since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tkeptSince\"\xa2\x02\n" +
 	"\x0eRecordedChange\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x16\n" +
@@ -1136,7 +1147,9 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x18\n" +
 	"\asources\x18\a \x03(\tR\asources\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12\x1a\n" +
-	"\brevision\x18\t \x01(\x04R\brevision2\xdd\x01\n" +
+	"\brevision\x18\t \x01(\x04R\brevision\x12\x16\n" +
+	"\x06source\x18\n" +
+	" \x01(\tR\x06source2\xdd\x01\n" +
 	"\fAuditService\x12@\n" +
 	"\aExplain\x12\x19.picket.v1.ExplainRequest\x1a\x1a.picket.v1.ExplainResponse\x12=\n" +
 	"\x06WhoSaw\x12\x18.picket.v1.WhoSawRequest\x1a\x19.picket.v1.WhoSawResponse\x12L\n" +

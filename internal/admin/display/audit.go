@@ -68,7 +68,7 @@ func Showings(out, remarks io.Writer, asCSV bool, found *picketv1.WhoSawResponse
 	switch {
 	case len(found.Showings) > 0 || asCSV:
 		err = table.Flush()
-	case len(found.Problems) > 0:
+	case len(found.Problems)+len(found.Uncertain) > 0:
 		fmt.Fprintln(remarks, "It is not known whether anyone was shown this.")
 	default:
 		fmt.Fprintln(remarks, "No response in the trails held this.")

@@ -86,6 +86,9 @@ func parseAnchor(op *wire.Op) (gateway string, chain uint64, anchor *wire.Anchor
 	return gateway, chain, anchor, nil
 }
 
+// Latest returns nil if the store doesn't know the chain.
+func (a *Anchors) Latest(gateway string, chain uint64) *wire.Anchor { return a.latest[gateway][chain] }
+
 func (a *Anchors) set(gateway string, chain uint64, anchor *wire.Anchor) {
 	if a.latest[gateway] == nil {
 		a.latest[gateway] = map[uint64]*wire.Anchor{}

@@ -30,6 +30,9 @@ const (
 
 var kinds = []Kind{Leak, WrongText, Stale, Torn, Edit, Gap, Unread, WentBack, Aged, Empty}
 
+// UncertainExitCode is that of an audit command which finds nothing wrong in a range that has an uncertain window.
+const UncertainExitCode = 3
+
 // examples is how many findings of each kind are spelt out.
 const examples = 50
 
@@ -126,6 +129,9 @@ func (r *Report) String() string {
 	}
 	if r.KeptSince != "" {
 		fmt.Fprintf(&text, "The history before %s is no longer kept.\n", r.KeptSince)
+	}
+	if r.Passed && len(r.Uncertain) > 0 {
+		return text.String() + "UNCERTAIN: nothing was found, but responses may be missing from the windows above"
 	}
 	if r.Passed {
 		return text.String() + "PASS"

@@ -17,7 +17,7 @@ type Paged = { nextPageToken?: string };
 type Listing = Paged & { total?: string; snapshot: string };
 type Showing = { time: string; user?: string; documentId: string; version: string; call: string; caller: string; application?: string };
 type TrailProblem = { gateway?: string; message: string };
-type RecordedChange = { time: string; author: string; action: string; object: string; subject?: string; detail?: string; sources?: string[] };
+type RecordedChange = { time: string; author: string; action: string; object: string; subject?: string; detail?: string; sources?: string[]; source?: string };
 type Preview = {
   peopleGaining?: string; documentsGained?: string; peopleLosing?: string; documentsLost?: string;
   places?: { place: string; peopleGaining?: number; walled?: boolean; level?: number }[];

@@ -267,7 +267,9 @@ func Abridged(change *wire.Change, machine state.Machine) *wire.Change {
 // Within returns a change with only the ops in some buckets. A change with no
 // ops left is still a change, since its stamp counts.
 func Within(change *wire.Change, buckets keys.Set) *wire.Change {
-	within := &wire.Change{Revision: change.Revision, Stamp: change.Stamp, Time: change.Time, Author: change.Author}
+	within := &wire.Change{
+		Revision: change.Revision, Stamp: change.Stamp, Time: change.Time, Author: change.Author, Source: change.Source,
+	}
 	for _, op := range change.Ops {
 		if buckets.Has(keys.BucketOf(op.Key)) {
 			within.Ops = append(within.Ops, op)

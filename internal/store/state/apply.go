@@ -130,7 +130,10 @@ func (s *State) execute(machine Machine, batch *pebble.Batch, entry *wire.LogEnt
 
 	revision := position.Point.Revision
 	noteStamp(position, command.Stamp)
-	change := &wire.Change{Revision: revision, Stamp: command.Stamp, Ops: tx.ops, Time: entry.Time, Author: command.Author}
+	change := &wire.Change{
+		Revision: revision, Stamp: command.Stamp, Ops: tx.ops,
+		Time: entry.Time, Author: command.Author, Source: command.Source,
+	}
 	s.noteChange(change)
 	s.names.learn(tx.readNames)
 	err = errors.Join(tx.writeTo(batch), s.recordClosings(batch, tx.guard), encode(batch, historyKey(revision), change))

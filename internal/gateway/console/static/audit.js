@@ -38,11 +38,11 @@ const questions = {
     },
   },
   "Who changed what?": {
-    fields: ["name", "from"], columns: ["time", "by", "action", "object", "subject", "detail", "sources"],
+    fields: ["name", "from"], columns: ["time", "by", "action", "object", "subject", "detail", "sources", "made by"],
     async page({ name, from }, pageToken) {
       const { changes = [], nextPageToken, keptSince } = await call("AuditService/ListChanges", { name, from, pageToken });
       return {
-        rows: changes.map((c) => [utc(c.time), c.author, c.action, c.object, c.subject ?? "", c.detail ?? "", c.sources?.join(" ") ?? ""]),
+        rows: changes.map((c) => [utc(c.time), c.author, c.action, c.object, c.subject ?? "", c.detail ?? "", c.sources?.join(" ") ?? "", c.source ?? ""]),
         next: nextPageToken, warnings: [keptSince && `Changes before ${utc(keptSince)} are no longer kept.`],
       };
     },

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"larkmoor.example/picket/internal/audit/verify"
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/chaos/command"
@@ -122,6 +124,9 @@ func (r *Rig) verify(from history.Time, healed bool) error {
 	}
 	if unreadable := json.Unmarshal(stdout, &report); unreadable != nil {
 		return errors.Join(err, unreadable)
+	}
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == verify.UncertainExitCode {
+		err = nil // gateways are killed on purpose, and the checker counts the responses itself
 	}
 	e.End = history.Now()
 	e.Verification = &history.Verification{
