@@ -51,7 +51,7 @@ var setbacks = []setback{
 			return strings.Contains(c.Status(replicas[0]).GetProblem(), "picket accept-loss")
 		})
 		awaitHeld(t, c, 0)
-		_, err := rig.Run(t, "accept-loss", "--dir", c.Dir)
+		_, err := rig.Run(t, "accept-loss", "--dir", c.Dir, "--hosts-off", "127.0.0.1")
 		require.NoError(t, err)
 	}},
 	{"a majority on older disks, and only restarted nodes as witnesses",
@@ -88,6 +88,7 @@ func TestAnOnlyReplicaThatGoesBackIsHeldUntilReleased(t *testing.T) {
 			others := slices.Concat(c.Role(cluster.Gateway), c.Role(cluster.Index))
 			c.Kill(others...)
 			forget(t, c, store, others)
+			others = append(others, forgetInOtherStore(t, c, store)...)
 			older(replicas...)
 			c.Start(slices.Concat(replicas, others)...)
 		}})
@@ -112,6 +113,7 @@ func TestAClientsTokenIsAWitness(t *testing.T) {
 	c.Wipe(replica.Name)
 	require.NoError(t, os.CopyFS(replica.DataDir, os.DirFS(older)))
 	forget(t, c, cluster.Permissions, down[1:])
+	down = append(down, forgetInOtherStore(t, c, cluster.Permissions)...)
 	c.Start(down...)
 	c.WaitReady()
 	_, err := once(c, 0).GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "d", AtLeast: []string{revocation}})
@@ -125,6 +127,14 @@ func forget(t *testing.T, c *rig.Cluster, store cluster.Role, names []string) {
 		node, _ := c.Node(name)
 		require.NoError(t, os.Remove(filepath.Join(node.DataDir, "witness-"+string(store))))
 	}
+}
+
+// forgetInOtherStore kills the other store's replicas, leaves them only their stamps, and returns them.
+func forgetInOtherStore(t *testing.T, c *rig.Cluster, store cluster.Role) []string {
+	replicas := c.Role(otherStore(store))
+	c.Kill(replicas...)
+	forget(t, c, store, replicas)
+	return replicas
 }
 
 // goBack makes a store lose writes, and checks all that follows.

@@ -18,7 +18,6 @@ func TestAReplacedReplicaAnswersNoFence(t *testing.T) {
 		c.WaitReady()
 		old, current, missed := c.Role(store)[0], c.Role(store)[1], c.Role(store)[2]
 		c.Cut([]string{old}, []string{current, missed}) // so that nothing tells it
-		c.Cut([]string{"gateway-0"}, []string{current, missed})
 		clone := c.StartClone(old, current, missed, "gateway-1", "index-0-0")
 		fresh := open(t, c, 1)
 		fresh.sees("ana", "d", true)

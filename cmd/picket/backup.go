@@ -68,11 +68,3 @@ func releaseCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, s *operator.Session, _ []string) error { return backup.Release(ctx, s) })
 }
-
-func acceptLossCommand() *cobra.Command {
-	return withSession(&cobra.Command{
-		Use:   "accept-loss --dir DIR",
-		Short: "Let a store that has lost a majority of its disks take writes again, with reads on hold",
-		Args:  cobra.NoArgs,
-	}, func(ctx context.Context, s *operator.Session, _ []string) error { return backup.AcceptLoss(ctx, s) })
-}

@@ -37,7 +37,7 @@ func (c *Config) Move(name, host string) (Node, error) {
 		return Node{}, err
 	}
 	c.Nodes[at] = moved
-	c.leavePorts(old)
+	c.vacate(old)
 	return moved, c.saveWithNewKeys(moved)
 }
 
@@ -67,7 +67,7 @@ func (c *Config) Retire(nodes ...Node) error {
 	}
 	c.Generation = c.NextGeneration()
 	c.Nodes = c.where(func(node Node) bool { return !slices.Contains(nodes, node) })
-	c.leavePorts(nodes...)
+	c.vacate(nodes...)
 	if err := c.Revoke(ca, forEver, Names(nodes)...); err != nil {
 		return err
 	}

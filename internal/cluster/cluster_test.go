@@ -95,7 +95,7 @@ func TestBadConfigurationsAreRefused(t *testing.T) {
 	good, err := config.encode()
 	require.NoError(t, err)
 	for _, edit := range [][3]string{
-		{`"format": 3`, `"format": 4, "new": 1`, "format 4"},
+		{`"format": 4`, `"format": 5, "new": 1`, "format 5"},
 		{`"history_keep"`, `"history_kept"`, "history_kept"},
 		{`"1m0s"`, `"-1m"`, "positive"},
 		{`http://127.0.0.1:7400`, `http://gateway.test:7400`, "must be https"},

@@ -26,8 +26,8 @@ import (
 const (
 	configFile = "cluster.json"
 	dataDir    = "data"
-	// Format 2 added generation and revoked, and format 3 serving copies and ports_used.
-	configFormat = 3
+	// Format 2 added generation and revoked, format 3 serving copies and ports_used, and format 4 vacated.
+	configFormat = 4
 )
 
 // ErrNoCluster means that a directory holds no cluster.
@@ -45,6 +45,8 @@ type Config struct {
 	Revoked    []Revocation
 	// PortsUsed has the highest port that each host gave to a node that has left it, whose process may still hold it.
 	PortsUsed map[string]int
+	// Vacated has the places that store replicas and gateways have left, until the operator affirms that they are off.
+	Vacated []Place
 }
 
 // stored is cluster.json.
@@ -55,6 +57,7 @@ type stored struct {
 	Nodes      []Node         `json:"nodes"`
 	Revoked    []Revocation   `json:"revoked,omitempty"`
 	PortsUsed  map[string]int `json:"ports_used,omitempty"`
+	Vacated    []Place        `json:"vacated,omitempty"`
 }
 
 // Load reads and checks the configuration in dir.
@@ -94,7 +97,7 @@ func parse(dir string, data []byte) (*Config, error) {
 		return nil, err
 	}
 	config := &Config{Dir: dir, Settings: file.Settings.withDefaults(), Nodes: file.Nodes,
-		Generation: file.Generation, Revoked: file.Revoked, PortsUsed: file.PortsUsed}
+		Generation: file.Generation, Revoked: file.Revoked, PortsUsed: file.PortsUsed, Vacated: file.Vacated}
 	if err := config.check(); err != nil {
 		return nil, err
 	}
@@ -168,7 +171,7 @@ func (c *Config) encode() ([]byte, error) {
 		return nil, err
 	}
 	file := stored{Format: configFormat, Settings: c.Settings, Nodes: slices.Clone(c.Nodes),
-		Generation: c.Generation, Revoked: c.Revoked, PortsUsed: c.PortsUsed}
+		Generation: c.Generation, Revoked: c.Revoked, PortsUsed: c.PortsUsed, Vacated: c.Vacated}
 	for i, node := range file.Nodes {
 		if relative, err := filepath.Rel(c.Dir, node.DataDir); err == nil && filepath.IsLocal(relative) {
 			file.Nodes[i].DataDir = relative
@@ -182,7 +185,7 @@ func (c *Config) encode() ([]byte, error) {
 func (c *Config) Clone() *Config {
 	clone := *c
 	clone.Nodes, clone.Revoked = slices.Clone(c.Nodes), slices.Clone(c.Revoked)
-	clone.PortsUsed = maps.Clone(c.PortsUsed)
+	clone.PortsUsed, clone.Vacated = maps.Clone(c.PortsUsed), slices.Clone(c.Vacated)
 	return &clone
 }
 

@@ -169,6 +169,9 @@ func (k *Keyring) derive() *admitted {
 	return table
 }
 
+// IsRetired reports whether a name is revoked for good, by the configuration or by what other nodes have said.
+func (k *Keyring) IsRetired(name string) bool { return k.table().from[name] == forEver }
+
 // AdmitSelf returns an error once the process's own certificate no longer counts.
 func (k *Keyring) AdmitSelf() error { return k.Admit(k.keys.Load().id) }
 

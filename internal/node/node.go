@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -160,17 +159,16 @@ func (p *process) run(ctx context.Context) error {
 		keeper := &copies.Keeper{Name: p.self.Name, Data: trail.OnDisk(p.self.DataDir)}
 		keeper.Serve(p.server, p.live)
 	}
+	stores, stop, err := p.witnessStores(ctx)
+	if err != nil {
+		return err
+	}
+	defer stop()
 	switch p.self.Role {
 	case cluster.Permissions:
 		return p.runStore(ctx, permissions.Machine{})
 	case cluster.Versions:
 		return p.runStore(ctx, versions.Machine{})
-	}
-	stores, err := p.storeClients(ctx)
-	if err != nil {
-		return err
-	}
-	switch p.self.Role {
 	case cluster.Index:
 		if err := p.checkSpace(); err != nil {
 			return err
@@ -196,23 +194,12 @@ func (p *process) voters(role cluster.Role) []string {
 	return cluster.Names(p.live.Config().ByRole(role))
 }
 
-// storeClients returns a client of each store, which remembers what the store has shown, across restarts too.
-func (p *process) storeClients(ctx context.Context) (clients [2]*store.Client, err error) {
-	for i, role := range []cluster.Role{cluster.Permissions, cluster.Versions} {
-		clients[i] = store.NewClient(p.voters(role), p.dial)
-		if err := clients[i].KeepWitness(ctx, filepath.Join(p.self.DataDir, "witness-"+string(role)), p.log); err != nil {
-			return clients, err
-		}
-	}
-	return clients, nil
-}
-
 func (p *process) runStore(ctx context.Context, machine store.Machine) error {
 	settings := p.live.Config().Settings
 	return store.Run(ctx, store.Config{
 		Name: p.self.Name, Voters: p.voters(p.self.Role), Dir: p.self.DataDir, Machine: machine,
 		Server: p.server, Dial: p.dial, Clock: p.clock, Log: p.log, Metrics: p.metrics,
-		HistoryKeep: settings.HistoryKeep, LogKeep: settings.LogKeep,
+		HistoryKeep: settings.HistoryKeep, LogKeep: settings.LogKeep, Witnesses: witnesses{p},
 	})
 }
 
@@ -223,6 +210,8 @@ func (p *process) allow(caller transport.Identity, m wire.Method) bool {
 	switch m {
 	case wire.MethodStatus, wire.MethodRevocations, wire.MethodPoll, wire.MethodFollow, wire.MethodScan, wire.MethodGet:
 		return true
+	case wire.MethodTestify:
+		return role == cluster.Permissions || role == cluster.Versions
 	default:
 		return trusted || role == p.self.Role
 	}

@@ -57,8 +57,8 @@ func (c *Client) Replicas() int { return len(c.quick) }
 
 // Poll asks one replica how far it has applied. done runs exactly once, and must not block.
 func (c *Client) Poll(replica int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
-	req, witness := c.witness.Attest(req)
-	encoded, err := req.MarshalVT()
+	attested, witness := c.witness.Attest(req)
+	encoded, err := attested.MarshalVT()
 	if err != nil {
 		done(nil, err)
 		return
@@ -72,7 +72,10 @@ func (c *Client) Poll(replica int, req *wire.PollRequest, timeout time.Duration,
 			done(nil, err)
 			return
 		}
-		witness(resp)
+		if !witness(resp) {
+			c.Poll(replica, req, timeout, done)
+			return
+		}
 		if resp.Point.GetHistory() == c.Seen().GetHistory() {
 			c.learn(resp)
 		}

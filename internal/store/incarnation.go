@@ -39,10 +39,14 @@ func (s *server) live(ctx context.Context) (err error) {
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
+	var witnesses replica.Witnesses
+	if s.cfg.Witnesses != nil {
+		witnesses = remoteWitnesses{s.cfg.Witnesses, l}
+	}
 	l.replica, err = replica.Open(replica.Config{
 		Voters: s.cfg.Voters, Self: s.self, Machine: s.cfg.Machine, Host: l, Rand: rand.New(rand.NewChaCha8(seed)),
 		Disk:        disk.Disk{FS: s.fs, Dir: s.dataDir(), Log: s.cfg.Log, OnFault: l.fault},
-		HistoryKeep: s.cfg.HistoryKeep, LogKeep: s.cfg.LogKeep,
+		HistoryKeep: s.cfg.HistoryKeep, LogKeep: s.cfg.LogKeep, Witnesses: witnesses,
 	})
 	if err != nil {
 		return err

@@ -32,6 +32,8 @@ type Config struct {
 	// Dial returns a new connection, which the store closes.
 	Dial  func(name string) *transport.Peer
 	Clock clock.Clock
+	// Witnesses is nil only for a store that runs without a cluster.
+	Witnesses Witnesses
 	// HistoryKeep is how long changes are kept, at least. 0 is for ever.
 	HistoryKeep time.Duration
 	// LogKeep is how many Raft entries are kept, at least, if they are small. 0 is a default.
@@ -49,6 +51,7 @@ type server struct {
 	self        int
 	fs          *disk.WatchedFS
 	peers       []*transport.Peer
+	witnesses   *transport.Peers
 	incarnation atomic.Pointer[incarnation] // nil while the files are being opened
 	budgets     struct{ small, bulk, envelopes budget }
 	cursors     cursors
@@ -125,6 +128,8 @@ func (s *server) run(ctx context.Context) error {
 		defer peer.Close()
 		s.peers = append(s.peers, peer)
 	}
+	s.witnesses = transport.NewPeers(s.cfg.Dial)
+	defer s.witnesses.Close()
 	listening, stop := context.WithCancel(ctx)
 	defer stop()
 	go s.overhear(listening)

@@ -214,7 +214,7 @@ func (s *server) current() replica.Status {
 func (s *server) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
 	current := s.current()
 	status := &wire.NodeStatus{Ready: current.Problem == "", Problem: current.Problem, Leader: current.Leading,
-		History: current.History, Clock: s.cfg.Clock.Now().UnixMicro()}
+		LostMajority: current.LostMajority, History: current.History, Clock: s.cfg.Clock.Now().UnixMicro()}
 	s.describeFiles(status)
 	status.HasData = status.HasData && !current.LacksHistory
 	if strings.HasPrefix(s.cfg.Name, "versions") {

@@ -15,6 +15,8 @@ type Witness struct {
 	seen *wire.Point // replaced, never changed
 	// changed, if not nil, holds a signal when seen has been replaced.
 	changed chan struct{}
+	// testified counts the calls of Testify.
+	testified int
 }
 
 // Seen returns the newest point, with its term, or nil.
@@ -31,21 +33,39 @@ func (w *Witness) Recall(seen *wire.Point) {
 	w.seen = seen
 }
 
-// Attest returns a copy of a request that also names what has been seen, and the
-// function to give its reply to.
-func (w *Witness) Attest(req *wire.PollRequest) (*wire.PollRequest, func(*wire.PollResponse)) {
-	named := w.Seen()
+// Testify returns the newest point, for a store that may have gone back. A reply from before the
+// loss may still be on its way, and would acknowledge a write that the store was not told of.
+// So no reply to an earlier poll counts from here on.
+func (w *Witness) Testify() *wire.Point {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.testified++
+	return w.seen
+}
+
+// Attest returns a copy of a request that also names what has been seen, and the function to give
+// its reply to. That reports whether the reply counts. If not, the poll must be made again.
+func (w *Witness) Attest(req *wire.PollRequest) (*wire.PollRequest, func(*wire.PollResponse) bool) {
+	w.mu.Lock()
+	named, testified := w.seen, w.testified
+	w.mu.Unlock()
 	attested := &wire.PollRequest{BringAfter: req.BringAfter, Await: req.Await, AwaitRequest: req.AwaitRequest}
 	if attested.Witnessed = append(attested.Witnessed, req.Witnessed...); named != nil {
 		attested.Witnessed = append(attested.Witnessed, named)
 	}
-	return attested, func(resp *wire.PollResponse) { w.hear(named, resp) }
+	return attested, func(resp *wire.PollResponse) bool {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if testified != w.testified {
+			return false
+		}
+		w.hear(named, resp)
+		return true
+	}
 }
 
-// hear gives up a point only for one that is known to include it.
+// hear gives up a point only for one that is known to include it. It needs w.mu.
 func (w *Witness) hear(named *wire.Point, resp *wire.PollResponse) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	point, seen := resp.GetPoint(), w.seen
 	if point == nil || resp.Unsure {
 		return

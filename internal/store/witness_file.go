@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -23,53 +24,83 @@ const (
 	// It is far smaller than a sector, and is overwritten in place.
 	witnessFormat = 1
 	witnessSize   = 1 + 3*8 + crc32.Size
-	// testifyEvery is how often a witness polls, whatever else its node does.
-	testifyEvery = 250 * time.Millisecond
-	// witnessSyncEvery bounds what a power loss makes a witness forget. A crash makes it forget nothing.
-	witnessSyncEvery = time.Second
+	// witnessInterval is how often a witness polls, whatever else its node does.
+	witnessInterval = 250 * time.Millisecond
 )
 
-// KeepWitness makes the client a lasting witness until ctx ends: it recalls what the
-// file holds, keeps the file up to date, and polls the store even when idle. Call it
-// before any other method. There are other witnesses, so damage or a failed write is only logged.
-func (c *Client) KeepWitness(ctx context.Context, path string, log *slog.Logger) error {
+// RecallWitness gives the client what a file says that its store has shown. Call it before any other method.
+// Until its context ends, keep then polls the store even when idle, and keeps the file up to date.
+//
+// No acknowledgment waits for the file. A change is written at once, and synced at once unless
+// the last sync was within syncInterval. Damage or a failed write is only logged: there are other witnesses.
+func (c *Client) RecallWitness(
+	path string, syncInterval time.Duration, log *slog.Logger,
+) (keep func(context.Context), _ error) {
 	seen, err := readWitness(path)
 	if errors.Is(err, errWitnessDamaged) {
 		log.Warn("what the store had shown is forgotten", "error", err)
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	c.witness.Recall(seen)
-	go clock.Every(ctx, testifyEvery, c.askWhoLeads)
-	var once sync.Once
-	complain := func(err error) {
-		if err != nil && ctx.Err() == nil {
-			once.Do(func() { log.Warn("can't keep what the store has shown on disk", "file", path, "error", err) })
-		}
-	}
 	flags := os.O_WRONLY | os.O_CREATE
 	if seen == nil {
 		flags |= os.O_TRUNC
 	}
-	file, err := os.OpenFile(path, flags, 0o600)
-	if complain(err); err != nil {
-		return nil //nolint:nilerr // a node must start on a full disk too
-	}
-	complain(durable.SyncDir(filepath.Dir(path)))
-	go clock.Every(ctx, witnessSyncEvery, func() { complain(file.Sync()) })
-	go func() {
-		defer file.Close()
-		for {
-			select {
-			case <-c.witness.changed:
-				_, err := file.WriteAt(encodeWitness(c.witness.Seen()), 0)
-				complain(err)
-			case <-ctx.Done():
-				return
-			}
+	var once sync.Once
+	complain := func(err error) {
+		if err != nil {
+			once.Do(func() { log.Warn("can't keep what the store has shown on disk", "file", path, "error", err) })
 		}
-	}()
-	return nil
+	}
+	return func(ctx context.Context) {
+		go clock.Every(ctx, witnessInterval, c.askWhoLeads)
+		file, err := os.OpenFile(path, flags, 0o600)
+		if complain(err); err != nil {
+			return // a node must run on a full disk too
+		}
+		defer file.Close()
+		complain(durable.SyncDir(filepath.Dir(path)))
+		c.witness.keepIn(ctx, file, syncInterval, complain)
+	}, nil
+}
+
+// A witnessFile is the part of os.File that keepIn needs.
+type witnessFile interface {
+	io.WriterAt
+	Sync() error
+}
+
+// keepIn writes each change to a file until ctx ends, and leaves the last one synced.
+func (w *Witness) keepIn(ctx context.Context, file witnessFile, syncInterval time.Duration, complain func(error)) {
+	write := func() {
+		if seen := w.Seen(); seen != nil {
+			_, err := file.WriteAt(encodeWitness(seen), 0)
+			complain(err)
+		}
+	}
+	written := make(chan struct{}, 1)
+	var syncing sync.WaitGroup
+	syncing.Go(func() { // apart from the writes, so that a slow sync delays none
+		for range written {
+			complain(file.Sync())
+			clock.Sleep(ctx, syncInterval)
+		}
+	})
+	defer syncing.Wait()
+	defer close(written)
+	for last := false; !last; {
+		select {
+		case <-w.changed:
+		case <-ctx.Done():
+			last = true
+		}
+		write()
+		select {
+		case written <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func encodeWitness(seen *wire.Point) []byte {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/admin/rotate"
 	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/cluster/status"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
@@ -17,9 +19,30 @@ import (
 // witnessWait lets the running nodes reach a store that has only just started, and find out what it has lost.
 const witnessWait = 1500 * time.Millisecond
 
+// errLossNotAccepted stops a release from going on without the operator's word that the old side is off.
+var errLossNotAccepted = errors.New("a store has lost most of its disks or hosts: run picket accept-loss first")
+
 // AcceptLoss lets each store that waits with a majority of empty disks go on from what is left, on hold.
-func AcceptLoss(ctx context.Context, s *operator.Session) error {
-	if err := startStores(ctx, s); err != nil {
+// The operator first affirms that the old side is off, also if a store is on hold and most replicas have moved.
+func AcceptLoss(ctx context.Context, s *operator.Session, affirm Affirm) error {
+	affirmed := false
+	err := awaitStores(ctx, s, func(of token.Store) error {
+		if !affirmed {
+			answers := askNodes(ctx, s)
+			if !awaitsAcceptance(answers) {
+				return nil
+			}
+			if err := affirmOff(ctx, s, answers, affirm); err != nil {
+				return err
+			}
+			affirmed = true
+		}
+		if s.Stores[of].AcceptLoss(ctx) {
+			s.Say("A majority of the %s's disks are empty. It goes on from what the others hold.", of)
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	losses, err := readLosses(ctx, s)
@@ -30,22 +53,40 @@ func AcceptLoss(ctx context.Context, s *operator.Session) error {
 		s.Say("No store has lost a majority of its disks.")
 		return nil
 	}
+	if movedMajority(s.Cluster.Config()) {
+		if err := affirmOff(ctx, s, askNodes(ctx, s), affirm); err != nil {
+			return err
+		}
+	}
 	s.Say("Reads are on hold. Repeat the latest revocations and retractions, then run picket release.")
 	return nil
 }
 
-// startStores returns once both stores have a majority, and accepts any loss that stands in the way.
-func startStores(ctx context.Context, s *operator.Session) error {
+// awaitsAcceptance reports whether a replica says that it is one of an empty majority, or has damaged files.
+func awaitsAcceptance(answers []status.Answer) bool {
+	return slices.ContainsFunc(answers, func(answer status.Answer) bool {
+		return answer.Status.GetLostMajority() || answer.Status.GetDamaged()
+	})
+}
+
+// awaitStores returns once both stores have a majority. It calls stalled whenever it finds one without.
+func awaitStores(ctx context.Context, s *operator.Session, stalled func(token.Store) error) error {
 	for _, of := range token.Stores {
+		var stopped error
 		err := operator.Retry(ctx, func() error {
 			_, err := s.Stores[of].Fence(ctx)
-			if err != nil && s.Stores[of].AcceptLoss(ctx) {
-				s.Say("A majority of the %s's disks are empty. It goes on from what the others hold.", of)
+			if err != nil {
+				if stopped = stalled(of); stopped != nil {
+					return nil
+				}
 			}
 			return err
 		})
 		if err != nil {
 			return fmt.Errorf("the %s: %w", of, err)
+		}
+		if stopped != nil {
+			return stopped
 		}
 	}
 	return nil
@@ -72,7 +113,13 @@ func refuseIfLost(ctx context.Context, s *operator.Session) error {
 
 // releaseLosses lifts the hold of each store that has gone back, and reports whether there was one.
 func releaseLosses(ctx context.Context, s *operator.Session) (released bool, err error) {
-	if err := startStores(ctx, s); err != nil {
+	err = awaitStores(ctx, s, func(token.Store) error {
+		if slices.ContainsFunc(askNodes(ctx, s), func(a status.Answer) bool { return a.Status.GetLostMajority() }) {
+			return errLossNotAccepted
+		}
+		return nil
+	})
+	if err != nil {
 		return false, err
 	}
 	if !clock.Sleep(ctx, witnessWait) {
@@ -80,6 +127,9 @@ func releaseLosses(ctx context.Context, s *operator.Session) (released bool, err
 	}
 	losses, err := readLosses(ctx, s)
 	if err == nil && losses != [2]string{} {
+		if movedMajority(s.Cluster.Config()) {
+			return false, errLossNotAccepted
+		}
 		err = rotate.RepairAdminKeys(ctx, s)
 	}
 	if err == nil { // also without a hold, for an index node that was down when the last one was lifted

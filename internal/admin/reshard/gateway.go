@@ -78,9 +78,13 @@ func drainGateway(ctx context.Context, s *operator.Session, config *cluster.Conf
 	if config.IsRetired(name) {
 		return nil // by another command
 	}
-	takesOver := func(other cluster.Node) bool { return other.Name != name && notReady(ctx, s, other.Name) == "" }
+	// A lost gateway has no clients to hand over, and no other is ready while a store waits to hear from it.
+	takesOver := func(other cluster.Node) bool {
+		return other.Name != name && (lost || notReady(ctx, s, other.Name) == "")
+	}
 	if !slices.ContainsFunc(config.ByRole(cluster.Gateway), takesOver) {
-		return errors.New("no other gateway is ready to take its clients: start one, or run picket gateway add")
+		return errors.New("no other gateway is ready to take its clients: start one, or run picket gateway add. " +
+			"If it is the only one and its machine is gone, picket move gives it another")
 	}
 	_, silent := askStatus(ctx, s, name)
 	switch {

@@ -11,6 +11,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/store/replica"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -84,9 +85,7 @@ func (w *world) checkAcknowledgment(g *gateway, wr *write, at token.Point) {
 		wr.settled, back.owed = true, append(back.owed, acknowledgment{wr, at.Revision, g})
 		return
 	}
-	if at.Revision != wr.revision || !token.SameOrigin(at.History, w.model.logs[wr.store].history) {
-		w.violate("write %d was acknowledged at revision %d, but took effect at %d", wr.number, at.Revision, wr.revision)
-	}
+	w.checkEffect(wr, at, w.model.setback)
 	if at.Revision <= wr.after[wr.store] {
 		w.violate("write %d has revision %d, though %d was acknowledged before it was sent", wr.number, at.Revision, wr.after[wr.store])
 	}
@@ -94,6 +93,20 @@ func (w *world) checkAcknowledgment(g *gateway, wr *write, at token.Point) {
 	w.model.acknowledged[wr.store] = max(w.model.acknowledged[wr.store], at.Revision)
 	w.model.acknowledgments[wr.store] = append(w.model.acknowledgments[wr.store], acknowledgment{wr, at.Revision, g})
 	w.counts.Acknowledged++
+}
+
+// checkEffect holds a write to the revision that it was acknowledged at. While every serving replica
+// has a gap in its history, the model can't read that far, and so checks later. Recovery waits until it can.
+func (w *world) checkEffect(wr *write, at token.Point, since *setback) {
+	l := &w.model.logs[wr.store]
+	hasGap := func(n *node) bool { return n.up && n.replica.MissingHistory() != nil }
+	switch {
+	case since != w.model.setback: // the model has forgotten that log
+	case at.Revision > l.through && slices.ContainsFunc(w.stores[wr.store], hasGap):
+		w.after(replica.TickEvery, func() { w.checkEffect(wr, at, since) })
+	case at.Revision != wr.revision || !token.SameOrigin(at.History, l.history):
+		w.violate("write %d was acknowledged at revision %d, but took effect at %d", wr.number, at.Revision, wr.revision)
+	}
 }
 
 func (w *world) checkRejection(wr *write) {

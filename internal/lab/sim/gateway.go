@@ -55,12 +55,15 @@ type poller struct {
 func (p poller) Replicas() int { return p.w.voters[p.store] }
 
 func (p poller) Poll(index int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
-	req, witness := p.witnesses[p.store].Attest(req)
+	attested, witness := p.witnesses[p.store].Attest(req)
 	to := p.w.address(&p.process, p.store, index)
 	call(&p.process, to, timeout, func(r *replica.Replica, reply func(*wire.PollResponse, error)) {
-		r.Poll(req, reply)
+		r.Poll(attested, reply)
 	}, func(resp *wire.PollResponse, err error) {
-		witness(resp)
+		if err == nil && !witness(resp) {
+			p.Poll(index, req, timeout, done)
+			return
+		}
 		if resp.GetLeader() > 0 {
 			p.leader[p.store] = int(resp.Leader) - 1
 		}

@@ -59,6 +59,12 @@ func (w *world) goBack() {
 		}
 		w.restartOnto(n, disk.CrashClone(vfs.CrashCloneCfg{}), kind+" disk, as one of a majority")
 	}
+	if w.chance(0.5) { // the witness that knows most may be the last to boot
+		late := pick(w.rand, w.gateways...)
+		w.say("%s: killed, and late", late.name)
+		late.end()
+		w.after(w.about(5*time.Second), late.start)
+	}
 	w.operate(s)
 }
 
@@ -146,8 +152,7 @@ func (l *log) heldAt(revision uint64) bool {
 	})
 }
 
-// checkSetback holds an answer to promise 10. A gateway that knows of no lost write can't
-// be blamed until one that does has reached the store, so each answers for its own.
+// checkSetback holds an answer to promise 10: every gateway answers for the writes that any had acknowledged.
 func (w *world) checkSetback(g *gateway, at token.Token) {
 	back := w.model.setback
 	if back == nil {
@@ -161,9 +166,9 @@ func (w *world) checkSetback(g *gateway, at token.Token) {
 		return // the operator has accepted the loss
 	}
 	for _, ack := range back.owed {
-		if ack.by == g && (ack.revision > revision || l.at(ack.revision).write != ack.write) {
-			w.violate("going back: %s answers without write %d, which it acknowledged, and with no release",
-				g.name, ack.write.number)
+		if ack.revision > revision || l.at(ack.revision).write != ack.write {
+			w.violate("going back: %s answers without write %d, which %s acknowledged, and with no release",
+				g.name, ack.write.number, ack.by.name)
 		}
 	}
 }

@@ -72,6 +72,7 @@ func (n *node) start() {
 	r, err := replica.Open(replica.Config{
 		Voters: voters, Self: n.index, Machine: machines[n.store], Host: n, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Disk: disk.Disk{FS: n.fs, Dir: "/data", Log: log, OnFault: func(err error) { panic(err) }}, LogKeep: w.logKeep, PageBytes: w.pageBytes,
+		Witnesses: witnesses{n},
 	})
 	n.up, n.replica = err == nil, r
 	w.must(err)

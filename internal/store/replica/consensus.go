@@ -231,7 +231,7 @@ func (r *Replica) catchUp() {
 	if r.err != nil || r.readIndex == 0 || r.applied < r.readIndex || r.history == 0 {
 		return
 	}
-	if r.hearingWitnesses() || r.pendingDoubt() != 0 {
+	if r.hearingDue() || r.pendingDoubt() != 0 {
 		return
 	}
 	if owner := uint32(raftID(r.cfg.Self)); r.log.Header().Owner != owner && r.fail(r.log.SaveOwner(owner)) {

@@ -16,19 +16,14 @@ import (
 // has nobody left to ask. The loss shows in one of two ways:
 //
 //   - A witness, which is any node that polls, names a committed point that the store lacks.
+//     It does so in every poll, and at a hearing.
 //   - A starting replica finds that a majority of the disks are empty, or copies of another's.
 //
 // Either way the leader proposes a wire.Fork, which gives the store a new history id and
 // puts it on hold. Until then no fence succeeds for that witness, or with that replica.
 
-// Times, in ticks.
-const (
-	// inquiryTicks is how long a leader waits for the ReadIndex that settles a witness's claim.
-	inquiryTicks = leaseTicks
-	// hearingTicks is how long a store that may have gone back listens before it serves.
-	// Every running witness polls twice in that time, so a node that knows less isn't served first.
-	hearingTicks = 12
-)
+// inquiryTicks is how long a leader waits for the ReadIndex that settles a witness's claim.
+const inquiryTicks = leaseTicks
 
 type losses struct {
 	// disputed holds the latest witnessed points that a poll could not confirm. Any goroutine may set it.
@@ -38,10 +33,9 @@ type losses struct {
 	doubt uint64
 	// lossAccepted says that the operator wants a majority of empty disks to go on.
 	lossAccepted bool
-	// coldStart says that a majority has been starting together with this replica.
-	coldStart bool
-	// hearingEnds is the tick at which it may serve after that. It is 0 until it has caught up.
-	hearingEnds int
+	// hearFromTerm is the term from which a hearing is needed, unless the lineage has one as late.
+	hearFromTerm uint64
+	hearing      *hearing
 }
 
 // An inquiry settles whether points are lost, or only newer than this leader's state.
@@ -50,6 +44,8 @@ type inquiry struct {
 	deadline int
 	// index covers all that was committed when the points were named. It is 0 until Raft has answered.
 	index uint64
+	// ends is the hearing that the points are from, or nil if a poll named them.
+	ends *hearing
 }
 
 // pendingDoubt returns the term from which a Fork is still needed, or 0.
@@ -58,17 +54,6 @@ func (r *Replica) pendingDoubt() uint64 {
 		return r.doubt
 	}
 	return 0
-}
-
-// hearingWitnesses reports whether a replica that has caught up must still wait before it serves.
-func (r *Replica) hearingWitnesses() bool {
-	if !r.coldStart {
-		return false
-	}
-	if r.hearingEnds == 0 {
-		r.hearingEnds = r.ticks + hearingTicks
-	}
-	return r.ticks < r.hearingEnds
 }
 
 // copied reports whether the disk was another replica's, and has not caught up since.
@@ -157,26 +142,37 @@ func (r *Replica) investigate() {
 		r.proposeFork(0, evidence)
 		return
 	}
-	if in := r.inquiry; disputed != nil && (in == nil || in.index == 0 && r.ticks > in.deadline) {
-		next := &inquiry{points: *disputed, deadline: r.ticks + inquiryTicks}
-		r.inquiry = next
-		r.ReadIndex(func(index uint64) { next.index = index })
-		r.drain()
+	testified, enough := r.hearWitnesses()
+	switch in := r.inquiry; {
+	case in != nil && (in.index != 0 || r.ticks <= in.deadline): // one at a time
+	case enough:
+		r.inquire(&inquiry{points: testified, ends: r.hearing})
+	case disputed != nil:
+		r.inquire(&inquiry{points: *disputed})
 	}
 	if in := r.inquiry; in != nil && in.index != 0 && r.applied >= in.index {
 		r.inquiry = nil
-		r.settleInquiry(in.points)
+		r.settleInquiry(in)
 	}
 }
 
+func (r *Replica) inquire(in *inquiry) {
+	r.inquiry, in.deadline = in, r.ticks+inquiryTicks
+	r.ReadIndex(func(index uint64) { in.index = index })
+	r.drain()
+}
+
 // settleInquiry runs once the state has everything that was committed when the points were named.
-func (r *Replica) settleInquiry(points []*wire.Point) {
-	for _, point := range points {
+func (r *Replica) settleInquiry(in *inquiry) {
+	for _, point := range in.points {
 		if feed.Judge(r.lineage, r.applied, point) != feed.Kept {
 			evidence := fmt.Sprintf("a node has seen a revision %d that it no longer has", point.Revision)
 			r.proposeFork(point.History, evidence)
 			return
 		}
+	}
+	if in.ends != nil {
+		r.endHearing(in.ends)
 	}
 }
 

@@ -44,6 +44,7 @@ type Config struct {
 	Machine     state.Machine
 	Disk        disk.Disk
 	Host        Host
+	Witnesses   Witnesses     // nil: there are none to wait for
 	Rand        *rand.Rand    // must not repeat an earlier incarnation's numbers
 	HistoryKeep time.Duration // 0: for ever
 	LogKeep     uint64        // entries; 0: a default
@@ -210,6 +211,7 @@ func (r *Replica) countPeers(test func(*peer) bool) (n int) {
 func (r *Replica) send(to *peer, m *wire.Envelope) {
 	if r.err == nil {
 		m.Incarnation, m.ToIncarnation, m.Roster = r.incarnation, to.incarnation, r.roster
+		m.HearFromTerm = r.hearFromTerm
 		r.cfg.Host.Send(to.index, m)
 	}
 }
@@ -232,6 +234,7 @@ func (r *Replica) Receive(from int, m *wire.Envelope) {
 		return
 	}
 	p.heardAt = r.ticks
+	r.requireHearing(m.HearFromTerm)
 	switch {
 	case len(m.Raft) > 0:
 		r.onRaft(p, m.Raft)

@@ -54,6 +54,8 @@ type peer struct {
 
 type startup struct {
 	starting bool
+	// founder says that this incarnation joined a store with no history, so its disk has lost nothing.
+	founder bool
 	// rejoined is an entry that was proposed after this start and committed without us.
 	rejoined *wire.EntryID
 }
@@ -86,8 +88,8 @@ func (r *Replica) greet(p *peer, echo uint64, wantsReply bool) {
 
 func (r *Replica) greeting(p *peer, echo uint64) *wire.Greeting {
 	greeting := &wire.Greeting{
-		Challenge: p.challenge, Echo: echo, Starting: r.starting, Behind: !r.serving, CleanStopProof: p.honoured,
-		Term: r.log.Header().Term, Last: r.log.Last(), Committed: r.lastCommitted(),
+		Challenge: p.challenge, Echo: echo, Starting: r.starting, Behind: !r.serving && !r.founder,
+		CleanStopProof: p.honoured, Term: r.log.Header().Term, Last: r.log.Last(), Committed: r.lastCommitted(),
 		History: r.history, Copied: r.copied(), Doubt: r.pendingDoubt(),
 	}
 	if p.barrier != nil && r.committed >= p.barrier.Index && r.log.Holds(p.barrier) && r.leading == p.barrier.Term {
@@ -115,6 +117,7 @@ func (r *Replica) onGreeting(p *peer, m *wire.Envelope) {
 		return
 	}
 	p.heardAt, r.doubt = r.ticks, max(r.doubt, greeting.Doubt)
+	r.requireHearing(m.HearFromTerm)
 	// Only a reply shows that the peer has checked this disk's history.
 	if m.ToIncarnation == r.incarnation && entryIn(m.Roster, r.cfg.Self) == r.self() && greeting.Echo != 0 {
 		p.knowsUs = true
@@ -156,6 +159,9 @@ func (r *Replica) onAnswer(p *peer, answer *wire.Greeting) {
 	leaderless := r.ticks-r.leaderSeen > minLogTimeout
 	if leaderless && (r.log.Last().Index > 0 || r.noHistoryHeard()) && compareLogs(answer.Last, p.minLog) < 0 {
 		p.minLog = answer.Last
+		if !r.serving && answer.Behind { // both disks may have lost a write that only they held
+			r.requireHearing(r.log.Header().Term + 1)
+		}
 	}
 	p.answer = answer
 }
@@ -215,7 +221,12 @@ func (r *Replica) join() {
 	if r.lostMajority() {
 		r.doubt = max(term, r.doubt) + 1
 	}
-	if r.coldStart = r.majorityBehind(); r.coldStart || r.pendingDoubt() > term {
+	r.founder = !r.used()
+	coldStart := r.majorityBehind()
+	if coldStart {
+		r.requireHearing(term + 1)
+	}
+	if coldStart || r.pendingDoubt() > term {
 		// The whole majority may have forgotten later terms. A random jump keeps a term the name of one leader's log.
 		term, vote = max(term, r.doubt)+1+r.cfg.Rand.Uint64N(maxTermJump), raftID(r.cfg.Self)
 	}

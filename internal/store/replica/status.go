@@ -18,6 +18,8 @@ type Status struct {
 	Problem  string
 	Starting bool
 	Leading  bool
+	// LostMajority says that the replica waits for AcceptLoss.
+	LostMajority bool
 	// LacksHistory says that the replica must not be counted on for the history.
 	LacksHistory bool
 	Term         uint64
@@ -29,7 +31,8 @@ type Status struct {
 // Status describes the replica.
 func (r *Replica) Status() Status {
 	return Status{Problem: r.problem(), Starting: r.starting, Leading: r.leading != 0, Term: r.log.Header().Term,
-		History: r.history, Applied: r.applied, LogBytes: r.log.Bytes(), LacksHistory: r.historyProblem() != ""}
+		History: r.history, Applied: r.applied, LogBytes: r.log.Bytes(), LacksHistory: r.historyProblem() != "",
+		LostMajority: r.starting && r.emptyMajority()}
 }
 
 func (r *Replica) names(test func(*peer) bool) string {
@@ -57,8 +60,8 @@ func (r *Replica) problem() string {
 		return r.electionProblem()
 	case !r.serving && r.pendingDoubt() != 0 && r.applied >= r.committed:
 		return "acknowledged writes may have been lost: putting the store on hold"
-	case !r.serving && r.ticks < r.hearingEnds:
-		return "listening for nodes that have seen more than its disk holds"
+	case r.hearingDue() && (!r.serving || r.leading != 0):
+		return r.hearingProblem()
 	case !r.serving || r.committed > r.applied+maxLag:
 		return fmt.Sprintf("catching up with %s: at revision %d of %d", r.cfg.Voters[r.leader-1], r.applied, max(r.committed, r.readIndex, r.applied))
 	}

@@ -84,10 +84,13 @@ func (s *State) moveTo(
 	if point.History == 0 {
 		point.History = entry.Mint
 	}
-	if newTerm || point.History != s.lineage.History {
+	if newTerm || entry.Heard || point.History != s.lineage.History {
 		err := s.editLineage(batch, func(lineage *wire.Lineage) {
 			if newTerm {
 				lineage.Terms = append(lineage.Terms[max(0, len(lineage.Terms)-keptTerms):], at)
+			}
+			if entry.Heard {
+				lineage.HeardTerm = at.Term
 			}
 		})
 		if err != nil {

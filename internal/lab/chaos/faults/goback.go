@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"larkmoor.example/picket/internal/cluster"
@@ -79,6 +80,10 @@ func (l *Loss) eraseChunks() {
 
 // releaseUntilWell repeats the release, as picket status asks if an index node was not up for the first.
 func (l *Loss) releaseUntilWell() error {
+	// The rig has ended every process that was replaced.
+	if err := l.picket.Insist(l.ctx, l.r, nil, "accept-loss", "--hosts-off", "127.0.0.1"); err != nil {
+		return err
+	}
 	if err := l.release(); err != nil {
 		return err
 	}
@@ -102,11 +107,22 @@ func (l *Loss) loseWrites() {
 		put()
 	}
 	each(emptied, func(n *node) { l.must(os.RemoveAll(n.DataDir)) })
-	each(down, (*node).start)
+	// Most witnesses may boot late. The store must wait for them, and then need no command to find the loss.
+	var late []*node
+	if len(down) > len(l.replicas) && l.coin() {
+		late = slices.Concat(l.role(cluster.Index), l.rank(l.role(cluster.Gateway))[1:])
+	}
+	each(slices.DeleteFunc(slices.Clone(down), func(n *node) bool { return slices.Contains(late, n) }), (*node).start)
+	var booting sync.WaitGroup
+	booting.Go(func() {
+		l.hold(heldFor / 2)
+		each(late, (*node).start)
+	})
 
 	knocking, cancel := context.WithTimeout(l.ctx, heldFor)
 	defer cancel()
 	l.clients.Knock(knocking)
+	booting.Wait()
 	window.End = history.Now()
 	l.recorder.Add(window)
 	l.clients.Wait()

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"larkmoor.example/picket/internal/lab/planted"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// The hearing. A majority that starts together can't know that it hasn't gone back, so none of it
+// serves until a leader has asked the witnesses what they have seen. No time limit ends that wait,
+// since a dead witness looks like a late one. The hearing ends with an entry in the log: one that
+// says Heard, or a Fork.
+//
+// Every message between replicas says from which term a hearing is due. A leader that needed the vote
+// of such a replica therefore knows of it, and so does whoever catches up with that leader.
+
+// Times, in ticks.
+const (
+	// hearingTicks is the least that a hearing lasts. Every running node polls twice in that time,
+	// so one that isn't waited for is heard too.
+	hearingTicks = 12
+	// askEvery is how often a silent witness is asked again.
+	askEvery = 4
+)
+
+// Witnesses are the nodes that remember what the store has shown them.
+type Witnesses interface {
+	// List returns them as the configuration has them now.
+	List() WitnessList
+	// Retired reports whether the operator has given up a node for good.
+	Retired(name string) bool
+	// Ask asks one what it has seen. done runs on the loop, or never.
+	Ask(name string, done func(*wire.Testimony))
+}
+
+// A WitnessList names a store's witnesses.
+type WitnessList struct {
+	// Gateways acknowledge the writes, so every one must be heard.
+	Gateways []string
+	// OtherStore has that store's replicas, of which a majority must be heard.
+	OtherStore []string
+	// Shards has each shard's voters. A majority of each stands in for a gateway that remembers nothing.
+	Shards [][]string
+}
+
+// A hearing is one leader's. The next leader begins again.
+type hearing struct {
+	term        uint64
+	began       int
+	askAt       int
+	testimonies map[string]*wire.Testimony
+	// ended says that the leader has proposed the entry that ends it.
+	ended bool
+}
+
+// requireHearing has a leader of that term or a later one hear the witnesses.
+func (r *Replica) requireHearing(from uint64) { r.hearFromTerm = max(r.hearFromTerm, from) }
+
+// hearingDue reports whether the store may have gone back, as far as this replica has applied.
+// A leader of an earlier term has run throughout, so its log is whole.
+func (r *Replica) hearingDue() bool {
+	return r.hearFromTerm > max(r.lineage.HeardTerm, r.lineage.ForkedTerm) && r.log.Header().Term >= r.hearFromTerm
+}
+
+// hearWitnesses has a leader ask those that have not answered. Once enough have, it returns what they have seen.
+func (r *Replica) hearWitnesses() (points []*wire.Point, enough bool) {
+	if !r.hearingDue() {
+		r.hearing = nil
+		return nil, false
+	}
+	if r.hearing == nil || r.hearing.term != r.leading {
+		r.hearing = &hearing{term: r.leading, began: r.ticks, testimonies: map[string]*wire.Testimony{}}
+	}
+	h, list := r.hearing, r.listWitnesses()
+	everyone := slices.Concat(list.Gateways, list.OtherStore, slices.Concat(list.Shards...))
+	if r.ticks >= h.askAt {
+		h.askAt = r.ticks + askEvery
+		for _, name := range h.silent(everyone) {
+			r.cfg.Witnesses.Ask(name, func(testimony *wire.Testimony) { h.testimonies[name] = testimony })
+		}
+	}
+	if h.ended || r.ticks < h.began+hearingTicks || len(h.missing(list)) > 0 {
+		return nil, false
+	}
+	for _, name := range everyone {
+		if seen := h.testimonies[name].GetSeen(); seen != nil {
+			points = append(points, seen)
+		}
+	}
+	return points, true
+}
+
+// endHearing runs once the store is known to have all that the witnesses have seen.
+func (r *Replica) endHearing(h *hearing) {
+	if h.term == r.leading && r.propose(&wire.LogEntry{Heard: true}) {
+		h.ended = true
+		r.drain()
+	}
+}
+
+// listWitnesses adds the gateways that only witnesses know of, since this host's configuration
+// may have gone back with its disk. It leaves out those that are retired.
+func (r *Replica) listWitnesses() WitnessList {
+	if r.cfg.Witnesses == nil || planted.On(planted.NoWitnesses) {
+		return WitnessList{}
+	}
+	list := r.cfg.Witnesses.List()
+	gateways := slices.Clone(list.Gateways)
+	for _, testimony := range r.hearing.testimonies {
+		gateways = append(gateways, testimony.Gateways...)
+	}
+	slices.Sort(gateways)
+	list.Gateways = slices.DeleteFunc(slices.Compact(gateways), r.cfg.Witnesses.Retired)
+	list.Shards = slices.DeleteFunc(slices.Clone(list.Shards), func(voters []string) bool {
+		return slices.ContainsFunc(voters, r.cfg.Witnesses.Retired)
+	})
+	return list
+}
+
+// silent returns those of the names that have not answered.
+func (h *hearing) silent(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return h.testimonies[name] != nil })
+}
+
+// missing says whom the hearing still waits for, and what the operator can do about each.
+func (h *hearing) missing(list WitnessList) (missing []string) {
+	if silent := h.silent(list.Gateways); len(silent) > 0 {
+		missing = append(missing, strings.Join(silent, ", ")+
+			" (start each; if one is gone for good, picket gateway remove --lost gives up what only it has seen)")
+	}
+	groups := [][]string{list.OtherStore}
+	forgot := func(name string) bool { return h.testimonies[name] != nil && h.testimonies[name].Seen == nil }
+	if slices.ContainsFunc(list.Gateways, forgot) {
+		groups = append(groups, list.Shards...)
+	}
+	for _, group := range groups {
+		silent, spare := h.silent(group), (len(group)-1)/2
+		if len(silent) > spare {
+			missing = append(missing, fmt.Sprintf("%d of %s (an empty data directory will do if its own is lost)",
+				len(silent)-spare, strings.Join(silent, ", ")))
+		}
+	}
+	return missing
+}
+
+// hearingProblem is the status of a replica whose hearing is due.
+func (r *Replica) hearingProblem() string {
+	const why = "a majority started together, so the store serves nothing until it knows that it has not gone back: "
+	if r.hearing == nil || r.hearing.term != r.leading {
+		return why + "waiting for " + r.cfg.Voters[r.leader-1] + " to hear the witnesses"
+	}
+	if missing := r.hearing.missing(r.listWitnesses()); len(missing) > 0 {
+		return why + "waiting to hear from " + strings.Join(missing, ", and from ")
+	}
+	return why + "hearing the witnesses"
+}
