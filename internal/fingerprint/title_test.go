@@ -14,18 +14,18 @@ func TestATitleOverlapsTheTextThatItRepeats(t *testing.T) {
 		{Text: "whatever the schedule says. The excess is 1000. 洪水は補償されます。 🌊"},
 	}
 	for title, want := range map[Title]bool{
-		"Flood is covered":                            true,
-		"FLOOD IS COVERED | Larkmoor":                 true,
-		"Flood":                                       true,
-		"Every household pol…":                        true,
-		"limit, whatever the":                         true,
+		"Flood is covered":            true,
+		"FLOOD IS COVERED | Larkmoor": true,
+		"Flood":                       true,
+		"Every household pol…":        true,
+		"limit, whatever the":         true,
 		"Notice: pays for rising water without delay": true,
-		"洪水は補償":                                       true,
-		"🌊":                                           true,
-		"Household policy wording":                    false,
-		"Flood endorsement":                           false,
-		"is 100":                                      false,
-		"Hold":                                        false,
+		"洪水は補償":                    true,
+		"🌊":                        true,
+		"Household policy wording": false,
+		"Flood endorsement":        false,
+		"is 100":                   false,
+		"Hold":                     false,
 	} {
 		require.Equal(t, want, title.Overlaps(retracted), title)
 	}
