@@ -16,7 +16,8 @@ import (
 // mostMembersAStep keeps a large group from holding up other writes.
 const mostMembersAStep = 500
 
-// An edit changes a resource's attributes, and says what becomes of its members.
+// An edit changes a resource's attributes, and says what becomes of its members. With an error, it has still done all
+// that it could read.
 type edit func(attributes object) (membership, error)
 
 // A membership is a change to a group's members.
@@ -35,8 +36,36 @@ func (d directory) create(ctx context.Context, k kind, change edit) (id string, 
 	})
 }
 
+// update applies a request's removals even if the rest is refused, since a directory repeats a refused request as it is.
 func (d directory) update(ctx context.Context, k kind, id string, change edit) error {
-	return d.apply(ctx, k, change, func(s *step) (*record, error) { return s.record(k, id) })
+	err := d.apply(ctx, k, change, func(s *step) (*record, error) { return s.record(k, id) })
+	if err == nil {
+		return nil
+	}
+	return cmp.Or(d.applyRemovals(ctx, k, id, change), err)
+}
+
+// applyRemovals does only what closes access: it deactivates a user, or takes members out of a group.
+func (d directory) applyRemovals(ctx context.Context, k kind, id string, change edit) error {
+	var members membership
+	err := inOneStep(ctx, d.store, func(s *step) error {
+		r, err := s.record(k, id)
+		if err != nil {
+			return err
+		}
+		asked := maps.Clone(r.Attributes)
+		members, _ = change(asked) // the caller has that error
+		if asked["active"] != false || r.Attributes["active"] == false {
+			return nil
+		}
+		r.Attributes["active"] = false
+		s.suspendUser(r)
+		return s.save(r)
+	})
+	if err != nil {
+		return err
+	}
+	return d.removeMembers(ctx, id, members)
 }
 
 func (d directory) apply(ctx context.Context, k kind, change edit, load func(*step) (*record, error)) error {
@@ -118,34 +147,38 @@ func (s *step) nameGroup(r *record) error {
 
 // changeMembers takes members out before it puts any in. Each step holds by itself, so a repeat finishes the rest.
 func (d directory) changeMembers(ctx context.Context, group string, m membership) error {
-	var leaving, joining []string
-	for _, id := range slices.Sorted(maps.Keys(m.wanted)) {
-		if m.wanted[id] {
-			joining = append(joining, id)
-		} else {
-			leaving = append(leaving, id)
-		}
+	if err := d.removeMembers(ctx, group, m); err != nil {
+		return err
 	}
+	joining := slices.DeleteFunc(slices.Sorted(maps.Keys(m.wanted)), func(id string) bool { return !m.wanted[id] })
+	return d.moveInSteps(ctx, group, joining, m.wanted)
+}
+
+func (d directory) removeMembers(ctx context.Context, group string, m membership) (err error) {
+	ids := slices.Sorted(maps.Keys(m.wanted))
 	if m.onlyThose {
-		current, err := (&step{ctx: ctx, store: d.store}).idsUnder(memberKey(group, ""))
-		if err != nil {
+		if ids, err = (&step{ctx: ctx, store: d.store}).idsUnder(memberKey(group, "")); err != nil {
 			return err
 		}
-		leaving = slices.DeleteFunc(current, func(id string) bool { return m.wanted[id] })
 	}
-	for left, size := slices.Concat(leaving, joining), mostMembersAStep; len(left) > 0; {
-		batch := left[:min(size, len(left))]
-		err := inOneStep(ctx, d.store, func(s *step) error { return s.moveMembers(group, batch, m.wanted) })
+	return d.moveInSteps(ctx, group, slices.DeleteFunc(ids, func(id string) bool { return m.wanted[id] }), m.wanted)
+}
+
+// moveInSteps goes on past a member who has too many walls to move, and then returns that refusal.
+func (d directory) moveInSteps(ctx context.Context, group string, ids []string, wanted map[string]bool) (refused error) {
+	for size := mostMembersAStep; len(ids) > 0; {
+		batch := ids[:min(size, len(ids))]
+		err := inOneStep(ctx, d.store, func(s *step) error { return s.moveMembers(group, batch, wanted) })
 		switch {
-		case err == nil:
-			left = left[len(batch):]
-		case refusal.ReasonOf(err) == refusal.TooManyWalls && size > 1:
-			size /= 2
-		default:
+		case err != nil && refusal.ReasonOf(err) != refusal.TooManyWalls:
 			return err
+		case err != nil && len(batch) > 1:
+			size = len(batch) / 2
+		default:
+			ids, refused = ids[len(batch):], cmp.Or(refused, err)
 		}
 	}
-	return nil
+	return refused
 }
 
 // moveMembers passes over ids that name nothing: a directory may list people who are not assigned to Picket.

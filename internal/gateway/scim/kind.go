@@ -42,6 +42,14 @@ func (k kind) attribute(name string) string {
 	return ""
 }
 
+// relative returns a path without the schema's URN before it.
+func (k kind) relative(path string) string {
+	if prefix := k.schema.ID + ":"; strings.EqualFold(path[:min(len(path), len(prefix))], prefix) {
+		return path[len(prefix):]
+	}
+	return path
+}
+
 func (k kind) checkName(name string) error {
 	if k.isGroup() && strings.HasPrefix("group:"+name, keys.HoldPrefix) {
 		return refusal.Invalid("the name %q is reserved", name)

@@ -1,6 +1,7 @@
 package scim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -27,16 +28,16 @@ func (k kind) operations(body object) edit {
 		if len(list) == 0 {
 			return p.members, refusal.Invalid("the request has no Operations")
 		}
+		var first error
 		for _, o := range list {
-			if err := p.apply(strings.ToLower(o.text("op")), o.text("path"), o.get("value")); err != nil {
-				return p.members, err
-			}
+			first = cmp.Or(first, p.apply(strings.ToLower(o.text("op")), o.text("path"), o.get("value")))
 		}
-		return p.members, nil
+		return p.members, first
 	}
 }
 
 // replacement is the edit of a POST or a PUT. Silence reactivates nobody, and empties no group.
+// Null is silence, except that null members are none (RFC 7643, 2.5).
 func (k kind) replacement(body object) edit {
 	return func(attributes object) (membership, error) {
 		maps.DeleteFunc(attributes, func(name string, _ any) bool { return name != "active" })
@@ -45,7 +46,7 @@ func (k kind) replacement(body object) edit {
 		}
 		p := &patch{kind: k, attributes: attributes, members: membership{wanted: map[string]bool{}}}
 		given := maps.Clone(body)
-		maps.DeleteFunc(given, func(_ string, value any) bool { return value == nil })
+		maps.DeleteFunc(given, func(path string, value any) bool { return value == nil && k.attribute(k.relative(path)) != "members" })
 		err := p.apply("replace", "", map[string]any(given))
 		return p.members, err
 	}
@@ -58,9 +59,7 @@ func (p *patch) apply(op, path string, value any) error {
 	if path == "" || strings.EqualFold(path, p.kind.schema.ID) {
 		return p.applyEach(op, value)
 	}
-	if prefix := p.kind.schema.ID + ":"; strings.EqualFold(path[:min(len(path), len(prefix))], prefix) {
-		path = path[len(prefix):]
-	}
+	path = p.kind.relative(path)
 	name := p.kind.attribute(path[:strings.IndexAny(path+".", ".[")])
 	if name == "" {
 		return nil
@@ -92,12 +91,11 @@ func (p *patch) applyEach(op string, value any) error {
 	if !ok || op == "remove" {
 		return refusal.Invalid("an operation without a path must add or replace an object")
 	}
+	var first error
 	for _, path := range slices.Sorted(maps.Keys(values)) {
-		if err := p.apply(op, path, values[path]); err != nil {
-			return err
-		}
+		first = cmp.Or(first, p.apply(op, path, values[path]))
 	}
-	return nil
+	return first
 }
 
 func (p *patch) setText(name string, value any) error {
@@ -172,13 +170,15 @@ func (p *patch) changeMembers(op string, selector filter.Expression, value any) 
 	}
 	for _, item := range list {
 		member, _ := item.(map[string]any)
-		id := object(member).text("value")
-		if id == "" {
-			return refusal.Invalid("each member needs a value")
+		if id := object(member).text("value"); id != "" {
+			ids = append(ids, id)
+		} else {
+			err = refusal.Invalid("each member needs a value")
 		}
-		ids = append(ids, id)
 	}
 	switch {
+	case err != nil && len(ids) == 0: // a list that can't be read at all is not an empty one
+		return err
 	case selector != nil && op != "remove":
 		return refusal.Invalid("a member can only be added or removed")
 	case op == "replace", op == "remove" && selector == nil && value == nil:
@@ -187,7 +187,7 @@ func (p *patch) changeMembers(op string, selector filter.Expression, value any) 
 	for _, id := range ids {
 		p.members.wanted[id] = op != "remove"
 	}
-	return nil
+	return err
 }
 
 // selectedIDs reads a filter like value eq "a" or value eq "b".
