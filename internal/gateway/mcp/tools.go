@@ -63,6 +63,7 @@ type passage struct {
 	Text          string            `json:"text"`
 	Metadata      map[string]string `json:"metadata,omitempty"`
 	ChunkMetadata map[string]string `json:"chunk_metadata,omitempty" jsonschema:"such as the passage's page"`
+	Snapshot      string            `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
 }
 
 type searchInput struct {
@@ -77,6 +78,7 @@ type searchOutput struct {
 	Results       []passage `json:"results"`
 	Partial       bool      `json:"partial,omitempty" jsonschema:"part of the index was not searched"`
 	NextPageToken string    `json:"next_page_token,omitempty"`
+	Snapshot      string    `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
 }
 
 func (t tools) search(ctx context.Context, in searchInput) (out searchOutput, err error) {
@@ -94,10 +96,11 @@ func (t tools) search(ctx context.Context, in searchInput) (out searchOutput, er
 	}
 	found, err := t.api.Search(ctx, req)
 	out = searchOutput{Results: []passage{}, Partial: found.GetPartial(), NextPageToken: found.GetNextPageToken()}
+	out.Snapshot = found.GetSnapshot()
 	for _, r := range found.GetResults() {
 		out.Results = append(out.Results, passage{
 			citation: citation{r.DocumentId, r.Version, r.Chunk},
-			Title:    r.Title, Text: r.Text, Metadata: r.Metadata, ChunkMetadata: r.ChunkMetadata,
+			Title:    r.Title, Text: r.Text, Metadata: r.Metadata, ChunkMetadata: r.ChunkMetadata, Snapshot: r.Snapshot,
 		})
 	}
 	return out, err
@@ -113,12 +116,14 @@ type getOutput struct {
 	Metadata  map[string]string `json:"metadata,omitempty"`
 	Passages  []passage         `json:"passages"`
 	NextChunk uint32            `json:"next_chunk,omitempty" jsonschema:"if set, the from_chunk that reads on"`
+	Snapshot  string            `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
 }
 
 func (t tools) get(ctx context.Context, in getInput) (getOutput, error) {
 	found, err := t.api.GetDocument(ctx, &picketv1.GetDocumentRequest{User: t.user, DocumentId: in.DocumentID})
 	doc := found.GetDocument()
-	out, size := getOutput{Title: doc.GetTitle(), Metadata: doc.GetMetadata(), Passages: []passage{}}, 0
+	out := getOutput{Title: doc.GetTitle(), Metadata: doc.GetMetadata(), Passages: []passage{}, Snapshot: found.GetSnapshot()}
+	size := 0
 	for i, chunk := range doc.GetChunks() {
 		position := uint32(i)
 		if position < in.FromChunk || chunk.Text == "" { // a retracted chunk is empty
@@ -141,7 +146,8 @@ type checkInput struct {
 }
 
 type checkOutput struct {
-	Allowed []bool `json:"allowed" jsonschema:"one for each citation; a passage that is not allowed must not be shown or used"`
+	Allowed  []bool `json:"allowed" jsonschema:"one for each citation; a passage that is not allowed must not be shown or used"`
+	Snapshot string `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
 }
 
 func (t tools) check(ctx context.Context, in checkInput) (checkOutput, error) {
@@ -150,5 +156,5 @@ func (t tools) check(ctx context.Context, in checkInput) (checkOutput, error) {
 		req.Citations = append(req.Citations, &picketv1.Citation{DocumentId: c.DocumentID, Version: c.Version, Chunk: c.Chunk})
 	}
 	checked, err := t.api.Check(ctx, req)
-	return checkOutput{Allowed: append([]bool{}, checked.GetAllowed()...)}, err
+	return checkOutput{Allowed: append([]bool{}, checked.GetAllowed()...), Snapshot: checked.GetSnapshot()}, err
 }
