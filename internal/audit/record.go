@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -9,6 +10,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
@@ -27,12 +29,17 @@ func (s *Service) Record(next connect.UnaryFunc) connect.UnaryFunc {
 		if err != nil {
 			return nil, err
 		}
+		call := calls.Of(req.Spec().Procedure)
+		if call.Is(calls.WritesPermissions | calls.WritesVersions) {
+			s.witnessWrite(resp.Any())
+		}
+		if !call.Is(calls.Recorded) {
+			return resp, nil
+		}
 		answered := s.Clock.Now()
 		entry, err := s.describe(req.Any(), resp.Any())
 		if err != nil {
 			return nil, err
-		} else if entry == nil {
-			return resp, nil
 		}
 		who := credential.Of(ctx)
 		entry.Caller, entry.Application, entry.BeganAfter = who.Name, who.Application, known.after
@@ -88,7 +95,13 @@ func (s *Service) Ready() error {
 	return nil
 }
 
-// describe returns the entry of a response that needs one. A write's token goes to the witness.
+func (s *Service) witnessWrite(resp any) {
+	if written, err := s.Tokens.Decode(resp.(interface{ GetToken() string }).GetToken()); err == nil {
+		s.witness.acknowledge(written)
+	}
+}
+
+// describe returns the entry of a response.
 func (s *Service) describe(req, resp any) (entry *wire.TrailEntry, err error) {
 	var snapshot string
 	switch resp := resp.(type) {
@@ -114,16 +127,8 @@ func (s *Service) describe(req, resp any) (entry *wire.TrailEntry, err error) {
 				entry.Shown = append(entry.Shown, shownDocument(stored.Content, stored.Version))
 			}
 		}
-	case *picketv1.WritePermissionsResponse,
-		*picketv1.PutDocumentsResponse,
-		*picketv1.RetractDocumentsResponse,
-		*picketv1.SetExpiryResponse:
-		if written, err := s.Tokens.Decode(resp.(interface{ GetToken() string }).GetToken()); err == nil {
-			s.witness.acknowledge(written)
-		}
-		return nil, nil
 	default:
-		return nil, nil
+		return nil, errNoTrail(fmt.Sprintf("it has no entry for a %T", resp))
 	}
 	tokens := []string{snapshot}
 	if query, ok := req.(query); ok {

@@ -214,6 +214,7 @@
 // revoked while the version store is down. Both stores list the admin keys.
 //
 //	gateway/http.go                    the checks that every call passes
+//	gateway/calls/calls.go             which of them each call needs
 //	gateway/credential.go              the credential's fence
 //	gateway/control.go                 reading control records
 //	gateway/credential/credential.go   keys, scopes, and whom a caller may ask as

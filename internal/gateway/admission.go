@@ -7,9 +7,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	api "larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/gateway/admission"
-	"larkmoor.example/picket/internal/gateway/credential"
+	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/validate"
 )
 
@@ -82,23 +81,20 @@ func newLanes() *lanes {
 }
 
 func (l *lanes) of(procedure string) *admission.Lane {
-	switch procedure {
-	case api.SearchServiceSearchProcedure, api.SearchServiceGetDocumentProcedure, api.SearchServiceCheckProcedure,
-		credential.MCPPath:
+	switch calls.Of(procedure).Lane {
+	case calls.Reads:
 		return l.reads
-	case api.DocumentServicePutDocumentsProcedure, api.LoadServiceWithdrawFilesProcedure:
+	case calls.Puts:
 		return l.puts
-	case api.PermissionServiceWritePermissionsProcedure, api.DocumentServiceRetractDocumentsProcedure,
-		api.DocumentServiceSetExpiryProcedure, credential.SCIMPath:
+	case calls.Changes:
 		return l.changes
-	case api.ClusterServiceStatusProcedure, api.TokenServiceDecodeTokenProcedure, api.LoadServiceAwaitIndexProcedure,
-		api.CredentialServiceWhoAmIProcedure, api.ClusterServiceGetEmbeddingProcedure:
+	case calls.Queries:
 		return l.queries
-	case api.CredentialServiceCreateKeyProcedure, api.CredentialServiceRevokeKeyProcedure, api.CredentialServiceListKeysProcedure,
-		api.CredentialServiceSetKeyScopesProcedure, api.CredentialServiceSetSignInProcedure:
-		return l.control // only an admin gets this far
+	case calls.Control:
+		return l.control
+	default:
+		return l.reports
 	}
-	return l.reports
 }
 
 func (l *lanes) regulate(ctx context.Context) {

@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
-	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/header"
 	"larkmoor.example/picket/internal/refusal"
 )
@@ -97,14 +96,10 @@ type arrival struct {
 
 type arrivalKey struct{}
 
-func isRead(procedure string) bool {
-	return strings.HasPrefix(procedure, "/"+picketv1connect.SearchServiceName+"/")
-}
-
 // noteArrival must come before anything that may wait, such as reading the body.
 func (g *gateway) noteArrival(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !isRead(r.URL.Path) {
+		if !calls.Of(r.URL.Path).Is(calls.ForUser) {
 			arrived := arrival{before: g.past.oldest(), header: r.Header.Get(header.Basis)}
 			r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrived))
 		}

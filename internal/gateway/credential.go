@@ -8,10 +8,13 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/refusal"
@@ -21,19 +24,20 @@ import (
 // authorize fences a credential as a query is fenced, so that revoking it takes effect at once.
 func (g *gateway) authorize(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		who := credential.Of(ctx)
-		if user := askerOf(req.Any()); user != nil { // the read's own fence refreshes the records
-			if err := who.AskAs(user); err != nil {
+		who, procedure := credential.Of(ctx), req.Spec().Procedure
+		call := calls.Of(procedure)
+		if call.Is(calls.ForUser) { // the read's own fence refreshes the records
+			if err := askAs(who, req.Any().(proto.Message).ProtoReflect()); err != nil {
 				return nil, err
 			}
 			resp, err := next(ctx, req)
-			if err = cmp.Or(g.auth.Confirm(ctx, who, req.Spec().Procedure), err); err != nil {
+			if err = cmp.Or(g.auth.Confirm(ctx, who, calls.RightTo(procedure)), err); err != nil {
 				return nil, withoutNodes(who, err)
 			}
 			return resp, nil
 		}
-		ctx = g.askOtherStore(shareStamps(ctx), req.Any())
-		if err := g.confirmCaller(ctx, req.Spec().Procedure); err != nil {
+		ctx = g.askOtherStore(shareStamps(ctx), call, req.Any())
+		if err := g.confirmCaller(ctx, procedure); err != nil {
 			return nil, err
 		}
 		return next(ctx, req)
@@ -46,7 +50,7 @@ func (g *gateway) confirmCaller(ctx context.Context, procedure string) error {
 	if err := g.auth.Refresh(ctx, who); err != nil {
 		return withoutNodes(who, err)
 	}
-	return g.auth.Confirm(ctx, who, procedure)
+	return g.auth.Confirm(ctx, who, calls.RightTo(procedure))
 }
 
 // withoutNodes leaves a failed fence's nodes out of its refusal, since the caller's credential may have been revoked.
@@ -71,17 +75,13 @@ func (g *gateway) authenticate(r *http.Request) (*credential.Caller, error) {
 		"this gateway can't check the credential now; picket status or the gateway's log says why")
 }
 
-// askerOf returns the user of a fenced read, or nil for any other request.
-func askerOf(req any) *string {
-	switch req := req.(type) {
-	case *picketv1.SearchRequest:
-		return &req.User
-	case *picketv1.GetDocumentRequest:
-		return &req.User
-	case *picketv1.CheckRequest:
-		return &req.User
-	}
-	return nil
+// askAs refuses a request for a user that the caller may not ask as, and fills in the user for staff.
+func askAs(who *credential.Caller, req protoreflect.Message) error {
+	field := req.Descriptor().Fields().ByName("user")
+	user := req.Get(field).String()
+	err := who.AskAs(&user)
+	req.Set(field, protoreflect.ValueOfString(user))
+	return err
 }
 
 // A floor is a point that only rises, until the history changes.

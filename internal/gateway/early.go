@@ -3,8 +3,8 @@ package gateway
 import (
 	"context"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/validate"
@@ -15,12 +15,12 @@ type idCheckKey struct{}
 // askOtherStore sends a write's two questions to the other store, for its stamp and about its request id.
 // They then travel beside the credential's fence, and not after it. The caller learns nothing of
 // their answers until its credential has been confirmed. ctx must be from shareStamps.
-func (g *gateway) askOtherStore(ctx context.Context, req any) context.Context {
+func (g *gateway) askOtherStore(ctx context.Context, call calls.Call, req any) context.Context {
 	var other token.Store
-	switch req.(type) {
-	case *picketv1.WritePermissionsRequest:
+	switch {
+	case call.Is(calls.WritesPermissions):
 		other = token.Versions
-	case *picketv1.PutDocumentsRequest, *picketv1.RetractDocumentsRequest, *picketv1.SetExpiryRequest:
+	case call.Is(calls.WritesVersions):
 		other = token.Permissions
 	default:
 		return ctx

@@ -21,6 +21,7 @@ import (
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/admission"
+	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/gateway/console"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/export"
@@ -164,7 +165,7 @@ func (g *gateway) guardAs(as string, next http.Handler, refuse func(http.Respons
 		conn := corkOf(r)
 		conn.Begin(who.Name)
 		defer conn.End()
-		if err := g.auth.Allow(r.Context(), who, procedure); err != nil {
+		if err := g.auth.Allow(r.Context(), who, calls.RightTo(procedure)); err != nil {
 			return err
 		}
 		ticket, err := g.lanes.of(procedure).Open(who.Name)

@@ -5,7 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/gateway/calls"
 )
 
 // withCurrentNodes repeats a call for content if the gateway has heard meanwhile that a node was replaced, since
@@ -13,8 +13,7 @@ import (
 // content, so a gateway beside replaced stores gets nothing from an index node that knows better.
 func (g *gateway) withCurrentNodes(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		procedure := req.Spec().Procedure
-		if !isRead(procedure) && procedure != picketv1connect.ExportServiceFetchDocumentsProcedure {
+		if !calls.Of(req.Spec().Procedure).Is(calls.ForUser | calls.GivesText) {
 			return next(ctx, req)
 		}
 		for {

@@ -11,10 +11,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/cluster/keyring"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/transport"
@@ -254,41 +254,24 @@ func (g *gateway) sampleContent(ctx context.Context) (samples []sealSample, err 
 	return samples, err
 }
 
-// canRestrict reports whether a procedure can close access. Such a call needs a secret only to sign its token,
-// and any of the cluster's will do for that.
-func canRestrict(procedure string) bool {
-	switch procedure {
-	case picketv1connect.PermissionServiceWritePermissionsProcedure,
-		picketv1connect.PermissionServiceCheckNamesProcedure,
-		picketv1connect.DocumentServiceRetractDocumentsProcedure,
-		picketv1connect.DocumentServiceSetExpiryProcedure,
-		picketv1connect.LoadServiceWithdrawFilesProcedure,
-		picketv1connect.CredentialServiceRevokeKeyProcedure,
-		picketv1connect.CredentialServiceSetKeyScopesProcedure,
-		picketv1connect.CredentialServiceSetSignInProcedure:
-		return true
-	}
-	return false
-}
-
 // withSecrets refuses calls while this gateway lacks the secrets that they need. It repeats a call that
 // may have met a token or content of a secret that the gateway learned of only meanwhile.
 func (g *gateway) withSecrets(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		procedure := req.Spec().Procedure
-		switch procedure {
-		case picketv1connect.ClusterServiceStatusProcedure, picketv1connect.CredentialServiceWhoAmIProcedure,
-			picketv1connect.CredentialServiceCreateConsoleLinkProcedure:
-			return next(ctx, req) // the console shows what is wrong
-		case picketv1connect.DocumentServicePutDocumentsProcedure, picketv1connect.RetentionServiceHoldProcedure:
+		call := calls.Of(req.Spec().Procedure)
+		switch {
+		case call.Is(calls.Diagnoses):
+			return next(ctx, req)
+		case call.Is(calls.Seals):
 			if err := g.checkSecret(ctx); err != nil {
 				return nil, err
 			}
 		}
 		before := g.secrets.loaded.Load()
 		// A restriction doesn't wait for another attempt to fetch a secret that this gateway is known to have missed.
-		suffices := func(l *loadedSecrets) bool { return l.problem != nil && !l.foreign && canRestrict(procedure) }
-		if !suffices(before) && (before.problem != nil || !isRead(procedure)) {
+		// It needs one only to sign its token, and any of the cluster's will do for that.
+		suffices := func(l *loadedSecrets) bool { return l.problem != nil && !l.foreign && call.Is(calls.Restricts) }
+		if !suffices(before) && (before.problem != nil || !call.Is(calls.ForUser)) {
 			if before = g.recentSecrets(ctx); before.problem != nil && !suffices(before) {
 				return nil, before.refusal()
 			}
@@ -303,7 +286,7 @@ func (g *gateway) withSecrets(next connect.UnaryFunc) connect.UnaryFunc {
 				return nil, unsure
 			}
 			after = g.followSecrets(ctx, list)
-		case isRead(procedure): // its snapshot has the list of all that it could have met
+		case call.Is(calls.ForUser): // its snapshot has the list of all that it could have met
 			after = g.recentSecrets(ctx)
 		default:
 			return resp, err

@@ -13,7 +13,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	api "larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/refusal"
@@ -40,39 +39,16 @@ const (
 
 var scopes = []string{Search, Permissions, Lift, Documents, Audit, Kept, Admin}
 
-// opens lists the scopes that may call each procedure. One that is missing here needs Admin.
-var opens = map[string][]string{
-	api.SearchServiceSearchProcedure:               {Search},
-	api.SearchServiceGetDocumentProcedure:          {Search},
-	api.SearchServiceCheckProcedure:                {Search},
-	MCPPath:                                        {Search},
-	api.PermissionServiceWritePermissionsProcedure: {Permissions},
-	SCIMPath:                                        {Permissions},
-	api.PermissionServiceCheckNamesProcedure:        {Permissions, Audit},
-	api.DocumentServicePutDocumentsProcedure:        {Documents},
-	api.DocumentServiceRetractDocumentsProcedure:    {Documents},
-	api.DocumentServiceSetExpiryProcedure:           {Documents},
-	api.ExportServiceListPermissionsProcedure:       {Permissions, Audit},
-	api.ExportServiceListDocumentsProcedure:         {Documents, Audit},
-	api.LoadServiceListRootsProcedure:               {Documents},
-	api.LoadServiceSaveRootsProcedure:               {Documents},
-	api.LoadServiceDescribeDocumentsProcedure:       {Documents},
-	api.LoadServiceWithdrawFilesProcedure:           {Documents},
-	api.LoadServiceAwaitIndexProcedure:              {Documents, Permissions},
-	api.AuditServiceExplainProcedure:                {Audit},
-	api.AuditServiceWhoSawProcedure:                 {Audit},
-	api.AuditServiceListChangesProcedure:            {Audit},
-	api.AccessServiceWhoCanProcedure:                {Audit},
-	api.AccessServiceCanSeeProcedure:                {Audit},
-	api.AccessServicePreviewProcedure:               {Audit},
-	api.RetentionServiceHoldProcedure:               {Documents},
-	api.RetentionServiceListKeptProcedure:           {Audit, Kept},
-	api.RetentionServiceReadKeptProcedure:           {Kept},
-	api.ClusterServiceStatusProcedure:               {Audit},
-	api.ClusterServiceGetEmbeddingProcedure:         scopes,
-	api.TokenServiceDecodeTokenProcedure:            scopes,
-	api.CredentialServiceWhoAmIProcedure:            scopes,
-	api.CredentialServiceCreateConsoleLinkProcedure: scopes,
+// Scopes returns all the scopes.
+func Scopes() []string { return slices.Clone(scopes) }
+
+// A Right is what a procedure needs of a credential. Package calls has each one's.
+type Right struct {
+	Procedure string
+	// Scopes lists those that will do, besides Admin.
+	Scopes []string
+	// NoIDToken refuses a staff token that was issued for an application, and not for Picket.
+	NoIDToken bool
 }
 
 // A Caller is the owner of a valid credential.
@@ -84,6 +60,8 @@ type Caller struct {
 	User string
 	// Application is the client id that staff signed in with.
 	Application string
+	// byIDToken says that staff sent an ID token, and not an access token.
+	byIDToken bool
 	// record and value are what the credential was judged by. The admin key has none of its own.
 	record, value []byte
 	// hash is the SHA-256 of a key's secret.
@@ -114,13 +92,17 @@ func (c *Caller) Has(scope string) bool {
 	return slices.Contains(c.Scopes, scope) || slices.Contains(c.Scopes, Admin)
 }
 
-// May refuses a procedure that the caller has no scope for.
-func (c *Caller) May(procedure string) error {
-	enough := append([]string{Admin}, opens[procedure]...)
-	if slices.ContainsFunc(enough, c.Has) {
+// May refuses a caller that lacks a right.
+func (c *Caller) May(right Right) error {
+	enough := append([]string{Admin}, right.Scopes...)
+	switch {
+	case right.NoIDToken && c.byIDToken:
+		return errInvalid("an ID token is for its own application, and " + right.Procedure + " needs an access token for Picket")
+	case slices.ContainsFunc(enough, c.Has):
 		return nil
 	}
-	return refusal.New(connect.CodePermissionDenied, refusal.NoRight, "%s may not call %s, which needs the scope %s", c.Name, procedure, strings.Join(enough, " or "))
+	return refusal.New(connect.CodePermissionDenied, refusal.NoRight,
+		"%s may not call %s, which needs the scope %s", c.Name, right.Procedure, strings.Join(enough, " or "))
 }
 
 // AskAs fills in a request's user for staff, and refuses them anyone else's.
@@ -240,14 +222,14 @@ func (c *Caller) judgeKey(value []byte) error {
 	return nil
 }
 
-// Allow refuses a procedure that the caller has no scope for. It looks at fresh
+// Allow refuses a caller that lacks a right. It looks at fresh
 // records before it refuses, since the scope may just have been given.
-func (d *Authenticator) Allow(ctx context.Context, c *Caller, procedure string) error {
-	refused := c.May(procedure)
+func (d *Authenticator) Allow(ctx context.Context, c *Caller, right Right) error {
+	refused := c.May(right)
 	if refused == nil || c.isStaff() || d.records.Refresh(ctx) != nil {
 		return refused
 	}
-	return d.Confirm(ctx, c, procedure)
+	return d.Confirm(ctx, c, right)
 }
 
 // Refresh returns once Confirm reflects every change to the caller's credential that was acknowledged before the call.
@@ -268,7 +250,7 @@ func (d *Authenticator) Refresh(ctx context.Context, c *Caller) error {
 }
 
 // Confirm judges a caller again if its record has changed since Open.
-func (d *Authenticator) Confirm(ctx context.Context, c *Caller, procedure string) error {
+func (d *Authenticator) Confirm(ctx context.Context, c *Caller, right Right) error {
 	if c.Name == Admin {
 		return d.confirmAdmin(c)
 	}
@@ -277,9 +259,9 @@ func (d *Authenticator) Confirm(ctx context.Context, c *Caller, procedure string
 	case err != nil:
 		return err
 	case bytes.Equal(value, c.value):
-		return c.May(procedure)
+		return c.May(right)
 	case !c.isStaff():
-		return cmp.Or(c.judgeKey(value), c.May(procedure))
+		return cmp.Or(c.judgeKey(value), c.May(right))
 	case value == nil:
 		return errNoSignIn()
 	default: // the token may be good under the new settings too

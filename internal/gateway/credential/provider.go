@@ -86,33 +86,39 @@ func errNoProvider(cause error) error {
 	return refusal.Unavailable(refusal.Unreachable, "the sign-in provider can't be reached: %.300s", cause)
 }
 
-// user returns whom a valid token names, and the application that got it.
-func (p *provider) user(ctx context.Context, jwt, ownResource string) (user, application string, err error) {
+// A purpose says which application got a token, and as what.
+type purpose struct {
+	application string
+	isIDToken   bool
+}
+
+// user returns whom a valid token names, and what it was issued for.
+func (p *provider) user(ctx context.Context, jwt, ownResource string) (user string, issued purpose, err error) {
 	var said claims
 	verified, err := p.verifier.Verify(ctx, jwt)
 	if err == nil {
 		err = verified.Claims(&said)
 	}
 	if err == nil {
-		application, err = p.checkPurpose(jwt, said, verified.Audience, ownResource)
+		issued, err = p.checkPurpose(jwt, said, verified.Audience, ownResource)
 	}
 	if err == nil {
 		user, err = said.user(p.userClaim)
 	}
 	switch {
 	case err == nil:
-		return user, application, nil
+		return user, issued, nil
 	case strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys"): // go-oidc keeps only the cause's text
-		return "", "", errNoProvider(err)
+		return "", purpose{}, errNoProvider(err)
 	}
-	return "", "", errInvalid(fmt.Sprintf("the OIDC token is refused: %.300s", err))
+	return "", purpose{}, errInvalid(fmt.Sprintf("the OIDC token is refused: %.300s", err))
 }
 
 // checkPurpose accepts a listed application's ID token, or its access token for one of our resources.
-func (p *provider) checkPurpose(jwt string, said claims, audiences []string, ownResource string) (string, error) {
+func (p *provider) checkPurpose(jwt string, said claims, audiences []string, ownResource string) (purpose, error) {
 	tokenType, err := typeOf(jwt)
 	if err != nil {
-		return "", err
+		return purpose{}, err
 	}
 	application := said.application()
 	if application == "" && len(audiences) == 1 {
@@ -127,14 +133,14 @@ func (p *provider) checkPurpose(jwt string, said claims, audiences []string, own
 			clientID = application
 		}
 		if refused = cmp.Or(checkIDTokenType(tokenType), said.checkIDToken(clientID, time.Now())); refused == nil {
-			return clientID, nil
+			return purpose{application: clientID, isIDToken: true}, nil
 		}
 	}
 	switch {
 	case !slices.ContainsFunc(audiences, isOurs):
-		return "", refused
+		return purpose{}, refused
 	case !isListed(said.application()):
-		return "", fmt.Errorf("it was issued to the application %q, which sign-in doesn't list", said.application())
+		return purpose{}, fmt.Errorf("it was issued to the application %q, which sign-in doesn't list", said.application())
 	}
-	return application, said.checkAccessToken(tokenType)
+	return purpose{application: application}, said.checkAccessToken(tokenType)
 }

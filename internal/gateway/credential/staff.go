@@ -63,13 +63,13 @@ func (d *Authenticator) verify(ctx context.Context, jwt string, settings []byte)
 	if err != nil {
 		return nil, err
 	}
-	user, application, err := p.user(ctx, jwt, d.Resource)
+	user, issued, err := p.user(ctx, jwt, d.Resource)
 	if err != nil {
 		return nil, err
 	}
 	return &Caller{
-		Name: "staff:" + user, Scopes: []string{Search}, User: user, Application: application,
-		record: signInRecord, value: settings,
+		Name: "staff:" + user, Scopes: []string{Search}, User: user, Application: issued.application,
+		byIDToken: issued.isIDToken, record: signInRecord, value: settings,
 	}, nil
 }
 
