@@ -159,3 +159,24 @@ func TestAnInterruptedChangeOfModelPaysOnce(t *testing.T) {
 		require.InDelta(t, 1, cosine(last.GetVector(), embedtest.Vector(last.GetText(), 96)), 0.001)
 	}
 }
+
+// The manual says to keep a replaced cluster without its index nodes, for its trail.
+func TestAnOldClusterAnswersAuditorsWithoutItsIndex(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	require.Len(t, s.texts("ana", s.share("ana", doc("memo", "zebrawood"))...), 1)
+	c.Stop("gateway-0")
+	c.Stop(slices.Concat(c.Role(cluster.Index), c.Role(cluster.Permissions), c.Role(cluster.Versions))...)
+	for _, node := range c.ByRole(cluster.Index) {
+		require.NoError(t, os.RemoveAll(node.DataDir))
+	}
+	require.False(t, occursUnder(c.Dir, "zebrawood"))
+
+	c.Start(slices.Concat(c.Role(cluster.Permissions), c.Role(cluster.Versions), c.Role(cluster.Gateway))...)
+	rig.Eventually(t, "the trail is read", func() bool {
+		out, err := rig.Run(t, "audit", "who", "--dir", c.Dir, "--doc", "memo")
+		return err == nil && strings.Contains(out, "ana")
+	})
+	require.Contains(t, mustRun(t, "explain", "--dir", c.Dir, "--user", "ana", "--doc", "memo"), "ana may see")
+	require.Contains(t, mustRun(t, "audit", "changes", "--dir", c.Dir, "doc:memo"), "user:ana")
+	mustRun(t, "audit", "verify", "--dir", c.Dir)
+}

@@ -60,6 +60,9 @@ func TestDataOfEveryRelease(t *testing.T) {
 		require.NoError(t, json.Unmarshal(data, &kept))
 		t.Run(release+" cluster", func(t *testing.T) { testOldCluster(t, old, kept) })
 		t.Run(release+" backup", func(t *testing.T) { testOldBackup(t, old, kept) })
+		if kept.DirectoryKey != "" {
+			t.Run(release+" catch-up", func(t *testing.T) { testOldSurvivors(t, old, kept) })
+		}
 	}
 }
 
@@ -114,6 +117,14 @@ func testOldBackup(t *testing.T, old string, kept keptByClients) {
 		requireRestricted(t, c, kept.DirectoryKey, false)
 	}
 	require.Greater(t, requireOldDataWritable(open(t, c)), uint64(1_000_000), "numbers that the old cluster may have used")
+}
+
+func testOldSurvivors(t *testing.T, old string, kept keptByClients) {
+	c, _ := restoredFrom(t, filepath.Join(old, "backup"))
+	mustRun(t, "catch-up", "--dir", c.Dir, filepath.Join(old, "data"))
+	serveAgain(t, c)
+	requireOldContents(t, c, kept)
+	requireRestricted(t, c, kept.DirectoryKey, true)
 }
 
 // requireOldContents checks what fillForRelease wrote, through the old named key.

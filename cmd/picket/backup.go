@@ -54,9 +54,9 @@ func catchUpCommand() *cobra.Command {
 	return withSession(&cobra.Command{
 		Use:   "catch-up --dir DIR OLD...",
 		Short: "Give a restored cluster the later revocations and retractions, from what is left of the old stores",
-		Long: `Reads the data directories of the old cluster's permissions and versions nodes, at or
-under each OLD, and applies what was restricted after the backup. The old nodes must be
-stopped. It exits with 1 if it can tell that part of their history is missing.`,
+		Long: `Reads the data directories of the old cluster's nodes, at or under each OLD, and applies what
+was restricted, held or purged after the backup. The old nodes must be stopped. It exits with 1
+if it can tell that part of their history is missing, or text that a legal hold has kept.`,
 		Args: cobra.MinimumNArgs(1),
 	}, backup.CatchUp)
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"larkmoor.example/picket/internal/admin/operator"
@@ -143,6 +144,16 @@ func (c *catchUp) isNews(old *survivor) bool {
 		return true
 	}
 	return old.end.Index > c.origin.has(old.of, old.history()) && c.origin.CaughtUp[old.history()].End.before(old.end)
+}
+
+// wholeList sorts what the operator must repeat, and leaves none of it out.
+func wholeList(items []string) string {
+	const perLine = 4
+	var lines []string
+	for line := range slices.Chunk(slices.Sorted(slices.Values(items)), perLine) {
+		lines = append(lines, strings.Join(line, ", "))
+	}
+	return strings.Join(lines, ",\n  ")
 }
 
 func (c *catchUp) sayNoNews(old *survivor) {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
@@ -11,7 +10,6 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -105,7 +103,7 @@ func (c *catchUp) documents(ctx context.Context, old *survivor, isHeld func(doc 
 	c.Say("Retracted, withdrew, held or set the expiry of %d documents.", out.count)
 	if len(lost) > 0 {
 		c.Say("%d documents have text that is newer than the backup, and are not served until they are put again: %s.",
-			len(lost), refusal.List(slices.Sorted(slices.Values(lost))))
+			len(lost), wholeList(lost))
 	}
 	return nil
 }
@@ -130,6 +128,11 @@ func mergeVersions(ours, theirs *wire.Version, versionsUsed uint64) *wire.Versio
 		forgetRevisions(v)
 		v.Written, v.ExpiryWritten, v.RetractedAt, v.FirstWritten = ours.Written, ours.ExpiryWritten, ours.RetractedAt, ours.FirstWritten
 		v.Shard, v.Held, v.SourceVersion = ours.Shard, ours.Held, ours.SourceVersion
+		if sameText && (ours.TitleCheck.GetRetracted() || proto.Equal(ours.TitleCheck, v.TitleCheck)) {
+			v.TitleCheck = ours.TitleCheck
+		} else if sameText && v.TitleCheck.GetRetracted() {
+			v.TitleCheck = nil // the title is withheld, and a gateway's own check lets the index erase it
+		}
 		if !sameText && keys.Unmarked(v) {
 			v.Forgotten, v.Marked = true, keys.RetractedExtent(v)
 		}
@@ -157,7 +160,7 @@ func addRestrictions(v, other *wire.Version, sameText bool) {
 	if keys.Postpones(other.Expires, v.Expires) || isFirmer && v.ExpirySource != "" {
 		v.Expires, v.ExpirySource, v.ExpiryShortened = other.Expires, other.ExpirySource, other.ExpiryShortened
 	}
-	v.Marks = fingerprint.Union(v.Marks, other.Marks)
+	v.Marks, v.RetractedTitles = fingerprint.Union(v.Marks, other.Marks), fingerprint.Union(v.RetractedTitles, other.RetractedTitles)
 	v.Forgotten, v.Overflowed = v.Forgotten || other.Forgotten, v.Overflowed || other.Overflowed
 	if sameText {
 		v.RetractedChunks, v.Marked = append(v.RetractedChunks, other.RetractedChunks...), max(v.Marked, other.Marked)

@@ -14,7 +14,7 @@ import (
 var ownStep = [][]byte{
 	keys.Control.Key(""),   // credentials; the rest describes the old cluster itself
 	keys.Pinned.Key(""),    // copyPins
-	keys.Derived.Key(""),   // the permission store makes them from the facts
+	keys.Derived.Key(""),   // carryForwards; the permission store makes the rest from the facts
 	keys.Directory.Key(""), // they must agree with the memberships, so they come only with an exact copy
 	keys.HoldsPrefix,       // legalHolds.add and release
 	keys.PurgesPrefix,      // legalHolds.purge

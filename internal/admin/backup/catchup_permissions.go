@@ -40,6 +40,9 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 	}
 	n, err := c.restrictPermissions(ctx, old, ours)
 	if err == nil {
+		err = c.carryForwards(ctx, old, ours)
+	}
+	if err == nil {
 		err = c.carryOthers(ctx, old, ours)
 	}
 	if err == nil {
@@ -173,6 +176,10 @@ func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *
 	if err == nil {
 		err = c.copyPins(ctx, old, ours)
 	}
+	if err == nil && len(plan.leftOutByHand) > 0 {
+		c.Say("%d memberships and placements that were made by hand are left out. Their present walls and levels are applied; "+
+			"repeat them, so that later ones apply too: %s.", len(plan.leftOutByHand), wholeList(plan.leftOutByHand))
+	}
 	return out.count, err
 }
 
@@ -206,17 +213,20 @@ func (c *catchUp) restrict(ctx context.Context, batch []restriction) (err error)
 func (c *catchUp) laterPins(ctx context.Context, old *survivor, ours *edits) (map[string]*wire.RawWrite_Entry, error) {
 	pins := map[string]*wire.RawWrite_Entry{}
 	err := compare(ctx, c.Session, old, keys.NewSet(keys.Pinned), func(p pair) error {
-		our, their, err := parsePair[wire.PermissionPin](p)
-		if err != nil {
-			return err
-		}
-		stricter := !our.Closed || slices.ContainsFunc(our.Agreed, func(source string) bool { return !slices.Contains(their.Agreed, source) })
-		if their.Closed && stricter && !ours.areOursAlone(p) {
+		stricter, err := theirPinIsStricter(p)
+		if stricter && !ours.areOursAlone(p) {
 			pins[string(p.key)] = p.set(p.theirs.Value)
 		}
-		return nil
+		return err
 	})
 	return pins, err
+}
+
+// theirPinIsStricter reports whether the survivor's pin keeps out a source that ours lets in.
+func theirPinIsStricter(p pair) (bool, error) {
+	ours, theirs, err := parsePair[wire.PermissionPin](p)
+	onlyWeLetIn := func(source string) bool { return !slices.Contains(theirs.Agreed, source) }
+	return err == nil && theirs.Closed && (!ours.Closed || slices.ContainsFunc(ours.Agreed, onlyWeLetIn)), err
 }
 
 // copyPins looks again, since the restrictions have made pins of their own.

@@ -31,9 +31,13 @@ type document struct {
 	content *picketv1.Document
 }
 
-// forgetRevisions clears what a record says of the old cluster's history, which means nothing in the new one's.
+// forgetRevisions clears what a record says of the old cluster's history and secret, which mean nothing in the new one.
 func forgetRevisions(version *wire.Version) {
-	version.Written, version.ExpiryWritten, version.RetractedAt, version.FirstWritten = 0, 0, 0, 0
+	version.Written, version.ExpiryWritten, version.FirstWritten = 0, 0, 0
+	version.RetractedAt = min(version.RetractedAt, 1) // it also says that there has been a retraction
+	if check := version.TitleCheck; check != nil {
+		check.Written, check.UntitledSeal = 0, nil
+	}
 }
 
 // forgetPurgeRevision does the same for a purge, whose receipt would wait for the index to reach that revision.

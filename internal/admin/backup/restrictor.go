@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -31,6 +32,8 @@ type restrictor struct {
 	walls map[string][]string
 	// above caches the survivor's facts that lead upward from a group or folder.
 	above map[string][]keys.Fact
+	// leftOutByHand has the survivor's memberships and parents that are left out, and that no load will bring back.
+	leftOutByHand []string
 	ownerFacts
 }
 
@@ -96,13 +99,23 @@ func (r *restrictor) take(p pair) error {
 		}
 	case relation == keys.Parent:
 		r.movedFrom, r.movedTo = ours.Target, theirs.Target
-		r.placedByHand = p.theirs != nil && slices.Contains(sourcesOf(theirs), keys.ByHand)
+		r.placedByHand = p.theirs != nil && r.leaveOut(theirs)
 	case p.ours != nil:
 		return r.emit(restriction{change: ours.Change(false)})
 	case relation == keys.MemberOf:
+		r.leaveOut(theirs)
 		return r.wallLikeGroup(theirs.Name(), string(theirs.Target))
 	}
 	return nil
+}
+
+// leaveOut notes a fact of the survivor's if it was made by hand, and reports whether it was.
+func (r *restrictor) leaveOut(f keys.Fact) bool {
+	byHand := slices.Contains(sourcesOf(f), keys.ByHand)
+	if row := f.Relationship(); byHand {
+		r.leftOutByHand = append(r.leftOutByHand, strconv.Quote(row.Object+" "+row.Relation+" "+row.Subject))
+	}
+	return byHand
 }
 
 func sourcesOf(f keys.Fact) []string { return strings.Split(f.Sources(), ",") }

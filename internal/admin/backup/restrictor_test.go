@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -34,7 +33,11 @@ func newFirm(t *testing.T) firm {
 
 func (f firm) write(change *picketv1.PermissionChange, mayLift bool) error {
 	req, _ := (&picketv1.WritePermissionsRequest{Changes: []*picketv1.PermissionChange{change}, AllowUnknown: true}).MarshalVT()
-	body, _ := (&wire.PermissionCommand{Request: req, MayLift: mayLift}).MarshalVT()
+	return f.apply(&wire.PermissionCommand{Request: req, MayLift: mayLift})
+}
+
+func (f firm) apply(cmd *wire.PermissionCommand) error {
+	body, _ := cmd.MarshalVT()
 	command, _ := (&wire.Command{Body: body}).MarshalVT()
 	entry, _ := (&wire.LogEntry{Command: command, Protocol: wire.Protocol}).MarshalVT()
 	at, _ := f.Applied()
@@ -49,9 +52,9 @@ func (f firm) survivor() *survivor {
 	return &survivor{View: view}
 }
 
-func (f firm) facts() map[string]*wire.Op {
+func (f firm) recordsIn(buckets keys.Set) map[string]*wire.Op {
 	ops := map[string]*wire.Op{}
-	for op, err := range f.survivor().records(keys.Through(keys.Principals)) {
+	for op, err := range f.survivor().records(buckets) {
 		require.NoError(f.t, err)
 		ops[string(op.Key)] = op
 	}
@@ -61,7 +64,7 @@ func (f firm) facts() map[string]*wire.Op {
 // visible applies the contract's rule naively, and returns each "user document" that it allows.
 func (f firm) visible() (allowed []string) {
 	facts := map[string][]keys.Fact{}
-	for _, op := range f.facts() {
+	for _, op := range f.recordsIn(keys.Through(keys.Principals)) {
 		fact, err := keys.ParseFact(op.Key, op.Value)
 		require.NoError(f.t, err)
 		facts[fact.Name()] = append(facts[fact.Name()], fact)
@@ -137,21 +140,8 @@ func TestRestrictionsHideAllThatEitherSideHides(t *testing.T) {
 				_ = theirs.write(change, true)
 			}
 		}
-		before, a, b := ours.visible(), ours.facts(), theirs.facts()
-		plan, err := newRestrictor(theirs.survivor(), func(restrictions ...restriction) (err error) {
-			for _, r := range restrictions {
-				err = errors.Join(err, ours.write(r.change, false))
-			}
-			return err
-		})
-		require.NoError(t, err)
-		wanted := slices.Concat(slices.Collect(maps.Keys(a)), slices.Collect(maps.Keys(b)))
-		slices.Sort(wanted)
-		for _, key := range slices.Compact(wanted) {
-			require.NoError(t, plan.take(pair{key: []byte(key), ours: a[key], theirs: b[key]}), "seed %d", seed)
-		}
-		require.NoError(t, plan.endOwner(), "seed %d", seed)
-
+		before := ours.visible()
+		ours.restrictLike(theirs)
 		after := ours.visible()
 		require.Subset(t, before, after, "seed %d", seed)
 		require.Subset(t, theirs.visible(), after, "seed %d", seed)

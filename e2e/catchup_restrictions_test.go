@@ -1,0 +1,258 @@
+package e2e
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/rig"
+)
+
+// restoredFrom starts a cluster, and restores a backup into it.
+func restoredFrom(t *testing.T, backup string) (*rig.Cluster, session) {
+	c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
+	mustRun(t, "restore", "--dir", c.Dir, backup)
+	return c, open(t, c)
+}
+
+func serveAgain(t *testing.T, c *rig.Cluster) {
+	mustRun(t, "release", "--dir", c.Dir)
+	c.WaitReady()
+}
+
+func requireSameHolds(t *testing.T, want, got []*pb.LegalHold) {
+	t.Helper()
+	require.True(t, slices.EqualFunc(want, got, func(a, b *pb.LegalHold) bool { return proto.Equal(a, b) }), "%v became %v", want, got)
+}
+
+func TestCatchUpRestrictsWhatTheBackupLacks(t *testing.T) {
+	t.Parallel()
+	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	feed := inputFile(t, "claims.csv", "object,relation,subject",
+		"group:claims,member,user:ben", "group:claims,member,user:eve", "group:claims,member,user:new",
+		"group:claims,member,user:joiner", "group:claims,member,user:demoted", "user:demoted,level,3", "user:ben,level,3",
+		"doc:ceo,viewer,group:claims", "doc:revoked,viewer,group:claims", "doc:plain,viewer,group:claims",
+		"doc:placed,parent,folder:open", "doc:nested,parent,folder:inner", "folder:inner,viewer,group:claims",
+		"folder:open,viewer,group:claims", "doc:secret,viewer,group:claims", "doc:secret,level,3")
+	ids := []string{"ceo", "revoked", "plain", "placed", "nested", "secret"}
+	load := func(t *testing.T, c *rig.Cluster, s session) map[string][]string {
+		mustRun(t, "import", "--dir", c.Dir, "--source", "claims", feed)
+		mustRun(t, "import", "--dir", c.Dir, "--source", "leave", inputFile(t, "back.csv", "user:away,suspended,false"))
+		reads := map[string][]string{}
+		for _, id := range ids {
+			s.put(doc(id, id))
+		}
+		for _, user := range []string{"ben", "eve", "new", "joiner", "demoted", "away"} {
+			reads[user] = provisioner{session: s}.reads(user, ids...)
+		}
+		return reads
+	}
+	var before map[string][]string
+	var holds []*pb.LegalHold
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
+		s := open(t, c)
+		s.permit("group:claims member user:away", "group:claims member user:zed", "folder:board viewer user:lee",
+			"folder:board blocked user:zed", "folder:board level 3")
+		mustRun(t, "import", "--dir", c.Dir, "--source", "leave", inputFile(t, "away.csv", "user:away,suspended,true"))
+		mustRun(t, "backup", "--dir", c.Dir, backup)
+
+		mustRun(t, "import", "--dir", c.Dir, "--source", "claims", feed)
+		s.permit("doc:ceo parent folder:board", "folder:board blocked user:ben", "folder:inner parent folder:board",
+			"doc:placed parent folder:private", "-doc:revoked viewer group:claims", "user:demoted level 1",
+			"suspend user:new", "suspend user:away", "group:rivals member group:temps", "group:temps member user:joiner",
+			"doc:plain blocked group:rivals")
+		before = load(t, c, s)
+		require.Equal(t, map[string][]string{
+			"ben": {"plain", "secret"}, "eve": {"plain"}, "demoted": {"plain"}, "new": nil, "joiner": nil, "away": nil,
+		}, before)
+		fillRestricted(c, s)
+		holds = holdsOf(s)
+		retire(t, c, old)
+	}))
+
+	t.Run("as an exact copy", func(t *testing.T) {
+		c, s := restoredFrom(t, backup)
+		require.Contains(t, mustRun(t, "catch-up", "--dir", c.Dir, old), "as they last were")
+		serveAgain(t, c)
+		require.Equal(t, before, load(t, c, s))
+		requireSameHolds(t, holds, holdsOf(s))
+		loadRestricted(t, c, filepath.Join(t.TempDir(), "shelf"), restrictedFiles)
+		key := strings.TrimSpace(mustRun(t, "key", "create", "--dir", c.Dir, "--scope", "permissions,lift", "directory"))
+		requireRestricted(t, c, key, false)
+	})
+
+	t.Run("after an urgent revocation", func(t *testing.T) {
+		c, s := restoredFrom(t, backup)
+		s.permit("-group:claims member user:zed")
+		said := mustRun(t, "catch-up", "--dir", c.Dir, old)
+		require.Contains(t, said, "Later grants are left out")
+		require.Contains(t, said, `"doc:ceo parent folder:board"`)
+		serveAgain(t, c)
+		require.Equal(t, before, load(t, c, s))
+		requireSameHolds(t, holds, holdsOf(s))
+
+		loadRestricted(t, c, filepath.Join(t.TempDir(), "shelf"), restrictedFiles)
+		served := strings.Join(s.texts("fay"), "\n")
+		require.Contains(t, served, coveredClause)
+		for _, text := range []string{retractedClause, "Yellowhammer", "marzipan", "quillfeather"} {
+			require.NotContains(t, served, text)
+		}
+		require.Empty(t, s.texts("gus"))
+		require.Empty(t, s.texts("hal"))
+
+		s.permit("folder:shelf viewer user:ida", "doc:shelf/warranty.md blocked user:ida.old")
+		require.Equal(t, []string{"shelf/late.md"},
+			provisioner{session: s}.reads("ida", "shelf/clauses.md", "shelf/warranty.md", "shelf/late.md"),
+			"walls on her old name, from before the catch-up and after it")
+	})
+}
+
+func TestCatchUpRepeatsHoldsReleasesAndPurges(t *testing.T) {
+	t.Parallel()
+	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	stores := []string{filepath.Join(old, "permissions-0"), filepath.Join(old, "versions-0")}
+	hold := func(s session, id, reason string) {
+		require.NoError(s.t, errorOf(retentionOf(s).Hold(s.ctx(), &pb.HoldRequest{DocumentId: id, Reason: reason})))
+	}
+	release := func(s session, id, reason string) {
+		require.NoError(s.t, errorOf(retentionOf(s).ReleaseHold(s.ctx(), &pb.ReleaseHoldRequest{DocumentId: id, Reason: reason})))
+	}
+	receiptOf := func(s session, id string) (*pb.PurgeReceipt, error) {
+		return retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: id, ReceiptOnly: true})
+	}
+	var holds []*pb.LegalHold
+	var receipt *pb.PurgeReceipt
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
+		s := open(t, c)
+		purge := func(id string) {
+			require.NoError(t, errorOf(retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: id})))
+		}
+		for _, id := range []string{"purged", "reborn", "edited", "swapped", "freed", "early"} {
+			s.share("ana", doc(id, "first "+id))
+			hold(s, id, "matter 1")
+		}
+		s.share("ana", doc("late", "first late"))
+		for range 40 { // a new cluster's revisions are lower than the purge's
+			s.put(doc("busy", "busy"))
+		}
+		release(s, "early", "matter 1")
+		purge("early")
+		mustRun(t, "backup", "--dir", c.Dir, backup)
+
+		s.put(doc("purged", "second purged"), doc("edited", "second edited"), doc("new", "first new"))
+		for _, id := range []string{"swapped", "late", "new"} {
+			hold(s, id, "matter 2")
+		}
+		for _, id := range []string{"purged", "reborn", "swapped", "freed"} {
+			release(s, id, "matter 1")
+		}
+		purge("purged")
+		purge("reborn")
+		s.put(with(doc("reborn", "second reborn"), func(d *pb.Document) { d.Reinstate = true }))
+		hold(s, "reborn", "matter 3")
+		s.retract("late", "new")
+		holds = holdsOf(s)
+		receipt, _ = receiptOf(s, "purged")
+		retire(t, c, old)
+	}))
+
+	t.Run("with the index's disks found later", func(t *testing.T) {
+		c, s := restoredFrom(t, backup)
+		picketFails(t, `version 1 of "new", version 2 of "edited", version 2 of "reborn"`, append([]string{"catch-up", "--dir", c.Dir}, stores...)...)
+		serveAgain(t, c)
+		require.Contains(t, keptText(t, c, "late", "1"), "first late")
+		mustRun(t, "catch-up", "--dir", c.Dir, old)
+
+		requireSameHolds(t, holds, holdsOf(s))
+		for _, kept := range [][3]string{
+			{"edited", "1", "first"}, {"edited", "2", "second"}, {"swapped", "1", "first"}, {"new", "1", "first"}, {"reborn", "2", "second"},
+		} {
+			require.Contains(t, keptText(t, c, kept[0], kept[1]), kept[2]+" "+kept[0])
+		}
+		picketFails(t, "not kept", "audit", "kept", "--dir", c.Dir, "reborn", "--version", "1")
+		awaitErased(t, c, "first purged", "first reborn")
+		for _, id := range []string{"purged", "early"} {
+			rig.Eventually(t, "the receipt is complete", func() bool {
+				again, err := receiptOf(s, id)
+				require.NoError(t, err)
+				require.True(t, id == "early" || proto.Equal(receipt.GetTime(), again.GetTime()))
+				return len(again.GetErased()) == len(c.Role(cluster.Index))
+			})
+		}
+		require.Equal(t, []string{"first freed", "first swapped"}, s.texts("ana"))
+		c.WaitReady()
+	})
+
+	t.Run("beside holds of the new cluster's own", func(t *testing.T) {
+		c, s := restoredFrom(t, backup)
+		hold(s, "purged", "matter 9")
+		hold(s, "freed", "matter 9")
+		release(s, "edited", "matter 1")
+		picketFails(t, `purged "purged", which this one holds`, "catch-up", "--dir", c.Dir, old)
+		serveAgain(t, c)
+		require.Nil(t, s.get("ana", "purged"))
+		require.Contains(t, keptText(t, c, "purged", "1"), "first purged")
+		require.Error(t, errorOf(receiptOf(s, "purged")), "a receipt, though a copy is kept")
+		listed := mustRun(t, "audit", "kept", "--dir", c.Dir)
+		require.Contains(t, listed, "freed")
+		require.NotContains(t, listed, "edited")
+
+		release(s, "purged", "matter 1")
+		release(s, "purged", "matter 9")
+		mustRun(t, "catch-up", "--dir", c.Dir, old)
+		require.NoError(t, errorOf(receiptOf(s, "purged")))
+		awaitErased(t, c, "first purged")
+	})
+}
+
+func TestCatchUpWithholdsRetractedTitles(t *testing.T) {
+	t.Parallel()
+	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	titled := func(id, title string) *pb.Document {
+		return with(doc(id, "The "+id+" heading names the zebrawood informant", "The rest of it is harmless."),
+			func(d *pb.Document) { d.Title = title })
+	}
+	documents := []*pb.Document{
+		titled("early", "The early heading names the zebrawood informant"),
+		titled("late", "The late heading names the zebrawood informant"), titled("innocent", "Annual report"),
+	}
+	titles := func(s session) (found []string) {
+		for _, document := range documents {
+			found = append(found, s.get("ana", document.GetId()).GetDocument().GetTitle())
+		}
+		return found
+	}
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
+		s := open(t, c)
+		s.share("ana", documents...)
+		mustRun(t, "retract", "--dir", c.Dir, "early", "--version", "1", "--chunks", "0")
+		mustRun(t, "backup", "--dir", c.Dir, backup)
+		mustRun(t, "retract", "--dir", c.Dir, "late", "--version", "1", "--chunks", "0")
+		mustRun(t, "retract", "--dir", c.Dir, "innocent", "--version", "1", "--chunks", "0")
+		awaitErased(t, c, "zebrawood")
+		retire(t, c, old)
+	}))
+	c, s := restoredFrom(t, backup)
+	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	serveAgain(t, c)
+	require.Equal(t, []string{"", "", "Annual report"}, titles(s))
+	awaitErased(t, c, "zebrawood")
+	require.Equal(t, []string{"", "", "Annual report"}, titles(s))
+	require.Len(t, s.texts("ana"), len(documents))
+
+	t.Log("a correction keeps the title out")
+	for _, document := range documents {
+		document.Chunks, document.Reinstate = document.Chunks[1:], true
+	}
+	s.put(documents...)
+	require.Equal(t, []string{"", "", "Annual report"}, titles(s))
+}
