@@ -31,6 +31,7 @@ func (p *process) serveMetrics(ctx context.Context, address string) error {
 		return err
 	}
 	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registerUsage(p.metrics)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(p.metrics, promhttp.HandlerOpts{}))
 	mux.Handle("GET /debug/pprof/", localOnly(pprof.Index))
