@@ -22,8 +22,8 @@ type benchFlags struct {
 	load    bench.LoadOptions
 	options bench.Options
 
-	dir, data, workload, vectors, protocol, part, jsonFile, timelineFile string
-	skipLoad, loadOnly                                                   bool
+	dir, binary, data, workload, vectors, protocol, part, jsonFile, timelineFile string
+	skipLoad, loadOnly                                                           bool
 }
 
 func benchCommand() *cobra.Command {
@@ -50,6 +50,7 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 	f.Uint64Var(&b.corpus.Seed, "seed", 1, "chooses the corpus")
 
 	f.StringVar(&b.dir, "dir", "", "directory of a running cluster, local or remote")
+	f.StringVar(&b.binary, "cluster-binary", "", "with --dir: the picket `file` that the cluster runs, if that is another release")
 	f.IntVar(&b.shape.Shards, "shards", 2, "shards of the temporary cluster")
 	f.IntVar(&b.shape.Replicas, "replicas", 1, "voters of each of its shards")
 	f.IntVar(&b.shape.Copies, "copies", 0, "serving copies of each of its shards, beside the voters")
@@ -85,6 +86,7 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 	f.DurationVar(&o.EventAt, "event-at", o.EventAt, "when the event happens, after the warm-up")
 	f.StringSliceVar(&o.Neighbour, "neighbour", nil,
 		"`kinds` of noise that a second key makes meanwhile: "+strings.Join(bench.NoiseKinds(), ", "))
+	f.BoolVar(&o.Costs, "costs", false, "first meter the cluster idle and with only the writes, to tell what a read and a write each cost")
 	f.IntVar(&o.RecallSamples, "recall-samples", o.RecallSamples, "answers of each kind of user to compare with exact search")
 	f.StringVar(&b.jsonFile, "json", "", "also write the report as JSON to `file`")
 	f.StringVar(&b.timelineFile, "timeline", "", "write each second's latency as CSV to `file`")
@@ -106,8 +108,8 @@ func (b *benchFlags) validate() error {
 		return errors.New("--part needs --load-only")
 	case b.options.ExtraLoad && !b.skipLoad:
 		return errors.New("--extra-load needs --skip-load")
-	case b.dir == "" && (b.skipLoad || b.loadOnly):
-		return errors.New("--skip-load and --load-only need --dir")
+	case b.dir == "" && (b.skipLoad || b.loadOnly || b.binary != ""):
+		return errors.New("--skip-load, --load-only and --cluster-binary need --dir")
 	case min(b.load.Workers, b.shape.Shards, b.shape.Replicas, b.shape.StoreReplicas, b.shape.Gateways) < 1:
 		return errors.New("--load-workers, --shards, --replicas, --store-replicas and --gateways are at least 1")
 	case b.workload != "default" && b.workload != "claims":
@@ -148,7 +150,7 @@ func (b *benchFlags) open(cmd *cobra.Command) (*bench.Cluster, error) {
 		return bench.ConnectClient(b.dir, b.protocol)
 	}
 	if b.dir != "" {
-		return bench.Connect(cmd.Context(), b.dir, b.protocol)
+		return bench.Connect(cmd.Context(), b.dir, b.binary, b.protocol)
 	}
 	binary, err := os.Executable()
 	if err != nil {

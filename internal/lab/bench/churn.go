@@ -24,6 +24,7 @@ const (
 	permissionStream
 	documentStream
 	readableStream
+	handshakeStream
 	firstStageStream
 )
 

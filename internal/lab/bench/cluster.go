@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -31,16 +30,21 @@ const (
 type Cluster struct {
 	*client.Client
 	config  client.Config
-	checker *status.Checker
+	watcher watcher
+	// metered is every node, or none for a cluster from ConnectClient.
+	metered []cluster.Node
 	tokens  token.Codec
 	// Only for a cluster from StartCluster.
 	temporary string
 	nodes     *supervise.Supervisor
 }
 
-// Connect opens the running cluster whose directory is dir.
-func Connect(ctx context.Context, dir, protocol string) (*Cluster, error) {
+// Connect opens the running cluster whose directory is dir. If it runs another release, binary is that release's picket.
+func Connect(ctx context.Context, dir, binary, protocol string) (*Cluster, error) {
 	c := &Cluster{}
+	if binary != "" {
+		c.watcher = otherRelease{binary: binary, dir: dir}
+	}
 	if err := c.connect(ctx, dir, protocol); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -110,8 +114,13 @@ func (c *Cluster) connect(ctx context.Context, dir, protocol string) error {
 	if err != nil {
 		return err
 	}
-	if c.checker, err = status.NewChecker(config); err != nil {
-		return err
+	c.metered = config.Nodes
+	if c.watcher == nil {
+		checker, err := status.NewChecker(config)
+		if err != nil {
+			return err
+		}
+		c.watcher = sameRelease{checker}
 	}
 	return c.awaitHealthy(ctx, startTimeout)
 }
@@ -121,8 +130,8 @@ func (c *Cluster) Close() error {
 	if c.Client != nil {
 		c.Client.Close()
 	}
-	if c.checker != nil {
-		c.checker.Close()
+	if c.watcher != nil {
+		c.watcher.Close()
 	}
 	var err error
 	if c.nodes != nil {
@@ -147,12 +156,11 @@ func (c *Cluster) AwaitSearchable(ctx context.Context) error {
 }
 
 func (c *Cluster) awaitHealthy(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if report := c.checker.Wait(ctx); !report.Healthy() {
-		return fmt.Errorf("the cluster is not up and caught up:\n  %s", strings.Join(report.Problems, "\n  "))
+	problems, err := c.watcher.awaitHealthy(ctx, timeout)
+	if len(problems) > 0 {
+		return fmt.Errorf("the cluster is not up and caught up:\n  %s", strings.Join(problems, "\n  "))
 	}
-	return nil
+	return err
 }
 
 // AwaitSettled wants a second without a merge, since one may start as another ends.
@@ -160,7 +168,9 @@ func (c *Cluster) AwaitSettled(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, indexTimeout)
 	defer cancel()
 	for quiet := 0; quiet < 10; quiet++ {
-		if slices.ContainsFunc(c.checker.Ask(ctx), func(a status.Answer) bool { return a.Status.GetMerging() }) {
+		if merging, err := c.watcher.merging(ctx); err != nil {
+			return err
+		} else if merging {
 			quiet = 0
 		}
 		if !clock.Sleep(ctx, 100*time.Millisecond) {
@@ -168,20 +178,4 @@ func (c *Cluster) AwaitSettled(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// Usage implements System.
-func (c *Cluster) Usage(ctx context.Context) (usage []Usage) {
-	if c.checker == nil {
-		return nil
-	}
-	for _, a := range c.checker.Ask(ctx) {
-		if s := a.Status; s != nil {
-			usage = append(usage, Usage{
-				Node: a.Node.Name, Role: string(a.Node.Role), CPU: time.Duration(s.CpuMicros) * time.Microsecond,
-				Resident: s.ResidentBytes, Anonymous: s.AnonymousBytes,
-			})
-		}
-	}
-	return usage
 }

@@ -41,6 +41,9 @@ type Options struct {
 	// writes, so it checks nothing.
 	ExtraLoad bool `json:"extra_load,omitempty"`
 
+	// Costs meters the cluster idle and with only the writes too, to tell what a read and a write each cost.
+	Costs bool `json:"costs,omitempty"`
+
 	RecallSamples int       `json:"recall_samples"`
 	Progress      io.Writer `json:"-"`
 }

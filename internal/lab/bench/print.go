@@ -89,10 +89,48 @@ func (s *Stage) print(w io.Writer) {
 	row("folder moved", s.FoldersMoved)
 	row("grant searchable", s.GrantsFound)
 	row("new version searchable", s.VersionsFound)
-	fmt.Fprintln(w, "\nrole\tnodes\tCPU ms a read\tresident MiB a node\tof which anonymous")
-	for _, u := range s.Roles {
-		fmt.Fprintf(w, "%s\t%d\t%.3f\t%d\t%d\n", u.Role, u.Nodes, float64(u.CPU), u.Resident>>20, u.Anonymous>>20)
+	row("bare TCP handshake", s.Handshakes)
+	s.Metering.print(w)
+}
+
+const costHeadings = "CPU ms\tsegments in\tout\tthe machines'\tread and write calls\tsleeps"
+
+func (c Cost) columns() string {
+	columns := fmt.Sprintf("%.3f", float64(c.CPU))
+	for _, count := range []float64{c.SegmentsIn, c.SegmentsOut, c.MachineSegments, c.IOCalls, c.Sleeps} {
+		if count == 0 {
+			columns += "\t-"
+		} else {
+			columns += fmt.Sprintf("\t%.2f", count)
+		}
 	}
+	return columns
+}
+
+func (m *Metering) print(w io.Writer) {
+	if len(m.Roles) == 0 {
+		fmt.Fprintln(w, "\nno node's metrics were read, so CPU is not counted")
+		return
+	}
+	fmt.Fprintf(w, "\neach read, with the churn\t%s\tnodes\tresident MiB a node\tof which anonymous\n", costHeadings)
+	for _, u := range m.Roles {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\n", u.Role, u.columns(), u.Nodes, u.Resident>>20, u.Anonymous>>20)
+	}
+	if m.BusiestStore != "" {
+		fmt.Fprintf(w, "the busiest store replica, %s: %.0f segments a second\n", m.BusiestStore, m.StoreSegments)
+	}
+	if m.Roles[0].Split == nil {
+		return
+	}
+	table := func(title string, part func(*Split) Cost) {
+		fmt.Fprintf(w, "\n%s\t%s\n", title, costHeadings)
+		for _, u := range m.Roles {
+			fmt.Fprintf(w, "%s\t%s\n", u.Role, part(u.Split).columns())
+		}
+	}
+	table("an idle second", func(s *Split) Cost { return s.IdleSecond })
+	table("a write adds", func(s *Split) Cost { return s.Write })
+	table("a read adds", func(s *Split) Cost { return s.Read })
 }
 
 func (n *NeighbourReport) print(w io.Writer) {

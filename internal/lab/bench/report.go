@@ -3,7 +3,6 @@ package bench
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
@@ -48,8 +47,10 @@ type Stage struct {
 	Window
 
 	// CPU is that of all nodes, the churn's share included, divided by the reads.
-	CPU   Millis      `json:"cpu_ms"`
-	Roles []RoleUsage `json:"roles"`
+	CPU Millis `json:"cpu_ms"`
+	Metering
+	// Handshakes are bare TCP handshakes with the gateways' machines, made beside the reads.
+	Handshakes Latency `json:"handshakes"`
 
 	// Until acknowledged.
 	Revocations  Latency `json:"revocations"`
@@ -61,15 +62,6 @@ type Stage struct {
 	// From acknowledged until found.
 	GrantsFound   Latency `json:"grant_searchable"`
 	VersionsFound Latency `json:"version_searchable"`
-}
-
-// RoleUsage is what the nodes of one role used. Memory is the mean of a node.
-type RoleUsage struct {
-	Role      string `json:"role"`
-	Nodes     int    `json:"nodes"`
-	CPU       Millis `json:"cpu_ms"`
-	Resident  uint64 `json:"resident_bytes"`
-	Anonymous uint64 `json:"anonymous_bytes"`
 }
 
 // An EventReport compares the reads before an event with those in the 20 s after.
@@ -85,32 +77,6 @@ func (s *Stage) Answered() float64 {
 	return float64(s.All.Count-s.All.Failed) / s.End.Sub(s.Start).Seconds()
 }
 
-// meter counts the nodes that answered both times. One that restarted counts from its start.
-func (s *Stage) meter(before, after []Usage) {
-	for _, now := range after {
-		i := slices.IndexFunc(before, func(u Usage) bool { return u.Node == now.Node })
-		if i < 0 {
-			continue
-		}
-		if now.CPU >= before[i].CPU {
-			now.CPU -= before[i].CPU
-		}
-		if i = slices.IndexFunc(s.Roles, func(u RoleUsage) bool { return u.Role == now.Role }); i < 0 {
-			i, s.Roles = len(s.Roles), append(s.Roles, RoleUsage{Role: now.Role})
-		}
-		role, cpu := &s.Roles[i], millis(now.CPU)/Millis(max(1, s.All.Count))
-		role.Nodes++
-		role.CPU += cpu
-		role.Resident += now.Resident
-		role.Anonymous += now.Anonymous
-		s.CPU += cpu
-	}
-	for i := range s.Roles {
-		s.Roles[i].Resident /= uint64(s.Roles[i].Nodes)
-		s.Roles[i].Anonymous /= uint64(s.Roles[i].Nodes)
-	}
-}
-
 func (r *run) report(stages []*Stage) *Report {
 	report := &Report{Corpus: r.world.Config, Documents: r.world.Documents, Options: r.Options, Stages: stages, Failures: r.failures, world: r.world}
 	for _, s := range stages {
@@ -118,6 +84,8 @@ func (r *run) report(stages []*Stage) *Report {
 		s.Puts, s.Retractions = r.puts.between(s.Start, s.End), r.retractions.between(s.Start, s.End)
 		s.GrantsFound, s.VersionsFound = r.grantsFound.between(s.Start, s.End), r.versionsFound.between(s.Start, s.End)
 		s.FoldersMade, s.FoldersMoved = r.foldersMade.between(s.Start, s.End), r.foldersMoved.between(s.Start, s.End)
+		s.Handshakes = r.handshakes.between(s.Start, s.End)
+		r.apportion(s)
 		report.reads = append(report.reads, r.timedReads(s.Start, s.End))
 	}
 	if at := r.eventTime; r.Event != "" {

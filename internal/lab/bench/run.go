@@ -11,7 +11,6 @@ import (
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 	"larkmoor.example/picket/internal/lab/bench/model"
 )
@@ -47,7 +46,9 @@ type run struct {
 
 	revocations, grants, puts, retractions, eventWrites timings
 	foldersMade, foldersMoved                           timings
-	grantsFound, versionsFound                          timings
+	grantsFound, versionsFound, handshakes              timings
+	// With Costs, these are what the cluster used with no calls, and with only the churn.
+	idle, writing *baseline
 
 	failuresMu sync.Mutex
 	failures   map[string]Failure
@@ -141,9 +142,12 @@ func (r *run) drive(ctx context.Context) (stages []*Stage) {
 	more, stop := context.WithCancel(ctx)
 	defer r.background.Wait()
 	defer stop()
+	r.background.Go(func() { r.shakeHands(more) })
+	r.idle = r.meterBaseline(ctx, "idle")
 	r.background.Go(func() { r.churnPermissions(ctx, more) })
 	r.background.Go(func() { r.churnDocuments(ctx, more) })
 	r.background.Go(func() { r.churnFolders(ctx, more) })
+	r.writing = r.meterBaseline(ctx, "with only the writes")
 	if r.neighbour != nil {
 		r.background.Go(func() { r.neighbour.makeNoise(ctx, more) })
 	}
@@ -171,20 +175,13 @@ func (r *run) drive(ctx context.Context) (stages []*Stage) {
 }
 
 func (r *run) driveStage(ctx context.Context, stage *Stage, s schedule) {
-	var usage [2][]Usage
 	var metering sync.WaitGroup
-	for i, at := range []time.Time{stage.Start, stage.End} {
-		metering.Go(func() {
-			clock.Sleep(ctx, time.Until(at))
-			usage[i] = r.system.Usage(ctx)
-		})
-	}
+	metering.Go(func() { stage.Metering = r.meter(ctx, stage.Start, stage.End) })
 	s.run(ctx, func(due time.Time) func() {
 		return func() { r.ask(ctx, r.question(), due) }
 	})
 	metering.Wait()
 	stage.Window = r.window(stage.Start, stage.End)
-	stage.meter(usage[0], usage[1])
 }
 
 // meanLimit is no less than what searches ask for on average.

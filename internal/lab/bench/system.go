@@ -36,13 +36,6 @@ type System interface {
 	Usage(context.Context) []Usage
 }
 
-// Usage is what one node has used.
-type Usage struct {
-	Node, Role          string
-	CPU                 time.Duration
-	Resident, Anonymous uint64
-}
-
 // writeTimeout is how long a write is repeated. Until its outcome is known, no answer can be checked.
 const writeTimeout = 5 * time.Minute
 
