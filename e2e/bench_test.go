@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,8 +12,9 @@ import (
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
-// bench runs a small, slow benchmark, and requires that it checked answers and found them right.
-func bench(t *testing.T, flags ...string) {
+// bench runs a small, slow benchmark, and requires that it checked answers and found them right. It returns
+// the printed report.
+func bench(t *testing.T, flags ...string) string {
 	file := filepath.Join(t.TempDir(), "report.json")
 	out, err := rig.Run(t, append([]string{
 		"bench", "--chunks", "20000", "--rate", "100", "--permission-rate", "50", "--document-rate", "20",
@@ -25,13 +27,18 @@ func bench(t *testing.T, flags ...string) {
 	var report struct{ Checks struct{ Checked int } }
 	require.NoError(t, json.Unmarshal(text, &report))
 	require.Greater(t, report.Checks.Checked, 50, out)
+	return out
 }
 
 func TestBenchRunsItsOwnCluster(t *testing.T) {
 	t.Parallel()
 	rig.Reserve(t)
 	data := t.TempDir()
-	bench(t, "--store-replicas", "1", "--data", data)
+	out := bench(t, "--store-replicas", "1", "--data", data, "--costs")
+	require.Regexp(t, `\nbare TCP handshake +[1-9]\d* +0 `, out)
+	if runtime.GOOS == "linux" {
+		require.Regexp(t, `(?s)the busiest store replica, \S+ [1-9].*\na read, with no writes .*\na write, with no reads `, out)
+	}
 	left, err := os.ReadDir(data)
 	require.NoError(t, err)
 	require.Empty(t, left)
@@ -64,12 +71,26 @@ func TestBenchChecksClaimsBesideANeighbour(t *testing.T) {
 	bench(t, "--dir", c.Dir, "--workload", "claims", "--folder-rate", "50", "--neighbour", "wide,list")
 }
 
+func TestBenchChecksTypedSearches(t *testing.T) {
+	t.Parallel()
+	c := rig.Start(t, rig.Options{})
+	typed := []string{"--dir", c.Dir, "--workload", "typed", "--folder-rate", "20"}
+	out := bench(t, append(typed, "--by", "both", "--paste", "one-user,anyone,costliest")...)
+	require.Regexp(t, `(?s)\nany, second page +[1-9].*\n500 pasted words +[1-9].*\n16 commonest words +[1-9]`, out)
+
+	// With no writes, every answer must be exact. The cluster is asked how it is as one of another release would be.
+	out = bench(t, append(typed, "--skip-load", "--cluster-binary", rig.Binary(t),
+		"--permission-rate", "0", "--document-rate", "0", "--folder-rate", "0")...)
+	require.Regexp(t, `\ncompared [1-9]\d+ answers with exact search`, out)
+	require.Contains(t, out, " min_recall=1.0000 ")
+}
+
 func TestBenchNamesTheWrongFlag(t *testing.T) {
 	t.Parallel()
 	for flag, value := range map[string]string{
 		"--chunks": "5", "--vectors": "round", "--rate": "NaN", "--part": "2/2", "--protocol": "ftp",
 		"--event": "flood", "--filter": "line=cheese", "--limit": "0", "--op": "put", "--duration": "0s",
-		"--workload": "heavy", "--claims": "5000", "--neighbour": "loud",
+		"--workload": "heavy", "--claims": "5000", "--neighbour": "loud", "--paste": "anyone",
 	} {
 		_, err := rig.Run(t, "bench", flag, value)
 		require.ErrorContains(t, err, "picket: "+flag)

@@ -14,6 +14,7 @@ import (
 	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/lab/bench"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
+	"larkmoor.example/picket/internal/lab/bench/model"
 )
 
 type benchFlags struct {
@@ -44,8 +45,9 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 	f.SortFlags = false
 	f.IntVar(&b.corpus.Chunks, "chunks", 100_000, "size of the corpus; the full size is 150000000")
 	f.StringVar(&b.workload, "workload", "default",
-		"default, or claims: 1 KB chunks, 12 metadata fields, a folder for each claim, some searches for 100")
-	f.IntVar(&b.corpus.Claims, "claims", 0, "folders of the claims workload (default: one for each 150 chunks)")
+		"default; claims: 1 KB chunks, 12 metadata fields, a folder for each claim, some searches for 100;\n"+
+			"or typed: claims with prose, searched by words as people do")
+	f.IntVar(&b.corpus.Claims, "claims", 0, "folders of the claims and typed workloads (default: one for each 150 chunks)")
 	f.StringVar(&b.vectors, "vectors", "clustered", "clustered or uniform")
 	f.Uint64Var(&b.corpus.Seed, "seed", 1, "chooses the corpus")
 
@@ -69,7 +71,7 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 	f.DurationVar(&o.Duration, "duration", o.Duration, "timed part of each rate")
 	f.DurationVar(&o.Warmup, "warmup", o.Warmup, "untimed start of each rate")
 	f.StringVar(&o.Op, "op", o.Op, "search; get for GetDocument; or floor for searches that do no work")
-	f.StringVar(&o.By, "by", o.By, "what a search sends: vector, text, or both; recall is measured only for vector")
+	f.StringVar(&o.By, "by", o.By, "what a search sends: vector, text, or both; the typed workload sends text unless told")
 	f.IntVar(&o.Limit, "limit", o.Limit, "results for each search")
 	f.StringToStringVar(&o.Filter, "filter", nil, "metadata `key=value`: line=marine keeps 20% of documents, year=2020 keeps 5%")
 	f.Func("range", "metadata `key=first..last`: year=2020..2023 keeps 20% of documents, and in the claims workload\n"+
@@ -86,7 +88,8 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 	f.DurationVar(&o.EventAt, "event-at", o.EventAt, "when the event happens, after the warm-up")
 	f.StringSliceVar(&o.Neighbour, "neighbour", nil,
 		"`kinds` of noise that a second key makes meanwhile: "+strings.Join(bench.NoiseKinds(), ", "))
-	f.BoolVar(&o.Costs, "costs", false, "first meter the cluster idle and with only the writes, to tell what a read and a write each cost")
+	f.StringSliceVar(&o.Paste, "paste", nil, "`kinds` of costly queries beside typed ones, by the same key: "+strings.Join(bench.PasteKinds, ", "))
+	f.BoolVar(&o.Costs, "costs", false, "first meter the cluster idle, with only reads and with only writes, to tell what each costs")
 	f.IntVar(&o.RecallSamples, "recall-samples", o.RecallSamples, "answers of each kind of user to compare with exact search")
 	f.StringVar(&b.jsonFile, "json", "", "also write the report as JSON to `file`")
 	f.StringVar(&b.timelineFile, "timeline", "", "write each second's latency as CSV to `file`")
@@ -112,12 +115,12 @@ func (b *benchFlags) validate() error {
 		return errors.New("--skip-load, --load-only and --cluster-binary need --dir")
 	case min(b.load.Workers, b.shape.Shards, b.shape.Replicas, b.shape.StoreReplicas, b.shape.Gateways) < 1:
 		return errors.New("--load-workers, --shards, --replicas, --store-replicas and --gateways are at least 1")
-	case b.workload != "default" && b.workload != "claims":
-		return fmt.Errorf("--workload is default or claims, not %q", b.workload)
-	case b.workload != "claims" && slices.ContainsFunc(b.options.Ranges, func(r larkmoor.Range) bool { return r.Key != "year" }):
+	case b.workload != "default" && b.workload != "claims" && b.workload != "typed":
+		return fmt.Errorf("--workload is default, claims or typed, not %q", b.workload)
+	case b.workload == "default" && slices.ContainsFunc(b.options.Ranges, func(r larkmoor.Range) bool { return r.Key != "year" }):
 		return errors.New("--range received needs --workload claims")
-	case b.corpus.Claims != 0 && b.workload != "claims":
-		return errors.New("--claims needs --workload claims")
+	case b.corpus.Claims != 0 && b.workload == "default":
+		return errors.New("--claims needs --workload claims or typed")
 	case b.corpus.Claims != 0 && (b.corpus.Claims < larkmoor.MinClaims || b.corpus.Claims > larkmoor.MaxClaims):
 		return fmt.Errorf("--claims is from %d to %d", larkmoor.MinClaims, larkmoor.MaxClaims)
 	case b.vectors != "clustered" && b.vectors != "uniform":
@@ -125,7 +128,7 @@ func (b *benchFlags) validate() error {
 	case !slices.Contains(bench.Protocols, b.protocol):
 		return fmt.Errorf("--protocol is one of %v, not %q", bench.Protocols, b.protocol)
 	}
-	return b.options.Validate()
+	return errors.Join(b.options.Validate(), b.options.ValidateFor(b.corpus))
 }
 
 // dimensions returns the length of the cluster's vectors.
@@ -160,6 +163,9 @@ func (b *benchFlags) open(cmd *cobra.Command) (*bench.Cluster, error) {
 }
 
 func (b *benchFlags) run(cmd *cobra.Command) (err error) {
+	if b.corpus.Typed = b.workload == "typed"; b.corpus.Typed && !cmd.Flags().Changed("by") {
+		b.options.By = model.ByText
+	}
 	if err := b.validate(); err != nil {
 		return err
 	}
@@ -167,7 +173,7 @@ func (b *benchFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	b.corpus.Uniform = b.vectors == "uniform"
-	if b.workload == "claims" && b.corpus.Claims == 0 {
+	if b.workload != "default" && b.corpus.Claims == 0 {
 		b.corpus.Claims = larkmoor.DefaultClaims(b.corpus.Chunks)
 	}
 	b.load.Progress, b.options.Progress = cmd.ErrOrStderr(), cmd.ErrOrStderr()

@@ -19,7 +19,7 @@ const readTimeout = 5 * time.Second
 func (r *run) ask(ctx context.Context, q model.Question, due time.Time) []model.Hit {
 	answer, hits, err := r.send(ctx, r.system, q, due)
 	if err != nil {
-		r.noteFailure(err)
+		r.noteFailure(q.Kind, err)
 	}
 	r.log.Add(answer, hits)
 	return hits
@@ -42,7 +42,7 @@ func (r *run) send(ctx context.Context, to Reader, q model.Question, due time.Ti
 	case q.Op == model.Get && connect.CodeOf(err) == connect.CodeNotFound:
 		a.Outcome = model.NotFound
 	default:
-		a.Outcome = model.Failed
+		a.Outcome, a.Rejected = model.Failed, connect.CodeOf(err) == connect.CodeInvalidArgument
 		return a, hits, err
 	}
 	return a, hits, nil
@@ -51,21 +51,24 @@ func (r *run) send(ctx context.Context, to Reader, q model.Question, due time.Ti
 func (r *run) search(ctx context.Context, to Reader, a *model.Answer, due time.Time) ([]model.Hit, string, error) {
 	var vector larkmoor.Vector
 	a.Vector(r.world, &vector)
-	req := &picketv1.SearchRequest{User: larkmoor.UserID(a.User), Vector: r.world.Widen(&vector), Limit: uint32(a.Limit), Filter: r.Filter}
-	req.DryRun = a.Op == model.Floor
-	if a.Op == model.Probe {
-		req.Filter = nil
-	} else if len(r.Ranges) > 0 {
-		req.Where = r.where()
+	terms := r.terms()
+	q := terms.Query(r.world, &a.Question)
+	req := &picketv1.SearchRequest{
+		User: larkmoor.UserID(a.User), Text: q.Text, Limit: uint32(a.Limit), DryRun: a.Op == model.Floor,
+		Filter: q.Filter, Where: whereOf(q.Ranges), Context: q.Context, MaxPerDocument: q.MaxPerDocument,
 	}
-	if a.Op == model.Search && r.By != model.ByVector {
-		req.Text = r.world.QueryText(a.Run, a.Number)
-		if r.By == model.ByText {
-			req.Vector = nil
-		}
+	if q.Text == "" || r.By == model.ByBoth {
+		req.Vector = r.world.Widen(&vector)
+	}
+	if a.SecondPage {
+		req.PageToken = r.pages.takeToken(&a.Question)
 	}
 	resp, err := to.Search(ctx, req)
 	a.Took = time.Since(due)
+	// The neighbour reads no second pages.
+	if token := resp.GetNextPageToken(); q.SecondPage && !a.SecondPage && token != "" && to == Reader(r.system) {
+		r.pages.add(a.Question, token)
+	}
 	if resp.GetPartial() {
 		a.Outcome = model.Partial
 	}
@@ -93,10 +96,13 @@ type Failure struct {
 	Example string `json:"example"`
 }
 
-func (r *run) noteFailure(err error) {
+func (r *run) noteFailure(kind larkmoor.QueryKind, err error) {
 	cause := connect.CodeOf(err).String()
 	if reason := refusal.ReasonOf(err); reason != "" {
 		cause += " " + string(reason)
+	}
+	if kind.IsNoise() {
+		cause += " (" + kind.String() + ")"
 	}
 	r.failuresMu.Lock()
 	defer r.failuresMu.Unlock()

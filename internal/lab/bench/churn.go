@@ -25,6 +25,8 @@ const (
 	documentStream
 	readableStream
 	handshakeStream
+	pasteStream
+	onlyReadsStream
 	firstStageStream
 )
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"larkmoor.example/picket/internal/clock"
@@ -14,10 +15,10 @@ import (
 )
 
 const (
-	// With Options.Costs, the cluster is metered for up to this long when idle, and again with only the writes.
-	baselineFor = 10 * time.Second
+	// With Options.Costs, the cluster is metered for up to this long when idle, with only reads, and with only writes.
+	longestPhase = 10 * time.Second
 	// A phase is metered once the cluster has had this long to get used to it.
-	baselineWarmup = time.Second
+	phaseWarmup = time.Second
 
 	handshakesASecond = 50
 )
@@ -30,17 +31,17 @@ type RoleUsage struct {
 	Cost
 	Resident  uint64 `json:"resident_bytes"`
 	Anonymous uint64 `json:"anonymous_bytes"`
-	// Split is there only with Options.Costs.
-	Split *Split `json:"split,omitempty"`
 
 	eachSecond Cost
 }
 
-// A Split tells a role's costs apart by their cause. Each is what its cause adds to those before it.
-type Split struct {
-	IdleSecond Cost `json:"idle_second"`
-	Write      Cost `json:"write"`
-	Read       Cost `json:"read"`
+// RoleCosts tells what the nodes of one role use when idle, and what a read and a write each add to that. Reads and writes
+// share messages, so together they may cost less than their sum.
+type RoleCosts struct {
+	Role       string `json:"role"`
+	IdleSecond Cost   `json:"idle_second"`
+	Read       Cost   `json:"read"`
+	Write      Cost   `json:"write"`
 }
 
 // A Metering is what the nodes used in a span of time.
@@ -101,21 +102,31 @@ func (m *Metering) role(name string) *RoleUsage {
 	return &m.Roles[i]
 }
 
-// A baseline is what the cluster used without the timed reads.
-type baseline struct {
+// A phase is a span before the stages in which the cluster has one kind of work, or none.
+type phase struct {
 	Metering
 	start, end time.Time
 }
 
-// meterBaseline returns at once, with nothing, unless Options.Costs is set.
-func (r *run) meterBaseline(ctx context.Context, name string) *baseline {
-	if !r.Costs {
-		return nil
-	}
+// meterPhase calls work, if there is any, with the time at which to stop.
+func (r *run) meterPhase(ctx context.Context, name string, work func(end time.Time)) phase {
 	fmt.Fprintln(r.Progress, "metering the cluster", name)
-	start := time.Now().Add(min(baselineWarmup, r.Warmup))
-	end := start.Add(min(baselineFor, r.Duration))
-	return &baseline{Metering: r.meter(ctx, start, end), start: start, end: end}
+	start := time.Now().Add(min(phaseWarmup, r.Warmup))
+	end := start.Add(min(longestPhase, r.Duration))
+	var working sync.WaitGroup
+	defer working.Wait()
+	if work != nil {
+		working.Go(func() { work(end) })
+	}
+	return phase{Metering: r.meter(ctx, start, end), start: start, end: end}
+}
+
+// meterBeforeChurn meters the idle cluster, and then reads at the first rate.
+func (r *run) meterBeforeChurn(ctx context.Context) {
+	r.idle = r.meterPhase(ctx, "idle", nil)
+	r.reading = r.meterPhase(ctx, "with only reads", func(end time.Time) {
+		r.sendReads(ctx, onlyReadsStream, r.Rates[0], time.Now(), end)
+	})
 }
 
 // writesASecond counts the churn's writes that were due in a span.
@@ -127,22 +138,25 @@ func (r *run) writesASecond(start, end time.Time) float64 {
 	return float64(writes) / end.Sub(start).Seconds()
 }
 
-// apportion divides a stage's usage among its reads. With baselines, it also splits it by cause.
-func (r *run) apportion(s *Stage) {
+// costs compares the phases.
+func (r *run) costs() (costs []RoleCosts) {
+	readsASecond := float64(len(r.timedReads(r.reading.start, r.reading.end))) / r.reading.end.Sub(r.reading.start).Seconds()
+	for _, idle := range r.idle.Roles {
+		added := func(p *phase) Cost { return p.role(idle.Role).eachSecond.plus(-1, idle.eachSecond) }
+		costs = append(costs, RoleCosts{
+			Role: idle.Role, IdleSecond: idle.eachSecond, Read: added(&r.reading).per(readsASecond),
+			Write: added(&r.writing).per(r.writesASecond(r.writing.start, r.writing.end)),
+		})
+	}
+	return costs
+}
+
+// apportion divides the stage's usage among its reads.
+func (s *Stage) apportion() {
 	readsASecond := float64(max(1, s.All.Count)) / s.End.Sub(s.Start).Seconds()
 	for i := range s.Roles {
-		role := &s.Roles[i]
-		role.Cost = role.eachSecond.per(readsASecond)
-		s.CPU += role.CPU
-		if r.idle == nil {
-			continue
-		}
-		idle, writing := r.idle.role(role.Role).eachSecond, r.writing.role(role.Role).eachSecond
-		role.Split = &Split{
-			IdleSecond: idle,
-			Write:      writing.plus(-1, idle).per(r.writesASecond(r.writing.start, r.writing.end)),
-			Read:       role.eachSecond.plus(-1, writing).per(readsASecond),
-		}
+		s.Roles[i].Cost = s.Roles[i].eachSecond.per(readsASecond)
+		s.CPU += s.Roles[i].CPU
 	}
 }
 

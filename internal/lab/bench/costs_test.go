@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/bench/model"
 )
 
 func TestCostsAreSplitByCause(t *testing.T) {
@@ -22,16 +23,22 @@ func TestCostsAreSplitByCause(t *testing.T) {
 		return meteringOf(before, after, span)
 	}
 	start := time.Unix(1000, 0)
-	r := &run{idle: &baseline{Metering: metering(0, 0)}, writing: &baseline{Metering: metering(50, 0), start: start, end: start.Add(span)}}
+	phaseOf := func(m Metering) phase { return phase{Metering: m, start: start, end: start.Add(span)} }
+	r := &run{idle: phaseOf(metering(0, 0)), reading: phaseOf(metering(0, 200)), writing: phaseOf(metering(50, 0))}
 	for range 500 {
 		r.puts.add(start, 0)
 	}
+	for range 2000 {
+		r.log.Add(model.Answer{Due: start.UnixNano()}, nil)
+	}
+	costs := r.costs()[0]
+	require.InDelta(t, 200, costs.IdleSecond.SegmentsOut, 1e-6)
+	require.InDelta(t, 6, costs.Write.SegmentsOut, 1e-6)
+	require.InDelta(t, 4, costs.Read.SegmentsOut, 1e-6)
+
 	s := &Stage{Start: start, End: start.Add(span), Metering: metering(50, 200), Window: Window{All: Latency{Count: 2000}}}
-	r.apportion(s)
+	s.apportion()
 	role := s.Roles[0]
-	require.InDelta(t, 200, role.Split.IdleSecond.SegmentsOut, 1e-6)
-	require.InDelta(t, 6, role.Split.Write.SegmentsOut, 1e-6)
-	require.InDelta(t, 4, role.Split.Read.SegmentsOut, 1e-6)
 	require.InDelta(t, 2*650.0/200, role.SegmentsOut, 1e-6)
 	require.Equal(t, "b", s.BusiestStore)
 	require.InDelta(t, 651, s.StoreSegments, 1e-6)

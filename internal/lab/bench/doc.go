@@ -39,6 +39,18 @@
 //     folder is made in one and gets a document.
 //   - Each department has 20 topics, and 70% of searches are about the user's own. Every tenth has a limit of 100.
 //
+// # The typed workload
+//
+// This is the claims workload with other text, titles and searches.
+//
+//   - Text is made of stop words, Zipf-distributed words, 8,000 collocations, the terms of the document's topic, words
+//     that the document keeps using, boilerplate sentences, names and numbers. Its vocabulary never stops growing.
+//   - Each title has the claimant's name and the claim's number. Other claims' documents sometimes cite both.
+//   - Half of the queries have one to three words, a fifth are questions of 8 to 60, and a tenth each are claim numbers,
+//     names and quoted phrases. Words and vector are about the same topic. One search in twenty is an auditor's.
+//   - A sixth have a filter, half of those a range of dates. A tenth each have context or max_per_document. A ninth ask
+//     for a second page if there is one, and it takes the place of the next new search.
+//
 // # The noisy neighbour
 //
 // Each of the second key's callers sends again as soon as a call ends. A tenth of its searches are checked, and
@@ -66,6 +78,15 @@
 //
 // Ties count towards recall, and a version that is not yet searchable counts as missed. One pass over the regenerated
 // vectors serves all samples, and takes about 3 µs of one core for each chunk.
+//
+// Searches by words differ in these ways.
+//
+//   - Each result matches the query, and has the right context. No document has more than max_per_document.
+//   - A claim's number brings a document of that claim first, if the user had one that no write could take away.
+//   - Scores and fullness are checked only in the sample, which has first pages of queries of up to 16 terms. In a run
+//     without writes, the first ten results must be those of exact search, with its scores. Beside writes, a chunk that
+//     is indexed late may change every score, so an answer is wrong only if it has the exact scores and lacks a better
+//     chunk that was there before the run. Hybrid search may miss chunks, which lowers its recall.
 //
 // A write that stays unanswered for five minutes ends the run with an error, since later answers could not be
 // checked.

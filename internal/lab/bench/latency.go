@@ -104,11 +104,15 @@ type Window struct {
 	Late Latency `json:"driver_late"`
 }
 
-// timedReads returns the reads that were due in a span, without probes.
-func (r *run) timedReads(start, end time.Time) (reads []*model.Answer) {
+// timedReads returns the reads that were due in a span, without probes and pastes.
+func (r *run) timedReads(start, end time.Time) []*model.Answer {
+	return r.answersDue(start, end, func(a *model.Answer) bool { return a.Op != model.Probe && !a.Kind.IsNoise() })
+}
+
+func (r *run) answersDue(start, end time.Time, keep func(*model.Answer) bool) (reads []*model.Answer) {
 	answers := r.log.Answers()
 	for i := range answers {
-		if a := &answers[i]; a.Op != model.Probe && a.Due >= start.UnixNano() && a.Due < end.UnixNano() {
+		if a := &answers[i]; a.Due >= start.UnixNano() && a.Due < end.UnixNano() && keep(a) {
 			reads = append(reads, a)
 		}
 	}
@@ -117,15 +121,20 @@ func (r *run) timedReads(start, end time.Time) (reads []*model.Answer) {
 
 func (r *run) window(start, end time.Time) Window { return windowOf(r.world, r.timedReads(start, end)) }
 
+// waitOf is how long a read counts as having taken.
+func waitOf(a *model.Answer) time.Duration {
+	if a.Outcome == model.Failed || a.Outcome == model.Partial {
+		return forever
+	}
+	return a.Took
+}
+
 func windowOf(world *larkmoor.World, reads []*model.Answer) (w Window) {
 	var all, late []time.Duration
 	var byKind [larkmoor.Kinds][]time.Duration
 	bySecond := map[int64][]time.Duration{}
 	for _, a := range reads {
-		took, kind := a.Took, world.Users[a.User].Kind
-		if a.Outcome == model.Failed || a.Outcome == model.Partial {
-			took = forever
-		}
+		took, kind := waitOf(a), world.Users[a.User].Kind
 		if millis(took) <= SlowLimit {
 			w.InTime++
 		}

@@ -146,7 +146,8 @@ func manifestOf(world *larkmoor.World) string {
 	vectors := map[bool]string{false: "clustered", true: "uniform"}[world.Uniform]
 	flags := fmt.Sprintf("--chunks %d --vectors %s --seed %d", world.Chunks, vectors, world.Seed)
 	if world.Claims > 0 {
-		flags += fmt.Sprintf(" --workload claims --claims %d", world.Claims)
+		workload := map[bool]string{false: "claims", true: "typed"}[world.Typed]
+		flags += fmt.Sprintf(" --workload %s --claims %d", workload, world.Claims)
 	}
 	return flags
 }

@@ -37,11 +37,14 @@ type Options struct {
 	// Neighbour lists the kinds of noise that a second key makes throughout. See NoiseKinds.
 	Neighbour []string `json:"neighbour,omitempty"`
 
+	// Paste lists the kinds of pasting beside typed searches. See PasteKinds.
+	Paste []string `json:"paste,omitempty"`
+
 	// ExtraLoad makes a run that only reads, beside one on another machine. It can't know what that one
 	// writes, so it checks nothing.
 	ExtraLoad bool `json:"extra_load,omitempty"`
 
-	// Costs meters the cluster idle and with only the writes too, to tell what a read and a write each cost.
+	// Costs meters the cluster idle, with only reads and with only writes too, to tell what a read and a write each cost.
 	Costs bool `json:"costs,omitempty"`
 
 	RecallSamples int       `json:"recall_samples"`
@@ -77,6 +80,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--op is search, get or floor, not %q", o.Op)
 	case o.By != model.ByVector && o.By != model.ByText && o.By != model.ByBoth:
 		return fmt.Errorf("--by is vector, text or both, not %q", o.By)
+	case slices.ContainsFunc(o.Paste, func(kind string) bool { return !slices.Contains(PasteKinds, kind) }):
+		return fmt.Errorf("--paste takes any of %v, not %q", PasteKinds, o.Paste)
 	case o.Limit < 1 || o.Limit > 1000:
 		return errors.New("--limit is from 1 to 1000")
 	case o.RecallSamples < 0 || o.RecallSamples > 10_000:
@@ -85,6 +90,11 @@ func (o *Options) Validate() error {
 		return errors.New("too many answers to hold until the checks: lower --rate, --duration or --limit")
 	}
 	return errors.Join(o.validateEvent(), o.validateFilter(), o.validateNeighbour())
+}
+
+// terms returns what every search of a run has in common.
+func (o *Options) terms() model.Terms {
+	return model.Terms{Filter: o.Filter, Ranges: o.Ranges, By: o.By}
 }
 
 func (o *Options) validateNeighbour() error {
@@ -108,17 +118,17 @@ func (o *Options) validateEvent() error {
 	return nil
 }
 
-// where returns the ranges as a search has them.
-func (o *Options) where() client.Where {
+// whereOf returns ranges as a search has them.
+func whereOf(ranges []larkmoor.Range) client.Where {
 	where := client.Where{}
-	for _, r := range o.Ranges {
+	for _, r := range ranges {
 		where[r.Key] = client.Between(r.First, r.Last)
 	}
 	return where
 }
 
 func (o *Options) validateFilter() error {
-	if len(o.where()) < len(o.Ranges) {
+	if len(whereOf(o.Ranges)) < len(o.Ranges) {
 		return errors.New("--range names a key twice")
 	}
 	for key, value := range o.Filter {

@@ -25,6 +25,9 @@ func (r *Report) String() string {
 	for _, s := range r.Stages {
 		s.print(w)
 	}
+	if len(r.Costs) > 0 {
+		printCosts(w, r.Costs)
+	}
 	if e := r.Event; e != nil {
 		fmt.Fprintf(w, "\n%s at Unix time %d: %d writes, the slowest acknowledged in %v ms\n", r.Options.Event, e.At.Unix(), e.Writes.Count, e.Writes.Max)
 		fmt.Fprintf(w, "before: %s\nin the %v after: %s\n", e.Before.brief(), aftermath, e.After.brief())
@@ -49,6 +52,10 @@ func (r *Report) String() string {
 	for _, example := range r.Verdict.Examples {
 		fmt.Fprintln(&out, "VIOLATION:", example)
 	}
+	if v := &r.Verdict; r.Options.By != model.ByVector {
+		fmt.Fprintf(&out, "compared %d answers with exact search, of which %d were identical; %d had to start with a claim's document\n",
+			v.Compared, v.Identical, v.ClaimNumbers)
+	}
 	fmt.Fprintf(&out, "checked %d answers: %d violations\n", r.Verdict.Checked, r.Verdict.Violations)
 	s := r.Headline()
 	fmt.Fprintf(&out, "RESULT worst_p99_ms=%v min_recall=%.4f violations=%d failed=%d rate=%.0f cpu_ms=%.3f\n",
@@ -64,16 +71,22 @@ func (w *Window) brief() string {
 	return fmt.Sprintf("worst kind's p99 %v ms; %d failed; worst second %d, with a p99 of %v ms", w.WorstP99, w.All.Failed, w.WorstSecond, w.WorstSecondP99)
 }
 
+const latencyHeadings = "count\tfailed\tp50\tp90\tp99\tp99.9\tmax"
+
+func (l Latency) columns() string {
+	return fmt.Sprintf("%d\t%d\t%v\t%v\t%v\t%v\t%v", l.Count, l.Failed, l.P50, l.P90, l.P99, l.P999, l.Max)
+}
+
 func (s *Stage) print(w io.Writer) {
 	fmt.Fprintf(w, "\n%.0f a second for %v: %s\n", s.Rate, s.End.Sub(s.Start), s.brief())
 	if s.WorstP99 > SlowLimit {
 		fmt.Fprintf(w, "answered a second: %.0f, of which within %.0f ms: %.0f\n",
 			s.Answered(), float64(SlowLimit), float64(s.InTime)/s.End.Sub(s.Start).Seconds())
 	}
-	fmt.Fprintln(w, "ms\tcount\tfailed\tp50\tp90\tp99\tp99.9\tmax")
+	fmt.Fprintln(w, "ms\t"+latencyHeadings)
 	row := func(name string, l Latency) {
 		if l.Count > 0 {
-			fmt.Fprintf(w, "%s\t%d\t%d\t%v\t%v\t%v\t%v\t%v\n", name, l.Count, l.Failed, l.P50, l.P90, l.P99, l.P999, l.Max)
+			fmt.Fprintf(w, "%s\t%s\n", name, l.columns())
 		}
 	}
 	for kind, l := range s.Kinds {
@@ -90,6 +103,8 @@ func (s *Stage) print(w io.Writer) {
 	row("grant searchable", s.GrantsFound)
 	row("new version searchable", s.VersionsFound)
 	row("bare TCP handshake", s.Handshakes)
+	printQueries(w, "query", s.Queries)
+	printQueries(w, "pasted, beside those", s.Pastes)
 	s.Metering.print(w)
 }
 
@@ -119,18 +134,18 @@ func (m *Metering) print(w io.Writer) {
 	if m.BusiestStore != "" {
 		fmt.Fprintf(w, "the busiest store replica, %s: %.0f segments a second\n", m.BusiestStore, m.StoreSegments)
 	}
-	if m.Roles[0].Split == nil {
-		return
-	}
-	table := func(title string, part func(*Split) Cost) {
+}
+
+func printCosts(w io.Writer, costs []RoleCosts) {
+	table := func(title string, part func(RoleCosts) Cost) {
 		fmt.Fprintf(w, "\n%s\t%s\n", title, costHeadings)
-		for _, u := range m.Roles {
-			fmt.Fprintf(w, "%s\t%s\n", u.Role, part(u.Split).columns())
+		for _, c := range costs {
+			fmt.Fprintf(w, "%s\t%s\n", c.Role, part(c).columns())
 		}
 	}
-	table("an idle second", func(s *Split) Cost { return s.IdleSecond })
-	table("a write adds", func(s *Split) Cost { return s.Write })
-	table("a read adds", func(s *Split) Cost { return s.Read })
+	table("an idle second", func(c RoleCosts) Cost { return c.IdleSecond })
+	table("a read, with no writes", func(c RoleCosts) Cost { return c.Read })
+	table("a write, with no reads", func(c RoleCosts) Cost { return c.Write })
 }
 
 func (n *NeighbourReport) print(w io.Writer) {

@@ -21,6 +21,7 @@ type Report struct {
 
 	Kinds     [larkmoor.Kinds]KindReport `json:"kinds"`
 	Stages    []*Stage                   `json:"stages"`
+	Costs     []RoleCosts                `json:"costs,omitempty"`
 	Event     *EventReport               `json:"event,omitempty"`
 	Neighbour *NeighbourReport           `json:"neighbour,omitempty"`
 	Failures  map[string]Failure         `json:"failures,omitempty"`
@@ -45,6 +46,9 @@ type Stage struct {
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
 	Window
+	// Only typed searches have these. No other figure but the usage counts the pastes.
+	Queries []QueryReport `json:"queries,omitempty"`
+	Pastes  []QueryReport `json:"pastes,omitempty"`
 
 	// CPU is that of all nodes, the churn's share included, divided by the reads.
 	CPU Millis `json:"cpu_ms"`
@@ -85,8 +89,13 @@ func (r *run) report(stages []*Stage) *Report {
 		s.GrantsFound, s.VersionsFound = r.grantsFound.between(s.Start, s.End), r.versionsFound.between(s.Start, s.End)
 		s.FoldersMade, s.FoldersMoved = r.foldersMade.between(s.Start, s.End), r.foldersMoved.between(s.Start, s.End)
 		s.Handshakes = r.handshakes.between(s.Start, s.End)
-		r.apportion(s)
+		if r.isTyped() {
+			r.reportQueries(s)
+		}
 		report.reads = append(report.reads, r.timedReads(s.Start, s.End))
+	}
+	if r.Costs {
+		report.Costs = r.costs()
 	}
 	if at := r.eventTime; r.Event != "" {
 		report.Event = &EventReport{
@@ -98,13 +107,14 @@ func (r *run) report(stages []*Stage) *Report {
 		return report
 	}
 	fmt.Fprintln(r.Progress, "checking the answers")
-	began, terms := time.Now(), model.Terms{Filter: r.Filter, Ranges: r.Ranges, By: r.By}
+	began, terms := time.Now(), r.terms()
+	terms.Quiet = r.acknowledged() == r.prepared && r.neighbour == nil
 	r.history.Check(&r.log, terms, &report.Verdict)
 	if n := r.neighbour; n != nil {
 		report.Neighbour = n.report(stages[0].Start, stages[len(stages)-1].End)
 		r.history.Check(&n.log, terms, &report.Verdict)
 	}
-	for kind, quality := range r.history.Recall(&r.log, terms, r.RecallSamples) {
+	for kind, quality := range r.history.Recall(&r.log, terms, r.RecallSamples, &report.Verdict) {
 		report.Kinds[kind] = r.describe(larkmoor.Kind(kind))
 		report.Kinds[kind].Quality = quality
 	}

@@ -32,9 +32,12 @@ type run struct {
 	Options
 	*writer
 	// id differs between runs on one cluster, so no query vector comes twice.
-	id        uint64
+	id uint64
+	// prepared covers the writes before the run.
+	prepared  model.Revisions
 	questions atomic.Uint64
 	log       model.Log
+	pages     secondPages
 	// readable holds, by kind, some users and documents that they see, for gets.
 	readable [larkmoor.Kinds][]model.Question
 
@@ -47,8 +50,8 @@ type run struct {
 	revocations, grants, puts, retractions, eventWrites timings
 	foldersMade, foldersMoved                           timings
 	grantsFound, versionsFound, handshakes              timings
-	// With Costs, these are what the cluster used with no calls, and with only the churn.
-	idle, writing *baseline
+	// These are metered only with Costs.
+	idle, reading, writing phase
 
 	failuresMu sync.Mutex
 	failures   map[string]Failure
@@ -57,7 +60,7 @@ type run struct {
 // Run drives a system that holds the world's corpus, then checks every answer.
 // A violation is in the report, and is no error.
 func Run(ctx context.Context, system System, world *larkmoor.World, options Options) (*Report, error) {
-	if err := options.Validate(); err != nil {
+	if err := errors.Join(options.Validate(), options.ValidateFor(world.Config)); err != nil {
 		return nil, err
 	}
 	r := &run{
@@ -87,7 +90,8 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if err := r.reset(ctx); err != nil {
 		return err
 	}
-	r.id = r.acknowledged().Versions
+	r.prepared = r.acknowledged()
+	r.id = r.prepared.Versions
 	r.editions.Store(r.id << 32)
 	if r.Op == "get" {
 		r.findReadable()
@@ -143,13 +147,23 @@ func (r *run) drive(ctx context.Context) (stages []*Stage) {
 	defer r.background.Wait()
 	defer stop()
 	r.background.Go(func() { r.shakeHands(more) })
-	r.idle = r.meterBaseline(ctx, "idle")
+	if r.Costs {
+		r.meterBeforeChurn(ctx)
+	}
 	r.background.Go(func() { r.churnPermissions(ctx, more) })
 	r.background.Go(func() { r.churnDocuments(ctx, more) })
 	r.background.Go(func() { r.churnFolders(ctx, more) })
-	r.writing = r.meterBaseline(ctx, "with only the writes")
+	if r.Costs {
+		r.writing = r.meterPhase(ctx, "with only writes", nil)
+	}
 	if r.neighbour != nil {
 		r.background.Go(func() { r.neighbour.makeNoise(ctx, more) })
+	}
+	if r.pastes(PasteOneUser) {
+		r.background.Go(func() { r.pasteAsOneUser(ctx, more) })
+	}
+	if r.pastes(PasteCostliest) {
+		r.background.Go(func() { r.pasteCostliest(ctx, more) })
 	}
 	if r.PermissionRate > 0 || r.DocumentRate > 0 {
 		for _, p := range r.world.Probes {
@@ -166,7 +180,7 @@ func (r *run) drive(ctx context.Context) (stages []*Stage) {
 			r.background.Go(func() { r.stageEvent(ctx, more, r.eventTime) })
 		}
 		fmt.Fprintf(r.Progress, "%.0f a second, timed from Unix time %d to %d\n", rate, stage.Start.Unix(), stage.End.Unix())
-		r.driveStage(ctx, stage, schedule{random: rand.New(rand.NewPCG(r.id, uint64(firstStageStream+i))), rate: rate, start: start, end: stage.End, inFlight: readsInFlight})
+		r.driveStage(ctx, stage, uint64(firstStageStream+i), start)
 		if stages = append(stages, stage); ctx.Err() != nil || stage.WorstP99 > SlowLimit {
 			break
 		}
@@ -174,14 +188,24 @@ func (r *run) drive(ctx context.Context) (stages []*Stage) {
 	return stages
 }
 
-func (r *run) driveStage(ctx context.Context, stage *Stage, s schedule) {
+func (r *run) driveStage(ctx context.Context, stage *Stage, stream uint64, start time.Time) {
 	var metering sync.WaitGroup
 	metering.Go(func() { stage.Metering = r.meter(ctx, stage.Start, stage.End) })
-	s.run(ctx, func(due time.Time) func() {
-		return func() { r.ask(ctx, r.question(), due) }
-	})
+	r.sendReads(ctx, stream, stage.Rate, start, stage.End)
 	metering.Wait()
 	stage.Window = r.window(stage.Start, stage.End)
+	stage.apportion()
+}
+
+// sendReads returns once all have ended.
+func (r *run) sendReads(ctx context.Context, stream uint64, rate float64, start, end time.Time) {
+	s := schedule{random: rand.New(rand.NewPCG(r.id, stream)), rate: rate, start: start, end: end, inFlight: readsInFlight}
+	s.run(ctx, func(due time.Time) func() {
+		if q, ok := r.pages.next(); ok {
+			return func() { r.ask(ctx, q, due) }
+		}
+		return func() { r.ask(ctx, r.question(), due) }
+	})
 }
 
 // meanLimit is no less than what searches ask for on average.
@@ -198,6 +222,12 @@ func (r *run) question() model.Question {
 		q.Limit = max(q.Limit, wideLimit)
 	}
 	q.User = r.world.Query(q.Run, q.Number, new(larkmoor.Vector))
+	if r.isPaster(q.User) {
+		return r.question()
+	}
+	if r.isTyped() {
+		q.Kind = r.kindOf(&q)
+	}
 	if r.Op == "floor" {
 		q.Op = model.Floor
 	}

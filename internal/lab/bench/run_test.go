@@ -186,7 +186,7 @@ func TestEachKindSeesItsShare(t *testing.T) {
 	for range 5000 {
 		r.log.Add(model.Answer{Question: r.question(), Snapshot: model.Fence(time.Now().UnixMicro())}, nil)
 	}
-	quality := history.Recall(&r.log, model.Terms{}, 40)
+	quality := history.Recall(&r.log, model.Terms{}, 40, new(model.Verdict))
 	require.InEpsilon(t, 0.0005, quality[larkmoor.Contractor].MeanShare, 0.2)
 	for kind, want := range map[larkmoor.Kind][2]float64{larkmoor.Staff: {0.01, 0.05}, larkmoor.Manager: {0.10, 0.25}, larkmoor.Auditor: {0.9, 1}} {
 		require.Greater(t, quality[kind].LeastShare, want[0], kind)

@@ -8,7 +8,7 @@ import (
 // QueryKind is a kind of query in the typed workload.
 type QueryKind uint8
 
-// The kinds of query, with their shares. The last two are noise, which only Paste makes.
+// The kinds of query, with their shares. Those from ShortPaste on are noise, which only Paste makes.
 const (
 	FewWords     QueryKind = iota // 50%: one to three words
 	Question                      // 20%: 8 to 60 words
@@ -18,6 +18,14 @@ const (
 	CommonPhrase                  // 4%: quoted, of stop words and the commonest others
 	ShortPaste                    // 30 very common words
 	LongPaste                     // 500 common words
+
+	// These are the costliest that we know of.
+
+	CommonestWords  // the 16 commonest words that are not stop words
+	StopWords       // the commonest stop words, and nothing else
+	ScrambledPhrase // words that most chunks have, quoted in an order that hardly any has
+	ManyPhrases     // eight common phrases, which hardly any chunk has together
+	LongestText     // 64 KiB of prose
 	QueryKinds
 )
 
@@ -25,8 +33,12 @@ func (k QueryKind) String() string {
 	return [...]string{
 		"one to three words", "question", "claim number", "name", "phrase", "common phrase",
 		"30 pasted words", "500 pasted words",
+		"16 commonest words", "stop words", "scrambled phrase", "eight phrases", "64 KiB",
 	}[k]
 }
+
+// IsNoise reports whether the kind is outside the workload's own mix.
+func (k QueryKind) IsNoise() bool { return k >= ShortPaste }
 
 // A TypedQuery is one search of the typed workload.
 type TypedQuery struct {
@@ -160,24 +172,4 @@ func firstWords(n int, text []byte, grow func([]byte) []byte) string {
 		text = grow(text)
 	}
 	return strings.Join(strings.Fields(string(text))[:n], " ")
-}
-
-// Paste makes the text of noisy search number i of a run. A ShortPaste is 30 of the 40 commonest words that are not
-// stop words, and a LongPaste 500 of the 600 commonest.
-func (w *World) Paste(kind QueryKind, run, i uint64) string {
-	s := w.stream(forQuery, run, i, 3)
-	if kind == ShortPaste {
-		return w.language.someOfCommonest(&s, 30, 40)
-	}
-	return w.language.someOfCommonest(&s, 500, 600)
-}
-
-// someOfCommonest returns n different words in a random order.
-func (l *language) someOfCommonest(s *stream, n, commonest int) string {
-	words := append([]string(nil), l.words[:commonest]...)
-	for i := range n {
-		j := i + s.below(commonest-i)
-		words[i], words[j] = words[j], words[i]
-	}
-	return strings.Join(words[:n], "")[1:]
 }

@@ -25,15 +25,38 @@ type Terms struct {
 	Ranges []larkmoor.Range
 	// By is ByVector if empty.
 	By string
+	// Quiet says that nothing was written during the run, so that no chunk can have been indexed late.
+	Quiet bool
 }
 
-func (t *Terms) admits(d *larkmoor.Doc) bool {
-	for key, value := range t.Filter {
+// Query returns all that a search asks for but its vector and its limit.
+func (t *Terms) Query(w *larkmoor.World, q *Question) larkmoor.TypedQuery {
+	plain := larkmoor.TypedQuery{Kind: q.Kind, User: q.User, Claim: larkmoor.NoClaim, Filter: t.Filter, Ranges: t.Ranges}
+	switch {
+	case q.Op == Probe:
+		plain.Filter, plain.Ranges = nil, nil
+	case q.Op != Search || !t.byWords():
+	case !w.Typed:
+		plain.Text = w.QueryText(q.Run, q.Number)
+	case !q.Kind.IsNoise():
+		return w.TypedQuery(q.Run, q.Number)
+	default:
+		plain.Text = w.Paste(q.Kind, q.Run, q.Number)
+	}
+	if q.IsHeavy() {
+		plain.Context, plain.MaxPerDocument = 1, 1 // a wider context is past the limit
+	}
+	return plain
+}
+
+// admits reports whether a document passes a query's filters.
+func admits(q *larkmoor.TypedQuery, d *larkmoor.Doc) bool {
+	for key, value := range q.Filter {
 		if (key != "line" || value != d.Line) && (key != "year" || value != d.Year) {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(t.Ranges, func(r larkmoor.Range) bool { return !r.Holds(d) })
+	return !slices.ContainsFunc(q.Ranges, func(r larkmoor.Range) bool { return !r.Holds(d) })
 }
 
 // A Verdict counts the answers that broke a promise, and describes the first few.
@@ -41,6 +64,12 @@ type Verdict struct {
 	Checked    int      `json:"checked"`
 	Violations int      `json:"violations"`
 	Examples   []string `json:"examples,omitempty"`
+	// Compared counts the answers by words that were compared with exact search, and Identical those that had its first
+	// ten results and their scores.
+	Compared  int `json:"compared_by_words,omitempty"`
+	Identical int `json:"identical_by_words,omitempty"`
+	// ClaimNumbers counts the answers that had to start with a claim's document.
+	ClaimNumbers int `json:"claim_numbers,omitempty"`
 
 	mu sync.Mutex
 }
@@ -67,7 +96,9 @@ func (h *History) Check(log *Log, terms Terms, verdict *Verdict) {
 			verdict.Checked++
 		}
 	}
-	if !terms.byWords() {
+	if terms.byWords() {
+		h.checkClaimsComeFirst(log, terms, verdict)
+	} else {
 		h.checkFull(log, terms, verdict)
 	}
 }
@@ -86,22 +117,23 @@ func (h *History) checkAnswer(a *Answer, hits []Hit, terms Terms) error {
 		return h.view(a.User, a.Snapshot).checkDocument(a.Doc, hits[0])
 	case a.Op == Floor && len(hits) > 0:
 		return fmt.Errorf("a dry run has %d results", len(hits))
-	case a.Op == Probe:
-		terms = Terms{}
 	}
 	if len(hits) > a.Limit {
 		return fmt.Errorf("%d results, over the limit of %d", len(hits), a.Limit)
 	}
-	var query larkmoor.Vector
-	a.Vector(h.World, &query)
-	var words *keyword.Scorer
-	if terms.byWords() {
-		parsed := keyword.Parse(h.World.QueryText(a.Run, a.Number))
-		words = parsed.Scorer(parsed.Weigh(nil))
+	asked := search{TypedQuery: terms.Query(h.World, &a.Question), hybrid: terms.By == ByBoth}
+	a.Vector(h.World, &asked.vector)
+	if asked.Text != "" {
+		asked.words = newMatcher(asked.Text)
 	}
-	v, seen := h.view(a.User, a.Snapshot), make(map[[2]uint32]bool, len(hits))
+	v, seen, ofDocument := h.view(a.User, a.Snapshot), make(map[[2]uint32]bool, len(hits)), map[uint32]uint32{}
 	for i, hit := range hits {
-		err := v.checkResult(hit, &query, words, &terms)
+		err := v.checkResult(hit, &asked)
+		if asked.MaxPerDocument > 0 {
+			if ofDocument[hit.Doc]++; err == nil && ofDocument[hit.Doc] > asked.MaxPerDocument {
+				err = fmt.Errorf("over max_per_document")
+			}
+		}
 		if key := [2]uint32{hit.Doc, hit.Chunk}; err == nil && seen[key] {
 			err = fmt.Errorf("returned twice")
 		} else {
@@ -135,31 +167,53 @@ func (v *view) allow(hit Hit) (d document, version Version, err error) {
 	return d, version, err
 }
 
-func (v *view) checkResult(hit Hit, query *larkmoor.Vector, words *keyword.Scorer, terms *Terms) error {
+// A search is what the checks need of a request.
+type search struct {
+	larkmoor.TypedQuery
+	vector larkmoor.Vector
+	words  *matcher // or nil
+	hybrid bool
+}
+
+func (v *view) checkResult(hit Hit, asked *search) error {
 	d, version, err := v.allow(hit)
 	if err != nil {
 		return err
 	}
 	var room [larkmoor.MaxText]byte
-	text := v.World.AppendText(room[:0], d.ID, version.Edition, hit.Chunk)
-	title := d.Title()
-	if version.WithoutLast && hit.Digest == xxh3.HashSeed(text, labelDigest("", d.Metadata())) {
+	title, text := d.Title(), v.World.AppendText(room[:0], d.ID, version.Edition, hit.Chunk)
+	digestWith := func(title string) uint64 {
+		return v.addContext(xxh3.HashSeed(text, labelDigest(title, d.Metadata())), &d, version, hit.Chunk, asked.Context)
+	}
+	if version.WithoutLast && hit.Digest == digestWith("") {
 		title = "" // it is withheld until it has been compared with the retracted chunk
 	}
-	if hit.Digest != xxh3.HashSeed(text, labelDigest(title, d.Metadata())) {
-		return fmt.Errorf("wrong text, title or metadata")
+	if hit.Digest != digestWith(title) {
+		return fmt.Errorf("wrong text, title, metadata or context")
 	}
-	if !terms.admits(&d.Doc) {
+	if !admits(&asked.TypedQuery, &d.Doc) {
 		return fmt.Errorf("outside the filter")
 	}
-	exact := v.score(query, d.ID, version.Edition, hit.Chunk)
-	if words != nil {
-		return terms.checkMatch(words, title, string(text), exact, len(v.World.Widen(query)))
+	exact := v.score(&asked.vector, d.ID, version.Edition, hit.Chunk)
+	if asked.words != nil {
+		near := asked.hybrid && exact+scoreTolerance >= keyword.MinSimilarity(len(v.World.Widen(&asked.vector)))
+		return asked.words.check(title, string(text), near)
 	}
 	if off := math.Abs(float64(hit.Score - exact)); off > scoreTolerance || math.IsNaN(off) {
 		return fmt.Errorf("wrong score: %.4f for %.4f", hit.Score, exact)
 	}
 	return nil
+}
+
+// addContext adds the live chunks on each side of one to a digest, as HitOfResult does.
+func (v *view) addContext(digest uint64, d *document, version Version, chunk, width uint32) uint64 {
+	end := min(chunk+width+1, d.liveChunks(version, v.at.Time))
+	for other := chunk - min(chunk, width); other < end; other++ {
+		if other != chunk {
+			digest = xxh3.HashSeed(v.World.AppendText(nil, d.ID, version.Edition, other), digest+uint64(other))
+		}
+	}
+	return digest
 }
 
 func (h *History) score(query *larkmoor.Vector, doc uint32, edition uint64, chunk uint32) float32 {

@@ -48,12 +48,8 @@ func (h *History) exact(surveys []survey, terms *Terms) []finding {
 	if n == 0 {
 		return nil
 	}
-	standings := make([]standing, len(h.World.Folders)*n) // by folder, then survey
-	inParallel(len(h.World.Folders), func(_, folder int) {
-		for i, s := range surveys {
-			standings[folder*n+i] = s.view.inFolder(uint32(folder))
-		}
-	})
+	standings := h.standings(n, func(i int) *view { return surveys[i].view })
+	filters := &larkmoor.TypedQuery{Filter: terms.Filter, Ranges: terms.Ranges}
 	scanners, codes := make([]scanner, workers()), roughQueries(surveys)
 	for i := range scanners {
 		scanners[i] = scanner{
@@ -63,7 +59,7 @@ func (h *History) exact(surveys []survey, terms *Terms) []finding {
 	}
 	inParallel(h.World.Documents, func(worker, doc int) {
 		d := h.document(uint32(doc))
-		scanners[worker].scan(&d, standings[int(d.Folder)*n:][:n], terms.admits(&d.Doc))
+		scanners[worker].scan(&d, standings[int(d.Folder)*n:][:n], admits(filters, &d.Doc))
 	})
 	total := newFindings(n)
 	for w := range scanners {
@@ -76,6 +72,17 @@ func (h *History) exact(surveys []survey, terms *Terms) []finding {
 		}
 	}
 	return total
+}
+
+// standings returns those of n views, by folder and then by view.
+func (h *History) standings(n int, viewAt func(int) *view) []standing {
+	standings := make([]standing, len(h.World.Folders)*n)
+	inParallel(len(h.World.Folders), func(_, folder int) {
+		for i := range n {
+			standings[folder*n+i] = viewAt(i).inFolder(uint32(folder))
+		}
+	})
+	return standings
 }
 
 // Byte-sized products spare nearly all exact ones. Rounding a query to 1/127 and cutting a

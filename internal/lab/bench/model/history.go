@@ -1,6 +1,6 @@
 // Package model says what a search of the Larkmoor corpus should have returned,
 // from the generator and the writes that were acknowledged. It shares no logic
-// with the system that it checks.
+// with the system that it checks, but for what package keyword makes of words.
 package model
 
 import (

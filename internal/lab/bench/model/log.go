@@ -31,7 +31,16 @@ type Question struct {
 	Edition     uint64
 	// Limit is how many results a search asks for.
 	Limit int
+	// These are set only for the typed workload's searches.
+	Kind       larkmoor.QueryKind
+	SecondPage bool
 }
+
+// HeavyLimit is the limit with which the costliest kinds of query also have the costliest options.
+const HeavyLimit = 1000
+
+// IsHeavy reports whether the question is one of those.
+func (q *Question) IsHeavy() bool { return q.Kind >= larkmoor.CommonestWords && q.Limit == HeavyLimit }
 
 // Vector sets v to what a search asks for.
 func (q *Question) Vector(w *larkmoor.World, v *larkmoor.Vector) {
@@ -67,6 +76,8 @@ type Answer struct {
 	Snapshot Snapshot
 	// BadToken means that the snapshot's token didn't decode, or that a result had another.
 	BadToken bool
+	// Rejected means that it failed as invalid, which a request past a stated limit does.
+	Rejected bool
 
 	first, count int // its hits in the Log
 }
@@ -76,7 +87,7 @@ type Hit struct {
 	Doc, Chunk uint32
 	Version    uint32
 	Score      float32
-	Digest     uint64 // of title, metadata and text
+	Digest     uint64 // of title, metadata, text and context
 }
 
 const unknownDoc = math.MaxUint32
@@ -86,6 +97,9 @@ func HitOfResult(w *larkmoor.World, r *picketv1.Result) Hit {
 	hit := newHit(w, r.GetDocumentId(), r.GetVersion())
 	hit.Chunk, hit.Score = r.GetChunk(), r.GetScore()
 	hit.Digest = xxh3.HashStringSeed(r.GetText(), labelDigest(r.GetTitle(), r.GetMetadata()))
+	for _, c := range r.GetContext() {
+		hit.Digest = xxh3.HashStringSeed(c.GetText(), hit.Digest+uint64(c.GetChunk()))
+	}
 	return hit
 }
 

@@ -23,12 +23,12 @@ type Quality struct {
 }
 
 // Recall compares up to perKind complete searches of each kind, evenly spread
-// over the log, with exact search at their own snapshots.
-func (h *History) Recall(log *Log, terms Terms, perKind int) (quality [larkmoor.Kinds]Quality) {
-	samples := h.sample(log, perKind)
-	if len(samples) == 0 || terms.byWords() {
-		return quality
+// over the log, with exact search at their own snapshots. A search by words that is not exact goes to the verdict.
+func (h *History) Recall(log *Log, terms Terms, perKind int, verdict *Verdict) (quality [larkmoor.Kinds]Quality) {
+	if terms.byWords() {
+		return h.compareWords(log, terms, perKind, verdict)
 	}
+	samples := h.sample(log, [...]int{perKind, perKind, perKind, perKind}, func(*Answer) bool { return true })
 	surveys, queries := make([]survey, len(samples)), make([]larkmoor.Vector, len(samples))
 	for i, a := range samples {
 		a.Vector(h.World, &queries[i])
@@ -43,6 +43,10 @@ func (h *History) Recall(log *Log, terms Terms, perKind int) (quality [larkmoor.
 			recalls[kind] = append(recalls[kind], float64(found)/float64(want))
 		}
 	}
+	return qualityOf(recalls, shares)
+}
+
+func qualityOf(recalls, shares [larkmoor.Kinds][]float64) (quality [larkmoor.Kinds]Quality) {
 	for kind := range quality {
 		q := Quality{Samples: len(recalls[kind])}
 		if q.Samples > 0 {
@@ -56,16 +60,17 @@ func (h *History) Recall(log *Log, terms Terms, perKind int) (quality [larkmoor.
 	return quality
 }
 
-func (h *History) sample(log *Log, perKind int) (samples []*Answer) {
+// sample spreads up to so many of each kind of user over the complete searches that suit.
+func (h *History) sample(log *Log, most [larkmoor.Kinds]int, suits func(*Answer) bool) (samples []*Answer) {
 	var byKind [larkmoor.Kinds][]*Answer
 	for i := range log.answers {
-		if a := &log.answers[i]; a.Op == Search && a.Outcome == Complete {
+		if a := &log.answers[i]; a.Op == Search && a.Outcome == Complete && suits(a) {
 			kind := h.World.Users[a.User].Kind
 			byKind[kind] = append(byKind[kind], a)
 		}
 	}
-	for _, answers := range byKind {
-		n := min(perKind, len(answers))
+	for kind, answers := range byKind {
+		n := min(most[kind], len(answers))
 		for i := range n {
 			samples = append(samples, answers[i*len(answers)/n])
 		}
