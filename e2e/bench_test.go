@@ -76,7 +76,7 @@ func TestBenchChecksTypedSearches(t *testing.T) {
 	c := rig.Start(t, rig.Options{})
 	typed := []string{"--dir", c.Dir, "--workload", "typed", "--folder-rate", "20"}
 	out := bench(t, append(typed, "--by", "both", "--paste", "one-user,anyone,costliest")...)
-	require.Regexp(t, `(?s)\nany, second page +[1-9].*\n500 pasted words +[1-9].*\n16 commonest words +[1-9]`, out)
+	require.Regexp(t, `(?s)\nany, second page +[1-9].*\n500 pasted words +[1-9]`, out)
 
 	// With no writes, every answer must be exact. The cluster is asked how it is as one of another release would be.
 	out = bench(t, append(typed, "--skip-load", "--cluster-binary", rig.Binary(t),

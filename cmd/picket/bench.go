@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -115,6 +116,14 @@ func (b *benchFlags) validate() error {
 		return errors.New("--skip-load, --load-only and --cluster-binary need --dir")
 	case min(b.load.Workers, b.shape.Shards, b.shape.Replicas, b.shape.StoreReplicas, b.shape.Gateways) < 1:
 		return errors.New("--load-workers, --shards, --replicas, --store-replicas and --gateways are at least 1")
+	case !slices.Contains(bench.Protocols, b.protocol):
+		return fmt.Errorf("--protocol is one of %v, not %q", bench.Protocols, b.protocol)
+	}
+	return cmp.Or(b.validateCorpus(), b.options.Validate(), b.options.ValidateFor(b.corpus))
+}
+
+func (b *benchFlags) validateCorpus() error {
+	switch {
 	case b.workload != "default" && b.workload != "claims" && b.workload != "typed":
 		return fmt.Errorf("--workload is default, claims or typed, not %q", b.workload)
 	case b.workload == "default" && slices.ContainsFunc(b.options.Ranges, func(r larkmoor.Range) bool { return r.Key != "year" }):
@@ -125,10 +134,8 @@ func (b *benchFlags) validate() error {
 		return fmt.Errorf("--claims is from %d to %d", larkmoor.MinClaims, larkmoor.MaxClaims)
 	case b.vectors != "clustered" && b.vectors != "uniform":
 		return fmt.Errorf("--vectors is clustered or uniform, not %q", b.vectors)
-	case !slices.Contains(bench.Protocols, b.protocol):
-		return fmt.Errorf("--protocol is one of %v, not %q", bench.Protocols, b.protocol)
 	}
-	return errors.Join(b.options.Validate(), b.options.ValidateFor(b.corpus))
+	return nil
 }
 
 // dimensions returns the length of the cluster's vectors.

@@ -33,7 +33,7 @@ func (n *naiveWords) Search(_ context.Context, req *picketv1.SearchRequest) (*pi
 		n.answers[key] = n.search(req)
 	}
 	resp := proto.CloneOf(n.answers[key])
-	if n.spoil != nil && len(resp.Results) > 3 {
+	if n.spoil != nil && len(resp.Results) > 0 {
 		n.spoil(req, resp)
 	}
 	return resp, nil
@@ -207,6 +207,14 @@ func TestPastesAreReportedApart(t *testing.T) {
 		timed += row.Count
 	}
 	require.Equal(t, stage.All.Count, timed)
+
+	for kind := larkmoor.ShortPaste; kind < larkmoor.QueryKinds; kind++ {
+		r.ask(t.Context(), r.paste(r.rarestAsker(larkmoor.Staff), kind, model.HeavyLimit), stage.Start)
+	}
+	report = r.report(report.Stages)
+	require.Empty(t, report.Verdict.Examples)
+	require.Len(t, stage.Pastes, int(larkmoor.QueryKinds-larkmoor.ShortPaste))
+	require.Contains(t, report.String(), "\n64 KiB, with every option ")
 
 	r.Paste = PasteKinds
 	for range 20_000 {
