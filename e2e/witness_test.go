@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -156,4 +158,20 @@ func TestAStoreThatMovedAndWentBackIsNotReleasedBeforeThatAffirmation(t *testing
 	picket(t, "accept-loss", "--dir", c.Dir, "--hosts-off", "127.0.0.1")
 	picket(t, "release", "--dir", c.Dir)
 	c.WaitReady()
+}
+
+func TestAReplicaWithAnotherClustersWitnessFilePutsNothingOnHold(t *testing.T) {
+	options := rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}}
+	c, s := start(t, options)
+	s.sees("ana", "d", true, s.share("ana", doc("d", "text"))...)
+	// The version store has another origin, as a store of another cluster would.
+	gateway, _ := c.Node("gateway-0")
+	replica, _ := c.Node("versions-0")
+	c.Stop(c.All()...)
+	foreign, err := os.ReadFile(filepath.Join(gateway.DataDir, "witness-versions"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(replica.DataDir, "witness-permissions"), foreign, 0o600))
+	c.Start(c.All()...)
+	c.WaitReady()
+	s.sees("ana", "d", true)
 }

@@ -183,7 +183,7 @@
 // # Lost writes, and holds
 //
 // If a majority of a store's disks go back together, fences no longer cover what was acknowledged.
-// So every gateway and index node is a witness: it keeps the newest term and revision that it has
+// So every node outside the store is a witness: it keeps the newest term and revision that it has
 // seen, and names them in each poll. A leader that lacks them gives the store a new history id, which
 // retires every mirror and token, and a hold. No mirror is read while either store has a hold, and
 // only an operator releases one. A restore works under a hold too.
@@ -194,8 +194,22 @@
 // clients' tokens are checked in the same way. Replicas that find a majority of their disks empty or
 // copied need no witness.
 //
+// Going back takes a restart of a majority, so such a majority serves nothing until a leader has held
+// a hearing. It asks every unretired gateway and a majority of the other store, with no time limit,
+// and then logs either that nothing is lost, or the hold. The gateway that acknowledged a write had seen
+// it, and counts no reply to a poll from before it was asked. Every message between replicas says that a
+// hearing is due, so no leader that needs such a replica's vote can miss it. A witness answers from its
+// own file, so the stores don't wait for each other to serve.
+//
+// No acknowledgment waits for that file. So a loss goes unseen only if every witness that is heard
+// has lost it too, or never saw it. A majority of each shard stands in for a gateway with an empty disk.
+// Nothing stops a replaced majority of both stores that wakes cut off, so the operator affirms that it is off.
+//
 //	store/witness.go, store/witness_file.go   the witness
 //	store/feed/witness.go                     a replica's verdict on what a witness names
+//	node/witness.go                           who the witnesses are
+//	store/replica/hearing.go                  the hearing
+//	store/hearing.go                          its calls
 //	store/replica/loss.go                     finding the loss
 //	store/accept_loss.go                      accepting a lost majority
 //	store/state/lineage.go                    the new history, and its hold
@@ -205,6 +219,7 @@
 //	admin/backup/hold.go                      a restore's hold
 //	admin/backup/restore.go                   setting it
 //	admin/backup/loss.go                      releasing a store that went back
+//	admin/backup/old_side.go                  what the operator must affirm to be off
 //
 // # Credentials
 //

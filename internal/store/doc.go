@@ -33,7 +33,7 @@
 //
 // It then takes the highest term that it heard, with its vote spent. The best log that it heard of is its minimum
 // log: it backs no candidate below that, itself included. It answers no fence or read until it has caught up through
-// a ReadIndex.
+// a ReadIndex. If a majority has started together, it also waits until a leader has heard the witnesses.
 //
 // Each start is an incarnation, numbered above any that its peers know. Every replica keeps a roster of the newest
 // incarnation of each, which is synced, never goes back, and is sent with every message and every reply to a poll. An

@@ -2,9 +2,13 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/store/replica"
+	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -35,10 +39,26 @@ func (w remoteWitnesses) Ask(name string, done func(*wire.Testimony)) {
 		ctx, cancel := context.WithTimeout(context.Background(), testimonyTimeout)
 		defer cancel()
 		testimony := new(wire.Testimony)
-		if peer.Call(ctx, wire.MethodTestify, &wire.Empty{}, testimony) == nil {
-			w.incarnation.post(func() { done(testimony) })
+		if peer.Call(ctx, wire.MethodTestify, &wire.Empty{}, testimony) != nil {
+			return
 		}
+		if slices.Contains(w.List().OtherStore, name) && len(w.incarnation.ofThisCluster(testimony.Seen)) == 0 {
+			testimony.Seen = nil
+		}
+		w.incarnation.post(func() { done(testimony) })
 	}()
+}
+
+func isReplica(caller transport.Identity) bool {
+	return caller.Role == string(cluster.Permissions) || caller.Role == string(cluster.Versions)
+}
+
+// ofThisCluster filters what the other store's replicas have seen. One that was given another cluster's
+// disk is refused by its peers, and must not put this store on hold. If this store has lost every disk,
+// and so has a new origin, the other's stamps show it.
+func (l *incarnation) ofThisCluster(points ...*wire.Point) []*wire.Point {
+	history := l.status.Load().History
+	return slices.DeleteFunc(points, func(point *wire.Point) bool { return !token.SameOrigin(point.GetHistory(), history) })
 }
 
 // Testify is Witness.Testify.

@@ -89,13 +89,16 @@ func (s *server) write(_ context.Context, req []byte, reply transport.Reply) {
 	}
 }
 
-func (s *server) poll(_ context.Context, encoded []byte, reply transport.Reply) {
+func (s *server) poll(ctx context.Context, encoded []byte, reply transport.Reply) {
 	req := new(wire.PollRequest)
 	if err := req.UnmarshalVT(encoded); err != nil {
 		reply(nil, err)
 	} else if l := s.incarnation.Load(); l == nil {
 		reply(nil, feed.ErrNotServing)
 	} else {
+		if isReplica(transport.Caller(ctx)) {
+			req.Witnessed = l.ofThisCluster(req.Witnessed...)
+		}
 		l.replica.Poll(req, func(resp *wire.PollResponse, err error) { replyWith(reply, resp, err) })
 	}
 }

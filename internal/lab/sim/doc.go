@@ -9,8 +9,9 @@
 // The replicas run on Pebble, over a file system in memory. picket chaos covers the code that has stand-ins.
 //
 // A seed decides 12 s of overlapping faults: kills, power loss, clean stops, pauses, empty and older disks, replaced
-// replicas that wake, a store that goes back, partitions, clock jumps, and lost, repeated and stray messages. Then
-// the faults end, and the cluster must recover, with identical replicas. A thousand seeds take a minute on two cores.
+// replicas that wake, a store that goes back while a gateway boots late, partitions, clock jumps, and lost, repeated
+// and stray messages. Then the faults end, and the cluster must recover, with identical replicas.
+// A thousand seeds take a minute on two cores.
 //
 //	PICKET_SIM_SEEDS=1000 go test ./internal/lab/sim -run TestSeeds -v   # PICKET_SIM_FIRST moves the range
 //	PICKET_SIM_SEED=42 go test ./internal/lab/sim -run TestReplay -v     # one seed, with a trace
