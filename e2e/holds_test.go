@@ -161,16 +161,21 @@ func TestPutsThatRaceWithAHoldLoseNoCoveredVersion(t *testing.T) {
 		var moving sync.WaitGroup
 		var moveErr error
 		moving.Go(func() { moveErr = s.move("old "+id, 1, id) })
-		for version := 2; version <= versions; version++ {
-			s.put(doc(id, fmt.Sprint(version)))
+		var covered []uint64 // the versions that were the latest while the hold was listed
+		for version := uint64(1); version <= versions; version++ {
+			if version == versions {
+				moving.Wait()
+			}
+			list, err := retentionOf(s).ListKept(s.ctx(), &pb.ListKeptRequest{DocumentId: id})
+			require.NoError(t, err)
+			if len(list.Holds) > 0 {
+				covered = append(covered, version)
+			}
+			s.put(doc(id, fmt.Sprint(version+1)))
 		}
-		moving.Wait()
 		require.NoError(t, moveErr)
-
-		list, err := retentionOf(s).ListKept(s.ctx(), &pb.ListKeptRequest{DocumentId: id})
-		require.NoError(t, err)
-		require.NotEmpty(t, list.Versions)
-		for version := list.Versions[0]; version <= versions; version++ {
+		require.NotEmpty(t, covered)
+		for _, version := range covered {
 			require.Equal(t, fmt.Sprint(version), s.kept(id, version))
 		}
 	}
@@ -283,6 +288,19 @@ func TestStatusFailsWhileKeptTextIsLost(t *testing.T) {
 	c.Wipe(c.Replicas(0)...)
 	c.Start(c.Replicas(0)...)
 	awaitFailure("no index node that answers has all the content")
+}
+
+func TestAPurgeFindsAHeldFileThatAnEarlierReleaseMerged(t *testing.T) {
+	c, s := start(t, smallest)
+	s.put(doc("part", "admits liability"), doc("whole", "it admits liability, and more"))
+	s.hold("part", "matter")
+	merged := &wire.Version{Number: 1, Chunks: 1, Held: true, Retracted: true, Withdrawn: true, MovedTo: "whole"}
+	writeAsEarlierRelease(t, operate(t, c), versionEntry(t, "part", merged))
+	c.Stop("gateway-0")
+	c.Start("gateway-0")
+	c.WaitReady()
+	_, err := retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "whole"})
+	refused(t, err, connect.CodeFailedPrecondition, `"part" is on legal hold`)
 }
 
 func TestAPurgesReceiptIsTrueOfEveryCopy(t *testing.T) {

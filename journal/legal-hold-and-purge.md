@@ -53,3 +53,41 @@ what the design had left to "a document": I had forgotten that a file has severa
 | A renamed file lost its hold, and a purge missed its old id's kept versions | The withdrawal passes the holds on, even before the new place has a version; a purge covers earlier and later places |
 | A second matter's hold replaced the first's | One hold for each reason |
 | `catch-up` only printed the holds and purges since the backup, so purged text was readable again | It repeats them through a gateway: holds before any retraction, purges after |
+
+## The second check: a rule in place of lists
+
+A check of c850a07 lost held text in two ways, and got a false receipt. Each time, the gateway had a list of what to copy
+and the store had another of what to mark as held. Reading the code for the same kind found more, and the tests in
+`e2e/holds_test.go` have them all.
+
+| fault | cause |
+| --- | --- |
+| A hold that followed a file to a stored document copied nothing | Only `Hold` copied, and only the id that it was given |
+| The parts of a split file were listed as held, and never copied | A new place counted as held only if it had the file's first id, which parts don't |
+| A hold between a withdrawal and the put missed the new place | It followed stored documents only |
+| A paused shard made a retracted version count as erased | "No answer" was read as "nobody has it" |
+| A key for documents retracted a copy | `moved_to` was checked as text, not as an id |
+| A hold just after a purge copied the purged text | Nothing recorded which versions were purged |
+| A purge missed the copies of a file that was merged in, or whose old id was reused, and the backups from before a move | It found earlier places by the file's first id |
+
+**The rule** is now the store's: a live version of a held document has a copy, or the command is sent back.
+
+| option | why not, or why |
+| --- | --- |
+| Let the hold land as a debt, and copy in the background | No hold would ever be refused. But retracted content isn't repaired, moved or backed up, so a retraction before the copy would leave the text on borrowed time. Not built |
+| Have the gateway walk the moves itself | A second list, which is how this began |
+| **The gateway tries the command as a dry run, and copies what that would hold** | Chosen. It costs three more reads for each hold or batch of moves. A move of a held file now needs the new place's shard |
+
+A copy is also out of reach by construction: the state machine's `load` returns nothing for its id, and `save` refuses it.
+So a move that c850a07 stored with such an id does no harm either.
+
+A hold's copy has an id that follows from the version. With a random id, a hold that lost a race with a purge would leave a staged
+copy on disk for two epochs, under a name that the receipt couldn't ask about.
+
+Entries that c850a07 left in a Raft log must not be refused on replay, since other replicas have applied them. So the new rules
+apply only to commands that set `keeps_held`. Gateways mend what that release left: they copy a held live version that has no
+copy, and record where held files went. They can't bring back what was erased. `status` fails for a copy that was retracted, but a
+version that was never copied and is gone left no record to find.
+
+Every put now reads its document's holds. Applying 500,000 puts to a store in memory took 2.5 and 2.1 s with that, and 2.1 and
+1.5 s without, on a busy machine: about 1 µs a document.

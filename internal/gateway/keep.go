@@ -104,7 +104,7 @@ func (g *gateway) addCopies(
 		}
 	}
 	err = reads.Wait()
-	return appendCopies(cmd, slices.Clone(docs), append(copies, uncopied...)), err
+	return appendCopies(cmd, slices.Clone(docs), slices.Concat(copies, uncopied)), err
 }
 
 // appendCopies adds the copies to a command, and returns the content of all of its puts.

@@ -77,7 +77,7 @@ func DescribeDocuments(req *picketv1.DescribeDocumentsRequest) error {
 		return invalid(checkKnown(req), checkDocumentIDs(req.GetDocumentIds()))
 	case len(req.GetDocumentIds()) > 0 || req.GetMakeSketches():
 		return invalid(errors.New("prefix goes with neither document_ids nor make_sketches"))
-	case keys.IsCopy(req.GetPrefix()) || strings.HasPrefix(keys.CopyPrefix, req.GetPrefix()):
+	case keys.IsCopy(req.GetPrefix()) || strings.HasPrefix(keys.CopyPrefix, req.GetPrefix()): //nolint:gocritic // a shorter prefix matches them too
 		return invalid(fmt.Errorf("prefix matches ids that begin with %q, which is reserved", keys.CopyPrefix))
 	case req.GetPage() >= keys.Partitions:
 		return invalid(errors.New("page must be 0, or a response's next_page"))
