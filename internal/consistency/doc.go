@@ -221,6 +221,21 @@
 //	admin/backup/loss.go                      releasing a store that went back
 //	admin/backup/old_side.go                  what the operator must affirm to be off
 //
+// # Kept text
+//
+// A legal hold keeps each version as a copy: a document that no request can name, that has no grant, and that has
+// always been expired. The store refuses a command that would leave a held document's live version without its
+// copy, and no command changes a copy by name. Only ReadKept returns one. A purge drops the copies of every place
+// that the file has had, and bars new ones of those versions.
+//
+//	store/versions/holds.go       the refusal
+//	store/versions/retention.go   copies, and when they go
+//	store/versions/purge.go       what a purge covers
+//	gateway/keep.go               copying a put's version
+//	gateway/covered.go            copying a stored version
+//	gateway/holds.go              ReadKept
+//	gateway/purge.go              the receipt
+//
 // # Credentials
 //
 // A credential is a control record of the permission store, and is fenced as a query is. A read's
