@@ -55,6 +55,11 @@ func (s *Store) WritePermissions(
 	if err := validate.WritePermissions(req); err != nil {
 		return nil, err
 	}
+	return s.WriteUnchecked(req)
+}
+
+// WriteUnchecked takes what only a gateway itself sends, such as the rename of a user.
+func (s *Store) WriteUnchecked(req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
 	body := s.encode(&wire.PermissionCommand{Request: s.encode(req), MayLift: !s.NoLift && !s.Replaying})
 	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: body}), Protocol: s.Protocol}
 	if s.Replaying {

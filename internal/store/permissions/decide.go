@@ -47,14 +47,14 @@ func errNoRight(what string) error {
 		"%s needs the scope lift, which lifts walls, levels and suspensions", what)
 }
 
-// decide changes the slot as the edit asks, as far as it may. If it holds the edit back, that
-// becomes the source's wish. An edit that is not allowed fails its whole request.
-func (s *slot) decide(e edit) (held, allowed bool) {
+// decide changes the slot as the edit asks, as far as it may. If it defers the edit, the pin records that
+// as what the source has requested. An edit that is not allowed fails the whole write.
+func (s *slot) decide(e edit) (deferred, allowed bool) {
 	switch relation := s.fact.Relation; {
 	case e.lift:
 		s.lift(e)
-	case s.isHold():
-		s.decideHold(e)
+	case s.isTempWall():
+		s.decideTempWall(e)
 	case s.fact.Restricts():
 		if e.byHand() && !e.mayLift && e.strength() < s.strength() {
 			return false, false
@@ -71,7 +71,7 @@ func (s *slot) decide(e edit) (held, allowed bool) {
 	default:
 		s.decideGrant(e)
 	}
-	return !e.lift && reason(s.wishOf(e.source).GetReason()) != notSentSince, true
+	return !e.lift && reason(s.requestOf(e.source).GetReason()) != notSentSince, true
 }
 
 // isClosedBy reports whether the edit asks for a restriction or a revocation. Those are never held back.
@@ -85,16 +85,16 @@ func (s *slot) isClosedBy(e edit) bool {
 	return !e.present
 }
 
-// lift grants a wish that still stands. A restriction that was made since it was listed has ended it.
+// lift applies a deferred edit that still stands. A restriction that was made since it was listed has ended it.
 func (s *slot) lift(e edit) {
-	wish := s.wishOf(e.source)
-	if reason(wish.GetReason()) == notSentSince || wish.Present != e.present {
+	request := s.requestOf(e.source)
+	if reason(request.GetReason()) == notSentSince || request.Present != e.present {
 		return
 	}
 	switch {
 	case !e.present:
 		s.remove()
-	case bytes.Equal(wish.Target, e.target):
+	case bytes.Equal(request.Target, e.target):
 		s.put(e.target, e.source)
 	default:
 		return
@@ -102,14 +102,14 @@ func (s *slot) lift(e edit) {
 	s.pin = nil
 }
 
-// isHold reports whether the fact is part of a load's temporary wall, which the same source takes down again.
-func (s *slot) isHold() bool {
-	return (s.fact.Relation == keys.Blocked || s.fact.Relation == keys.MemberOf) && isHold(string(s.fact.Target))
+// isTempWall reports whether the fact is part of a load's temporary wall, which the same source takes down again.
+func (s *slot) isTempWall() bool {
+	return (s.fact.Relation == keys.Blocked || s.fact.Relation == keys.MemberOf) && isTempWallGroup(string(s.fact.Target))
 }
 
-func isHold(group string) bool { return strings.HasPrefix(group, keys.HoldPrefix) }
+func isTempWallGroup(group string) bool { return strings.HasPrefix(group, keys.HoldPrefix) }
 
-func (s *slot) decideHold(e edit) {
+func (s *slot) decideTempWall(e edit) {
 	switch {
 	case e.present:
 		s.present = true
@@ -153,18 +153,18 @@ func (s *slot) decideRestriction(e edit) {
 	case want == have && s.present:
 		// The restriction is wanted anew, so what was listed before no longer speaks for lifting it.
 		s.addSource(e.source)
-		s.dropWishes(func(wish *wire.PermissionPin_Wish) bool {
-			return e.byHand() || wish.Source == e.source || reason(wish.Reason) == kept || reason(wish.Reason) == missingRow
+		s.dropRequests(func(request *wire.PermissionPin_Wish) bool {
+			return e.byHand() || request.Source == e.source || reason(request.Reason) == kept || reason(request.Reason) == missingRow
 		})
 	case want == have:
 	case e.missing:
 		s.missRestriction(e)
 	case len(s.others(e.source)) > 0:
-		s.wish(e, pinned)
+		s.deferEdit(e, pinned)
 	case s.fact.Relation == keys.Level:
-		s.wish(e, lowerLevel)
+		s.deferEdit(e, lowerLevel)
 	case !e.mayLift:
-		s.wish(e, noRight)
+		s.deferEdit(e, noRight)
 	default: // the source's own wall or suspension, and a row that says so
 		s.remove()
 		s.pin = nil
@@ -174,18 +174,18 @@ func (s *slot) decideRestriction(e edit) {
 // missRestriction leaves the restriction standing. It is listed unless another feed still has it.
 func (s *slot) missRestriction(e edit) {
 	switch {
-	case !s.has(e.source) && reason(s.wishOf(e.source).GetReason()) == kept:
-	case !s.has(e.source) && s.wishOf(e.source) != nil && len(s.others(keys.Kept)) == 0:
-		s.wish(e, kept)
+	case !s.has(e.source) && reason(s.requestOf(e.source).GetReason()) == kept:
+	case !s.has(e.source) && s.requestOf(e.source) != nil && len(s.others(keys.Kept)) == 0:
+		s.deferEdit(e, kept)
 	case !s.has(e.source):
-		s.dropWish(e.source)
+		s.dropRequest(e.source)
 	case len(s.others(e.source)) == 0:
-		s.wish(e, missingRow)
+		s.deferEdit(e, missingRow)
 	case len(s.others(e.source, keys.ByHand, keys.Kept)) == 0:
-		s.wish(e, pinned)
+		s.deferEdit(e, pinned)
 	default:
 		s.dropSources(e.source)
-		s.dropWish(e.source)
+		s.dropRequest(e.source)
 	}
 }
 
@@ -199,7 +199,7 @@ func (s *slot) agree(source string) {
 	if s.keepsPins && s.closedTo(source) {
 		return
 	}
-	s.dropWish(source)
+	s.dropRequest(source)
 	if s.closedTo(source) {
 		s.pin.Agreed = append(s.pin.Agreed, source)
 	}
@@ -213,11 +213,12 @@ func (s *slot) close(e edit) {
 	if e.byHand() || len(feeds) > 0 {
 		pin := s.ensurePin()
 		pin.Closed, pin.Agreed = true, nil
-		for _, wish := range pin.Wishes {
-			wish.Reason = uint32(notSentSince)
+		s.dropRequest(keys.ByHand)
+		for _, request := range pin.Wishes {
+			request.Reason = uint32(notSentSince)
 		}
 		for _, source := range feeds {
-			s.wish(edit{source: source, present: true, target: s.target}, notSentSince)
+			s.deferEdit(edit{source: source, present: true, target: s.target}, notSentSince)
 		}
 	}
 	s.agree(e.source)
@@ -226,7 +227,7 @@ func (s *slot) close(e edit) {
 // adopt makes a feed a source of the grant that it has too. It takes over from a person, and from the
 // source that release 0.1.0 is presumed to have had, so that the grant ends when it leaves the feed.
 func (s *slot) adopt(source string) {
-	s.dropWish(source)
+	s.dropRequest(source)
 	if source == keys.ByHand || s.has(source) {
 		return
 	}
@@ -239,7 +240,7 @@ func (s *slot) adopt(source string) {
 // withdraw is for a grant, membership, parent or clearance whose row the source lacks.
 // Only a source that had the row can agree to its end: any other is merely silent.
 func (s *slot) withdraw(e edit) {
-	if s.wishOf(e.source) != nil {
+	if s.requestOf(e.source) != nil {
 		s.agree(e.source)
 	}
 	if s.has(e.source) {
@@ -250,7 +251,7 @@ func (s *slot) withdraw(e edit) {
 // revoke removes a grant, membership or parent, whoever has it.
 func (s *slot) revoke(e edit) {
 	if s.present && !bytes.Equal(s.target, e.target) { // it lies in another folder
-		s.dropWish(e.source)
+		s.dropRequest(e.source)
 		return
 	}
 	s.close(e)
@@ -263,12 +264,12 @@ func (s *slot) decideGrant(e edit) {
 	case s.present:
 		s.adopt(e.source)
 	case s.closedTo(e.source):
-		s.wish(e, pinned)
+		s.deferEdit(e, pinned)
 	default:
 		s.put(nil, e.source)
 		if e.byHand() { // what is granted back belongs again to the feeds that have it
-			for _, wish := range slices.Clone(s.pin.GetWishes()) {
-				s.adopt(wish.Source)
+			for _, request := range slices.Clone(s.pin.GetWishes()) {
+				s.adopt(request.Source)
 			}
 		}
 		s.pin = nil
@@ -277,6 +278,12 @@ func (s *slot) decideGrant(e edit) {
 
 // decideClearance sets a user's level.
 func (s *slot) decideClearance(e edit) {
+	if e.byHand() {
+		s.dropRequest(keys.ByHand)
+	}
+	if allowed := min(e.strength(), s.allowedClearance()); allowed > s.strength() {
+		s.replace(clearance(e.source, allowed)) // the user had this much under their old name
+	}
 	switch want, have := e.strength(), s.strength(); {
 	case want < have:
 		s.close(e)
@@ -287,7 +294,7 @@ func (s *slot) decideClearance(e edit) {
 			s.adopt(e.source)
 		}
 	case s.closedTo(e.source):
-		s.wish(e, pinned)
+		s.deferEdit(e, pinned)
 	default:
 		s.replace(e)
 		if !e.byHand() {
@@ -304,7 +311,7 @@ func (s *slot) decideParent(e edit) {
 		s.adopt(e.source)
 	case !e.byHand() && (placedByOthers || s.closedTo(e.source)):
 		s.sources = s.others(e.source)
-		s.wish(e, pinned)
+		s.deferEdit(e, pinned)
 	case e.byHand() && (s.present || s.pin != nil):
 		s.close(e)
 		s.pin.Closed = false // the person's own source keeps loads off, until one of them agrees

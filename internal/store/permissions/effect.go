@@ -19,7 +19,7 @@ func (w *writer) stillAllowed(removed *picketv1.Relationship) (found []*picketv1
 		objects = []string{removed.Object}
 	case "viewer":
 		objects = []string{removed.Object}
-		for f := range w.tree.chain(w.tree.folder(w.single(removed.Object, keys.Parent).Target)) {
+		for f := range w.tree.chain(w.folderOf(removed.Object)) {
 			objects = append(objects, f.name)
 		}
 	default:

@@ -1,13 +1,15 @@
 package permissions
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
 )
 
-// People and feeds go on using the old id of a file or folder that has moved. What they close
+// People and feeds go on using the old id of a file, folder, user or group. What they close
 // there would protect nothing, so it is forwarded to the new id. What they open is not.
 //
 // Forwarding never runs in a circle, since an id stops forwarding before anything is forwarded to it.
@@ -41,31 +43,78 @@ func (w *writer) newIDs(object string) []string {
 	return w.suffixes(indexKey(forwardPrefix, object, ""))
 }
 
-// forward repeats a change that has just been applied to a slot at the new ids of its object, if it closes access.
+// forward repeats a change that has just been applied to a slot, if it closes access, at the new ids of both of its names.
 func (w *writer) forward(change *picketv1.PermissionChange, s *slot, e edit) (changed bool) {
-	relation := s.fact.Relation
-	restricts := e.present && s.fact.Restricts() && relation != keys.Suspended
-	revokes := !e.present && relation == keys.Viewer
-	places := e.present && relation == keys.Parent && e.byHand()
-	if e.missing || e.lift || s.isHold() || !restricts && !revokes && !places {
+	if e.missing || e.lift || s.isTempWall() {
 		return false
 	}
-	for _, to := range w.newIDs(s.fact.Name()) {
-		next := proto.CloneOf(change)
-		switch c := next.Change.(type) {
-		case *picketv1.PermissionChange_Add:
-			c.Add.Object = to
-		case *picketv1.PermissionChange_Remove:
-			c.Remove.Object = to
-		case *picketv1.PermissionChange_SetLevel:
-			c.SetLevel.Object = to
-			c.SetLevel.Level = new(max(c.SetLevel.GetLevel(), uint32(w.single(to, keys.Level).Level())))
+	owner, target, relation := s.fact.Name(), string(s.fact.Target), s.fact.Relation
+	if relation == keys.Level && isUser(owner) {
+		return e.byHand() && !w.protocol2 && w.forwardClearance(owner, e.strength(), s.closedToAll())
+	}
+	restricts := e.present && s.fact.Restricts()
+	revokes := !e.present && (relation == keys.Viewer || relation == keys.MemberOf)
+	places := e.present && relation == keys.Parent && e.byHand()
+	// A group's old name stays in use for its members, so a feed that drops a row there closes nothing elsewhere.
+	follows := func(name string) bool { return !revokes || !isGroup(name) || e.byHand() && !w.protocol2 }
+	if (restricts || revokes || places) && follows(owner) {
+		for _, to := range w.newIDs(owner) {
+			changed = w.repeat(change, restricts, to, target, s) || changed
 		}
-		if restricts {
-			next.Source = keys.ByHand // as in copySlot
+	}
+	if (restricts && relation == keys.Blocked || revokes) && follows(target) {
+		for _, to := range w.newIDs(target) {
+			changed = w.repeat(change, restricts, owner, to, s) || changed
 		}
-		w.hasContent[to] = true // it is no misspelling, though this store may never have heard of it
-		changed = w.apply(next) || changed
+	}
+	return changed
+}
+
+// repeat applies a change to a slot once more, with another owner or target.
+func (w *writer) repeat(change *picketv1.PermissionChange, restricts bool, owner, target string, s *slot) (changed bool) {
+	next, object, subject := proto.CloneOf(change), owner, target
+	if s.fact.Relation == keys.MemberOf {
+		object, subject = target, owner
+	}
+	switch r := cmp.Or(next.GetAdd(), next.GetRemove()); {
+	case s.fact.Relation == keys.Parent:
+		r.Object = object
+	case r != nil:
+		r.Object, r.Subject = object, subject
+	case s.fact.Relation == keys.Level:
+		level := next.GetSetLevel()
+		level.Object, level.Level = owner, new(max(level.GetLevel(), uint32(w.single(owner, keys.Level).Level())))
+	default:
+		next.Change = &picketv1.PermissionChange_Suspend{Suspend: owner}
+	}
+	if restricts {
+		next.Source = keys.ByHand // as in carrySlot
+	}
+	newID := owner
+	if owner == s.fact.Name() {
+		newID = target
+	}
+	if isUser(newID) || isGroup(newID) {
+		w.mark(newID)
+	} else {
+		w.hasContent[newID] = true // it is no misspelling, though this store may never have heard of it
+	}
+	return w.apply(next)
+}
+
+// forwardClearance follows a person who has set the clearance of a user's old name. It lowers that of
+// the new name, and pins it if that was higher or the old one is pinned.
+func (w *writer) forwardClearance(user string, level int, pinned bool) (changed bool) {
+	for _, to := range w.newIDs(user) {
+		before := w.load(keys.FactKey(to, keys.Level, ""))
+		after := before.clone()
+		if before.strength() > level {
+			after.decideClearance(clearance(keys.ByHand, level))
+		} else if pinned || before.allowedClearance() > level {
+			after.capClearance(level)
+		}
+		changed = w.saveCarried(before, after, keys.ByHand) || changed
+		changed = w.forwardClearance(to, level, pinned) || changed
 	}
 	return changed
 }

@@ -16,7 +16,7 @@ import (
 // as ordinary facts with the source keys.Kept, and listed as held back.
 
 func (w *writer) keepsWalls(source string) bool {
-	return !w.req.Lift && (source != keys.ByHand || w.req.KeepWalls || !w.mayLift)
+	return w.carrying || !w.req.Lift && (source != keys.ByHand || w.req.KeepWalls || !w.mayLift)
 }
 
 // principals returns a user or group, and every group above it.
@@ -76,8 +76,8 @@ func (w *writer) keepWall(object, principal, origin, source string) {
 		pin.KeptFrom = append(pin.KeptFrom, origin)
 	}
 	if !before.present {
-		after.wish(edit{source: source}, kept)
-		w.noteHeld(after, source)
+		after.deferEdit(edit{source: source}, kept)
+		w.noteDeferred(after, source)
 	}
 	w.store(before, after)
 	w.tx.Closes(after.key)
@@ -100,7 +100,7 @@ func (w *writer) dropKeptWalls(member string) {
 		})
 		if len(pin.KeptFrom) == 0 {
 			after.dropSources(keys.Kept)
-			after.dropWishes(func(wish *wire.PermissionPin_Wish) bool { return !after.present })
+			after.dropRequests(func(request *wire.PermissionPin_Wish) bool { return !after.present })
 		}
 		w.store(before, after)
 	}
@@ -131,8 +131,8 @@ func (w *writer) restrictInPlace(s *slot, wanted []byte, source string) {
 	w.keep(object, w.restrictionsLost(object, w.tree.folder(wanted), w.tree.folder(s.target)), source)
 }
 
-// restrictions are those that folders pass down.
-type restrictions struct {
+// inherited is the restrictions that folders pass down.
+type inherited struct {
 	walls []folderWall
 	level uint8
 }
@@ -140,7 +140,7 @@ type restrictions struct {
 type folderWall struct{ folder, principal string }
 
 // restrictionsLost returns those that an object would have in one folder, and not in another.
-func (w *writer) restrictionsLost(object string, from, to *folder) (lost restrictions) {
+func (w *writer) restrictionsLost(object string, from, to *folder) (lost inherited) {
 	remaining, level := map[*folder]bool{}, w.single(object, keys.Level).Level()
 	for f := range w.tree.chain(to) {
 		remaining[f], level = true, max(level, w.single(f.name, keys.Level).Level())
@@ -152,7 +152,7 @@ func (w *writer) restrictionsLost(object string, from, to *folder) (lost restric
 		if had := w.single(left.name, keys.Level).Level(); had > level {
 			lost.level, level = had, had
 		}
-		for _, principal := range slices.DeleteFunc(w.targets(left.name, keys.Blocked), isHold) {
+		for _, principal := range slices.DeleteFunc(w.targets(left.name, keys.Blocked), isTempWallGroup) {
 			if w.countWall(object); w.err == nil && !w.isWalled(to, principal) {
 				lost.walls = append(lost.walls, folderWall{left.name, principal})
 			}
@@ -161,7 +161,7 @@ func (w *writer) restrictionsLost(object string, from, to *folder) (lost restric
 	return lost
 }
 
-func (w *writer) keep(object string, r restrictions, source string) {
+func (w *writer) keep(object string, r inherited, source string) {
 	for _, wall := range r.walls {
 		w.keepWall(object, wall.principal, wall.folder, source)
 	}
@@ -176,8 +176,8 @@ func (w *writer) keepLevel(object string, level uint8, source string) {
 	after := before.clone()
 	after.put([]byte{level}, keys.Kept)
 	after.pin = nil
-	after.wish(edit{source: source, present: before.present, target: before.target}, kept)
-	w.noteHeld(after, source)
+	after.deferEdit(edit{source: source, present: before.present, target: before.target}, kept)
+	w.noteDeferred(after, source)
 	w.store(before, after)
 	w.tx.Closes(after.key)
 }

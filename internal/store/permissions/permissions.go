@@ -1,13 +1,3 @@
-// Package permissions is the permission store's state machine.
-//
-// Each change of a request goes through three steps:
-//
-//  1. It is read as an edit of one key, and the key's slot is loaded: the fact, the
-//     sources that have it, and its pin (slot.go).
-//  2. decide.go says what the slot becomes. That is where promise 9 is kept: a load owns
-//     only what it loaded, and what it may not open is recorded as its wish.
-//  3. The slot is saved. Whatever has thereby left a group or folder may keep the walls
-//     and level that it had there (keep.go).
 package permissions
 
 import (
@@ -80,6 +70,8 @@ type writer struct {
 	// protocol2 says that the last release logged the entry. Other replicas may have applied it under
 	// that release, so the rules that came since must not apply.
 	protocol2 bool
+	// carrying is set while a carried slot is saved. That lifts nothing, whoever the caller is.
+	carrying bool
 
 	tree  *tree
 	walls *wallIndex
@@ -142,29 +134,28 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	e.lift = w.req.Lift && !before.isClosedBy(e)
 	after := before.clone()
 	after.keepsPins = w.req.KeepPins
-	held, allowed := after.decide(e)
+	deferred, allowed := after.decide(e)
 	if !allowed {
 		w.fail(errNoRight(before.describe()))
 		return false
 	}
-	if held {
-		w.noteHeld(after, source)
+	if deferred {
+		w.noteDeferred(after, source)
 	}
 	saved := w.save(before, after, source)
 	guard(w.tx, change, saved)
-	isNewWish := !bytes.Equal(before.wishOf(source).GetTarget(), e.target)
-	if held && e.present && after.fact.Relation == keys.Parent && isNewWish {
+	isNewRequest := !bytes.Equal(before.requestOf(source).GetTarget(), e.target)
+	if deferred && e.present && after.fact.Relation == keys.Parent && isNewRequest {
 		w.restrictInPlace(after, e.target, source)
 	}
-	if after.present && !before.present && !after.isHold() {
+	if after.present && !before.present && !after.isTempWall() {
 		w.noteClosing(after.fact)
 	}
-	forwarded := w.forward(change, after, e)
-	return w.forwardUser(change, after, e) || forwarded || !after.sameFact(before)
+	return w.forward(change, after, e) || !after.sameFact(before)
 }
 
-func (w *writer) noteHeld(s *slot, source string) {
-	w.details.Held = append(w.details.Held, keys.Held(s.fact, s.wishOf(source)))
+func (w *writer) noteDeferred(s *slot, source string) {
+	w.details.Held = append(w.details.Held, keys.Held(s.fact, s.requestOf(source)))
 }
 
 // save stores a slot and does all that follows from its change. It reports whether anything differed.

@@ -152,32 +152,32 @@ func (s *slot) ensurePin() *wire.PermissionPin {
 	return s.pin
 }
 
-func (s *slot) wishOf(source string) *wire.PermissionPin_Wish {
-	for _, wish := range s.pin.GetWishes() {
-		if wish.Source == source {
-			return wish
+func (s *slot) requestOf(source string) *wire.PermissionPin_Wish {
+	for _, request := range s.pin.GetWishes() {
+		if request.Source == source {
+			return request
 		}
 	}
 	return nil
 }
 
-func (s *slot) dropWishes(drop func(*wire.PermissionPin_Wish) bool) {
+func (s *slot) dropRequests(drop func(*wire.PermissionPin_Wish) bool) {
 	if s.pin != nil {
 		s.pin.Wishes = slices.DeleteFunc(s.pin.Wishes, drop)
 	}
 }
 
-func (s *slot) dropWish(source string) {
-	s.dropWishes(func(wish *wire.PermissionPin_Wish) bool { return wish.Source == source })
+func (s *slot) dropRequest(source string) {
+	s.dropRequests(func(request *wire.PermissionPin_Wish) bool { return request.Source == source })
 }
 
-// wish records what a source would like the slot to be.
-func (s *slot) wish(e edit, why reason) {
-	wish := s.wishOf(e.source)
-	if wish == nil {
-		wish = &wire.PermissionPin_Wish{Source: e.source}
+// deferEdit records what a source has requested of the slot, and why it must wait.
+func (s *slot) deferEdit(e edit, why reason) {
+	request := s.requestOf(e.source)
+	if request == nil {
+		request = &wire.PermissionPin_Wish{Source: e.source}
 		pin := s.ensurePin()
-		pin.Wishes = append(pin.Wishes, wish)
+		pin.Wishes = append(pin.Wishes, request)
 	}
-	wish.Reason, wish.Present, wish.Target = uint32(why), e.present, e.target
+	request.Reason, request.Present, request.Target = uint32(why), e.present, e.target
 }

@@ -63,7 +63,7 @@ type indexedWall struct{ principal, object string }
 func (x *wallIndex) wallsIn(bucket keys.Bucket) (walls []indexedWall) {
 	x.scan(bucket.Key(""), func(key, value []byte) {
 		x.scanned++
-		if fact := x.parse(key, value); fact.Relation == keys.Blocked && !isHold(string(fact.Target)) {
+		if fact := x.parse(key, value); fact.Relation == keys.Blocked && !isTempWallGroup(string(fact.Target)) {
 			walls = append(walls, indexedWall{string(fact.Target), fact.Name()})
 		}
 	})
@@ -73,7 +73,7 @@ func (x *wallIndex) wallsIn(bucket keys.Bucket) (walls []indexedWall) {
 // update follows a change to a wall.
 func (x *wallIndex) update(s *slot) {
 	object, principal := s.fact.Name(), string(s.fact.Target)
-	if !isHold(principal) {
+	if !isTempWallGroup(principal) {
 		x.setIf(s.present, indexKey(wallsPrefix, principal, object))
 		delete(x.cache, principal)
 		if objects, ok := x.rest[principal]; ok && !s.present {

@@ -1,0 +1,221 @@
+package permissions
+
+import (
+	"maps"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keys"
+)
+
+// restrictions is all that keeps one document, folder, user or group closed.
+// A rename, move, merge, copy or return reads it with restrictionsOf, and passes it on with carry.
+type restrictions struct {
+	name string
+	// own has the name's slots: its walls, level, suspension, parent and clearance, and its pins.
+	own []*slot
+	// against has the slots of others that name a user or group: the walls against it,
+	// and the pins on its grants and on its members.
+	against []*slot
+	// groups and folder are what it is in, whose walls and level it has too.
+	groups []string
+	folder *folder
+}
+
+// copyRestrictions gives the new id of a document, folder, user or group what closed the old one.
+func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (changed bool) {
+	w.stopForwarding(c.To)
+	if c.From == c.To {
+		w.mark(c.To)
+		return false
+	}
+	if c.Vacated {
+		w.startForwarding(c.From, c.To)
+	}
+	r := w.restrictionsOf(c.From)
+	if !c.Placed {
+		r.folder = nil // until the new id is in its folder, nobody can tell what it lacks there
+	}
+	return w.carry(r, c.To, source)
+}
+
+func (w *writer) restrictionsOf(name string) restrictions {
+	r := restrictions{name: name}
+	if !isGroup(name) || !w.protocol2 {
+		prefix := keys.FactPrefix(name)
+		suffixes := slices.Concat(w.suffixes(prefix), w.suffixes(keys.PinKey(prefix)))
+		slices.Sort(suffixes)
+		for _, suffix := range slices.Compact(suffixes) {
+			r.own = append(r.own, w.load(slices.Concat(prefix, []byte(suffix))))
+		}
+	}
+	if !isUser(name) && !isGroup(name) {
+		r.folder = w.folderOf(name)
+		return r
+	}
+	for _, object := range w.walls.against(name) {
+		r.against = append(r.against, w.load(keys.FactKey(object, keys.Blocked, name)))
+	}
+	if !w.protocol2 {
+		r.against = append(r.against, w.pinnedGrants(name)...)
+	}
+	r.groups = slices.DeleteFunc(slices.Sorted(maps.Keys(w.principals(name))), func(group string) bool { return group == name })
+	return r
+}
+
+func (w *writer) folderOf(object string) *folder {
+	return w.tree.folder(w.single(object, keys.Parent).Target)
+}
+
+// pinnedGrants returns the slots with a pin on a grant to a principal, or on a membership in it.
+// Pins are stored by their object, so it reads the keys of them all. Only a principal's rename does that.
+func (w *writer) pinnedGrants(principal string) (slots []*slot) {
+	var found [][]byte
+	w.scan(keys.Pinned.Key(""), func(key, _ []byte) {
+		fact := w.parse(keys.Name(key), nil)
+		if string(fact.Target) == principal && (fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf) {
+			found = append(found, slices.Clone(keys.Name(key)))
+		}
+	})
+	for _, key := range found {
+		slots = append(slots, w.load(key))
+	}
+	return slots
+}
+
+// carry closes a name at least as far as the restrictions closed theirs.
+func (w *writer) carry(r restrictions, to, source string) (changed bool) {
+	for _, s := range r.own {
+		key := slices.Concat(keys.FactPrefix(to), s.key[len(keys.FactPrefix(r.name)):])
+		changed = w.carrySlot(s, w.load(key), source) || changed
+	}
+	for _, s := range r.against {
+		changed = w.carrySlot(s, w.load(keys.FactKey(s.fact.Name(), s.fact.Relation, to)), source) || changed
+	}
+	if r.folder != nil { // the name is treated as if it had left that folder for its own
+		lost := w.restrictionsLost(to, r.folder, w.folderOf(to))
+		w.keep(to, lost, source)
+		changed = changed || len(lost.walls) > 0 || lost.level > 0
+	}
+	if len(r.groups) > 0 {
+		changed = w.keepWallsOf(r.groups, to, source) || changed
+	}
+	return changed
+}
+
+// keepWallsOf gives a principal the walls against those of the groups that it isn't in.
+func (w *writer) keepWallsOf(groups []string, principal, source string) (changed bool) {
+	covered := w.principals(principal)
+	for _, group := range groups {
+		if covered[group] {
+			continue
+		}
+		for _, object := range w.walls.against(group) {
+			w.keepWall(object, principal, group, source)
+			changed = true
+		}
+	}
+	return changed
+}
+
+// carrySlot carries one fact or pin. A wall or level counts as made by hand, since no feed has a row for the
+// new id, and its next sync would list it as missing. One that was only kept stays so, and is listed again.
+func (w *writer) carrySlot(original, before *slot, source string) (changed bool) {
+	after, relation := before.clone(), original.fact.Relation
+	switch {
+	case original.isTempWall():
+	case relation == keys.Suspended && source != keys.ByHand && len(original.others(source)) == 0 && w.mayLift:
+		// The source that renames a user says for itself whether they are suspended.
+	case original.has(keys.Kept) && len(original.others(keys.Kept)) == 0:
+		return w.carryKept(original, before, source)
+	case original.fact.Restricts():
+		if original.present && original.strength() >= before.strength() {
+			after.decideRestriction(edit{source: keys.ByHand, present: true, target: original.target})
+		}
+	case w.protocol2 && original.pin.GetClosed() && !original.present:
+		if !before.present {
+			after.close(edit{source: keys.ByHand})
+		}
+	case original.pin.GetClosed() && relation == keys.Level:
+		if !w.protocol2 {
+			after.capClearance(original.allowedClearance())
+		}
+	case original.pin.GetClosed() && !original.present:
+		after.carryRevocation()
+	case relation == keys.Parent:
+		placers := original.others(keys.FolderSource)
+		if len(placers) > 0 && len(before.others(keys.FolderSource)) == 0 && !before.pin.GetClosed() {
+			after.put(original.target, placers...)
+			w.tx.Opens(after.key, after.fact.Name())
+		}
+	}
+	return w.saveCarried(before, after, source)
+}
+
+func (w *writer) saveCarried(before, after *slot, source string) (changed bool) {
+	w.carrying = !w.protocol2
+	defer func() { w.carrying = false }()
+	if w.save(before, after, source) {
+		w.tx.Closes(after.key)
+	}
+	return !after.sameFact(before)
+}
+
+func (w *writer) carryKept(original, before *slot, source string) (changed bool) {
+	if original.strength() <= before.strength() {
+		return false
+	}
+	if original.fact.Relation == keys.Level {
+		w.keepLevel(before.fact.Name(), original.target[0], source)
+		return true
+	}
+	origins := original.pin.GetKeptFrom()
+	if len(origins) == 0 {
+		origins = []string{original.fact.Name()}
+	}
+	for _, origin := range origins {
+		w.keepWall(before.fact.Name(), string(before.fact.Target), origin, source)
+	}
+	return true
+}
+
+// carryRevocation pins a grant, membership or parent at a new name. One that is there already goes:
+// a feed may have learnt the name first, or the name may be an earlier one of the same thing.
+//
+// No source's agreement is carried: a feed that drops a row because its name has changed agrees to nothing.
+func (s *slot) carryRevocation() {
+	if s.present || !s.closedToAll() {
+		s.close(edit{source: keys.ByHand})
+		s.remove()
+	}
+}
+
+// capClearance pins a user's clearance at a new name, so that no feed gives more than a level.
+// It raises nothing: the level waits, as a person's deferred edit, until a feed asks for a clearance.
+func (s *slot) capClearance(level int) {
+	if s.closedToAll() {
+		level = min(level, s.allowedClearance())
+	}
+	if s.strength() > level || !s.closedToAll() {
+		s.close(edit{source: keys.ByHand})
+	}
+	if s.strength() > level {
+		s.replace(clearance(keys.ByHand, level))
+	}
+	s.dropRequest(keys.ByHand)
+	if level > s.strength() {
+		s.deferEdit(clearance(keys.ByHand, level), notSentSince)
+	}
+}
+
+func (s *slot) closedToAll() bool { return s.pin.GetClosed() && len(s.pin.Agreed) == 0 }
+
+// allowedClearance is the highest that a pin lets a feed give.
+func (s *slot) allowedClearance() int {
+	request := s.requestOf(keys.ByHand)
+	return max(s.strength(), strength(request.GetPresent(), request.GetTarget()))
+}
+
+func clearance(source string, level int) edit {
+	return edit{source: source, present: level > 0, target: []byte{byte(level)}}
+}

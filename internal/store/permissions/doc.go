@@ -1,0 +1,64 @@
+// Package permissions is the permission store's state machine. It is where promise 9, that restrictions
+// stick, is kept for permissions.
+//
+// Each change of a write goes through four steps:
+//
+//  1. It is read as an edit of one key, and the key's slot is loaded (slot.go).
+//  2. decide.go says what the slot becomes, by the table below.
+//  3. The slot is saved. Whatever has thereby left a group or folder may keep its walls and level (keep.go).
+//  4. If the edit closes access under a name that has been renamed, it is repeated at the new one (forward.go).
+//
+// # Words
+//
+// A source is a feed, or "hand" for a person. A slot has a fact, the sources that have that fact, and a pin.
+// The pin holds three things, each of which may be empty:
+//
+//   - whether the slot is closed, and which feeds have agreed to that since;
+//   - the deferred edits: what each feed has requested and may not have. Users see them as "held back",
+//     and the stored format calls them wishes;
+//   - for a kept wall, the groups and folders that it came from.
+//
+// A grant is a viewer or a membership. A restriction is a wall, a suspension, or the level of a document or
+// folder. A feed "lacks" a row that is missing from its whole export.
+//
+// # States
+//
+// "Defer" leaves the fact alone and records the feed's edit. Lifting applies a deferred edit, and clears the pin.
+//
+//	state               a feed has the row    a feed lacks it        a feed removes it     by hand: add      by hand: remove
+//	------------------  --------------------  ---------------------  --------------------  ----------------  ---------------
+//	no grant            granted               -                      -                     granted           closed
+//	granted             the feed is a         the feed is no source; no grant, or closed   -                 closed
+//	                    source, hand is not   the last one ends it   if other feeds had it
+//	closed              defer                 agreed, if it had or   agreed                granted, with     closed
+//	                                          requested the row                            the feeds of old
+//	closed, and this    granted               -                      -                     as above          closed
+//	feed has agreed
+//	------------------  --------------------  ---------------------  --------------------  ----------------  ---------------
+//	no restriction      restricted            -                      -                     restricted        -
+//	restricted          the feed is a source  defer, unless another  lifted if it alone    hand is a source  lifted
+//	                                          feed has it too        has it; else defer
+//	kept                the feed is a source  stays deferred         defer                 hand is a source  lifted
+//
+// Lifting a restriction needs the scope lift. Without it a feed's edit is deferred, and a person's write fails.
+// A write with keep_pins, which may be stale or cut short, neither agrees nor profits by an earlier agreement.
+//
+// The facts that have a value follow the same rows:
+//
+//   - A clearance is a grant. Lowering it is a removal, and raising it an addition.
+//   - A level is a restriction. A feed's lower level is always deferred.
+//   - A parent is a grant, and a feed's move is deferred while another source has placed the object.
+//     The source "folders" gives way to all.
+//
+// What leaves a group or folder keeps the walls and level that it had there, as facts with the source "kept",
+// unless a person with the scope lift takes it out. A member that rejoins loses the walls that it kept.
+// A temporary wall, which a large load puts up while it writes, has no pin: its source takes it down.
+//
+// # New names
+//
+// All that closes one thing is a value, [restrictions]. A rename, move, merge, copy or return carries it to the
+// new name with one function (carry.go). A restriction arrives as made by hand, or as kept. A closed slot arrives
+// closed, with no feed's agreement, and a lowered clearance as the most that a feed may give.
+//
+// twin_test.go checks the table against a naive twin, and carry_test.go a renamed store against one that is not.
+package permissions
