@@ -20,16 +20,26 @@ const (
 type drawnPage struct {
 	picture *image.Gray
 	words   []word
+	strokes []*stroke
+	// images are the areas of the page that photographs and scans take.
+	images []image.Rectangle
+	fields []formField
+	// filledIn is the page with its fields drawn.
+	filledIn *drawnPage
+	// doubts are the things that the page shows, but that aren't read.
+	doubts []string
 }
 
 type word struct {
-	// spelling has the text of each of the letters.
-	spelling              []string
+	// id counts the page's own words from 1. It is 0 for one in a form's field.
+	id int
+	// reading has the text of each of the letters, and spelling what the earlier reader took them for.
+	reading, spelling     []string
 	letters               []image.Rectangle
 	startsLine, invisible bool
 }
 
-func (w word) text() string { return strings.Join(w.spelling, "") }
+func (w word) text() string { return strings.Join(w.reading, "") }
 
 func (w word) box() (box image.Rectangle) {
 	for _, letter := range w.letters {
@@ -87,39 +97,49 @@ func (p *drawnPage) isShown(w word) truth {
 
 // markedPart drops a single letter that leaves no mark, unless it is a faint dot, or OCR may have misplaced it.
 func (p *drawnPage) markedPart(w word) word {
-	w.spelling = slices.Clone(w.spelling)
+	w.reading, w.spelling = slices.Clone(w.reading), slices.Clone(w.spelling)
 	for i, letter := range w.letters {
 		area := widened(letter)
 		area.Min.Y -= 2 // a bold "I" fills its own box
 		if !w.invisible && letter.Dy() > leastHeight && !p.hasContrast(area) {
-			w.spelling[i] = ""
+			w.reading[i], w.spelling[i] = "", ""
 		}
 	}
 	return w
 }
 
-// shownLines leaves out invisible words where the marks are those of other words, and not of a scan.
-func (p *drawnPage) shownLines(b *builder) (lines [][]word) {
+// shownWords leaves out invisible words where the marks are those of other words, and not of a scan.
+// It calls doubt for a word that is partly shown.
+func (p *drawnPage) shownWords(words []word, doubt func()) (shownWords []word) {
 	var drawn []image.Rectangle
-	for _, w := range p.words {
+	for _, w := range words {
 		if !w.invisible {
 			drawn = append(drawn, w.box())
 		}
 	}
 	startsLine := true
-	for _, w := range p.words {
+	for _, w := range words {
 		startsLine = startsLine || w.startsLine
 		shown := p.isShown(w)
 		if shown == maybe && !w.invisible {
-			b.leaveOut()
+			doubt()
 		}
 		if shown != yes || w.invisible && slices.ContainsFunc(drawn, w.box().Overlaps) {
 			continue
 		}
-		if startsLine {
-			lines, startsLine = append(lines, nil), false
+		w.startsLine, startsLine = startsLine, false
+		shownWords = append(shownWords, p.markedPart(w))
+	}
+	return shownWords
+}
+
+// drawnLines returns lines in the order in which they are drawn.
+func drawnLines(shown []word) (lines [][]word) {
+	for _, w := range shown {
+		if w.startsLine {
+			lines = append(lines, nil)
 		}
-		lines[len(lines)-1] = append(lines[len(lines)-1], p.markedPart(w))
+		lines[len(lines)-1] = append(lines[len(lines)-1], w)
 	}
 	return lines
 }
@@ -136,37 +156,63 @@ func measure(line []word) (baseline, height int) {
 	return bottoms[len(bottoms)/2], height
 }
 
-// writeTo begins a paragraph where the lines are further apart than usual, or go back up the page.
-func (p *drawnPage) writeTo(b *builder) {
-	lines := p.shownLines(b)
-	steps, heights, last := make([]int, len(lines)), make([]int, len(lines)), 0
-	for i, line := range lines {
-		baseline, height := measure(line)
-		steps[i], heights[i], last = baseline-last, height, baseline
-	}
-	downwards := slices.DeleteFunc(slices.Sorted(slices.Values(steps)), func(step int) bool { return step < 2*leastHeight })
-	usual := append(downwards, 0)[len(downwards)/8]
-	for i, line := range lines {
-		if steps[i] < -heights[i] || 4*steps[i] > 5*usual || steps[i] > 4*heights[i] {
-			b.endParagraph()
+// A leading is the usual step from one line's baseline to the next.
+type leading int
+
+func leadingOf(lines [][]word) leading {
+	var steps []int
+	last := 0
+	for _, line := range lines {
+		baseline, _ := measure(line)
+		if baseline-last >= 2*leastHeight {
+			steps = append(steps, baseline-last)
 		}
-		for j, w := range line {
-			start, isBroken := strings.CutSuffix(w.text(), brokenWord)
-			switch {
-			case !isBroken:
-				b.write(start + " ")
-			case j == len(line)-1 && i+1 < len(lines) && p.has(start+"-"+lines[i+1][0].text()):
-				b.write(start + "-")
-			default:
-				b.write(start)
+		last = baseline
+	}
+	slices.Sort(steps)
+	return leading(append(steps, 0)[len(steps)/8])
+}
+
+// parts reports whether a paragraph ends between two lines: they are further apart than usual, or go back up the page.
+func (usual leading) parts(above, below []word) bool {
+	last, _ := measure(above)
+	baseline, height := measure(below)
+	step := baseline - last
+	return step < -height || 4*step > 5*int(usual) || step > 4*height
+}
+
+// hasUnreadPicture reports whether much of the page is a picture, most of whose ink belongs to no word.
+// A scan is such whatever is stamped on it, until OCR has given it words. So are letters that are drawn as shapes.
+func (p *drawnPage) hasUnreadPicture(shown []word) bool {
+	const tile, leastStrokes = 12, 1000
+	page := p.picture.Rect
+	isOutlined := len(p.strokes) >= leastStrokes
+	if len(p.images) == 0 && !isOutlined {
+		return false
+	}
+	hasWord := map[image.Point]bool{}
+	for _, w := range shown {
+		box := w.box().Inset(-2).Intersect(page)
+		for y := box.Min.Y / tile; y <= box.Max.Y/tile; y++ {
+			for x := box.Min.X / tile; x <= box.Max.X/tile; x++ {
+				hasWord[image.Pt(x, y)] = true
 			}
 		}
 	}
-	b.endParagraph()
-}
-
-// has reports whether the page spells a word that way elsewhere.
-func (p *drawnPage) has(text string) bool {
-	text = strings.TrimRight(text, ".,;:")
-	return slices.ContainsFunc(p.words, func(w word) bool { return strings.Contains(w.text(), text) })
+	all, covered, read, unread := 0, 0, 0, 0
+	for y := 0; y < page.Max.Y; y += tile {
+		for x := 0; x < page.Max.X; x += tile {
+			area := image.Rect(x, y, x+tile, y+tile)
+			if all++; !isOutlined && !slices.ContainsFunc(p.images, area.Overlaps) {
+				continue
+			}
+			covered++
+			if hasWord[area.Min.Div(tile)] {
+				read++
+			} else if p.hasContrast(area) {
+				unread++
+			}
+		}
+	}
+	return 4*covered >= all && unread > 2*read && 200*unread >= all
 }

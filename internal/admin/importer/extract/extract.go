@@ -1,11 +1,11 @@
 // Package extract reads the text of PDF, Word and HTML files, as a reader would see it.
-// Text that is deleted, hidden or commented out is left out.
+// Text that is deleted, hidden or commented out is left out. So is whatever can't be read
+// for sure, and then the Text has a doubt that says so.
 package extract
 
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"larkmoor.example/picket/internal/validate"
 )
@@ -29,84 +29,20 @@ type Text struct {
 	Paragraphs []Paragraph
 	// Doubts say where this may differ from what a reader sees.
 	Doubts []string
+	// Earlier is the same file in the wording in which text may have been retracted. See earlier.go.
+	Earlier *Text
 }
 
-// A Paragraph lies on one page.
+// A Paragraph begins on one page, and leaves it only to finish a sentence.
 type Paragraph struct {
 	Text    string
 	Heading bool
+	// Row says that it is a row of a table, with a bar between any two cells and none within one.
+	Row bool
 	// Page counts from 1, and is 0 if the file doesn't say.
 	Page int
+	// Earlier has the positions of the earlier reading's paragraphs that come from the same part of the file.
+	Earlier []int
+	// continues says that only the end of a page or column parts it from the paragraph before.
+	continues bool
 }
-
-// A builder collects paragraphs.
-type builder struct {
-	Text
-	open       strings.Builder
-	heading    bool
-	page       int
-	size       int
-	hasLeftOut bool
-}
-
-func (b *builder) write(text string) {
-	if b.size += len(text); b.size <= maxText {
-		b.open.WriteString(text)
-	}
-}
-
-func (b *builder) writeIf(shown truth, text string) {
-	switch {
-	case shown == yes || strings.TrimSpace(text) == "":
-		b.write(text)
-	case shown == maybe:
-		b.leaveOut()
-	}
-}
-
-// leaveOut says once that there is text that readers may or may not see.
-// It quotes none of it, since that may be what its author blacked out.
-func (b *builder) leaveOut() {
-	if b.hasLeftOut {
-		return
-	}
-	where := fmt.Sprint("at paragraph ", len(b.Paragraphs)+1)
-	if b.page > 0 {
-		where = fmt.Sprint("on page ", b.page)
-	}
-	b.hasLeftOut, b.Doubts = true, append(b.Doubts, "text that readers may not see is left out, first "+where)
-}
-
-// raised keeps the mark of a footnote, or an exponent, apart from a number before it.
-var raised = strings.NewReplacer(strings.Fields("0 ⁰ 1 ¹ 2 ² 3 ³ 4 ⁴ 5 ⁵ 6 ⁶ 7 ⁷ 8 ⁸ 9 ⁹")...)
-
-var unseen = strings.NewReplacer("\u00ad", "", "\u200b", "", "\ufeff", "", "\x00", "")
-
-// endParagraph folds white space, but keeps line ends.
-func (b *builder) endParagraph() {
-	var lines []string
-	for line := range strings.Lines(unseen.Replace(strings.ToValidUTF8(b.open.String(), "\ufffd"))) {
-		if line = strings.Trim(strings.Join(strings.Fields(line), " "), " |"); line != "" {
-			lines = append(lines, line)
-		}
-	}
-	if b.open.Reset(); len(lines) > 0 {
-		b.Paragraphs = append(b.Paragraphs, Paragraph{Text: strings.Join(lines, "\n"), Heading: b.heading, Page: b.page})
-	}
-}
-
-// finish takes whether the file has pictures, which makes one without text a scan.
-func (b *builder) finish(hasPictures bool) (Text, error) {
-	switch b.endParagraph(); {
-	case b.size > maxText:
-		return Text{}, errTooLarge
-	case len(b.Paragraphs) == 0 && len(b.Doubts) > 0:
-		return Text{}, fmt.Errorf("%w: %s", ErrUnclear, strings.Join(b.Doubts, "; "))
-	case len(b.Paragraphs) == 0 && hasPictures:
-		return Text{}, ErrScan
-	}
-	return b.Text, nil
-}
-
-// cellSeparator stands between the cells of a table's row, which is one paragraph.
-const cellSeparator = " | "

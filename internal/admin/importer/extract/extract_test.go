@@ -34,7 +34,7 @@ func TestHTMLGivesOnlyWhatIsShown(t *testing.T) {
 		<br>Flo<b>od</b> &amp; fire<span class="old">SECRET</span></p>
 		<div hidden><p>SECRET</div><p class="draft">SECRET<p class="linked">SECRET<p id="deep">SECRET<p class="screen">SECRET
 		<p style="color: red; display:none">SECRET<p style="position:absolute;left:-9999px">SECRET<p class="folded">SECRET</p>
-		<script>SECRET</script><template>SECRET</template><dialog>SECRET</dialog><input value="SECRET">
+		<script>SECRET</script><template>SECRET</template><dialog>SECRET</dialog><input type="hidden" value="SECRET">
 		<div style="mso-element:comment-list">SECRET</div>
 		<table><tr><th>Peril<th>Limit<tr><td><p>Hail</p><td>500</table>`),
 		func(href string) []byte { return []byte(sheets[href]) })
@@ -94,10 +94,10 @@ func TestWordGivesOnlyWhatIsShown(t *testing.T) {
 		`<w:r><w:footnoteReference w:id="1"/></w:r></w:p>
 		<w:p><w:pPr><w:pStyle w:val="Note"/></w:pPr>` + secret + `</w:p>
 		<w:p><w:r><w:br w:type="page"/></w:r></w:p>
-		<w:p><w:r><w:lastRenderedPageBreak/><w:t>Second</w:t><w:lastRenderedPageBreak/><w:t>Third</w:t></w:r></w:p>
+		<w:p><w:r><w:lastRenderedPageBreak/><w:t>Second.</w:t><w:lastRenderedPageBreak/><w:t>Third</w:t></w:r></w:p>
 		<w:tbl><w:tr>` + cell("Hail") + cell("500") + `</w:tr><w:tr><w:trPr><w:del/></w:trPr>` + cell("SECRET") + `</w:tr></w:tbl>`
 	file := wordFileOf(t, body)
-	require.Equal(t, []string{"1 # Cover", "1 The excess is 750.", "1 A note.", "2 Second", "3 Third", "3 Hail | 500"},
+	require.Equal(t, []string{"1 # Cover", "1 The excess is 750.", "1 A note.", "2 Second.", "3 Third", "3 Hail | 500"},
 		shown(Word(file)))
 
 	long, err := Word(wordFileOf(t, strings.Repeat("<w:p>"+run("", "Nobody noted the pages.")+"</w:p>", 1000)))

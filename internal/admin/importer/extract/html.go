@@ -1,51 +1,56 @@
 package extract
 
 import (
-	"bytes"
-	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/net/html"
-	"golang.org/x/net/html/charset"
+	"golang.org/x/text/encoding"
 )
 
+// Any element that is in none of these lists is shown within its line, in a browser and here.
 var (
-	unshownElements = strings.Fields(`head title script style template noscript noembed noframes iframe object canvas svg
-		audio video select datalist textarea del s strike rp`)
-	blockElements = strings.Fields(`address article aside blockquote caption dd details div dl dt fieldset figcaption
-		figure footer form header hr legend li main nav ol p pre section summary table tr ul`)
-	headingElements = strings.Fields("h1 h2 h3 h4 h5 h6")
+	unshownElements = strings.Fields(`head title script style template noscript noembed noframes datalist audio video
+		del s strike rp rt annotation annotation-xml mphantom`)
+	embeddedElements = strings.Fields(`iframe frame object embed applet canvas`)
+	blockElements    = strings.Fields(`address article aside blockquote caption center dd details dialog dir div dl dt
+		fieldset figcaption figure footer form header hgroup hr legend li listing main marquee menu nav ol p plaintext pre
+		search section summary ul xmp`)
+	headingElements      = strings.Fields("h1 h2 h3 h4 h5 h6")
+	preformattedElements = strings.Fields("pre listing plaintext xmp")
 )
+
+const garbledText = "text that isn't in the page's declared encoding, or else in UTF-8,"
 
 // HTML reads a page. styleSheet returns the sheet that a link names, or nil if that can't be had.
 func HTML(data []byte, styleSheet func(href string) []byte) (Text, error) {
 	if len(data) > maxText {
 		return Text{}, errTooLarge
 	}
-	encoding, _, hasMark := charset.DetermineEncoding(data, "")
-	var err error
-	if hasMark || !utf8.Valid(data) { // other text is valid UTF-8 by no accident, whatever it declares
-		if data, err = encoding.NewDecoder().Bytes(data); err != nil {
-			return Text{}, err
-		}
-	}
-	root, err := html.Parse(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	decoded, legacy, err := decodePage(data)
 	if err != nil {
-		return Text{}, fmt.Errorf("the HTML can't be read: %w", err)
+		return Text{}, err
 	}
-	p := &page{cascade: readCascade(root, styleSheet)}
-	for n := range root.Descendants() {
-		if n.Type == html.ElementNode && n.Data == "title" && n.Namespace == "" && n.FirstChild != nil {
-			p.Title = strings.Join(strings.Fields(n.FirstChild.Data), " ")
-			break
-		}
+	parsed, err := parsePage(decoded, styleSheet)
+	if err != nil {
+		return Text{}, err
 	}
-	if p.read(root, pageStyle()); p.cascade.err() != nil {
+	earlier, err := parsed.readEarlier(data, decoded, styleSheet)
+	if err != nil {
+		return Text{}, err
+	}
+	p := &page{parsedPage: parsed, legacy: legacy}
+	p.Earlier, p.owners = &earlier.Text, earlier.owners
+	if p.Title = parsed.title(); isGarbled(p.Title, legacy) {
+		p.Title = ""
+		p.doubt(garbledText)
+	}
+	if p.read(p.root, pageStyle()); p.cascade.err() != nil {
 		return Text{}, p.cascade.err()
 	}
-	text, err := p.finish(p.hasPictures)
+	text, err := p.finish()
 	if unread := p.cascade.unread; len(unread) > 0 {
 		text.Doubts = append(text.Doubts, "it is read without the style sheet "+unread[0]+", so what that hides is served")
 	}
@@ -54,72 +59,181 @@ func HTML(data []byte, styleSheet func(href string) []byte) (Text, error) {
 
 type page struct {
 	builder
-	cascade     *cascade
-	hasPictures bool
-	// These count the elements of their kinds that are open.
-	inPre, inCell, inSup int
-}
-
-func attribute(n *html.Node, name string) string {
-	if i := slices.IndexFunc(n.Attr, func(a html.Attribute) bool { return a.Key == name }); i >= 0 {
-		return n.Attr[i].Val
-	}
-	return ""
+	*parsedPage
+	// legacy is nil for a page in Unicode.
+	legacy encoding.Encoding
+	// shift raises or lowers the text, if it is set.
+	shift func(text string, before rune) string
+	font  string
+	list  *htmlList
 }
 
 func (p *page) read(parent *html.Node, s *style) {
 	for n := range parent.ChildNodes() {
-		switch {
-		case n.Type == html.TextNode:
+		if n.Type == html.TextNode {
+			p.cite(n)
 			p.readText(n.Data, s)
-		case n.Type == html.ElementNode && !slices.Contains(unshownElements, n.Data):
-			if own := p.cascade.styleOf(n, s); own.boxShown != no {
-				p.readElement(n, own)
-			}
+		} else if own := p.shownStyle(n, s); own != nil {
+			p.readBox(n, own)
 		}
 	}
 }
 
-func (p *page) readText(text string, s *style) {
-	if p.inPre == 0 {
-		text = strings.ReplaceAll(text, "\n", " ")
+// shownStyle returns nil for a node that is no element, or is surely hidden.
+func (p *page) shownStyle(n *html.Node, parent *style) *style {
+	if n.Type != html.ElementNode || slices.Contains(unshownElements, n.Data) {
+		return nil
 	}
-	if p.inSup > 0 {
-		text = raised.Replace(text)
+	if s := p.styleOf(n, parent); s.boxShown != no {
+		return s
+	}
+	return nil
+}
+
+var lineEnd = regexp.MustCompile(`[ \t]*\n[ \t\n]*`)
+
+func (p *page) readText(text string, s *style) {
+	if s.textShown() == yes && isGarbled(text, p.legacy) {
+		p.spoil(garbledText)
+	}
+	if !p.keepsSpaces {
+		text = strings.ReplaceAll(unwrap(text), "\t", " ")
+	}
+	if text = inFont(p.font, text); p.shift != nil {
+		text = p.shift(text, p.lastLetter())
 	}
 	p.writeIf(s.textShown(), text)
 }
 
-func (p *page) readElement(n *html.Node, s *style) {
-	isHeading := slices.Contains(headingElements, n.Data)
-	isBlock := isHeading || slices.Contains(blockElements, n.Data)
-	switch n.Data {
-	case "br":
-		p.write("\n")
-	case "img":
-		p.hasPictures = true
-	case "pre":
-		p.inPre++
-		defer func() { p.inPre-- }()
-	case "sup":
-		p.inSup++
-		defer func() { p.inSup-- }()
-	case "td", "th":
-		p.write(cellSeparator)
-		p.inCell++
-		defer func() { p.inCell-- }()
+// unwrap makes one line of a page's source.
+func unwrap(text string) string {
+	if !strings.Contains(text, "\n") {
+		return text
 	}
+	var joined strings.Builder
+	for i, line := range lineEnd.Split(text, -1) {
+		if i > 0 && !BreaksWord(joined.String(), line) {
+			joined.WriteString(" ")
+		}
+		joined.WriteString(line)
+	}
+	return joined.String()
+}
+
+var (
+	blockDisplays = strings.Fields("block flex grid flow-root list-item table table-row")
+	// The children of a box with one of these are boxes of their own.
+	boxingDisplays = strings.Fields("flex grid inline-flex inline-grid")
+)
+
+// readBox keeps an element's text apart from its neighbours', if a browser does.
+func (p *page) readBox(n *html.Node, s *style) {
+	isHeading, display := slices.Contains(headingElements, n.Data), s.value("display")
 	switch {
-	case !isBlock:
-		p.read(n, s)
-	case p.inCell > 0 && !isHeading && n.Data != "tr":
-		p.read(n, s)
+	case n.Data == "table" && n.Namespace == "", display == "table" && n.Data != "table" && p.hasStyledRows(n, s):
+		p.readTable(n, s)
+	case isHeading || slices.Contains(blockElements, n.Data) || slices.Contains(blockDisplays, display):
+		p.endParagraph()
+		heading, keepsSpaces := p.heading, p.keepsSpaces
+		p.heading, p.keepsSpaces = heading || isHeading, keepsSpaces || slices.Contains(preformattedElements, n.Data)
+		p.readElement(n, s)
+		p.endParagraph()
+		p.heading, p.keepsSpaces = heading, keepsSpaces
+	case n.Data == "button", strings.HasPrefix(display, "table-"), slices.Contains(boxingDisplays, s.parent.value("display")):
+		p.write(" ")
+		p.readElement(n, s)
 		p.write(" ")
 	default:
-		p.endParagraph()
-		p.heading = isHeading
+		p.readElement(n, s)
+	}
+}
+
+func (p *page) readElement(n *html.Node, s *style) {
+	shift, font, list := p.shift, p.font, p.list
+	defer func() { p.shift, p.font, p.list = shift, font, list }()
+	switch align := s.value("vertical-align"); {
+	case n.Data == "sup" || align == "super":
+		p.shift = raised
+	case n.Data == "sub" || align == "sub":
+		p.shift = lowered
+	case n.Data == "font" && hasAttribute(n, "face"):
+		p.font, _, _ = strings.Cut(attribute(n, "face"), ",")
+	}
+	switch name := n.Data; {
+	case n.Namespace == "math":
+		p.readFormula(n, s)
+	case name == "br":
+		p.write("\n")
+	case name == "img", name == "svg":
+		p.readPicture(n)
+	case slices.Contains(embeddedElements, name):
+		p.omit(embeddedPart)
+	case name == "input", name == "select", name == "textarea", name == "meter", name == "progress":
+		p.readAnswer(n, s)
+	case name == "bdo" && attribute(n, "dir") == "rtl":
+		p.omit(unknownPart)
+	case name == "ol", name == "ul", name == "menu":
+		p.list = p.newList(n, s)
+		p.read(n, s)
+	case name == "li":
+		p.numberItem(n, s)
 		p.read(n, s)
 		p.endParagraph()
-		p.heading = false
+		p.label = ""
+	default:
+		p.read(n, s)
+	}
+}
+
+func numberIn(n *html.Node, name string, otherwise int) int {
+	if number, err := strconv.Atoi(strings.TrimSpace(attribute(n, name))); err == nil {
+		return number
+	}
+	return otherwise
+}
+
+func (p *page) readPicture(n *html.Node) {
+	const pageWidth, pageHeight = 500, 700 // pixels
+	if p.pictures++; n.Parent.Data == "a" {
+		p.buttons++
+	}
+	if numberIn(n, "width", 0) >= pageWidth && numberIn(n, "height", 0) >= pageHeight {
+		p.doubt(largePicture)
+	}
+	for inner := range n.Descendants() {
+		if inner.Type == html.ElementNode && (inner.Data == "text" || inner.Data == "foreignObject") {
+			p.omit("the text of a drawing")
+			return
+		}
+	}
+}
+
+// readFormula writes MathML's fractions, powers, subscripts and square roots on one line.
+func (p *page) readFormula(n *html.Node, s *style) {
+	var parts []*html.Node
+	for part := range n.ChildNodes() {
+		if part.Type == html.ElementNode {
+			parts = append(parts, part)
+		}
+	}
+	part := func(i int) string {
+		return p.inline(func() {
+			if own := p.shownStyle(parts[i], s); own != nil {
+				p.readFormula(parts[i], own)
+			}
+		})
+	}
+	sign := map[string]string{"mfrac": "/", "msup": "^", "msub": "_"}[n.Data]
+	switch {
+	case slices.Contains(strings.Fields("math mrow mstyle mpadded semantics mi mn mo ms mtext"), n.Data):
+		p.read(n, s)
+	case n.Data == "mspace":
+		p.write(" ")
+	case n.Data == "msqrt":
+		p.write("√(" + p.inline(func() { p.read(n, s) }) + ")")
+	case sign != "" && len(parts) == 2 && !hasAttribute(n, "linethickness"):
+		p.writeTerms(part(0), sign, part(1))
+	default:
+		p.omit(formulaPart)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"image"
 	"io"
 	"runtime"
 	"sync"
@@ -76,6 +77,8 @@ func readPDF(reader pdfium.Pdfium, data []byte, progress func()) (Text, error) {
 		return Text{}, fmt.Errorf("it has %d pages; the limit is %d", count.PageCount, mostPages)
 	}
 	var b builder
+	earlier := newEarlierBuilder()
+	b.Earlier, b.owners = &earlier.Text, earlier.owners
 	var textless []int // pages that aren't blank
 	for b.page = 1; b.page <= count.PageCount && b.size <= maxText; b.page++ {
 		progress()
@@ -83,6 +86,8 @@ func readPDF(reader pdfium.Pdfium, data []byte, progress func()) (Text, error) {
 		if err != nil {
 			return Text{}, fmt.Errorf("page %d can't be read: %w", b.page, err)
 		}
+		earlier.page = b.page
+		drawn.writeEarlier(&earlier)
 		before := b.size
 		if drawn.writeTo(&b); b.size == before && drawn.hasContrast(drawn.picture.Rect) {
 			textless = append(textless, b.page)
@@ -93,27 +98,50 @@ func readPDF(reader pdfium.Pdfium, data []byte, progress func()) (Text, error) {
 			"no text is served from %d of its pages, first page %d; if they are scans, run it through OCR",
 			len(textless), textless[0]))
 	}
-	return b.finish(len(textless) > 0)
+	b.Doubts, b.pictures = append(b.Doubts, unreadParts(reader, opened.Document)...), len(textless)
+	b.Paragraphs = joinPages(b.Paragraphs)
+	return b.finish()
+}
+
+// unreadParts returns a doubt for what a file has besides its pages.
+func unreadParts(reader pdfium.Pdfium, document references.FPDF_DOCUMENT) (doubts []string) {
+	attached, err := reader.FPDFDoc_GetAttachmentCount(&requests.FPDFDoc_GetAttachmentCount{Document: document})
+	if err != nil || attached.AttachmentCount > 0 {
+		doubts = append(doubts, "the files that are attached to it are left out")
+	}
+	form, err := reader.FPDF_GetFormType(&requests.FPDF_GetFormType{Document: document})
+	if err != nil || form.FormType == enums.FPDF_FORMTYPE_XFA_FULL {
+		doubts = append(doubts, "its XFA form is left out; print it to a new PDF")
+	}
+	return doubts
 }
 
 // drawnSize is a page's longer side in pixels, which gives A4 about 100 to the inch.
 const drawnSize = 1200
 
 func drawPage(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, index int) (*drawnPage, error) {
-	p := &pdfPage{reader: reader, page: requests.Page{ByIndex: &requests.PageByIndex{Document: document, Index: index}}}
+	page := requests.Page{ByIndex: &requests.PageByIndex{Document: document, Index: index}}
+	p := &pdfPage{reader: reader, document: document, page: page}
 	p.turnUpright()
-	rendered, err := reader.RenderPageInPixels(&requests.RenderPageInPixels{
+	drawn := &drawnPage{picture: p.draw()}
+	p.toPixels = p.transform(drawn.picture.Rect.Size())
+	hasFields := p.readAnnotations(drawn)
+	p.findStrokes()
+	drawn.words, drawn.strokes, drawn.images = p.words(), p.strokes, p.images
+	if hasFields {
+		p.readFields(drawn)
+	}
+	return drawn, p.err
+}
+
+func (p *pdfPage) draw() *image.Gray {
+	rendered := ask(p, p.reader.RenderPageInPixels, requests.RenderPageInPixels{
 		Page: p.page, Width: drawnSize, Height: drawnSize,
 		RenderFlags: enums.FPDF_RENDER_FLAG_ANNOT, ImageFormat: requests.RenderImageFormatGrayscale,
 	})
-	if err != nil {
-		return nil, err
+	if p.err != nil {
+		return &image.Gray{}
 	}
 	defer rendered.Cleanup()
-	drawn := &drawnPage{picture: copyOf(rendered.Result.RenderedImage)}
-	p.toPixels = p.transform(drawn.picture.Rect.Size())
-	p.findStruckAreas()
-	p.findStrokes()
-	drawn.words = p.words()
-	return drawn, p.err
+	return copyOf(rendered.Result.RenderedImage)
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/klippa-app/go-pdfium"
 	"github.com/klippa-app/go-pdfium/enums"
@@ -15,9 +16,11 @@ import (
 // A pdfPage asks PDFium about one page. It keeps the first error.
 type pdfPage struct {
 	reader   pdfium.Pdfium
+	document references.FPDF_DOCUMENT
 	page     requests.Page
 	toPixels transform
 	strokes  []*stroke
+	images   []image.Rectangle
 	// lastDash and underline are the latest that were met.
 	lastDash  point
 	underline underline
@@ -81,28 +84,30 @@ func (p *pdfPage) words() (words []word) {
 	})
 	text := ask(p, p.reader.FPDFText_LoadPage, requests.FPDFText_LoadPage{Page: p.page}).TextPage
 	startsWord, startsLine := true, true
-	// These are of the last letter that is no superscript.
-	base, baseBottom := 0, 0
+	// These are the last letter that is no superscript, in each of the two readings.
+	var base, earlierBase baseLetter
+	var nameless string
 	for i, char := range found.Chars {
+		at := char.PointPosition
+		box := p.toPixels.box(at.Left, at.Top, at.Right, at.Bottom)
+		if char.Text == "" && box.Dx() > 1 {
+			nameless = string(utf8.RuneError)
+		}
 		if strings.TrimSpace(char.Text) == "" {
 			startsWord, startsLine = true, startsLine || char.Text == "\n"
 			continue
 		}
-		at, letter := char.PointPosition, strings.ReplaceAll(char.Text, "\ufffe", brokenWord)
-		box := p.toPixels.box(at.Left, at.Top, at.Right, at.Bottom)
+		letter := strings.ReplaceAll(char.Text, "\ufffe", brokenWord)
 		centre := p.toPixels((at.Left+at.Right)/2, (at.Top+at.Bottom)/2)
 		if !slices.ContainsFunc(p.struck, pixelAt(centre).In) && !p.isStruck(text, i, box, centre) {
 			if startsWord {
-				words = append(words, word{startsLine: startsLine, invisible: p.isInvisible(text, i)})
+				words = append(words, word{id: len(words) + 1, startsLine: startsLine, invisible: p.isInvisible(text, i)})
 			}
-			if small := raised.Replace(letter); small != letter && box.Max.Y < baseBottom-1 && p.isRaised(text, i, base) {
-				letter = small
-			} else {
-				base, baseBottom = i, box.Max.Y
-			}
-			w := &words[len(words)-1]
-			w.spelling, w.letters = append(w.spelling, letter), append(w.letters, box)
-			startsWord, startsLine = false, false
+			w, meaning := &words[len(words)-1], p.meaning(text, i, letter)
+			w.reading = append(w.reading, nameless+p.placed(text, i, box, meaning, raised(meaning, base.letter), &base))
+			w.spelling = append(w.spelling, p.placed(text, i, box, letter, raisedDigits.Replace(letter), &earlierBase))
+			w.letters = append(w.letters, box)
+			startsWord, startsLine, nameless = false, false, ""
 		}
 		if letter == brokenWord {
 			startsWord, startsLine = true, true
@@ -110,6 +115,55 @@ func (p *pdfPage) words() (words []word) {
 	}
 	ask(p, p.reader.FPDFText_ClosePage, requests.FPDFText_ClosePage{TextPage: text})
 	return words
+}
+
+// A baseLetter is one that a superscript may follow.
+type baseLetter struct {
+	char, bottom int
+	letter       rune
+}
+
+// placed returns a letter's small form if it is a superscript, and otherwise makes it the base of the next.
+func (p *pdfPage) placed(
+	text references.FPDF_TEXTPAGE, char int, box image.Rectangle, letter, small string, base *baseLetter,
+) string {
+	if strings.HasPrefix(small, "^") && strings.Contains("snrt", letter) { // it begins the end of an ordinal
+		small = letter
+	}
+	if small != letter && box.Max.Y < base.bottom-1 && p.isRaised(text, char, base.char) {
+		base.letter = 0
+		return small
+	}
+	*base = baseLetter{char, box.Max.Y, firstLetter(letter)}
+	return letter
+}
+
+// meaning returns U+FFFD for a character whose font doesn't say what it is.
+func (p *pdfPage) meaning(text references.FPDF_TEXTPAGE, char int, letter string) string {
+	if letter == brokenWord {
+		return letter
+	}
+	r := firstLetter(letter)
+	isUnmapped := ask(p, p.reader.FPDFText_HasUnicodeMapError,
+		requests.FPDFText_HasUnicodeMapError{TextPage: text, Index: char}).HasUnicodeMapError
+	if !isUnmapped && (r < utf8.RuneSelf || r > 0xff && r&^0xff != privateSymbols) {
+		return letter
+	}
+	font := ""
+	if info, err := p.reader.FPDFText_GetFontInfo(&requests.FPDFText_GetFontInfo{TextPage: text, Index: char}); err == nil {
+		font = info.FontName[strings.Index(info.FontName, "+")+1:]
+	}
+	switch {
+	case isUnmapped:
+		return string(utf8.RuneError)
+	case (r == privateSymbols+0xb7 || r == privateSymbols+0xa7) && !symbolFont.MatchString(font): // Word's bullets
+		return "•"
+	case r > 0xff || strings.Contains(font, "ingdings"):
+		return inFont(font, letter)
+	case r == '\u00ad': // a soft hyphen that is drawn is a hyphen, or a minus
+		return "-"
+	}
+	return letter
 }
 
 // isRaised reports whether one character is a superscript to another.
@@ -130,21 +184,7 @@ func (p *pdfPage) isInvisible(text references.FPDF_TEXTPAGE, char int) bool {
 	return err != nil || mode.TextRenderMode == enums.FPDF_TEXTRENDERMODE_INVISIBLE
 }
 
-func (p *pdfPage) findStruckAreas() {
-	for i := range ask(p, p.reader.FPDFPage_GetAnnotCount, requests.FPDFPage_GetAnnotCount{Page: p.page}).Count {
-		// The list may hold a null.
-		if opened, err := p.reader.FPDFPage_GetAnnot(&requests.FPDFPage_GetAnnot{Page: p.page, Index: i}); err == nil {
-			p.struck = append(p.struck, p.struckBy(opened.Annotation)...)
-			ask(p, p.reader.FPDFPage_CloseAnnot, requests.FPDFPage_CloseAnnot{Annotation: opened.Annotation})
-		}
-	}
-}
-
 func (p *pdfPage) struckBy(note references.FPDF_ANNOTATION) (areas []image.Rectangle) {
-	kind := ask(p, p.reader.FPDFAnnot_GetSubtype, requests.FPDFAnnot_GetSubtype{Annotation: note}).Subtype
-	if kind != enums.FPDF_ANNOT_SUBTYPE_STRIKEOUT && kind != enums.FPDF_ANNOT_SUBTYPE_REDACT {
-		return nil
-	}
 	for quad := uint64(0); ; quad++ {
 		points, err := p.reader.FPDFAnnot_GetAttachmentPoints(
 			&requests.FPDFAnnot_GetAttachmentPoints{Annotation: note, Index: quad})
@@ -159,6 +199,10 @@ func (p *pdfPage) struckBy(note references.FPDF_ANNOTATION) (areas []image.Recta
 	if len(areas) > 0 {
 		return areas
 	}
+	return []image.Rectangle{p.areaOf(note)}
+}
+
+func (p *pdfPage) areaOf(note references.FPDF_ANNOTATION) image.Rectangle {
 	r := ask(p, p.reader.FPDFAnnot_GetRect, requests.FPDFAnnot_GetRect{Annotation: note}).Rect
-	return []image.Rectangle{p.toPixels.box(float64(r.Left), float64(r.Top), float64(r.Right), float64(r.Bottom))}
+	return p.toPixels.box(float64(r.Left), float64(r.Top), float64(r.Right), float64(r.Bottom))
 }

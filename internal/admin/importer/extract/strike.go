@@ -144,6 +144,7 @@ func (p *pdfPage) addStrokes(object references.FPDF_PAGEOBJECT, outer transform)
 	case enums.FPDF_PAGEOBJ_IMAGE: // some printer drivers draw their lines so
 		t := placed()
 		p.addShape([]point{t(0, 0), t(1, 0), t(1, 1), t(0, 1)})
+		p.images = append(p.images, t.box(0, 0, 1, 1))
 	case enums.FPDF_PAGEOBJ_PATH:
 		p.addPath(object, placed())
 	default:

@@ -154,7 +154,7 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 
 var (
 	bearsOnSight = regexp.MustCompile(`^(--.*|display|(content-)?visibility|opacity|filter|color|text-fill-color|` +
-		`font(-size)?|background(-color|-image)?|text-decoration(-line)?|text-indent|position|inset|left|right|top|` +
+		`font(-size)?|background(-color|-image)?|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|` +
 		`margin(-left|-top)?|(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
 		`animation(-name|-fill-mode)?|mso-(hide|element|style-name))$`)
 	// A browser passes over a value that it doesn't know, which leaves an earlier "none" in force.
@@ -162,7 +162,7 @@ var (
 		`-webkit-(inline-)?(box|flex)|` +
 		`( ?(inline|(inline-)?(block|flex|grid|table)|flow(-root)?|list-item|(table|ruby)(-[a-z-]+)?))+)$`)
 	aliases = map[string]string{
-		"text-decoration-line": "text-decoration", "animation-name": "animation",
+		"text-decoration-line": "text-decoration", "animation-name": "animation", "list-style-type": "list-style",
 	}
 )
 

@@ -17,220 +17,251 @@ const oldContainer, encryptedStream = "\xd0\xcf\x11\xe0", "EncryptedPackage"
 
 // Word reads a DOCX file, as it would be with every change accepted. It leaves out headers and footers.
 func Word(data []byte) (Text, error) {
-	if bytes.HasPrefix(data, []byte(oldContainer)) {
-		var name []byte
-		for _, unit := range utf16.Encode([]rune(encryptedStream)) {
-			name = append(name, byte(unit), 0)
-		}
-		if bytes.Contains(data, name) {
-			return Text{}, ErrLocked
-		}
-		return Text{}, errors.New("it is in Word's old format; save it as DOCX")
-	}
-	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
+	f, err := openWordFile(data)
 	if err != nil {
-		return Text{}, fmt.Errorf("it is no Word file, or is cut short: %w", err)
+		return Text{}, err
 	}
-	f := &wordFile{zip: archive}
 	top := f.related("")
 	main := cmp.Or(top["officeDocument"], "word/document.xml")
 	parts := f.related(main)
-	document, styles := f.part(main), f.part(parts["styles"])
-	body := document.child("body")
-	w := &wordReader{
-		defaultStyle: defaultParagraphStyle(styles),
-		styles:       styles.by("styleId"), defaults: styles.child("docDefaults", "rPrDefault", "rPr"),
-		notes: map[string]map[string]*element{
-			"footnoteReference": f.part(parts["footnotes"]).by("id"), "endnoteReference": f.part(parts["endnotes"]).by("id"),
-		},
-	}
-	properties := f.part(top["extended-properties"])
+	document, sheet, numbering := f.part(main), f.part(parts["styles"]), f.part(parts["numbering"])
+	footnotes, endnotes := f.part(parts["footnotes"]), f.part(parts["endnotes"])
+	body, statedPages := document.child("body"), f.part(top["extended-properties"]).child("Pages")
 	if f.err == nil && body == nil {
 		f.err = errors.New("it is no Word document")
 	}
 	if f.err != nil {
 		return Text{}, f.err
 	}
-	w.page, w.paper = 1, hexColour(document.child("background").attribute("color")).over(&white)
+	styles := &wordStyles{
+		styles: sheet.by("styleId"), defaults: sheet.child("docDefaults", "rPrDefault", "rPr"),
+		defaultStyle: defaultParagraphStyle(sheet),
+		paper:        hexColour(document.child("background").attribute("color")).over(&white),
+	}
+	earlier := readEarlierWord(body, styles, notesOf(footnotes, endnotes), statedPages)
+	w := &wordReader{wordStyles: styles, notes: notesOf(footnotes, endnotes), lists: newWordLists(numbering, styles)}
+	w.page, w.Earlier, w.owners = 1, &earlier.Text, earlier.owners
 	w.read(body, place{paper: w.paper})
-	w.endParagraph()
-	w.dropUnsurePages(properties.child("Pages"))
-	return w.finish(w.hasPictures)
+	if w.addAsides(); w.inFieldCode() {
+		w.doubt("what follows a field that is never closed")
+	}
+	w.dropUnsurePages(w.Paragraphs, statedPages, w.page, w.size)
+	return w.finish()
+}
+
+func openWordFile(data []byte) (*wordFile, error) {
+	if bytes.HasPrefix(data, []byte(oldContainer)) {
+		var name []byte
+		for _, unit := range utf16.Encode([]rune(encryptedStream)) {
+			name = append(name, byte(unit), 0)
+		}
+		if bytes.Contains(data, name) {
+			return nil, ErrLocked
+		}
+		return nil, errors.New("it is in Word's old format; save it as DOCX")
+	}
+	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
+	if err != nil {
+		return nil, fmt.Errorf("it is no Word file, or is cut short: %w", err)
+	}
+	return &wordFile{zip: archive}, nil
 }
 
 type wordReader struct {
 	builder
-	styles   map[string]*element
-	defaults *element
-	// defaultStyle is that of a paragraph that names none.
-	defaultStyle string
-	// paper is the colour of the page.
-	paper *colour
-	// notes has the footnotes and endnotes that are not yet read, and dueNotes those that the open paragraph cites.
-	notes    map[string]map[string]*element
-	dueNotes []*element
-	// fields has, for each field that is open, whether its code is still being read.
-	fields      []bool
-	hasPictures bool
+	*wordStyles
+	pageBreaks
+	notes wordNotes
+	lists *wordLists
+	// asides has the notes and text boxes of the open paragraph or row, which are read after it.
+	asides []func()
+	fields []*wordField
+}
+
+// wordNotes has the footnotes and endnotes that are not yet read, by the name and id of their references.
+type wordNotes map[string]map[string]*element
+
+func notesOf(footnotes, endnotes *element) wordNotes {
+	return wordNotes{"footnoteReference": footnotes.by("id"), "endnoteReference": endnotes.by("id")}
+}
+
+func (n wordNotes) take(reference *element) *element {
+	notes, id := n[reference.name()], reference.attribute("id")
+	note := notes[id]
+	delete(notes, id)
+	return note
+}
+
+var (
+	// wrapperParts add nothing to what they hold.
+	wrapperParts = strings.Fields(`sdt sdtContent customXml smartTag hyperlink ins moveTo dir ruby rubyBase oMath`)
+	// unshownParts hold only what no reader sees.
+	unshownParts = strings.Fields(`del moveFrom delText delInstrText rt tblGrid tblPrEx proofErr permStart permEnd
+		bookmarkStart bookmarkEnd commentReference annotationRef footnoteRef endnoteRef separator continuationSeparator
+		softHyphen fldData`)
+)
+
+// isUnshown also knows properties, and the ends of ranges, by their names.
+func isUnshown(name string) bool {
+	return slices.Contains(unshownParts, name) ||
+		strings.HasSuffix(name, "Pr") || strings.HasSuffix(name, "RangeStart") || strings.HasSuffix(name, "RangeEnd")
+}
+
+func (w *wordReader) read(parent *element, at place) {
+	for _, e := range parent.children() {
+		w.readElement(e, at)
+	}
+}
+
+// readElement leaves out, with a doubt, whatever it doesn't know.
+func (w *wordReader) readElement(e *element, at place) {
+	switch name := e.name(); {
+	case isUnshown(name):
+	case slices.Contains(wrapperParts, name):
+		w.read(e, at)
+	case name == "AlternateContent":
+		w.read(alternative(e), at)
+	case name == "p":
+		w.readParagraph(e, w.inParagraph(e, at))
+	case name == "r":
+		w.readRun(e, at)
+	case name == "tbl":
+		w.readTable(e, at)
+	case name == "fldSimple":
+		w.readSimpleField(e, at)
+	case name == "altChunk", name == "subDoc":
+		w.omit(embeddedPart)
+	case w.inFieldCode():
+	case strings.HasSuffix(e.XMLName.Space, "/math"):
+		w.readFormula(e, at)
+	default:
+		w.omit(unknownPart)
+	}
+}
+
+// alternative returns one of the forms in which a file has the same content.
+func alternative(e *element) *element {
+	choice, fallback := e.child("Choice"), e.child("Fallback")
+	if choice == nil || choice.find("t") == nil && fallback.find("t") != nil {
+		return fallback
+	}
+	return choice
+}
+
+func (w *wordReader) readParagraph(p *element, at place) {
+	if w.endParagraph(); !at.inCell && w.paragraphProperty(p, at, "pageBreakBefore").isOn() {
+		w.breakPage(false)
+	}
+	w.heading = w.isHeading(at)
+	w.numberParagraph(p, at)
+	if w.read(p, at); w.label != "" && !w.hasWords && at.inCell { // a cell may hold nothing but its row's number
+		w.write(w.label)
+		w.label = ""
+	}
+	w.endParagraph()
+	w.heading, w.label = false, ""
+	if !at.inCell {
+		w.addAsides()
+	}
+	if !at.inCell && endsPage(p) {
+		w.breakPage(false)
+	}
+}
+
+func (w *wordReader) addAsides() {
+	w.endParagraph()
+	asides := w.asides
+	w.asides = nil
+	for _, read := range asides {
+		read()
+	}
+}
+
+// partsOf returns a table's rows or a row's cells, through any wrappers.
+func (w *wordReader) partsOf(parent *element, name string) (parts []*element) {
+	for _, e := range parent.children() {
+		switch {
+		case e.name() == name:
+			parts = append(parts, e)
+		case slices.Contains(wrapperParts, e.name()):
+			parts = append(parts, w.partsOf(e, name)...)
+		case !isUnshown(e.name()):
+			w.doubt(unknownPart)
+		}
+	}
+	return parts
+}
+
+func (w *wordReader) readTable(table *element, at place) {
+	w.endParagraph()
+	at.table = table
+	rows := slices.DeleteFunc(w.partsOf(table, "tr"), isRowHidden)
+	var above []cell
+	for _, at.row = range rows {
+		w.rowBroke = w.rowBroke && at.inCell
+		above = w.readCells(above, at)
+		if w.addRow(above, len(rows) == 1); !at.inCell {
+			w.addAsides()
+		}
+	}
+}
+
+// readCells returns a cell for each column of a row.
+func (w *wordReader) readCells(above []cell, at place) []cell {
+	blanks := func(n int) []cell { return make([]cell, min(max(n, 0), mostColumns)) }
+	cells := blanks(at.row.child("trPr", "gridBefore").number(0))
+	parts := w.partsOf(at.row, "tc")
+	for _, e := range parts {
+		inside, merge := at, e.child("tcPr", "vMerge")
+		inside.inCell, inside.paper = true, w.cellShade(e, at).over(at.paper)
+		switch column := len(cells); {
+		case e.child("tcPr", "cellDel") != nil:
+			cells = append(cells, cell{})
+		case merge != nil && merge.value() != "restart" && column < len(above):
+			cells = append(cells, above[column].repeated())
+		default:
+			cells = append(cells, w.captureCell(func() { w.read(e, inside) }))
+		}
+		if len(parts) > 1 && len(cells) < mostColumns {
+			cells = append(cells, blanks(e.child("tcPr", "gridSpan").number(1)-1)...)
+		}
+	}
+	return cells
+}
+
+// pageBreaks counts once what Word marks several times: in each cell of a row, and after a break made by hand.
+type pageBreaks struct {
 	// sizeAtBreak is how much text there was at the last page break.
 	sizeAtBreak int
 	// laidOut says that Word has noted where it broke pages, and rowBroke that it has within the open row.
 	laidOut, rowBroke bool
 }
 
-// A place is what an element inherits from those around it.
-type place struct {
-	paragraphStyle string
-	table, row     *element
-	inCell         bool
-	// paper is the colour behind the text.
-	paper *colour
+func (p *pageBreaks) isNewBreak(size int, inCell bool) bool {
+	if size == p.sizeAtBreak || inCell && p.rowBroke {
+		return false
+	}
+	p.sizeAtBreak, p.rowBroke = size, inCell
+	return true
 }
 
-// These hold only what no reader sees. A Fallback repeats its Choice.
-var unshownParts = []string{"del", "moveFrom", "Fallback", "pPr", "rPr", "sdtPr", "rt"}
-
-func (w *wordReader) read(parent *element, at place) {
-	for _, e := range parent.children() {
-		switch name := e.XMLName.Local; {
-		case slices.Contains(unshownParts, name):
-		case name == "p" && !strings.Contains(e.XMLName.Space, "drawingml"):
-			w.readParagraph(e, at)
-		case name == "r":
-			w.readRun(e, at)
-		case name == "tbl":
-			inTable := at
-			inTable.table = e
-			w.read(e, inTable)
-		case name == "tr":
-			w.readRow(e, at)
-		case name == "tc" && e.child("tcPr", "cellDel") == nil:
-			w.write(cellSeparator)
-			inCell := at
-			inCell.inCell, inCell.paper = true, w.cellShade(e, at).over(at.paper)
-			w.read(e, inCell)
-		case name != "tc" && !isHiddenShape(e):
-			inShape := at
-			inShape.paper = shapeShade(e, at.paper)
-			w.read(e, inShape)
-		}
-	}
-}
-
-func (w *wordReader) readRow(row *element, at place) {
-	if row.child("trPr", "del") != nil || row.child("trPr", "hidden").isOn() {
-		return
-	}
-	w.endParagraph()
-	w.rowBroke, at.row = false, row
-	w.read(row, at)
-	w.endParagraph()
-}
-
-func (w *wordReader) readParagraph(p *element, at place) {
-	if at.paragraphStyle = p.child("pPr", "pStyle").value(); w.styles[at.paragraphStyle] == nil {
-		at.paragraphStyle = cmp.Or(w.defaultStyle, at.paragraphStyle)
-	}
-	property := func(name string) *element {
-		return cmp.Or(p.child("pPr", name), w.inStyle(at.paragraphStyle, "pPr", name))
-	}
-	at.paper = shade(property("shd")).over(at.paper)
-	if at.inCell {
-		w.read(p, at)
-		w.write(" ")
-		return
-	}
-	if w.endParagraph(); property("pageBreakBefore").isOn() {
-		w.breakPage(false)
-	}
-	name := strings.ToLower(cmp.Or(w.styles[at.paragraphStyle].child("name").value(), at.paragraphStyle))
-	w.heading = name == "title" || strings.HasPrefix(name, "heading")
-	w.read(p, at)
-	w.endParagraph()
-	w.heading = false
-	for len(w.dueNotes) > 0 {
-		note := w.dueNotes[0]
-		w.dueNotes = w.dueNotes[1:]
-		w.read(note, place{paper: w.paper})
-	}
-	if section := p.child("pPr", "sectPr"); section != nil && section.child("type").value() != "continuous" {
-		w.breakPage(false)
-	}
-}
-
-// inStyle finds a property in a style, or in one that it is based on.
-func (w *wordReader) inStyle(id string, property ...string) *element {
-	const longestChain = 32
-	for range longestChain {
-		style := w.styles[id]
-		if found := style.child(property...); found != nil || id == "" {
-			return found
-		}
-		id = style.child("basedOn").value()
-	}
-	return nil
-}
-
-var characters = map[string]string{"tab": " ", "ptab": " ", "cr": "\n", "br": "\n", "noBreakHyphen": "-"}
-
-func (w *wordReader) readRun(run *element, at place) {
-	shown := w.isRunShown(run, at)
-	for _, e := range run.Children {
-		switch name := e.XMLName.Local; {
-		case name == "fldChar":
-			w.markField(e.attribute("fldCharType"))
-		case name == "lastRenderedPageBreak":
-			w.laidOut = true
-			w.breakPage(at.inCell)
-		case shown == no || slices.Contains(w.fields, true) || slices.Contains(unshownParts, name):
-		case name == "br" && e.attribute("type") == "page":
-			w.breakPage(at.inCell)
-		case name == "t" && w.runProperty(run, at, "vertAlign").value() == "superscript":
-			w.writeIf(shown, raised.Replace(e.Text))
-		case name == "t":
-			w.writeIf(shown, strings.ReplaceAll(e.Text, "\n", " "))
-		case characters[name] != "":
-			w.write(characters[name])
-		case w.notes[name] != nil:
-			w.dueNotes = append(w.dueNotes, w.notes[name][e.attribute("id")])
-			delete(w.notes[name], e.attribute("id"))
-		default: // it may be a picture, or hold a text box
-			w.hasPictures = w.hasPictures || name == "drawing" || name == "pict"
-			w.read(e, place{inCell: at.inCell, paper: at.paper})
-		}
-	}
-}
-
-func (w *wordReader) markField(mark string) {
-	switch last := len(w.fields) - 1; {
-	case mark == "begin":
-		w.fields = append(w.fields, true)
-	case last >= 0 && mark == "separate":
-		w.fields[last] = false
-	case last >= 0:
-		w.fields = w.fields[:last]
-	}
-}
-
-// breakPage counts once what Word marks several times: in each cell of a row, and after a break made by hand.
 func (w *wordReader) breakPage(inCell bool) {
-	if w.size == w.sizeAtBreak || inCell && w.rowBroke {
-		return
+	if w.isNewBreak(w.size, inCell) {
+		w.endParagraph()
+		w.page++
 	}
-	w.endParagraph()
-	w.page, w.sizeAtBreak, w.rowBroke = w.page+1, w.size, inCell
 }
 
 // dropUnsurePages is for a file whose writer didn't note where its pages break.
-func (w *wordReader) dropUnsurePages(stated *element) {
+func (p *pageBreaks) dropUnsurePages(paragraphs []Paragraph, stated *element, counted, size int) {
 	const mostOnAPage = 8000 // bytes
 	pages := 0
 	if stated != nil {
 		pages, _ = strconv.Atoi(stated.Text) // a malformed count says nothing
 	}
-	if !w.laidOut && (pages > w.page || w.size > w.page*mostOnAPage) {
-		for i := range w.Paragraphs {
-			w.Paragraphs[i].Page = 0
+	if !p.laidOut && (pages > counted || size > counted*mostOnAPage) {
+		for i := range paragraphs {
+			paragraphs[i].Page = 0
 		}
 	}
 }

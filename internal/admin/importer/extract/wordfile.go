@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -50,6 +51,29 @@ func (e *element) lastChild(name string) *element {
 		}
 	}
 	return nil
+}
+
+func (e *element) name() string { return e.XMLName.Local }
+
+// find returns the first element of a name at any depth.
+func (e *element) find(name string) *element {
+	for _, c := range e.children() {
+		if c.name() == name {
+			return c
+		}
+		if found := c.find(name); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// number returns an element's value, or else a default.
+func (e *element) number(otherwise int) int {
+	if n, err := strconv.Atoi(e.value()); err == nil {
+		return n
+	}
+	return otherwise
 }
 
 func (e *element) attribute(name string) string {

@@ -7,6 +7,66 @@ import (
 	"strings"
 )
 
+// wordStyles says how a Word file's text looks.
+type wordStyles struct {
+	styles   map[string]*element
+	defaults *element
+	// defaultStyle is that of a paragraph that names none.
+	defaultStyle string
+	// paper is the colour of the page.
+	paper *colour
+}
+
+// A place is what an element inherits from those around it.
+type place struct {
+	paragraphStyle string
+	table, row     *element
+	inCell         bool
+	// paper is the colour behind the text.
+	paper *colour
+}
+
+// inStyle finds a property in a style, or in one that it is based on.
+func (w *wordStyles) inStyle(id string, property ...string) *element {
+	const longestChain = 32
+	for range longestChain {
+		style := w.styles[id]
+		if found := style.child(property...); found != nil || id == "" {
+			return found
+		}
+		id = style.child("basedOn").value()
+	}
+	return nil
+}
+
+// inParagraph returns the place of a paragraph's runs.
+func (w *wordStyles) inParagraph(p *element, at place) place {
+	if at.paragraphStyle = p.child("pPr", "pStyle").value(); w.styles[at.paragraphStyle] == nil {
+		at.paragraphStyle = cmp.Or(w.defaultStyle, at.paragraphStyle)
+	}
+	at.paper = shade(w.paragraphProperty(p, at, "shd")).over(at.paper)
+	return at
+}
+
+func (w *wordStyles) paragraphProperty(p *element, at place, names ...string) *element {
+	path := append([]string{"pPr"}, names...)
+	return cmp.Or(p.child(path...), w.inStyle(at.paragraphStyle, path...))
+}
+
+func (w *wordStyles) isHeading(at place) bool {
+	name := strings.ToLower(cmp.Or(w.styles[at.paragraphStyle].child("name").value(), at.paragraphStyle))
+	return name == "title" || strings.HasPrefix(name, "heading")
+}
+
+func endsPage(p *element) bool {
+	section := p.child("pPr", "sectPr")
+	return section != nil && section.child("type").value() != "continuous"
+}
+
+func isRowHidden(row *element) bool {
+	return row.child("trPr", "del") != nil || row.child("trPr", "hidden").isOn()
+}
+
 func defaultParagraphStyle(styles *element) string {
 	for _, style := range styles.children() {
 		if style.attribute("type") == "paragraph" && isTrue(style.attribute("default")) {
@@ -21,19 +81,19 @@ func isTrue(attribute string) bool { return slices.Contains([]string{"1", "true"
 func (at place) tableStyle() string { return at.table.child("tblPr", "tblStyle").value() }
 
 // inherited returns what a run's styles say of a property, the nearest first.
-func (w *wordReader) inherited(run *element, at place, name string) []*element {
+func (w *wordStyles) inherited(run *element, at place, name string) []*element {
 	return []*element{
 		w.inStyle(run.child("rPr", "rStyle").value(), "rPr", name), w.inStyle(at.paragraphStyle, "rPr", name),
 		w.inStyle(at.tableStyle(), "rPr", name), w.defaults.child(name),
 	}
 }
 
-func (w *wordReader) runProperty(run *element, at place, name string) *element {
+func (w *wordStyles) runProperty(run *element, at place, name string) *element {
 	return cmp.Or(run.child("rPr", name), cmp.Or(w.inherited(run, at, name)...))
 }
 
 // isRunShown goes by whether text is marked hidden or struck through, and then by its size and colour.
-func (w *wordReader) isRunShown(run *element, at place) truth {
+func (w *wordStyles) isRunShown(run *element, at place) truth {
 	for _, name := range []string{"vanish", "strike", "dstrike"} {
 		// Only the run itself can turn these off. One style can't undo another's.
 		own := run.child("rPr", name)
@@ -72,7 +132,7 @@ func shade(shading *element) *colour {
 }
 
 // cellShade allows for a table's style, which may shade its first and last rows and columns.
-func (w *wordReader) cellShade(cell *element, at place) *colour {
+func (w *wordStyles) cellShade(cell *element, at place) *colour {
 	style := at.tableStyle()
 	byStyle := cmp.Or(w.inStyle(style, "tcPr", "shd"), w.inStyle(style, "tblPr", "shd"))
 	for _, part := range w.styles[style].children() {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"larkmoor.example/picket/internal/admin/importer/extract"
 )
 
 // A chunk is what can be retracted alone, and the embedding holds a few dozen
@@ -30,8 +32,14 @@ var (
 )
 
 type paragraph struct {
-	text    string
-	heading bool
+	text                       string
+	heading, isRow, startsPage bool
+}
+
+// A chunk has text from the paragraphs at the positions first to last.
+type chunk struct {
+	text        string
+	first, last int
 }
 
 // readText returns the front matter and the chunks of a file, without what its author didn't mean to be shown.
@@ -66,34 +74,52 @@ func split(text string, markdown bool) (title string, chunks []string) {
 	if len(all) > 0 && all[0].heading && len(all[0].text) <= longChunk {
 		title = heading.FindStringSubmatch(all[0].text)[1]
 	}
-	return title, chunksOf(all)
+	for _, c := range chunksOf(all) {
+		chunks = append(chunks, c.text)
+	}
+	return title, chunks
 }
 
-func chunksOf(all []paragraph) (chunks []string) {
-	var open string  // a chunk that is still too short
+func chunksOf(all []paragraph) (chunks []chunk) {
+	var open chunk   // one that is still too short
 	var hasBody bool // open holds more than headings
 	flush := func() {
-		if open != "" {
+		if open.text != "" {
 			chunks = append(chunks, open)
 		}
-		open, hasBody = "", false
+		open, hasBody = chunk{}, false
 	}
-	for _, p := range all {
-		if p.heading && hasBody || len(open) >= longChunk {
+	for i, p := range all {
+		if p.startsPage || p.heading && hasBody || len(open.text) >= longChunk {
 			flush()
 		}
-		for _, piece := range cut(p.text) {
-			if open != "" {
-				open += "\n\n"
+		pieces := cut(p.text)
+		if p.isRow {
+			keepColumns(pieces)
+		}
+		for _, piece := range pieces {
+			if open.text == "" {
+				open.first = i
+			} else {
+				open.text += "\n\n"
 			}
-			open, hasBody = open+piece, !p.heading
-			if hasBody && len(open) >= shortChunk {
+			open.text, open.last, hasBody = open.text+piece, i, !p.heading
+			if hasBody && len(open.text) >= shortChunk {
 				flush()
 			}
 		}
 	}
 	flush()
 	return chunks
+}
+
+// keepColumns begins each piece of a long row with an empty cell for each column that it has left behind.
+func keepColumns(pieces []string) {
+	passed := 0
+	for i, piece := range pieces {
+		pieces[i] = strings.Repeat("| ", passed) + piece
+		passed += strings.Count(piece, "|")
+	}
 }
 
 func paragraphs(text string, markdown bool) (all []paragraph) {
@@ -118,6 +144,8 @@ func paragraphs(text string, markdown bool) (all []paragraph) {
 		case markdown && !inCode && first == "#" && heading.MatchString(line):
 			end()
 			all = append(all, paragraph{text: strings.TrimSpace(line), heading: true})
+		case markdown && !inCode && len(lines) > 0 && extract.BreaksWord(lines[len(lines)-1], line):
+			lines[len(lines)-1] += line
 		default:
 			lines = append(lines, line)
 		}

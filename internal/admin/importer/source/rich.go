@@ -7,7 +7,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -94,34 +93,36 @@ func styleSheet(folder, href string) []byte {
 	return sheet
 }
 
-// richDocument lets no chunk span two pages. It returns nil for a file that holds no text.
+// richDocument returns nil for a file that holds no text.
 func richDocument(file TextFile, text extract.Text) *picketv1.Document {
 	if len(text.Paragraphs) == 0 {
 		return nil
 	}
-	doc := &picketv1.Document{Id: file.ID, Title: text.Title}
-	if first := text.Paragraphs[0]; first.Heading && len(first.Text) <= longChunk {
-		doc.Title = cmp.Or(doc.Title, first.Text)
+	doc := &picketv1.Document{Id: file.ID, Title: cmp.Or(titleOf(text), file.stem())}
+	chunks := pagedChunks(text.Paragraphs)
+	for _, c := range chunks {
+		stored := &picketv1.Chunk{Text: c.text}
+		if page := text.Paragraphs[c.first].Page; page > 0 {
+			stored.Metadata = map[string]string{"page": strconv.Itoa(page)}
+		}
+		doc.Chunks = append(doc.Chunks, stored)
 	}
-	doc.Title = cmp.Or(doc.Title, file.stem())
-	for left := text.Paragraphs; len(left) > 0; {
-		page := left[0].Page
-		end := slices.IndexFunc(left, func(p extract.Paragraph) bool { return p.Page != page })
-		if end < 0 {
-			end = len(left)
-		}
-		onPage := make([]paragraph, end)
-		for i, p := range left[:end] {
-			onPage[i] = paragraph{text: p.Text, heading: p.Heading}
-		}
-		for _, text := range chunksOf(onPage) {
-			chunk := &picketv1.Chunk{Text: text}
-			if page > 0 {
-				chunk.Metadata = map[string]string{"page": strconv.Itoa(page)}
-			}
-			doc.Chunks = append(doc.Chunks, chunk)
-		}
-		left = left[end:]
-	}
+	doc.EarlierReading = earlierReading(text, chunks)
 	return doc
+}
+
+// titleOf returns a file's own title, or else the heading that begins it, if any.
+func titleOf(text extract.Text) string {
+	if all := text.Paragraphs; text.Title == "" && len(all) > 0 && all[0].Heading && len(all[0].Text) <= longChunk {
+		return all[0].Text
+	}
+	return text.Title
+}
+
+func pagedChunks(all []extract.Paragraph) []chunk {
+	paragraphs := make([]paragraph, len(all))
+	for i, p := range all {
+		paragraphs[i] = paragraph{text: p.Text, heading: p.Heading, isRow: p.Row, startsPage: i > 0 && p.Page != all[i-1].Page}
+	}
+	return chunksOf(paragraphs)
 }

@@ -1,0 +1,216 @@
+package extract
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// gap stands in the text for something that readers see, but that can't be read.
+const gap = "[…]"
+
+// These are the things that a doubt may say are left out.
+const (
+	maybeHidden   = "text that readers may not see"
+	unknownSymbol = "a symbol that can't be read"
+	unknownPart   = "a part that can't be read"
+	embeddedPart  = "an embedded file, chart or frame"
+	formulaPart   = "a part of a formula"
+	formAnswer    = "an answer in a form"
+	listNumber    = "the number of a clause"
+	largePicture  = "a large picture, which needs OCR if it is a scan,"
+)
+
+// A builder collects paragraphs.
+type builder struct {
+	Text
+	draft
+	heading bool
+	// keepsSpaces is for text whose columns are made of spaces.
+	keepsSpaces bool
+	page, size  int
+	// owners is that of the earlier reading.
+	owners map[any]int
+	// outside counts the paragraphs before those that are being captured.
+	outside int
+	doubted []string
+	// buttons are those of the pictures that are links.
+	pictures, buttons int
+}
+
+// A draft is the paragraph that is open.
+type draft struct {
+	text []byte
+	// label goes before the text, if any comes.
+	label          string
+	firstPage      int
+	earlier        []int
+	hasWords       bool
+	isSpoiled      bool
+	isContinuation bool
+	// endsTerm says that a digit or letter would be taken for part of a denominator or an exponent.
+	endsTerm bool
+}
+
+func (b *builder) write(text string) {
+	if !b.hasWords && strings.TrimSpace(text) != "" {
+		b.hasWords, b.firstPage = true, b.page
+	}
+	if b.endsTerm && isAlphanumeric(firstLetter(text)) {
+		text = " " + text
+	}
+	b.endsTerm = b.endsTerm && text == ""
+	if b.size += len(text); b.size <= maxText {
+		b.text = append(b.text, text...)
+	}
+}
+
+// cite notes that the open paragraph has the text of a piece of the file, which the earlier reader may have read too.
+func (b *builder) cite(piece any) {
+	if owner, ok := b.owners[piece]; ok && (len(b.earlier) == 0 || b.earlier[len(b.earlier)-1] != owner) {
+		b.earlier = append(b.earlier, owner)
+	}
+}
+
+func (b *builder) writeIf(shown truth, text string) {
+	switch {
+	case shown == yes || strings.TrimSpace(text) == "":
+		b.write(text)
+	case shown == maybe:
+		b.doubt(maybeHidden)
+	}
+}
+
+// lastLetter returns the end of the open paragraph.
+func (b *builder) lastLetter() rune {
+	last, _ := utf8.DecodeLastRune(b.text)
+	return last
+}
+
+// doubt says that something is left out, once for each kind.
+// It quotes no text, since that may be what its author blacked out.
+func (b *builder) doubt(what string) {
+	if slices.Contains(b.doubted, what) {
+		return
+	}
+	where := fmt.Sprint("at paragraph ", b.outside+len(b.Paragraphs)+1)
+	if b.page > 0 {
+		where = fmt.Sprint("on page ", b.page)
+	}
+	b.doubted = append(b.doubted, what)
+	b.Doubts = append(b.Doubts, what+" is left out, first "+where)
+}
+
+// omit also leaves a gap, so that the words around it don't close up into another sentence.
+func (b *builder) omit(what string) {
+	b.doubt(what)
+	b.write(gap)
+}
+
+// spoil leaves out the whole of the open paragraph.
+func (b *builder) spoil(what string) {
+	b.doubt(what)
+	b.isSpoiled = true
+}
+
+func (b *builder) endParagraph() {
+	d := b.draft
+	b.draft = draft{}
+	text := b.tidy(string(d.text))
+	switch {
+	case text == "":
+		b.label = d.label
+		return
+	case d.isSpoiled:
+		text = gap
+	case d.label != "":
+		text = d.label + " " + strings.TrimSpace(text)
+	}
+	b.Paragraphs = append(b.Paragraphs, Paragraph{
+		Text: text, Heading: b.heading, Page: d.firstPage, Earlier: d.earlier, continues: d.isContinuation,
+	})
+}
+
+var unseen = strings.NewReplacer("\u00ad", "", "\u200b", "", "\ufeff", "", "\x00", "")
+
+// tidy folds white space, but keeps line ends, and tabs that pass over a column.
+func (b *builder) tidy(text string) string {
+	var lines []string
+	for line := range strings.Lines(b.legible(unseen.Replace(text))) {
+		line = strings.TrimRightFunc(line, unicode.IsSpace)
+		if !b.keepsSpaces && !strings.Contains("\t"+line, "\t\t") {
+			line = foldSpaces(line)
+		}
+		if line != "" {
+			lines = append(lines, line)
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+func foldSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+// legible puts a gap for each run of characters that mean nothing without their font.
+func (b *builder) legible(text string) string {
+	if !strings.ContainsFunc(text, isIllegible) {
+		return text
+	}
+	b.doubt(unknownSymbol)
+	const mark = "\ufffd"
+	marked := strings.Map(func(r rune) rune {
+		if isIllegible(r) {
+			return utf8.RuneError
+		}
+		return r
+	}, text)
+	return strings.ToValidUTF8(strings.ReplaceAll(marked, mark, "\xff"), gap)
+}
+
+func isIllegible(r rune) bool {
+	return r == utf8.RuneError || unicode.IsControl(r) && !unicode.IsSpace(r) || r >= '\ue000' && unicode.Is(unicode.Co, r)
+}
+
+// capture returns the paragraphs that read writes, and leaves the open one as it was.
+func (b *builder) capture(read func()) []Paragraph {
+	before, open, heading := b.Paragraphs, b.draft, b.heading
+	b.Paragraphs, b.draft, b.heading = nil, draft{}, false
+	b.outside += len(before)
+	read()
+	b.endParagraph()
+	captured := b.Paragraphs
+	b.Paragraphs, b.draft, b.heading = before, open, heading
+	b.outside -= len(before)
+	return captured
+}
+
+// inline returns the text that read writes, for the caller to put into the open paragraph.
+func (b *builder) inline(read func()) string {
+	all := oneLine(b.capture(read))
+	b.earlier = append(b.earlier, all.Earlier...)
+	return all.Text
+}
+
+// add puts finished paragraphs after the open one.
+func (b *builder) add(paragraphs ...Paragraph) {
+	b.endParagraph()
+	b.Paragraphs = append(b.Paragraphs, paragraphs...)
+}
+
+func (b *builder) finish() (Text, error) {
+	b.endParagraph()
+	b.Paragraphs = slices.DeleteFunc(b.Paragraphs, func(p Paragraph) bool {
+		return strings.Trim(strings.ReplaceAll(p.Text, gap, ""), "| \t\n") == ""
+	})
+	switch isEmpty := len(b.Paragraphs) == 0; {
+	case b.size > maxText:
+		return Text{}, errTooLarge
+	case isEmpty && b.pictures > 0 && !slices.ContainsFunc(b.doubted, func(what string) bool { return what != largePicture }):
+		return Text{}, ErrScan
+	case isEmpty && len(b.Doubts) > 0:
+		return Text{}, fmt.Errorf("%w: %s", ErrUnclear, strings.Join(b.Doubts, "; "))
+	}
+	b.Paragraphs = finishSentences(b.Paragraphs)
+	return b.Text, nil
+}

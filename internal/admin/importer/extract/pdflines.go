@@ -1,0 +1,256 @@
+package extract
+
+import (
+	"image"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// A layout writes one page. A PDF says only where its letters are, so lines, columns and tables are told from that.
+type layout struct {
+	*builder
+	usual leading
+	// height is that of most lines' tall letters.
+	height int
+	// across and down are the page's thin straight lines.
+	across, down []image.Rectangle
+	// spelled has the page's words that have a hyphen.
+	spelled map[string]bool
+	// lines is the open paragraph.
+	lines [][]word
+}
+
+func (p *drawnPage) writeTo(b *builder) {
+	words := p.shownWords(p.words, func() { b.doubt(maybeHidden) })
+	for _, what := range p.doubts {
+		b.doubt(what)
+	}
+	if len(words) > 0 && p.hasUnreadPicture(words) {
+		b.doubt(largePicture)
+	}
+	l := &layout{builder: b, usual: leadingOf(drawnLines(words)), spelled: map[string]bool{}}
+	l.findRules(p.strokes)
+	words = l.withFractions(words)
+	for _, field := range p.fields {
+		words = withAnswer(words, p.answerOf(field, b))
+	}
+	var heights []int
+	for _, w := range words {
+		_, height := measure([]word{w})
+		heights = append(heights, height)
+		if text := w.text(); strings.Contains(text, "-") {
+			l.spelled[strings.TrimFunc(text, unicode.IsPunct)] = true
+		}
+	}
+	if slices.Sort(heights); len(heights) > 0 {
+		l.height = heights[len(heights)*2/3]
+		l.writeSegments(l.segments(words))
+		l.endLines()
+	}
+}
+
+func (l *layout) findRules(strokes []*stroke) {
+	const thickest, shortest = 4, 5 // pixels
+	for _, s := range strokes {
+		width, height := math.Abs(real(s.to-s.from)), math.Abs(imag(s.to-s.from))
+		switch {
+		case s.thickness > thickest:
+		case height < 1 && width >= shortest:
+			l.across = append(l.across, s.bounds)
+		case width < 1 && height >= shortest:
+			l.down = append(l.down, s.bounds)
+		}
+	}
+}
+
+// isLevel reports whether two things stand on one line.
+func isLevel(a, b image.Rectangle) bool {
+	return 2*(min(a.Max.Y, b.Max.Y)-max(a.Min.Y, b.Min.Y)) >= min(a.Dy(), b.Dy())
+}
+
+// space is how far apart two things are from side to side. It is negative if one is above the other.
+func space(a, b image.Rectangle) int { return max(b.Min.X-a.Max.X, a.Min.X-b.Max.X) }
+
+// isRuledBetween reports whether a line runs down between two things.
+func (l *layout) isRuledBetween(a, b image.Rectangle) bool {
+	from, to, y := min(a.Max.X, b.Max.X), max(a.Min.X, b.Min.X), middleOf(b).Y
+	return slices.ContainsFunc(l.down, func(rule image.Rectangle) bool {
+		x := middleOf(rule).X
+		return from <= x && x <= to && rule.Min.Y < y && y < rule.Max.Y
+	})
+}
+
+// ruleBelow finds a line that runs across between two things.
+func (l *layout) ruleBelow(above, below image.Rectangle) (rule image.Rectangle, found bool) {
+	i := slices.IndexFunc(l.across, func(rule image.Rectangle) bool {
+		y := middleOf(rule).Y
+		return above.Max.Y-1 <= y && y <= below.Min.Y && space(rule, below) < 0
+	})
+	if i < 0 {
+		return rule, false
+	}
+	return l.across[i], true
+}
+
+// withFractions puts a slash between two words that stand above and below a short bar in the middle of a line.
+func (l *layout) withFractions(words []word) []word {
+	for i := 0; i+1 < len(words) && len(l.across) > 0; i++ {
+		above, below := words[i].box(), words[i+1].box()
+		both := above.Union(below)
+		if space(above, below) >= 0 || below.Min.Y < above.Max.Y || below.Min.Y > above.Max.Y+2*above.Dy() {
+			continue
+		}
+		bar, found := l.ruleBelow(above, below)
+		if !found || bar.Dx() > both.Dx()+above.Dy() {
+			continue
+		}
+		for _, j := range []int{i - 1, i + 2} {
+			if j < 0 || j >= len(words) {
+				continue
+			}
+			if beside := words[j].box(); isLevel(beside, bar) && space(beside, bar) < 2*both.Dy() {
+				words[i].reading = []string{term(words[i].text()) + "/" + term(words[i+1].text())}
+				words[i].letters = []image.Rectangle{image.Rect(both.Min.X, beside.Min.Y, both.Max.X, beside.Max.Y)}
+				words[i+1].reading, words[i+1].letters, words[i+1].startsLine = nil, words[i].letters, false
+				break
+			}
+		}
+	}
+	return words
+}
+
+// A segment is a line, or as much of one as lies between two wide spaces.
+type segment struct {
+	words []word
+	box   image.Rectangle
+	// order counts the segments as they are drawn.
+	order int
+}
+
+func (s segment) text() string {
+	texts := make([]string, len(s.words))
+	for i, w := range s.words {
+		texts[i] = w.text()
+	}
+	return strings.Join(texts, " ")
+}
+
+var listMarker = regexp.MustCompile(`^([^\pL\pN]|\(?(\d{1,3}|\pL|[ivxIVX]{1,5})[.)]|\pL?\d{0,3}(\.\d{1,3})+\.?|\d{1,2}|o|\[\w+\])$`)
+
+func (l *layout) segments(words []word) (all []segment) {
+	for len(words) > 0 {
+		end := 1
+		for end < len(words) && l.goesOn(words[end-1], words[end]) {
+			end++
+		}
+		for _, part := range l.splitLine(words[:end]) {
+			s := segment{words: part, order: len(all)}
+			for _, w := range part {
+				s.box = s.box.Union(w.box())
+			}
+			// A dash or a blank to fill in has next to no height of its own.
+			s.box.Min.Y = min(s.box.Min.Y, s.box.Max.Y-l.height*2/3)
+			all = append(all, s)
+		}
+		words = words[end:]
+	}
+	return all
+}
+
+// goesOn reports whether a word is on the line of the one before it.
+func (l *layout) goesOn(before, w word) bool {
+	a, b := before.box(), w.box()
+	if w.startsLine {
+		return isLevel(a, b) && b.Min.X >= a.Min.X
+	}
+	// PDFium may run on from one cell or column into the next, though that begins higher or lower.
+	return max(b.Min.Y-a.Max.Y, a.Min.Y-b.Max.Y) < l.height/2 || space(a, b) < l.height
+}
+
+// splitLine cuts at rules, and at spaces that are wide, also beside the line's others: justified text has all wide.
+func (l *layout) splitLine(line []word) (parts [][]word) {
+	_, height := measure(line)
+	height = max(height, l.height)
+	spaces := make([]int, len(line)-1)
+	for i := range spaces {
+		spaces[i] = space(line[i].box(), line[i+1].box())
+	}
+	usual := append(slices.Sorted(slices.Values(spaces)), 0)[len(spaces)/3]
+	start, isRuled := 0, false
+	for i, width := range spaces {
+		isWide := width >= height && (width > 2*usual || width > 2*height || len(spaces) <= 2)
+		hasRule := l.isRuledBetween(line[i].box(), line[i+1].box())
+		isIndent := i == start && width < 4*height && listMarker.MatchString(line[i].text()) &&
+			unicode.IsLetter(firstLetter(strings.TrimLeft(line[i+1].text(), `"“‘(`)))
+		isAnswer := line[i+1].id == 0 && strings.HasSuffix(line[i].text(), ":")
+		if isRuled = isRuled || hasRule; hasRule || isWide && !isAnswer && (!isIndent || isRuled) {
+			parts, start = append(parts, line[start:i+1]), i+1
+		}
+	}
+	return append(parts, line[start:])
+}
+
+// addLines adds segments to the running text. Those that stand side by side make one line.
+func (l *layout) addLines(segments []segment) {
+	for i, s := range segments {
+		last := len(l.lines) - 1
+		if i > 0 && isLevel(segments[i-1].box, s.box) {
+			l.lines[last] = slices.Concat(l.lines[last], apart(l.lines[last], s), s.words)
+			continue
+		}
+		if last >= 0 && l.usual.parts(l.lines[last], s.words) {
+			l.endLines()
+		}
+		l.lines = append(l.lines, s.words)
+	}
+}
+
+// apart returns a bar to put between two numbers that a wide space parts.
+func apart(line []word, next segment) []word {
+	last := line[len(line)-1]
+	if text := last.text(); text == "" || !unicode.IsDigit(rune(text[len(text)-1])) || !unicode.IsDigit(firstLetter(next.text())) {
+		return nil
+	}
+	return []word{{reading: []string{"|"}, letters: last.letters}}
+}
+
+// endLines writes the running text as a paragraph.
+func (l *layout) endLines() {
+	if len(l.lines) == 0 {
+		return
+	}
+	right := 0
+	for _, line := range l.lines {
+		right = max(right, line[len(line)-1].box().Max.X)
+	}
+	for i, line := range l.lines {
+		for j, w := range line {
+			l.cite(w.id)
+			if j+1 < len(line) || i+1 == len(l.lines) {
+				l.write(strings.ReplaceAll(w.text(), brokenWord, "-") + " ")
+			} else {
+				l.write(l.atLineEnd(w.text(), l.lines[i+1][0].text(), right-w.box().Max.X < 2*l.height))
+			}
+		}
+	}
+	l.lines = nil
+	l.endParagraph()
+}
+
+var syllables = regexp.MustCompile(`^\pP*(\pL*\p{Ll}\x02\p{Ll}|\p{Lu}{2,}\x02\p{Lu}{2})\pL*($|[^\pL\pN])`)
+
+// atLineEnd returns a line's last word, and what joins it to the next. A hyphen goes only if it just breaks a plain word.
+func (l *layout) atLineEnd(last, next string, isFull bool) string {
+	hyphenated := strings.ReplaceAll(last, brokenWord, "-")
+	isPlain := syllables.MatchString(last+next) && !strings.ContainsFunc(next, unicode.IsDigit)
+	switch {
+	case isPlain && !l.spelled[strings.TrimFunc(hyphenated+next, unicode.IsPunct)]:
+		return strings.TrimSuffix(last, brokenWord)
+	case !isFull && BreaksWord(last, next):
+		return last + " "
+	}
+	return hyphenated + lineJoint(hyphenated, next)
+}

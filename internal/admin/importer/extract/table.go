@@ -1,0 +1,87 @@
+package extract
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+const (
+	// mostColumns bounds the columns that one cell may span, as browsers do.
+	mostColumns = 1000
+	// A cell that spans rows is repeated in each, unless it is longer than longestRepeated bytes.
+	longestRepeated = 200
+)
+
+// A cell is one column's share of a row.
+type cell struct {
+	paragraphs  []Paragraph
+	hasPictures bool
+}
+
+func (b *builder) captureCell(read func()) cell {
+	pictures := b.pictures - b.buttons
+	paragraphs := b.capture(read)
+	return cell{paragraphs, b.pictures-b.buttons > pictures}
+}
+
+// repeated returns what a cell puts in the later rows that it spans.
+func (c cell) repeated() cell {
+	if line := oneLine(c.paragraphs); line.Text != "" && len(line.Text) <= longestRepeated {
+		line.Page = 0
+		return cell{paragraphs: []Paragraph{line}}
+	}
+	return cell{}
+}
+
+// addRow writes a row as one line, in which an empty cell keeps its place.
+// A table that has one column, or one row of long cells, only frames its text, which is then read as any other.
+func (b *builder) addRow(cells []cell, isOnlyRow bool) {
+	if len(cells) == 1 || isOnlyRow && slices.ContainsFunc(cells, func(c cell) bool { return len(c.paragraphs) > 1 }) {
+		for _, c := range cells {
+			b.add(c.paragraphs...)
+		}
+		return
+	}
+	if !slices.ContainsFunc(cells, func(c cell) bool { return len(c.paragraphs) > 0 }) {
+		return
+	}
+	row, texts := Paragraph{Row: true}, make([]string, len(cells))
+	for i, c := range cells {
+		line := oneLine(c.paragraphs)
+		if line.Text == "" && c.hasPictures && !isOnlyRow { // it may be a tick or a cross
+			b.doubt("a picture in a table")
+			line.Text = gap
+		}
+		texts[i] = strings.ReplaceAll(line.Text, "|", "¦")
+		row.Page, row.Earlier = cmp.Or(row.Page, line.Page), append(row.Earlier, line.Earlier...)
+	}
+	row.Text, row.Page = foldSpaces(strings.Join(texts, " | ")), cmp.Or(row.Page, b.page)
+	// Spans may make far more text than the file has, so each row counts once more.
+	if b.size += len(row.Text); b.size <= maxText {
+		b.add(row)
+	}
+}
+
+// oneLine puts a semicolon between paragraphs, and between lines that would run two numbers together.
+func oneLine(paragraphs []Paragraph) (all Paragraph) {
+	var text strings.Builder
+	for _, p := range paragraphs {
+		for i, line := range strings.Split(p.Text, "\n") {
+			before := text.String()
+			switch {
+			case before == "":
+			case i == 0 && !p.continues && !isFinished(before) && !strings.HasSuffix(before, ","),
+				unicode.IsDigit(rune(before[len(before)-1])) && unicode.IsDigit(firstLetter(line)):
+				text.WriteString("; ")
+			default:
+				text.WriteString(" ")
+			}
+			text.WriteString(foldSpaces(line))
+		}
+		all.Page, all.Earlier = cmp.Or(all.Page, p.Page), append(all.Earlier, p.Earlier...)
+	}
+	all.Text = text.String()
+	return all
+}
