@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/rig"
+)
+
+// retractAsFirstRead stores the files of testdata/reread as c850a07 served them, which is what earlier.json has,
+// and retracts each chunk that says SECRET. Every one of those is worded differently today.
+func retractAsFirstRead(t *testing.T, s session, prefix string) {
+	data, err := os.ReadFile("testdata/reread/earlier.json")
+	require.NoError(t, err)
+	var earlier map[string]struct {
+		Title  string   `json:"title"`
+		Chunks []string `json:"chunks"`
+	}
+	require.NoError(t, json.Unmarshal(data, &earlier))
+	load, retract := &pb.PutDocumentsRequest{Load: &pb.Load{Files: true}}, &pb.RetractDocumentsRequest{}
+	for name, file := range earlier {
+		doc := &pb.Document{Id: prefix + name, Title: file.Title}
+		secret := &pb.Retraction{DocumentId: doc.Id, ExpectedVersion: new(uint64(1))}
+		for i, text := range file.Chunks {
+			if doc.Chunks = append(doc.Chunks, &pb.Chunk{Text: text}); strings.Contains(text, "SECRET") {
+				secret.Chunks = append(secret.Chunks, uint32(i))
+			}
+		}
+		load.Documents, retract.Retractions = append(load.Documents, doc), append(retract.Retractions, secret)
+	}
+	_, err = s.PutDocuments(s.ctx(), load)
+	require.NoError(t, err)
+	_, err = s.RetractDocuments(s.ctx(), retract)
+	require.NoError(t, err)
+}
+
+func TestReadingFilesBetterBringsBackNoRetractedText(t *testing.T) {
+	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}})
+	folder := filepath.Join(t.TempDir(), "files")
+	require.NoError(t, os.CopyFS(folder, os.DirFS("testdata/reread/files")))
+	s.permit("folder:files viewer user:ana")
+	retractAsFirstRead(t, s, "files/")
+	count := func(word string) int { return strings.Count(strings.Join(s.texts("ana"), " "), word) }
+
+	// This one shares no word with its earlier reading, and is renamed as well.
+	require.NoError(t, os.Rename(filepath.Join(folder, "garbled.html"), filepath.Join(folder, "minutes.html")))
+	for range 2 {
+		picket(t, "import", "--dir", c.Dir, "--folders", folder)
+		require.Zero(t, count("SECRET"))
+		require.Equal(t, 19, count("KEPT"))
+		require.Equal(t, 1, count("Первый"))
+		require.NotContains(t, s.get("ana", "files/late.html").GetDocument().GetTitle(), "SECRET")
+	}
+
+	picket(t, "import", "--dir", c.Dir, "--folders", "--reinstate", folder)
+	picket(t, "import", "--dir", c.Dir, "--folders", folder)
+	require.Equal(t, 16, count("SECRET"))
+}
