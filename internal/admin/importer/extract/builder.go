@@ -118,13 +118,14 @@ func (b *builder) spoil(what string) {
 func (b *builder) endParagraph() {
 	d := b.draft
 	b.draft = draft{}
+	if d.isSpoiled {
+		d.text, d.label = []byte(gap), ""
+	}
 	text := b.tidy(string(d.text))
 	switch {
 	case text == "":
 		b.label = d.label
 		return
-	case d.isSpoiled:
-		text = gap
 	case d.label != "":
 		text = d.label + " " + strings.TrimSpace(text)
 	}

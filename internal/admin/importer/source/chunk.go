@@ -52,7 +52,25 @@ func readText(text string, markdown bool) (matter frontMatter, chunks []string, 
 	}
 	firstHeading, chunks := split(text, markdown)
 	matter.title = cmp.Or(matter.title, firstHeading)
+	for i := 0; markdown && i < len(chunks); i++ {
+		chunks[i] = joinBrokenWords(chunks[i])
+	}
 	return matter, chunks, nil
+}
+
+// joinBrokenWords drops the line ends that wrapping has put into Chinese or Japanese words, as a browser does.
+func joinBrokenWords(markdown string) string {
+	if !strings.Contains(markdown, "\n") || strings.Contains(markdown, "```") {
+		return markdown
+	}
+	var joined strings.Builder
+	for i, line := range strings.Split(markdown, "\n") {
+		if i > 0 && !extract.BreaksWord(joined.String(), line) {
+			joined.WriteString("\n")
+		}
+		joined.WriteString(line)
+	}
+	return joined.String()
 }
 
 // shownOf returns Markdown without its front matter and comments, and that front matter.
@@ -144,8 +162,6 @@ func paragraphs(text string, markdown bool) (all []paragraph) {
 		case markdown && !inCode && first == "#" && heading.MatchString(line):
 			end()
 			all = append(all, paragraph{text: strings.TrimSpace(line), heading: true})
-		case markdown && !inCode && len(lines) > 0 && extract.BreaksWord(lines[len(lines)-1], line):
-			lines[len(lines)-1] += line
 		default:
 			lines = append(lines, line)
 		}
