@@ -59,9 +59,8 @@ func appendUsage(status []byte) []byte {
 	if err != nil {
 		return status
 	}
-	stat, _ := self.Stat()
 	memory, _ := self.NewStatus()
-	usage, _ := (&wire.NodeStatus{CpuMicros: uint64(stat.CPUTime() * 1e6), ResidentBytes: memory.VmRSS, AnonymousBytes: memory.RssAnon}).MarshalVT()
+	usage, _ := (&wire.NodeStatus{ResidentBytes: memory.VmRSS, AnonymousBytes: memory.RssAnon}).MarshalVT()
 	return slices.Concat(status, usage)
 }
 

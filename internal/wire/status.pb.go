@@ -70,8 +70,7 @@ type NodeStatus struct {
 	Versions    uint64 `protobuf:"varint,4,opt,name=versions,proto3" json:"versions,omitempty"`
 	// Its wall clock, in microseconds since 1970.
 	Clock int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
-	// What the process has used since its start, and holds now.
-	CpuMicros     uint64 `protobuf:"varint,14,opt,name=cpu_micros,json=cpuMicros,proto3" json:"cpu_micros,omitempty"`
+	// What the process holds now.
 	ResidentBytes uint64 `protobuf:"varint,15,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	// The part of resident_bytes that no file backs.
 	AnonymousBytes uint64 `protobuf:"varint,16,opt,name=anonymous_bytes,json=anonymousBytes,proto3" json:"anonymous_bytes,omitempty"`
@@ -171,13 +170,6 @@ func (x *NodeStatus) GetVersions() uint64 {
 func (x *NodeStatus) GetClock() int64 {
 	if x != nil {
 		return x.Clock
-	}
-	return 0
-}
-
-func (x *NodeStatus) GetCpuMicros() uint64 {
-	if x != nil {
-		return x.CpuMicros
 	}
 	return 0
 }
@@ -341,16 +333,14 @@ var File_picket_wire_status_proto protoreflect.FileDescriptor
 const file_picket_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18picket/wire/status.proto\x12\vpicket.wire\"\a\n" +
-	"\x05Empty\"\xf0\x06\n" +
+	"\x05Empty\"\xd7\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12 \n" +
 	"\vpermissions\x18\x03 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x04 \x01(\x04R\bversions\x12\x14\n" +
-	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12\x1d\n" +
-	"\n" +
-	"cpu_micros\x18\x0e \x01(\x04R\tcpuMicros\x12%\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12%\n" +
 	"\x0eresident_bytes\x18\x0f \x01(\x04R\rresidentBytes\x12'\n" +
 	"\x0fanonymous_bytes\x18\x10 \x01(\x04R\x0eanonymousBytes\x12\x16\n" +
 	"\x06faults\x18( \x03(\tR\x06faults\x12\x1a\n" +
@@ -375,7 +365,7 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\rreads_refused\x18\x16 \x01(\x04R\freadsRefused\x12\x1d\n" +
 	"\n" +
 	"admin_keys\x18< \x03(\fR\tadminKeys\x12$\n" +
-	"\x0eadmin_key_file\x18= \x01(\fR\fadminKeyFileB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
+	"\x0eadmin_key_file\x18= \x01(\fR\fadminKeyFileJ\x04\b\x0e\x10\x0fB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
 
 var (
 	file_picket_wire_status_proto_rawDescOnce sync.Once

@@ -223,11 +223,6 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.CpuMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuMicros))
-		i--
-		dAtA[i] = 0x70
-	}
 	if m.UncertaintyMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertaintyMicros))
 		i--
@@ -370,9 +365,6 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.UncertaintyMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncertaintyMicros))
-	}
-	if m.CpuMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CpuMicros))
 	}
 	if m.ResidentBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResidentBytes))
@@ -755,25 +747,6 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UncertaintyMicros |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CpuMicros", wireType)
-			}
-			m.CpuMicros = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CpuMicros |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
