@@ -43,8 +43,9 @@ const (
 	Seals
 	// Diagnoses works without the secrets, so that the console can show what is wrong.
 	Diagnoses
-	// WritesPermissions and WritesVersions have their stamps taken early, and their tokens witnessed by the trail.
+	// WritesPermissions has its stamp taken early, and its token witnessed by the trail.
 	WritesPermissions
+	// WritesVersions is the same for the other store.
 	WritesVersions
 	// NoIDToken takes only tokens that were issued for Picket, and not those of an application's own sign-in.
 	NoIDToken
