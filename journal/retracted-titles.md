@@ -1,0 +1,46 @@
+# Titles that repeat retracted text
+
+At c850a07 a retraction took out a chunk and left the title, which the importer takes from the first heading. The
+`retracted-title` script found the clause by phrase, and `GetDocument` gave it. The title is also indexed with every chunk, so it
+counted in scores and in words' weights, and it stayed on disk and in backups.
+
+## Who decides, and when
+
+None of these was timed. They were weighed by what they do to stored data.
+
+| option | for | against |
+| --- | --- | --- |
+| Any retracted chunk withholds the title | No state, and no comparison | Every document with one corrected clause loses its title, and it says nothing about later versions |
+| At each put, note which chunks the title comes from | A retraction needs no text, and the answer never changes back | Folds all text at every put, for the few documents that are ever retracted. Stored data has no note, so it needs the next option too |
+| Withhold until a gateway has compared the title with the retracted text | One rule for old and new data. The text is being read for its marks anyway | A title can come back, so shards and searches must follow both ways |
+
+The third was chosen (9a81937). The check is in the same write as the retraction whenever the marks are, so an innocent title is
+withheld only while a shard is slow.
+
+The rule is generous: about four words in a row are enough. A title that a served chunk has is always cleared. Without that exception the
+commonest correction, a new paragraph under the same heading, would have lost its title for good while the heading was served beside it.
+
+My first rule let `reinstate` lift the title. But the store demands `reinstate` of every put after a retraction, so each correction
+would have brought the title back. It now lifts a title only with the retracted text, or when the store didn't ask for it.
+
+## Scores
+
+Masking the title's bit in the postings would tie this to their format, and would leave its words on disk. So the document is indexed again, as new
+rows. A reserved metadata term tells which kind of rows a slot has, so no segment's format changed.
+
+A shard that is behind still matches the title. The gateway can't mend its samples, which have no text. It drops that document, waits up
+to 2 s for the shard and asks again. I expected a stale shard's scores to be right once the document was dropped. They were 0.38 for 0.42:
+dropping it also takes its chunks out of the other samples. So that answer is `partial`.
+
+## Erasing
+
+One seal covers the title and the metadata, and index nodes can't seal. Leaving the metadata unsealed would let a shard forge it. A second
+seal in each blob would do nothing for stored content. Staging the content again under a new id would change what the trail and page tokens
+name. So the check carries the 8-byte seal of the label without its title, and a sweep rewrites the blob with it.
+
+## What it costs
+
+- Where c850a07 has erased a retracted chunk, a title that no served chunk has can't be cleared. Marks leave out headings and fragments, so
+  they prove nothing. That title is withheld and erased, though it may have been innocent.
+- A backup that is taken before a title has been checked lacks it.
+- A file is shown under its name, as an import already named it (2af54a9). That name is not searched until the next import stores it.
