@@ -75,11 +75,15 @@ func TestARetractedTitleIsWithheldAndErased(t *testing.T) {
 	rig.Eventually(t, "the other title is cleared", func() bool { return s.titleOf("innocent") == "Motor wording" })
 	require.Len(t, s.wordScores("motor", s.put(doc("barrier", "later"))), 1)
 
+	s.put(titled("gone", struckTitle, struckTitle, otherClause))
+	s.strike("gone", 0)
+	s.retract("gone") // so it has a withheld title, and no content
 	backup := filepath.Join(t.TempDir(), "backup")
 	mustRun(t, "backup", "--dir", c.Dir, backup)
 	require.True(t, occursUnder(backup, "Motor wording"))
 	require.False(t, occursUnder(backup, "Quillfeather"))
 	rig.Eventually(t, "the title is erased", func() bool { return len(holders(c, "Quillfeather")) == 0 })
+	mustRun(t, "audit", "verify", "--dir", c.Dir, "--all-text")
 
 	c.Kill(c.All()...)
 	c.Start(c.All()...)
@@ -87,7 +91,6 @@ func TestARetractedTitleIsWithheldAndErased(t *testing.T) {
 	s.requireNowhere("Quillfeather", "struck")
 	require.Equal(t, map[string]string{"line": "home"}, s.get("ana", "struck").GetDocument().GetMetadata())
 	require.Equal(t, scores, s.wordScores("damage loss"))
-	mustRun(t, "audit", "verify", "--dir", c.Dir, "--all-text")
 }
 
 func TestARetractedTitleStaysOutOfLaterVersions(t *testing.T) {

@@ -175,7 +175,7 @@ func (x *index) fetch(ctx context.Context, layout *fanout.Layout, e *entry) erro
 	if err != nil {
 		return fmt.Errorf("the document %q: %w", keys.Name(e.key), err)
 	}
-	if e.blob != nil && keys.TitleWithheld(string(keys.Name(e.key)), version) {
+	if len(e.blob) > 0 && keys.TitleWithheld(string(keys.Name(e.key)), version) {
 		e.blob = content.Blob(e.blob).Untitled(version.TitleCheck.GetUntitledSeal())
 	}
 	return nil
