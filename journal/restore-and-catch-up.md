@@ -48,3 +48,54 @@ Seven faults, all from assuming that there is one old history and that nothing h
 - A grant that came and was revoked after the backup leaves only a pin, and I had ignored pins.
 
 Earlier, `picket chaos` had found that it couldn't open any replica of a store of three: my test used stores of one.
+
+## Lists lack things
+
+An independent check found two more faults at c850a07, and writing their neighbours' tests found the rest. All had one cause: the
+catch-up named what it carried, and whatever it didn't name was dropped.
+
+| found by | what was dropped |
+| --- | --- |
+| `catch-up-drops-folder-wall` | The walls and level of a folder, for a document of which the backup had no fact. "It is visible to nobody already" was true only until the advised reload |
+| `catch-up-stuck-on-purge` | Releases, so the purge after one was refused for ever. Holds got the catch-up's date and author |
+| reading | A placement by hand, which keeps a feed from choosing another folder; a second source of a wall or suspension, which keeps the first from lifting it; renames' forwards; roots; holds on what the backup lacked; every version kept since the backup |
+| reading | A purge's revision came through a restore unchanged, so its receipt waited for a revision that the new cluster might never reach |
+
+The defaults are now the other way round. A backup has every bucket but the cluster's own control records. A document's record
+starts as the whole of the later one. Any record without a step of its own is copied (`catchup_others.go`). That paid within the hour:
+the marks' pages, the purged-through numbers and the moves arrived from other work, and needed no line here. A title's check did, since it holds
+a revision and a seal of the old cluster. No default can know that.
+
+A second property test reloads the feed after the restrictions. Its first form failed at seed 268, where the reload itself raised a folder's
+level, and that didn't reach a document that had been left out of the folder. No copy of present walls can cover future ones. Putting the
+document in the folder would bring its grants, which is what this path must not do. So the command lists what was placed or joined by hand, for the
+operator to repeat, and the test now lets the old cluster load the feed first.
+
+## Holds
+
+| option | what goes wrong |
+| --- | --- |
+| Repeat them through a gateway, as c850a07 did | New dates and authors; nothing for a document that the backup lacks; and the catch-up's own holds look like the operator's, so an interrupted run can't tell what to release |
+| Copy the survivor's records | Drops a hold that was placed in the new cluster, or that a store lost when it went back |
+| Never release | Safe, but a purge stays undone, and a change of model brings back ended holds |
+| **Add theirs, and release only what is certain** | Chosen |
+
+A release is certain if a purge followed it. Otherwise it needs a majority of one history, and a cluster that doesn't serve yet: holding again for
+the same reason writes nothing, so the history can't show it. A purge that a hold of ours blocks is reported, and the run still finishes.
+
+Versions that a hold kept after the backup exist only on the old index disks, so the catch-up now reads those for them. It doesn't take newer *live*
+text from there, though it could: that text may depend on a revocation that is lost, and its source has it.
+
+## Another model
+
+`model-change`: importing into an empty cluster served purged, retracted and expired files. A restore already carried all of that, and only refused
+other vectors. So it now replaces the vectors and nothing else. Content ids stay, so the catch-up is the same.
+
+- **Who calls the endpoint.** The command could, but the key is on the gateways' hosts or in their environment, and so may be the only route out. One call between
+  nodes lets a gateway do it.
+- **Resuming.** A journal beside the backup would need a writable backup, and would hold vectors of text that may be purged. The new cluster
+  is the record: a batch whose documents are stored takes their vectors from the index. Batches are cut at 256 chunks, and one's failure doesn't
+  cancel the others, which have been paid for. With a quota that ends after every third call, 2,560 chunks took four runs and 2,560 paid inputs.
+- **A cluster that can't embed.** I first meant to refuse it. But people who bring their own vectors would then have no safe way at all, and a chunk without a vector is an
+  ordinary state. It goes in, and says so. What is refused is what nothing could find again: a vector without text.
+- **Not solved.** A retracted chunk with no words is recognised by its bytes, vector included. Under another model, that chunk is new.
