@@ -34,8 +34,8 @@ import (
 )
 
 const (
-	// format 2 has the layout of format 1, and records that format 1's release would misread.
-	format       = 2
+	// Formats 2 and 3 have the layout of format 1, and records that the releases before them would misread.
+	format       = 3
 	manifestFile = "manifest.json"
 	bufferSize   = 1 << 20
 	// longestField is above any blob that a put can make.
