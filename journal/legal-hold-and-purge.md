@@ -91,3 +91,7 @@ version that was never copied and is gone left no record to find.
 
 Every put now reads its document's holds. Applying 500,000 puts to a store in memory took 2.5 and 2.1 s with that, and 2.1 and
 1.5 s without, on a busy machine: about 1 µs a document.
+
+One rule is not tied to `keeps_held`: a copy is out of reach for old entries too. I had c850a07 retract a copy, and upgraded. After a
+clean stop, `status` named the lost version. After a kill, the replay skipped that retraction and the text was readable. So
+replicas could differ in that one record, if such a retraction was among the last entries before the upgrade.
