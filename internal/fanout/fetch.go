@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
@@ -188,6 +189,9 @@ func (x *Index) FetchRemains(ctx context.Context, l *Layout, key content.Key, na
 	return x.fetch(ctx, l, key, named, nil, func(content.Blob) bool { return true })
 }
 
+// ErrAbsent ends a fetch that every index node has answered.
+var ErrAbsent = refusal.Unavailable(refusal.Unreachable, "no index node has the document's content")
+
 // A blobFetch is the search for one copy of a version's content.
 type blobFetch struct {
 	*Index
@@ -198,6 +202,8 @@ type blobFetch struct {
 
 	blob    content.Blob
 	badSeal bool
+	// lacking counts the replicas that have answered the latest question with nothing.
+	lacking int
 	// reserved is how many bytes the caller has agreed to hold.
 	reserved int
 	// overload is set if some replica shed the fetch.
@@ -222,6 +228,8 @@ func (x *Index) fetch(
 	switch {
 	case f.overload != nil:
 		return nil, f.overload
+	case f.lacking == len(x.config().ByRole(cluster.Index)):
+		return nil, ErrAbsent
 	case f.badSeal:
 		return nil, refusal.Unavailable(refusal.WrongSecret, "the document's content doesn't match its seal: "+
 			"keys/gateway.secret here lacks the secret that sealed it, or every copy has been altered")
@@ -235,6 +243,7 @@ func (f *blobFetch) ask(ctx context.Context, numbers []int) error {
 		Whole: true, Blank: f.blank, MaxBytes: smallFetch, Refs: []*wire.ChunkRef{{Document: f.key.Doc, Content: f.key.ID}},
 	}
 	via := f.usage.route(f.caller.Name)
+	f.lacking = 0
 	calls, sizes := make([]call, len(numbers)), make([]int, len(numbers))
 	for i, number := range numbers {
 		calls[i] = fetchCall(f.shard(number), via, req, f.take, func(size int) { sizes[i] = size })
@@ -261,6 +270,8 @@ func (f *blobFetch) ask(ctx context.Context, numbers []int) error {
 func (f *blobFetch) take(_ int, item []byte) bool {
 	b, err := content.Parse(item)
 	switch {
+	case len(item) == 0:
+		f.lacking++
 	case err != nil || !b.Is(f.key):
 	case f.sealer.Verify(f.key, b) != nil:
 		f.badSeal = true

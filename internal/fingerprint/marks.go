@@ -90,14 +90,23 @@ func Union(a, b Marks) Marks {
 	return setOf(append(a.list(), b.list()...))
 }
 
-// Without returns the marks that aren't among the others.
-func (m Marks) Without(others Marks) Marks {
-	excluded := make(map[mark]bool, len(others)/markSize)
-	for _, other := range others.list() {
-		excluded[other] = true
+// Without returns the marks that aren't among the others. It takes little time if either set is small.
+func (m Marks) Without(others Marks) (rest Marks) {
+	for each := range slices.Chunk(m, markSize) {
+		if !others.has(each) {
+			rest = append(rest, each...)
+		}
 	}
-	return setOf(slices.DeleteFunc(m.list(), func(m mark) bool { return excluded[m] }))
+	return rest
 }
+
+func (m Marks) has(one []byte) bool {
+	_, found := sort.Find(len(m)/markSize, func(i int) int { return bytes.Compare(one, m[i*markSize:][:markSize]) })
+	return found
+}
+
+// Join returns the set of the marks in some sets.
+func Join(sets ...Marks) Marks { return setOf(slices.Concat(sets...).list()) }
 
 var (
 	headingLine = regexp.MustCompile(`(?m)^ {0,3}#{1,6}[ \t].*$`)

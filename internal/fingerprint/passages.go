@@ -48,6 +48,12 @@ func Record(chunks []*picketv1.Chunk) []byte {
 	return passages.appendTo(sketch.Bytes(), storedPassages)
 }
 
+// WholeRecord is Record with all of the passages. It is never stored.
+func WholeRecord(chunks []*picketv1.Chunk) []byte {
+	sketch, passages := Outline(chunks)
+	return passages.appendTo(sketch.Bytes(), len(passages))
+}
+
 // RecordWith returns what is stored of a file with retracted text. The retracted passages follow a
 // separator, since another file is no relative just for having those. earlier is the file's last record.
 func (s Sketch) RecordWith(kept, retracted []*picketv1.Chunk, earlier []byte) []byte {
@@ -105,6 +111,21 @@ func (p Passages) Count(some Passages) (n int) {
 		}
 	}
 	return n
+}
+
+// Among returns those of the passages that the others have too.
+func (p Passages) Among(others Passages) Passages {
+	return slices.DeleteFunc(slices.Clone(p), func(hash uint32) bool { return !others.Has(hash) })
+}
+
+// Without returns those of the passages that the others lack.
+func (p Passages) Without(others Passages) Passages {
+	return slices.DeleteFunc(slices.Clone(p), others.Has)
+}
+
+// Union returns the passages that are in either set.
+func (p Passages) Union(others Passages) Passages {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(p, others))))
 }
 
 // InRangeOf counts the passages that would be in a sample, if its text had them.

@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/loading"
 	"larkmoor.example/picket/internal/wire"
@@ -32,7 +35,9 @@ func (b loadBackend) Content(ctx context.Context, id string, v *wire.Version) (*
 		return nil, err
 	}
 	blob, err := b.index.FetchRemains(ctx, layout, content.Key{Doc: id, ID: v.Content}, int(v.Shard))
-	if err != nil {
+	if errors.Is(err, fanout.ErrAbsent) {
+		return nil, fmt.Errorf("%w: %w", loading.ErrErased, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return blob.Document(), nil

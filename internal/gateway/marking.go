@@ -13,11 +13,11 @@ import (
 const (
 	markEvery = 250 * time.Millisecond
 	markBatch = 256
-	// A document whose text can't be read is tried ever less often, since it may have been erased.
-	longestMarkPause = 10 * time.Minute
+	// A document whose text can't be read is tried ever less often, since its shard may be away for long.
+	longestMarkPause = 10 * time.Second
 )
 
-// markRetracted marks the text that its retraction couldn't: the index was slow or down,
+// markRetracted pays debts. It marks the text that its retraction couldn't: the index was slow or down,
 // the retraction was large, or an earlier release wrote it. Gateways may race.
 func (g *gateway) markRetracted(ctx context.Context) {
 	type attempts struct{ first, next time.Time }
@@ -55,7 +55,7 @@ func (g *gateway) markDocuments(ctx context.Context, ids []string) {
 	}
 	command := &wire.Command{RequestId: rand.Text(), Author: g.Node.Name, Stamp: &wire.Point{}, Bulk: true}
 	w := write{gateway: g, store: token.Versions, command: command}
-	if _, err := w.commit(ctx, &wire.VersionCommand{Notes: notes}, &wire.VersionResult{}); err != nil {
+	if _, err := w.commit(ctx, &wire.VersionCommand{Notes: notes, Carries: true}, &wire.VersionResult{}); err != nil {
 		g.Log.Debug("marking retracted text will be tried again", "cause", err)
 	}
 }

@@ -141,7 +141,7 @@ func (g *gateway) RetractDocuments(ctx context.Context, req *picketv1.RetractDoc
 	if err := validate.RetractDocuments(req); err != nil {
 		return nil, err
 	}
-	cmd := &wire.VersionCommand{}
+	cmd := &wire.VersionCommand{Carries: true}
 	var ids []string
 	for _, r := range req.Retractions {
 		ids = append(ids, r.DocumentId)
@@ -178,7 +178,7 @@ func (g *gateway) writeVersions(ctx context.Context, req writeRequest, cmd *wire
 	if err != nil {
 		return "", err
 	}
-	w.command.Bulk = isBulkRestriction(cmd)
+	w.command.Bulk, cmd.Carries = isBulkRestriction(cmd), true
 	return w.commit(ctx, cmd, &wire.VersionResult{})
 }
 

@@ -14,12 +14,8 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-const (
-	// fingerprintSweeps is how many sweeps an erasure waits for a gateway to fingerprint the retracted text.
-	fingerprintSweeps = 2
-	// shortestPause parts the sweeps that a purge hurries.
-	shortestPause = time.Second
-)
+// shortestPause parts the sweeps that a purge hurries.
+const shortestPause = time.Second
 
 // A reclaimer takes content off the disk, on two grounds only: erasable says so, or the content is another
 // shard's and handOver finds that every replica of that shard has it.
@@ -39,9 +35,8 @@ type pendingErasure struct {
 	tag blobstore.Tag
 	// found is the sweep that found it, and pins are the backups that were running then. A later backup has no
 	// use for the text.
-	found   int
-	foundAt time.Time
-	pins    []string
+	found int
+	pins  []string
 }
 
 // reclaim sweeps as soon as the replica serves, so that restarts put nothing off, and then once a staging epoch,
@@ -194,12 +189,13 @@ func (c *reclaimer) isBlank(held blobstore.Held, e erasure) bool {
 }
 
 // due notes an erasure that has been found, and returns as much of it as has waited long enough.
+// Retracted text waits until a gateway has marked it, however long that takes.
 func (c *reclaimer) due(held blobstore.Held, found erasure, version *wire.Version, read *reading) erasure {
 	if found.none() {
 		delete(c.pending, held.Slot)
 		return erasure{}
 	}
-	fresh := pendingErasure{erasure: found, tag: held.Tag, found: c.sweeps, foundAt: time.Now(), pins: read.pins}
+	fresh := pendingErasure{erasure: found, tag: held.Tag, found: c.sweeps, pins: read.pins}
 	p, known := c.pending[held.Slot]
 	if !known {
 		p = fresh
@@ -207,14 +203,8 @@ func (c *reclaimer) due(held blobstore.Held, found erasure, version *wire.Versio
 	}
 	// Searches at an older snapshot get a sweep to finish. A replica that has just started has answered none.
 	wait := min(1, p.found)
-	if version.GetContent() == held.Slot.ID && keys.Unmarked(version) {
-		wait = fingerprintSweeps
-		if time.Since(p.foundAt) < c.Cluster.Config().Settings.StagingEpoch { // another document's purge hurries the sweeps
-			return erasure{}
-		}
-	}
 	pinned := slices.ContainsFunc(p.pins, func(pin string) bool { return slices.Contains(read.pins, pin) })
-	if pinned || c.sweeps < p.found+wait {
+	if pinned || c.sweeps < p.found+wait || keys.Owes(version, held.Slot.ID) {
 		return erasure{}
 	}
 	c.pending[held.Slot] = fresh // for whatever has been retracted since

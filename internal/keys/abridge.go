@@ -12,6 +12,7 @@ var fingerprintFields = func() map[protowire.Number]bool {
 	fields := new(wire.Version).ProtoReflect().Descriptor().Fields()
 	return map[protowire.Number]bool{
 		fields.ByName("marks").Number():            true,
+		fields.ByName("transfers").Number():        true,
 		fields.ByName("sketch").Number():           true,
 		fields.ByName("retracted_sketch").Number(): true,
 		fields.ByName("retracted_titles").Number(): true,

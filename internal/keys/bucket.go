@@ -27,6 +27,7 @@ const (
 	Directory                             // in the permission store, SCIM's users and groups
 	Retention                             // in the version store, legal holds, kept versions, purges and backups
 	Marks                                 // in the version store, the fingerprints of retracted text
+	Sources                               // in the version store, the history of each source's document files
 	bucketCount
 )
 

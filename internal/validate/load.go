@@ -13,7 +13,10 @@ import (
 const (
 	// MaxMovedFrom is how many earlier ids a document may name.
 	MaxMovedFrom = 100
-	maxPath      = 32 << 10
+	// MaxTransferred is how many of a transfer's sentences are recorded.
+	MaxTransferred = 256
+	maxPath        = 32 << 10
+	maxHistory     = 1 << 20
 )
 
 func checkLoad(load *picketv1.Load) error {
@@ -67,7 +70,21 @@ func SaveRoots(req *picketv1.SaveRootsRequest) error {
 		}
 		return cmp.Or(checkKnown(change), checkKnown(root), checkRootName(root.GetName()))
 	}
-	return invalid(checkWrite(req, req.GetRequestId()), each("changes", req.GetChanges(), check))
+	history := req.GetHistory()
+	if history != nil && len(req.GetChanges()) == 0 {
+		return invalid(checkWrite(req, req.GetRequestId()), checkHistory(history))
+	}
+	return invalid(checkWrite(req, req.GetRequestId()), checkHistory(history), each("changes", req.GetChanges(), check))
+}
+
+func checkHistory(history *picketv1.SourceHistory) error {
+	switch {
+	case history == nil:
+		return nil
+	case len(history.GetHistory()) > maxHistory:
+		return fmt.Errorf("a history may have %d bytes", maxHistory)
+	}
+	return cmp.Or(checkKnown(history), checkID("history.source", history.GetSource()))
 }
 
 // DescribeDocuments checks a request.
@@ -75,8 +92,8 @@ func DescribeDocuments(req *picketv1.DescribeDocumentsRequest) error {
 	switch {
 	case req.GetPrefix() == "":
 		return invalid(checkKnown(req), checkDocumentIDs(req.GetDocumentIds()))
-	case len(req.GetDocumentIds()) > 0 || req.GetMakeSketches():
-		return invalid(errors.New("prefix goes with neither document_ids nor make_sketches"))
+	case len(req.GetDocumentIds()) > 0 || req.GetMakeSketches() || req.GetWholeSketches():
+		return invalid(errors.New("prefix goes with none of document_ids, make_sketches and whole_sketches"))
 	case keys.IsCopy(req.GetPrefix()) || strings.HasPrefix(keys.CopyPrefix, req.GetPrefix()): //nolint:gocritic // a shorter prefix matches them too
 		return invalid(fmt.Errorf("prefix matches ids that begin with %q, which is reserved", keys.CopyPrefix))
 	case req.GetPage() >= keys.Partitions:
@@ -98,5 +115,19 @@ func WithdrawFiles(req *picketv1.WithdrawFilesRequest) error {
 			checkPlaces("also_moved_to", file.GetAlsoMovedTo()),
 		)
 	}
-	return invalid(checkWrite(req, req.GetRequestId()), each("files", req.GetFiles(), check))
+	var files, transfers error
+	if len(req.GetTransfers()) > 0 {
+		transfers = each("transfers", req.GetTransfers(), checkTransfer)
+	}
+	if len(req.GetFiles()) > 0 || len(req.GetTransfers()) == 0 {
+		files = each("files", req.GetFiles(), check)
+	}
+	return invalid(checkWrite(req, req.GetRequestId()), files, transfers)
+}
+
+func checkTransfer(transfer *picketv1.Transfer) error {
+	if n := len(transfer.GetPassages()); n == 0 || n > MaxTransferred {
+		return fmt.Errorf("a transfer takes 1 to %d passages", MaxTransferred)
+	}
+	return cmp.Or(checkKnown(transfer), checkID("from", transfer.GetFrom()), checkID("to", transfer.GetTo()))
 }

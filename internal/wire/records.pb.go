@@ -106,14 +106,20 @@ type Version struct {
 	AlsoMovedTo []string `protobuf:"bytes,24,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
 	// The id that a moved file had at first, which all of its places share.
 	FirstId string `protobuf:"bytes,23,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
-	// The fingerprint.Marks of the text retracted from this and earlier versions.
+	// The document has pages of fingerprint.Marks, for the text retracted from this and earlier versions.
+	HasMarks bool `protobuf:"varint,27,opt,name=has_marks,json=hasMarks,proto3" json:"has_marks,omitempty"`
+	// More such marks. Any write moves them to a page, so only the last release's records have them.
 	Marks []byte `protobuf:"bytes,16,opt,name=marks,proto3" json:"marks,omitempty"`
-	// How much of this version's retracted text is in marks, as record.RetractedExtent counts.
+	// How much of this version's retracted text is marked, as keys.RetractedExtent counts.
 	Marked uint32 `protobuf:"varint,17,opt,name=marked,proto3" json:"marked,omitempty"`
+	// The earlier versions, of this document and of those that its text comes from, that are still to be marked.
+	Debts []*Debt `protobuf:"bytes,28,rep,name=debts,proto3" json:"debts,omitempty"`
 	// Some retracted text was erased before it was marked, so any new text might be it.
 	Forgotten bool `protobuf:"varint,18,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	// Marks were dropped for their number. Loads treat that as forgotten, for good.
+	// The last release dropped its marks for their number. That counts as forgotten.
 	Overflowed bool `protobuf:"varint,60,opt,name=overflowed,proto3" json:"overflowed,omitempty"`
+	// The text that its file has lost to other files.
+	Transfers []*Transfer `protobuf:"bytes,29,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	// It is on legal hold.
 	Held bool `protobuf:"varint,25,opt,name=held,proto3" json:"held,omitempty"`
 	// The revision of its first put, or 0 if that is unknown.
@@ -283,6 +289,13 @@ func (x *Version) GetFirstId() string {
 	return ""
 }
 
+func (x *Version) GetHasMarks() bool {
+	if x != nil {
+		return x.HasMarks
+	}
+	return false
+}
+
 func (x *Version) GetMarks() []byte {
 	if x != nil {
 		return x.Marks
@@ -297,6 +310,13 @@ func (x *Version) GetMarked() uint32 {
 	return 0
 }
 
+func (x *Version) GetDebts() []*Debt {
+	if x != nil {
+		return x.Debts
+	}
+	return nil
+}
+
 func (x *Version) GetForgotten() bool {
 	if x != nil {
 		return x.Forgotten
@@ -309,6 +329,13 @@ func (x *Version) GetOverflowed() bool {
 		return x.Overflowed
 	}
 	return false
+}
+
+func (x *Version) GetTransfers() []*Transfer {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
 }
 
 func (x *Version) GetHeld() bool {
@@ -367,6 +394,113 @@ func (x *Version) GetRetractedTitles() []byte {
 	return nil
 }
 
+// A retraction whose text is not marked yet. Its content is not erased until it is.
+type Debt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// With number, content, shard, chunks, retracted, retracted_chunks and marked.
+	Version       *Version `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Debt) Reset() {
+	*x = Debt{}
+	mi := &file_picket_wire_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Debt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Debt) ProtoMessage() {}
+
+func (x *Debt) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Debt.ProtoReflect.Descriptor instead.
+func (*Debt) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Debt) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Debt) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+// As picket.v1.Transfer.
+type Transfer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Passages      []uint32               `protobuf:"fixed32,2,rep,packed,name=passages,proto3" json:"passages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transfer) Reset() {
+	*x = Transfer{}
+	mi := &file_picket_wire_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transfer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transfer) ProtoMessage() {}
+
+func (x *Transfer) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
+func (*Transfer) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Transfer) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Transfer) GetPassages() []uint32 {
+	if x != nil {
+		return x.Passages
+	}
+	return nil
+}
+
 // What a gateway found when it compared a version's title with its document's retracted text.
 type TitleCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -384,7 +518,7 @@ type TitleCheck struct {
 
 func (x *TitleCheck) Reset() {
 	*x = TitleCheck{}
-	mi := &file_picket_wire_records_proto_msgTypes[1]
+	mi := &file_picket_wire_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +530,7 @@ func (x *TitleCheck) String() string {
 func (*TitleCheck) ProtoMessage() {}
 
 func (x *TitleCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[1]
+	mi := &file_picket_wire_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +543,7 @@ func (x *TitleCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleCheck.ProtoReflect.Descriptor instead.
 func (*TitleCheck) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TitleCheck) GetRetractedChunks() uint32 {
@@ -454,7 +588,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_picket_wire_records_proto_msgTypes[2]
+	mi := &file_picket_wire_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +600,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[2]
+	mi := &file_picket_wire_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +613,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Placement) GetGeneration() uint64 {
@@ -515,7 +649,7 @@ type RawWrite struct {
 
 func (x *RawWrite) Reset() {
 	*x = RawWrite{}
-	mi := &file_picket_wire_records_proto_msgTypes[3]
+	mi := &file_picket_wire_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +661,7 @@ func (x *RawWrite) String() string {
 func (*RawWrite) ProtoMessage() {}
 
 func (x *RawWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[3]
+	mi := &file_picket_wire_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +674,7 @@ func (x *RawWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawWrite.ProtoReflect.Descriptor instead.
 func (*RawWrite) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RawWrite) GetEntries() []*RawWrite_Entry {
@@ -576,7 +710,7 @@ type PermissionCommand struct {
 
 func (x *PermissionCommand) Reset() {
 	*x = PermissionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[4]
+	mi := &file_picket_wire_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +722,7 @@ func (x *PermissionCommand) String() string {
 func (*PermissionCommand) ProtoMessage() {}
 
 func (x *PermissionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[4]
+	mi := &file_picket_wire_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +735,7 @@ func (x *PermissionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionCommand.ProtoReflect.Descriptor instead.
 func (*PermissionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PermissionCommand) GetRequest() []byte {
@@ -657,7 +791,7 @@ type PermissionResult struct {
 
 func (x *PermissionResult) Reset() {
 	*x = PermissionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[5]
+	mi := &file_picket_wire_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +803,7 @@ func (x *PermissionResult) String() string {
 func (*PermissionResult) ProtoMessage() {}
 
 func (x *PermissionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[5]
+	mi := &file_picket_wire_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +816,7 @@ func (x *PermissionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionResult.ProtoReflect.Descriptor instead.
 func (*PermissionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PermissionResult) GetChanged() []bool {
@@ -716,7 +850,7 @@ type PermissionPin struct {
 
 func (x *PermissionPin) Reset() {
 	*x = PermissionPin{}
-	mi := &file_picket_wire_records_proto_msgTypes[6]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +862,7 @@ func (x *PermissionPin) String() string {
 func (*PermissionPin) ProtoMessage() {}
 
 func (x *PermissionPin) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[6]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +875,7 @@ func (x *PermissionPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin.ProtoReflect.Descriptor instead.
 func (*PermissionPin) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PermissionPin) GetClosed() bool {
@@ -788,14 +922,17 @@ type VersionCommand struct {
 	// the log lack it, and must have the effect that they had then.
 	KeepsHeld bool `protobuf:"varint,61,opt,name=keeps_held,json=keepsHeld,proto3" json:"keeps_held,omitempty"`
 	// It is only being tried, to learn which versions a hold would cover. So it needs no copies.
-	DryRun        bool `protobuf:"varint,62,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,62,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The store carries marks and debts from one version to the next, and keeps marks in pages. As with keeps_held,
+	// only the entries of earlier releases lack this. Their puts have the whole record.
+	Carries       bool `protobuf:"varint,63,opt,name=carries,proto3" json:"carries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionCommand) Reset() {
 	*x = VersionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +944,7 @@ func (x *VersionCommand) String() string {
 func (*VersionCommand) ProtoMessage() {}
 
 func (x *VersionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +957,7 @@ func (x *VersionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand.ProtoReflect.Descriptor instead.
 func (*VersionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VersionCommand) GetPuts() []*VersionCommand_Put {
@@ -900,6 +1037,13 @@ func (x *VersionCommand) GetDryRun() bool {
 	return false
 }
 
+func (x *VersionCommand) GetCarries() bool {
+	if x != nil {
+		return x.Carries
+	}
+	return false
+}
+
 type VersionResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []uint64               `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
@@ -912,7 +1056,7 @@ type VersionResult struct {
 
 func (x *VersionResult) Reset() {
 	*x = VersionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1068,7 @@ func (x *VersionResult) String() string {
 func (*VersionResult) ProtoMessage() {}
 
 func (x *VersionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1081,7 @@ func (x *VersionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionResult.ProtoReflect.Descriptor instead.
 func (*VersionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VersionResult) GetVersions() []uint64 {
@@ -971,7 +1115,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1127,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1140,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyRecord) GetHash() []byte {
@@ -1046,7 +1190,7 @@ type KeptVersion struct {
 
 func (x *KeptVersion) Reset() {
 	*x = KeptVersion{}
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1202,7 @@ func (x *KeptVersion) String() string {
 func (*KeptVersion) ProtoMessage() {}
 
 func (x *KeptVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1215,7 @@ func (x *KeptVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptVersion.ProtoReflect.Descriptor instead.
 func (*KeptVersion) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeptVersion) GetCopy() string {
@@ -1098,7 +1242,7 @@ type HoldRecords struct {
 
 func (x *HoldRecords) Reset() {
 	*x = HoldRecords{}
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1254,7 @@ func (x *HoldRecords) String() string {
 func (*HoldRecords) ProtoMessage() {}
 
 func (x *HoldRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1267,7 @@ func (x *HoldRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecords.ProtoReflect.Descriptor instead.
 func (*HoldRecords) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HoldRecords) GetHolds() []*HoldRecord {
@@ -1145,7 +1289,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1301,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1314,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HoldRecord) GetReason() string {
@@ -1209,7 +1353,7 @@ type PurgeRecord struct {
 
 func (x *PurgeRecord) Reset() {
 	*x = PurgeRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1365,7 @@ func (x *PurgeRecord) String() string {
 func (*PurgeRecord) ProtoMessage() {}
 
 func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1378,7 @@ func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecord.ProtoReflect.Descriptor instead.
 func (*PurgeRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PurgeRecord) GetAuthor() string {
@@ -1284,7 +1428,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1440,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1453,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveRecord) GetLast() uint64 {
@@ -1340,7 +1484,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1496,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1509,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupRecord) GetHost() string {
@@ -1416,7 +1560,7 @@ type RawWrite_Entry struct {
 
 func (x *RawWrite_Entry) Reset() {
 	*x = RawWrite_Entry{}
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1572,7 @@ func (x *RawWrite_Entry) String() string {
 func (*RawWrite_Entry) ProtoMessage() {}
 
 func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1585,7 @@ func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawWrite_Entry.ProtoReflect.Descriptor instead.
 func (*RawWrite_Entry) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{3, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *RawWrite_Entry) GetKey() []byte {
@@ -1486,7 +1630,7 @@ type PermissionPin_Wish struct {
 
 func (x *PermissionPin_Wish) Reset() {
 	*x = PermissionPin_Wish{}
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1642,7 @@ func (x *PermissionPin_Wish) String() string {
 func (*PermissionPin_Wish) ProtoMessage() {}
 
 func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1655,7 @@ func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_Wish.ProtoReflect.Descriptor instead.
 func (*PermissionPin_Wish) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *PermissionPin_Wish) GetSource() string {
@@ -1561,14 +1705,20 @@ type VersionCommand_Put struct {
 	// The gateway knows that the document is held, and the command has the new version's copy.
 	Kept bool `protobuf:"varint,10,opt,name=kept,proto3" json:"kept,omitempty"`
 	// If set, the put makes such a copy.
-	CopyOf        *VersionCommand_CopyOf `protobuf:"bytes,11,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
+	CopyOf *VersionCommand_CopyOf `protobuf:"bytes,11,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
+	// The other documents whose marks and debts it takes.
+	Inherits []string `protobuf:"bytes,12,rep,name=inherits,proto3" json:"inherits,omitempty"`
+	// The marks of the retracted text that it reinstates.
+	Lifted []byte `protobuf:"bytes,13,opt,name=lifted,proto3" json:"lifted,omitempty"`
+	// How many of the document's debts the gateway couldn't pay. If some have been paid since, it has more to lift.
+	Debts         uint32 `protobuf:"varint,14,opt,name=debts,proto3" json:"debts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1730,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1743,7 @@ func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Put.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Put) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *VersionCommand_Put) GetId() string {
@@ -1673,6 +1823,27 @@ func (x *VersionCommand_Put) GetCopyOf() *VersionCommand_CopyOf {
 	return nil
 }
 
+func (x *VersionCommand_Put) GetInherits() []string {
+	if x != nil {
+		return x.Inherits
+	}
+	return nil
+}
+
+func (x *VersionCommand_Put) GetLifted() []byte {
+	if x != nil {
+		return x.Lifted
+	}
+	return nil
+}
+
+func (x *VersionCommand_Put) GetDebts() uint32 {
+	if x != nil {
+		return x.Debts
+	}
+	return 0
+}
+
 type VersionCommand_CopyOf struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1688,7 +1859,7 @@ type VersionCommand_CopyOf struct {
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1871,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1884,7 @@ func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_CopyOf.ProtoReflect.Descriptor instead.
 func (*VersionCommand_CopyOf) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *VersionCommand_CopyOf) GetId() string {
@@ -1760,7 +1931,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1943,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1956,7 @@ func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retention.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retention) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *VersionCommand_Retention) GetId() string {
@@ -1843,7 +2014,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2026,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2039,7 @@ func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Seen.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Seen) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 3}
 }
 
 func (x *VersionCommand_Seen) GetId() string {
@@ -1905,14 +2076,19 @@ type VersionCommand_Note struct {
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// Those of its origin, digest, sketch, marks, marked, forgotten and expiry_source that are set.
-	Learned       *Version `protobuf:"bytes,3,opt,name=learned,proto3" json:"learned,omitempty"`
+	// With content, the note pays a debt, and learned.number is the latest version's, whose text it has left out.
+	Learned *Version `protobuf:"bytes,3,opt,name=learned,proto3" json:"learned,omitempty"`
+	// Other documents whose marks and debts it takes, whatever its version.
+	Inherits []string `protobuf:"bytes,4,rep,name=inherits,proto3" json:"inherits,omitempty"`
+	// Is added whatever its version.
+	Transfer      *Transfer `protobuf:"bytes,5,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2100,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2113,7 @@ func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Note.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Note) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 4}
 }
 
 func (x *VersionCommand_Note) GetId() string {
@@ -1961,6 +2137,20 @@ func (x *VersionCommand_Note) GetLearned() *Version {
 	return nil
 }
 
+func (x *VersionCommand_Note) GetInherits() []string {
+	if x != nil {
+		return x.Inherits
+	}
+	return nil
+}
+
+func (x *VersionCommand_Note) GetTransfer() *Transfer {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
 type VersionCommand_Withdraw struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1973,7 +2163,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2175,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2188,7 @@ func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Withdraw.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Withdraw) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 5}
 }
 
 func (x *VersionCommand_Withdraw) GetId() string {
@@ -2040,7 +2230,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2242,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2255,7 @@ func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retract.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retract) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 6}
 }
 
 func (x *VersionCommand_Retract) GetId() string {
@@ -2099,7 +2289,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2301,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2314,7 @@ func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Expire.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 7}
 }
 
 func (x *VersionCommand_Expire) GetIds() []string {
@@ -2145,7 +2335,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xa3\b\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\x9e\t\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -2164,13 +2354,16 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\twithdrawn\x18\x0e \x01(\bR\twithdrawn\x12\x19\n" +
 	"\bmoved_to\x18\x0f \x01(\tR\amovedTo\x12\"\n" +
 	"\ralso_moved_to\x18\x18 \x03(\tR\valsoMovedTo\x12\x19\n" +
-	"\bfirst_id\x18\x17 \x01(\tR\afirstId\x12\x14\n" +
+	"\bfirst_id\x18\x17 \x01(\tR\afirstId\x12\x1b\n" +
+	"\thas_marks\x18\x1b \x01(\bR\bhasMarks\x12\x14\n" +
 	"\x05marks\x18\x10 \x01(\fR\x05marks\x12\x16\n" +
-	"\x06marked\x18\x11 \x01(\rR\x06marked\x12\x1c\n" +
+	"\x06marked\x18\x11 \x01(\rR\x06marked\x12'\n" +
+	"\x05debts\x18\x1c \x03(\v2\x11.picket.wire.DebtR\x05debts\x12\x1c\n" +
 	"\tforgotten\x18\x12 \x01(\bR\tforgotten\x12\x1e\n" +
 	"\n" +
 	"overflowed\x18< \x01(\bR\n" +
-	"overflowed\x12\x12\n" +
+	"overflowed\x123\n" +
+	"\ttransfers\x18\x1d \x03(\v2\x15.picket.wire.TransferR\ttransfers\x12\x12\n" +
 	"\x04held\x18\x19 \x01(\bR\x04held\x12#\n" +
 	"\rfirst_written\x18\x1a \x01(\x04R\ffirstWritten\x12!\n" +
 	"\fretracted_at\x18\x13 \x01(\x04R\vretractedAt\x12)\n" +
@@ -2186,7 +2379,13 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vORIGIN_FILE\x10\x02B\n" +
 	"\n" +
 	"\b_expiresB\x11\n" +
-	"\x0f_source_version\"\x94\x01\n" +
+	"\x0f_source_version\"F\n" +
+	"\x04Debt\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
+	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"6\n" +
+	"\bTransfer\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
+	"\bpassages\x18\x02 \x03(\aR\bpassages\"\x94\x01\n" +
 	"\n" +
 	"TitleCheck\x12)\n" +
 	"\x10retracted_chunks\x18\x01 \x01(\rR\x0fretractedChunks\x12\x1c\n" +
@@ -2227,7 +2426,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
-	"\x06target\x18\x04 \x01(\fR\x06target\"\xa8\x0e\n" +
+	"\x06target\x18\x04 \x01(\fR\x06target\"\xdc\x0f\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -2240,7 +2439,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x1d\n" +
 	"\n" +
 	"keeps_held\x18= \x01(\bR\tkeepsHeld\x12\x17\n" +
-	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\xaa\x03\n" +
+	"\adry_run\x18> \x01(\bR\x06dryRun\x12\x18\n" +
+	"\acarries\x18? \x01(\bR\acarries\x1a\xf4\x03\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -2255,7 +2455,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\fwhole_record\x18\t \x01(\bR\vwholeRecord\x12\x12\n" +
 	"\x04kept\x18\n" +
 	" \x01(\bR\x04kept\x12;\n" +
-	"\acopy_of\x18\v \x01(\v2\".picket.wire.VersionCommand.CopyOfR\x06copyOfB\x13\n" +
+	"\acopy_of\x18\v \x01(\v2\".picket.wire.VersionCommand.CopyOfR\x06copyOf\x12\x1a\n" +
+	"\binherits\x18\f \x03(\tR\binherits\x12\x16\n" +
+	"\x06lifted\x18\r \x01(\fR\x06lifted\x12\x14\n" +
+	"\x05debts\x18\x0e \x01(\rR\x05debtsB\x13\n" +
 	"\x11_expected_version\x1ae\n" +
 	"\x06CopyOf\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
@@ -2274,11 +2477,13 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
 	"\awritten\x18\x03 \x01(\x04R\awritten\x12%\n" +
-	"\x0eexpiry_written\x18\x04 \x01(\x04R\rexpiryWritten\x1a^\n" +
+	"\x0eexpiry_written\x18\x04 \x01(\x04R\rexpiryWritten\x1a\xad\x01\n" +
 	"\x04Note\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
-	"\alearned\x18\x03 \x01(\v2\x14.picket.wire.VersionR\alearned\x1aq\n" +
+	"\alearned\x18\x03 \x01(\v2\x14.picket.wire.VersionR\alearned\x12\x1a\n" +
+	"\binherits\x18\x04 \x03(\tR\binherits\x121\n" +
+	"\btransfer\x18\x05 \x01(\v2\x15.picket.wire.TransferR\btransfer\x1aq\n" +
 	"\bWithdraw\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
@@ -2345,63 +2550,69 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(*Version)(nil),                  // 1: picket.wire.Version
-	(*TitleCheck)(nil),               // 2: picket.wire.TitleCheck
-	(*Placement)(nil),                // 3: picket.wire.Placement
-	(*RawWrite)(nil),                 // 4: picket.wire.RawWrite
-	(*PermissionCommand)(nil),        // 5: picket.wire.PermissionCommand
-	(*PermissionResult)(nil),         // 6: picket.wire.PermissionResult
-	(*PermissionPin)(nil),            // 7: picket.wire.PermissionPin
-	(*VersionCommand)(nil),           // 8: picket.wire.VersionCommand
-	(*VersionResult)(nil),            // 9: picket.wire.VersionResult
-	(*KeyRecord)(nil),                // 10: picket.wire.KeyRecord
-	(*KeptVersion)(nil),              // 11: picket.wire.KeptVersion
-	(*HoldRecords)(nil),              // 12: picket.wire.HoldRecords
-	(*HoldRecord)(nil),               // 13: picket.wire.HoldRecord
-	(*PurgeRecord)(nil),              // 14: picket.wire.PurgeRecord
-	(*MoveRecord)(nil),               // 15: picket.wire.MoveRecord
-	(*BackupRecord)(nil),             // 16: picket.wire.BackupRecord
-	(*RawWrite_Entry)(nil),           // 17: picket.wire.RawWrite.Entry
-	(*PermissionPin_Wish)(nil),       // 18: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 19: picket.wire.VersionCommand.Put
-	(*VersionCommand_CopyOf)(nil),    // 20: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 21: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 22: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 23: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 24: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 25: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 26: picket.wire.VersionCommand.Expire
-	(*Point)(nil),                    // 27: picket.wire.Point
+	(*Debt)(nil),                     // 2: picket.wire.Debt
+	(*Transfer)(nil),                 // 3: picket.wire.Transfer
+	(*TitleCheck)(nil),               // 4: picket.wire.TitleCheck
+	(*Placement)(nil),                // 5: picket.wire.Placement
+	(*RawWrite)(nil),                 // 6: picket.wire.RawWrite
+	(*PermissionCommand)(nil),        // 7: picket.wire.PermissionCommand
+	(*PermissionResult)(nil),         // 8: picket.wire.PermissionResult
+	(*PermissionPin)(nil),            // 9: picket.wire.PermissionPin
+	(*VersionCommand)(nil),           // 10: picket.wire.VersionCommand
+	(*VersionResult)(nil),            // 11: picket.wire.VersionResult
+	(*KeyRecord)(nil),                // 12: picket.wire.KeyRecord
+	(*KeptVersion)(nil),              // 13: picket.wire.KeptVersion
+	(*HoldRecords)(nil),              // 14: picket.wire.HoldRecords
+	(*HoldRecord)(nil),               // 15: picket.wire.HoldRecord
+	(*PurgeRecord)(nil),              // 16: picket.wire.PurgeRecord
+	(*MoveRecord)(nil),               // 17: picket.wire.MoveRecord
+	(*BackupRecord)(nil),             // 18: picket.wire.BackupRecord
+	(*RawWrite_Entry)(nil),           // 19: picket.wire.RawWrite.Entry
+	(*PermissionPin_Wish)(nil),       // 20: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 21: picket.wire.VersionCommand.Put
+	(*VersionCommand_CopyOf)(nil),    // 22: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 23: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 24: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 25: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 26: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 27: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 28: picket.wire.VersionCommand.Expire
+	(*Point)(nil),                    // 29: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
-	2,  // 1: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
-	17, // 2: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
-	4,  // 3: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	18, // 4: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	19, // 5: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	25, // 6: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	26, // 7: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	4,  // 8: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	22, // 9: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	23, // 10: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	24, // 11: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	21, // 12: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	13, // 13: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 14: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	27, // 15: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	20, // 16: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	13, // 17: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	14, // 18: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	1,  // 19: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	2,  // 1: picket.wire.Version.debts:type_name -> picket.wire.Debt
+	3,  // 2: picket.wire.Version.transfers:type_name -> picket.wire.Transfer
+	4,  // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
+	1,  // 4: picket.wire.Debt.version:type_name -> picket.wire.Version
+	19, // 5: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	6,  // 6: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
+	20, // 7: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	21, // 8: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	27, // 9: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	28, // 10: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	6,  // 11: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	24, // 12: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	25, // 13: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	26, // 14: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	23, // 15: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	15, // 16: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 17: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	29, // 18: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	22, // 19: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	15, // 20: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	16, // 21: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	1,  // 22: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	3,  // 23: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -2411,20 +2622,20 @@ func file_picket_wire_records_proto_init() {
 	}
 	file_picket_wire_store_proto_init()
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[7].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[13].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[16].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[9].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[15].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[18].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[19].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[24].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[25].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[20].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[21].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -486,7 +486,9 @@ type StoredDocument struct {
 	// The sketch of the version that it was last retracted from.
 	RetractedSketch []byte `protobuf:"bytes,14,opt,name=retracted_sketch,json=retractedSketch,proto3" json:"retracted_sketch,omitempty"`
 	// The id that it had at first, if it has ever moved.
-	FirstId       string `protobuf:"bytes,15,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	FirstId string `protobuf:"bytes,15,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	// The text that its file has lost to other files.
+	Transfers     []*Transfer `protobuf:"bytes,16,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +628,75 @@ func (x *StoredDocument) GetFirstId() string {
 	return ""
 }
 
+func (x *StoredDocument) GetTransfers() []*Transfer {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
+// Some sentences that left one file for another. If they come back, they bring that file's restrictions.
+type Transfer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Up to 256 of their hashes, as a sketch has them.
+	Passages      []uint32 `protobuf:"fixed32,3,rep,packed,name=passages,proto3" json:"passages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transfer) Reset() {
+	*x = Transfer{}
+	mi := &file_picket_v1_export_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transfer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transfer) ProtoMessage() {}
+
+func (x *Transfer) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_export_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
+func (*Transfer) Descriptor() ([]byte, []int) {
+	return file_picket_v1_export_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Transfer) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Transfer) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Transfer) GetPassages() []uint32 {
+	if x != nil {
+		return x.Passages
+	}
+	return nil
+}
+
 var File_picket_v1_export_proto protoreflect.FileDescriptor
 
 const file_picket_v1_export_proto_rawDesc = "" +
@@ -661,7 +732,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xaf\x04\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xe2\x04\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -679,8 +750,13 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x06sketch\x18\f \x01(\fR\x06sketch\x12'\n" +
 	"\x0fhas_retractions\x18\r \x01(\bR\x0ehasRetractions\x12)\n" +
 	"\x10retracted_sketch\x18\x0e \x01(\fR\x0fretractedSketch\x12\x19\n" +
-	"\bfirst_id\x18\x0f \x01(\tR\afirstIdB\x11\n" +
-	"\x0f_source_version*C\n" +
+	"\bfirst_id\x18\x0f \x01(\tR\afirstId\x121\n" +
+	"\ttransfers\x18\x10 \x03(\v2\x13.picket.v1.TransferR\ttransfersB\x11\n" +
+	"\x0f_source_version\"J\n" +
+	"\bTransfer\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1a\n" +
+	"\bpassages\x18\x03 \x03(\aR\bpassages*C\n" +
 	"\x06Origin\x12\x16\n" +
 	"\x12ORIGIN_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
@@ -703,7 +779,7 @@ func file_picket_v1_export_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_export_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_picket_v1_export_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_picket_v1_export_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_picket_v1_export_proto_goTypes = []any{
 	(Origin)(0),                     // 0: picket.v1.Origin
 	(*ListPermissionsRequest)(nil),  // 1: picket.v1.ListPermissionsRequest
@@ -713,33 +789,35 @@ var file_picket_v1_export_proto_goTypes = []any{
 	(*FetchDocumentsRequest)(nil),   // 5: picket.v1.FetchDocumentsRequest
 	(*FetchDocumentsResponse)(nil),  // 6: picket.v1.FetchDocumentsResponse
 	(*StoredDocument)(nil),          // 7: picket.v1.StoredDocument
-	nil,                             // 8: picket.v1.ListPermissionsResponse.SourceNotesEntry
-	(*PermissionChange)(nil),        // 9: picket.v1.PermissionChange
-	(*HeldChange)(nil),              // 10: picket.v1.HeldChange
-	(*timestamppb.Timestamp)(nil),   // 11: google.protobuf.Timestamp
-	(*Document)(nil),                // 12: picket.v1.Document
+	(*Transfer)(nil),                // 8: picket.v1.Transfer
+	nil,                             // 9: picket.v1.ListPermissionsResponse.SourceNotesEntry
+	(*PermissionChange)(nil),        // 10: picket.v1.PermissionChange
+	(*HeldChange)(nil),              // 11: picket.v1.HeldChange
+	(*timestamppb.Timestamp)(nil),   // 12: google.protobuf.Timestamp
+	(*Document)(nil),                // 13: picket.v1.Document
 }
 var file_picket_v1_export_proto_depIdxs = []int32{
-	9,  // 0: picket.v1.ListPermissionsResponse.permissions:type_name -> picket.v1.PermissionChange
-	10, // 1: picket.v1.ListPermissionsResponse.held:type_name -> picket.v1.HeldChange
-	9,  // 2: picket.v1.ListPermissionsResponse.pinned:type_name -> picket.v1.PermissionChange
-	8,  // 3: picket.v1.ListPermissionsResponse.source_notes:type_name -> picket.v1.ListPermissionsResponse.SourceNotesEntry
+	10, // 0: picket.v1.ListPermissionsResponse.permissions:type_name -> picket.v1.PermissionChange
+	11, // 1: picket.v1.ListPermissionsResponse.held:type_name -> picket.v1.HeldChange
+	10, // 2: picket.v1.ListPermissionsResponse.pinned:type_name -> picket.v1.PermissionChange
+	9,  // 3: picket.v1.ListPermissionsResponse.source_notes:type_name -> picket.v1.ListPermissionsResponse.SourceNotesEntry
 	7,  // 4: picket.v1.ListDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
 	7,  // 5: picket.v1.FetchDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	11, // 6: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
-	12, // 7: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
+	12, // 6: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
+	13, // 7: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
 	0,  // 8: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
-	1,  // 9: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
-	3,  // 10: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
-	5,  // 11: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
-	2,  // 12: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
-	4,  // 13: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
-	6,  // 14: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 9: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
+	1,  // 10: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
+	3,  // 11: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
+	5,  // 12: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
+	2,  // 13: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
+	4,  // 14: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
+	6,  // 15: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_export_proto_init() }
@@ -755,7 +833,7 @@ func file_picket_v1_export_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_export_proto_rawDesc), len(file_picket_v1_export_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

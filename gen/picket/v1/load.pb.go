@@ -106,15 +106,81 @@ func (x *Root) GetIsFile() bool {
 	return false
 }
 
+// What a source's loads of JSON Lines and Parquet files remember, so that they can tell a stale one.
+type SourceHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Load.
+	Source string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// The loader's own format, of up to 1 MiB.
+	History []byte `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	// When saving: the history as it was read. The request fails if it is another by now.
+	Expected      []byte `protobuf:"bytes,3,opt,name=expected,proto3" json:"expected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceHistory) Reset() {
+	*x = SourceHistory{}
+	mi := &file_picket_v1_load_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceHistory) ProtoMessage() {}
+
+func (x *SourceHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_load_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceHistory.ProtoReflect.Descriptor instead.
+func (*SourceHistory) Descriptor() ([]byte, []int) {
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SourceHistory) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *SourceHistory) GetHistory() []byte {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *SourceHistory) GetExpected() []byte {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
 type ListRootsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the response has this source's history.
+	Source        string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRootsRequest) Reset() {
 	*x = ListRootsRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[1]
+	mi := &file_picket_v1_load_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -126,7 +192,7 @@ func (x *ListRootsRequest) String() string {
 func (*ListRootsRequest) ProtoMessage() {}
 
 func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[1]
+	mi := &file_picket_v1_load_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -139,7 +205,14 @@ func (x *ListRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsRequest.ProtoReflect.Descriptor instead.
 func (*ListRootsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{1}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListRootsRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 type ListRootsResponse struct {
@@ -147,13 +220,14 @@ type ListRootsResponse struct {
 	Roots []*Root                `protobuf:"bytes,1,rep,name=roots,proto3" json:"roots,omitempty"`
 	// Covers every write to the version store that was acknowledged before the call.
 	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	History       []byte `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRootsResponse) Reset() {
 	*x = ListRootsResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[2]
+	mi := &file_picket_v1_load_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +239,7 @@ func (x *ListRootsResponse) String() string {
 func (*ListRootsResponse) ProtoMessage() {}
 
 func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[2]
+	mi := &file_picket_v1_load_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +252,7 @@ func (x *ListRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRootsResponse.ProtoReflect.Descriptor instead.
 func (*ListRootsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{2}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListRootsResponse) GetRoots() []*Root {
@@ -195,17 +269,26 @@ func (x *ListRootsResponse) GetToken() string {
 	return ""
 }
 
+func (x *ListRootsResponse) GetHistory() []byte {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 type SaveRootsRequest struct {
-	state         protoimpl.MessageState     `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// May be empty if there is a history.
 	Changes       []*SaveRootsRequest_Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	RequestId     string                     `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	History       *SourceHistory             `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SaveRootsRequest) Reset() {
 	*x = SaveRootsRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[3]
+	mi := &file_picket_v1_load_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +300,7 @@ func (x *SaveRootsRequest) String() string {
 func (*SaveRootsRequest) ProtoMessage() {}
 
 func (x *SaveRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[3]
+	mi := &file_picket_v1_load_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +313,7 @@ func (x *SaveRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveRootsRequest.ProtoReflect.Descriptor instead.
 func (*SaveRootsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{3}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SaveRootsRequest) GetChanges() []*SaveRootsRequest_Change {
@@ -247,6 +330,13 @@ func (x *SaveRootsRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *SaveRootsRequest) GetHistory() *SourceHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 type SaveRootsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -256,7 +346,7 @@ type SaveRootsResponse struct {
 
 func (x *SaveRootsResponse) Reset() {
 	*x = SaveRootsResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[4]
+	mi := &file_picket_v1_load_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +358,7 @@ func (x *SaveRootsResponse) String() string {
 func (*SaveRootsResponse) ProtoMessage() {}
 
 func (x *SaveRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[4]
+	mi := &file_picket_v1_load_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +371,7 @@ func (x *SaveRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveRootsResponse.ProtoReflect.Descriptor instead.
 func (*SaveRootsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{4}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SaveRootsResponse) GetToken() string {
@@ -299,14 +389,17 @@ type DescribeDocumentsRequest struct {
 	// With prefix: 0, and then the last response's next_page.
 	Page uint32 `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`
 	// With document_ids: reads the text of documents that have no sketch, to make one.
-	MakeSketches  bool `protobuf:"varint,4,opt,name=make_sketches,json=makeSketches,proto3" json:"make_sketches,omitempty"`
+	MakeSketches bool `protobuf:"varint,4,opt,name=make_sketches,json=makeSketches,proto3" json:"make_sketches,omitempty"`
+	// With document_ids: reads the text of served documents, and gives each a sketch with all of its
+	// sentences, not a sample. A document whose text can't be read within seconds keeps its own.
+	WholeSketches bool `protobuf:"varint,5,opt,name=whole_sketches,json=wholeSketches,proto3" json:"whole_sketches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeDocumentsRequest) Reset() {
 	*x = DescribeDocumentsRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[5]
+	mi := &file_picket_v1_load_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +411,7 @@ func (x *DescribeDocumentsRequest) String() string {
 func (*DescribeDocumentsRequest) ProtoMessage() {}
 
 func (x *DescribeDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[5]
+	mi := &file_picket_v1_load_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +424,7 @@ func (x *DescribeDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*DescribeDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{5}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DescribeDocumentsRequest) GetDocumentIds() []string {
@@ -362,6 +455,13 @@ func (x *DescribeDocumentsRequest) GetMakeSketches() bool {
 	return false
 }
 
+func (x *DescribeDocumentsRequest) GetWholeSketches() bool {
+	if x != nil {
+		return x.WholeSketches
+	}
+	return false
+}
+
 type DescribeDocumentsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In no useful order, without content, and without those that never existed.
@@ -374,7 +474,7 @@ type DescribeDocumentsResponse struct {
 
 func (x *DescribeDocumentsResponse) Reset() {
 	*x = DescribeDocumentsResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[6]
+	mi := &file_picket_v1_load_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +486,7 @@ func (x *DescribeDocumentsResponse) String() string {
 func (*DescribeDocumentsResponse) ProtoMessage() {}
 
 func (x *DescribeDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[6]
+	mi := &file_picket_v1_load_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +499,7 @@ func (x *DescribeDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*DescribeDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{6}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DescribeDocumentsResponse) GetDocuments() []*StoredDocument {
@@ -417,16 +517,19 @@ func (x *DescribeDocumentsResponse) GetNextPage() uint32 {
 }
 
 type WithdrawFilesRequest struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	Files         []*WithdrawFilesRequest_File `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	RequestId     string                       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// May be empty if there are transfers.
+	Files     []*WithdrawFilesRequest_File `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	RequestId string                       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// These are only recorded, for later loads to read.
+	Transfers     []*Transfer `protobuf:"bytes,3,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WithdrawFilesRequest) Reset() {
 	*x = WithdrawFilesRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[7]
+	mi := &file_picket_v1_load_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +541,7 @@ func (x *WithdrawFilesRequest) String() string {
 func (*WithdrawFilesRequest) ProtoMessage() {}
 
 func (x *WithdrawFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[7]
+	mi := &file_picket_v1_load_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +554,7 @@ func (x *WithdrawFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{7}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WithdrawFilesRequest) GetFiles() []*WithdrawFilesRequest_File {
@@ -468,6 +571,13 @@ func (x *WithdrawFilesRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *WithdrawFilesRequest) GetTransfers() []*Transfer {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
 type WithdrawFilesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -477,7 +587,7 @@ type WithdrawFilesResponse struct {
 
 func (x *WithdrawFilesResponse) Reset() {
 	*x = WithdrawFilesResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[8]
+	mi := &file_picket_v1_load_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +599,7 @@ func (x *WithdrawFilesResponse) String() string {
 func (*WithdrawFilesResponse) ProtoMessage() {}
 
 func (x *WithdrawFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[8]
+	mi := &file_picket_v1_load_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +612,7 @@ func (x *WithdrawFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{8}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WithdrawFilesResponse) GetToken() string {
@@ -521,7 +631,7 @@ type AwaitIndexRequest struct {
 
 func (x *AwaitIndexRequest) Reset() {
 	*x = AwaitIndexRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[9]
+	mi := &file_picket_v1_load_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +643,7 @@ func (x *AwaitIndexRequest) String() string {
 func (*AwaitIndexRequest) ProtoMessage() {}
 
 func (x *AwaitIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[9]
+	mi := &file_picket_v1_load_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +656,7 @@ func (x *AwaitIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitIndexRequest.ProtoReflect.Descriptor instead.
 func (*AwaitIndexRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{9}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AwaitIndexRequest) GetAtLeast() []string {
@@ -564,7 +674,7 @@ type AwaitIndexResponse struct {
 
 func (x *AwaitIndexResponse) Reset() {
 	*x = AwaitIndexResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[10]
+	mi := &file_picket_v1_load_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +686,7 @@ func (x *AwaitIndexResponse) String() string {
 func (*AwaitIndexResponse) ProtoMessage() {}
 
 func (x *AwaitIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[10]
+	mi := &file_picket_v1_load_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +699,7 @@ func (x *AwaitIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitIndexResponse.ProtoReflect.Descriptor instead.
 func (*AwaitIndexResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{10}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{11}
 }
 
 type SaveRootsRequest_Change struct {
@@ -603,7 +713,7 @@ type SaveRootsRequest_Change struct {
 
 func (x *SaveRootsRequest_Change) Reset() {
 	*x = SaveRootsRequest_Change{}
-	mi := &file_picket_v1_load_proto_msgTypes[11]
+	mi := &file_picket_v1_load_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +725,7 @@ func (x *SaveRootsRequest_Change) String() string {
 func (*SaveRootsRequest_Change) ProtoMessage() {}
 
 func (x *SaveRootsRequest_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[11]
+	mi := &file_picket_v1_load_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +738,7 @@ func (x *SaveRootsRequest_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveRootsRequest_Change.ProtoReflect.Descriptor instead.
 func (*SaveRootsRequest_Change) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{3, 0}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *SaveRootsRequest_Change) GetRoot() *Root {
@@ -660,7 +770,7 @@ type WithdrawFilesRequest_File struct {
 
 func (x *WithdrawFilesRequest_File) Reset() {
 	*x = WithdrawFilesRequest_File{}
-	mi := &file_picket_v1_load_proto_msgTypes[12]
+	mi := &file_picket_v1_load_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +782,7 @@ func (x *WithdrawFilesRequest_File) String() string {
 func (*WithdrawFilesRequest_File) ProtoMessage() {}
 
 func (x *WithdrawFilesRequest_File) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[12]
+	mi := &file_picket_v1_load_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +795,7 @@ func (x *WithdrawFilesRequest_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesRequest_File.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesRequest_File) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{7, 0}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *WithdrawFilesRequest_File) GetDocumentId() string {
@@ -727,32 +837,41 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\n" +
 	"typed_path\x18\x03 \x01(\fR\ttypedPath\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x17\n" +
-	"\ais_file\x18\x05 \x01(\bR\x06isFile\"\x12\n" +
-	"\x10ListRootsRequest\"P\n" +
+	"\ais_file\x18\x05 \x01(\bR\x06isFile\"]\n" +
+	"\rSourceHistory\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\fR\ahistory\x12\x1a\n" +
+	"\bexpected\x18\x03 \x01(\fR\bexpected\"*\n" +
+	"\x10ListRootsRequest\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\"j\n" +
 	"\x11ListRootsResponse\x12%\n" +
 	"\x05roots\x18\x01 \x03(\v2\x0f.picket.v1.RootR\x05roots\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xcb\x01\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\fR\ahistory\"\xff\x01\n" +
 	"\x10SaveRootsRequest\x12<\n" +
 	"\achanges\x18\x01 \x03(\v2\".picket.v1.SaveRootsRequest.ChangeR\achanges\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\x1aZ\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x122\n" +
+	"\ahistory\x18\x03 \x01(\v2\x18.picket.v1.SourceHistoryR\ahistory\x1aZ\n" +
 	"\x06Change\x12#\n" +
 	"\x04root\x18\x01 \x01(\v2\x0f.picket.v1.RootR\x04root\x12+\n" +
 	"\bexpected\x18\x02 \x01(\v2\x0f.picket.v1.RootR\bexpected\")\n" +
 	"\x11SaveRootsResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\x8e\x01\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xb5\x01\n" +
 	"\x18DescribeDocumentsRequest\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\rR\x04page\x12#\n" +
-	"\rmake_sketches\x18\x04 \x01(\bR\fmakeSketches\"q\n" +
+	"\rmake_sketches\x18\x04 \x01(\bR\fmakeSketches\x12%\n" +
+	"\x0ewhole_sketches\x18\x05 \x01(\bR\rwholeSketches\"q\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\rR\bnextPage\"\xf4\x01\n" +
+	"\tnext_page\x18\x02 \x01(\rR\bnextPage\"\xa7\x02\n" +
 	"\x14WithdrawFilesRequest\x12:\n" +
 	"\x05files\x18\x01 \x03(\v2$.picket.v1.WithdrawFilesRequest.FileR\x05files\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\x1a\x80\x01\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x121\n" +
+	"\ttransfers\x18\x03 \x03(\v2\x13.picket.v1.TransferR\ttransfers\x1a\x80\x01\n" +
 	"\x04File\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x18\n" +
@@ -784,45 +903,49 @@ func file_picket_v1_load_proto_rawDescGZIP() []byte {
 	return file_picket_v1_load_proto_rawDescData
 }
 
-var file_picket_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_picket_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_picket_v1_load_proto_goTypes = []any{
 	(*Root)(nil),                      // 0: picket.v1.Root
-	(*ListRootsRequest)(nil),          // 1: picket.v1.ListRootsRequest
-	(*ListRootsResponse)(nil),         // 2: picket.v1.ListRootsResponse
-	(*SaveRootsRequest)(nil),          // 3: picket.v1.SaveRootsRequest
-	(*SaveRootsResponse)(nil),         // 4: picket.v1.SaveRootsResponse
-	(*DescribeDocumentsRequest)(nil),  // 5: picket.v1.DescribeDocumentsRequest
-	(*DescribeDocumentsResponse)(nil), // 6: picket.v1.DescribeDocumentsResponse
-	(*WithdrawFilesRequest)(nil),      // 7: picket.v1.WithdrawFilesRequest
-	(*WithdrawFilesResponse)(nil),     // 8: picket.v1.WithdrawFilesResponse
-	(*AwaitIndexRequest)(nil),         // 9: picket.v1.AwaitIndexRequest
-	(*AwaitIndexResponse)(nil),        // 10: picket.v1.AwaitIndexResponse
-	(*SaveRootsRequest_Change)(nil),   // 11: picket.v1.SaveRootsRequest.Change
-	(*WithdrawFilesRequest_File)(nil), // 12: picket.v1.WithdrawFilesRequest.File
-	(*StoredDocument)(nil),            // 13: picket.v1.StoredDocument
+	(*SourceHistory)(nil),             // 1: picket.v1.SourceHistory
+	(*ListRootsRequest)(nil),          // 2: picket.v1.ListRootsRequest
+	(*ListRootsResponse)(nil),         // 3: picket.v1.ListRootsResponse
+	(*SaveRootsRequest)(nil),          // 4: picket.v1.SaveRootsRequest
+	(*SaveRootsResponse)(nil),         // 5: picket.v1.SaveRootsResponse
+	(*DescribeDocumentsRequest)(nil),  // 6: picket.v1.DescribeDocumentsRequest
+	(*DescribeDocumentsResponse)(nil), // 7: picket.v1.DescribeDocumentsResponse
+	(*WithdrawFilesRequest)(nil),      // 8: picket.v1.WithdrawFilesRequest
+	(*WithdrawFilesResponse)(nil),     // 9: picket.v1.WithdrawFilesResponse
+	(*AwaitIndexRequest)(nil),         // 10: picket.v1.AwaitIndexRequest
+	(*AwaitIndexResponse)(nil),        // 11: picket.v1.AwaitIndexResponse
+	(*SaveRootsRequest_Change)(nil),   // 12: picket.v1.SaveRootsRequest.Change
+	(*WithdrawFilesRequest_File)(nil), // 13: picket.v1.WithdrawFilesRequest.File
+	(*StoredDocument)(nil),            // 14: picket.v1.StoredDocument
+	(*Transfer)(nil),                  // 15: picket.v1.Transfer
 }
 var file_picket_v1_load_proto_depIdxs = []int32{
 	0,  // 0: picket.v1.ListRootsResponse.roots:type_name -> picket.v1.Root
-	11, // 1: picket.v1.SaveRootsRequest.changes:type_name -> picket.v1.SaveRootsRequest.Change
-	13, // 2: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	12, // 3: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
-	0,  // 4: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
-	0,  // 5: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
-	1,  // 6: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
-	3,  // 7: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
-	5,  // 8: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
-	7,  // 9: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
-	9,  // 10: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
-	2,  // 11: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
-	4,  // 12: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
-	6,  // 13: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
-	8,  // 14: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
-	10, // 15: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 1: picket.v1.SaveRootsRequest.changes:type_name -> picket.v1.SaveRootsRequest.Change
+	1,  // 2: picket.v1.SaveRootsRequest.history:type_name -> picket.v1.SourceHistory
+	14, // 3: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	13, // 4: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
+	15, // 5: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
+	0,  // 6: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
+	0,  // 7: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
+	2,  // 8: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
+	4,  // 9: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
+	6,  // 10: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
+	8,  // 11: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
+	10, // 12: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
+	3,  // 13: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
+	5,  // 14: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
+	7,  // 15: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
+	9,  // 16: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
+	11, // 17: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_load_proto_init() }
@@ -837,7 +960,7 @@ func file_picket_v1_load_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_load_proto_rawDesc), len(file_picket_v1_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

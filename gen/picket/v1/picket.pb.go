@@ -1076,7 +1076,9 @@ type Load struct {
 	// A token. Text that was retracted no later than it may come back.
 	ReinstateThrough string `protobuf:"bytes,3,opt,name=reinstate_through,json=reinstateThrough,proto3" json:"reinstate_through,omitempty"`
 	// Writes no version, and only brings forward the expiries of documents that are stored.
-	OnlyExpiries  bool `protobuf:"varint,4,opt,name=only_expiries,json=onlyExpiries,proto3" json:"only_expiries,omitempty"`
+	OnlyExpiries bool `protobuf:"varint,4,opt,name=only_expiries,json=onlyExpiries,proto3" json:"only_expiries,omitempty"`
+	// The documents are older than some that the source has loaded, so they postpone no expiry.
+	Stale         bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,6 +1141,13 @@ func (x *Load) GetOnlyExpiries() bool {
 	return false
 }
 
+func (x *Load) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
 // What a load did with one document.
 type LoadOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1146,7 +1155,9 @@ type LoadOutcome struct {
 	// The positions of the chunks that are not served, because their text was retracted.
 	HeldChunks []uint32 `protobuf:"varint,2,rep,packed,name=held_chunks,json=heldChunks,proto3" json:"held_chunks,omitempty"`
 	// The document asked for a later expiry, or none, and did not get it.
-	ExpiryKept    bool `protobuf:"varint,3,opt,name=expiry_kept,json=expiryKept,proto3" json:"expiry_kept,omitempty"`
+	ExpiryKept bool `protobuf:"varint,3,opt,name=expiry_kept,json=expiryKept,proto3" json:"expiry_kept,omitempty"`
+	// It would have got it, if the load weren't stale.
+	Stale         bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1198,6 +1209,13 @@ func (x *LoadOutcome) GetHeldChunks() []uint32 {
 func (x *LoadOutcome) GetExpiryKept() bool {
 	if x != nil {
 		return x.ExpiryKept
+	}
+	return false
+}
+
+func (x *LoadOutcome) GetStale() bool {
+	if x != nil {
+		return x.Stale
 	}
 	return false
 }
@@ -3044,18 +3062,20 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
 	"\bbased_on\x18\x03 \x01(\tR\abasedOn\x12#\n" +
-	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\x86\x01\n" +
+	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\x9c\x01\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x12+\n" +
 	"\x11reinstate_through\x18\x03 \x01(\tR\x10reinstateThrough\x12#\n" +
-	"\ronly_expiries\x18\x04 \x01(\bR\fonlyExpiries\"\xfc\x01\n" +
+	"\ronly_expiries\x18\x04 \x01(\bR\fonlyExpiries\x12\x14\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\"\x92\x02\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +
 	"\vheld_chunks\x18\x02 \x03(\rR\n" +
 	"heldChunks\x12\x1f\n" +
 	"\vexpiry_kept\x18\x03 \x01(\bR\n" +
-	"expiryKept\"z\n" +
+	"expiryKept\x12\x14\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\"z\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

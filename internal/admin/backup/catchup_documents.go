@@ -8,7 +8,6 @@ import (
 
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -74,7 +73,7 @@ func (c *catchUp) documents(ctx context.Context, old *survivor, isHeld func(doc 
 		}
 		merged := proto.CloneOf(ours)
 		if p.theirs != nil && c.isLater(old, theirs) {
-			merged = mergeVersions(ours, theirs, c.origin.VersionsUsed)
+			merged = mergeVersions(doc, ours, theirs, c.origin.VersionsUsed)
 			if merged.Withdrawn && !theirs.Retracted {
 				lost = append(lost, strconv.Quote(doc))
 			}
@@ -120,7 +119,7 @@ func (c *catchUp) isLater(old *survivor, theirs *wire.Version) bool {
 //
 // It starts from the whole of the later record, so a field that it doesn't name is carried too. If that is theirs and
 // we lack its text, the result is withdrawn, and keeps the restrictions for when the document is loaded again.
-func mergeVersions(ours, theirs *wire.Version, versionsUsed uint64) *wire.Version {
+func mergeVersions(doc string, ours, theirs *wire.Version, versionsUsed uint64) *wire.Version {
 	putHere, sameText := ours.Number > versionsUsed, ours.Number > 0 && ours.Content == theirs.Content
 	v, earlier := proto.CloneOf(ours), theirs
 	if ours.Number == 0 || ours.Number <= theirs.Number && theirs.Number <= versionsUsed {
@@ -137,7 +136,7 @@ func mergeVersions(ours, theirs *wire.Version, versionsUsed uint64) *wire.Versio
 			v.Forgotten, v.Marked = true, keys.RetractedExtent(v)
 		}
 	}
-	addRestrictions(v, earlier, sameText)
+	addRestrictions(doc, v, earlier, sameText)
 
 	switch {
 	case keys.WhollyRetracted(ours) || keys.WhollyRetracted(theirs):
@@ -154,18 +153,18 @@ func mergeVersions(ours, theirs *wire.Version, versionsUsed uint64) *wire.Versio
 }
 
 // addRestrictions gives a record the expiry and the retractions of another of the same document.
-func addRestrictions(v, other *wire.Version, sameText bool) {
+func addRestrictions(doc string, v, other *wire.Version, sameText bool) {
 	// A load may lift only an expiry that it has set itself, and never brought forward.
 	isFirmer := other.Expires != nil && !keys.Postpones(v.Expires, other.Expires) && (other.ExpirySource == "" || other.ExpiryShortened)
 	if keys.Postpones(other.Expires, v.Expires) || isFirmer && v.ExpirySource != "" {
 		v.Expires, v.ExpirySource, v.ExpiryShortened = other.Expires, other.ExpirySource, other.ExpiryShortened
 	}
-	v.Marks, v.RetractedTitles = fingerprint.Union(v.Marks, other.Marks), fingerprint.Union(v.RetractedTitles, other.RetractedTitles)
-	v.Forgotten, v.Overflowed = v.Forgotten || other.Forgotten, v.Overflowed || other.Overflowed
 	if sameText {
 		v.RetractedChunks, v.Marked = append(v.RetractedChunks, other.RetractedChunks...), max(v.Marked, other.Marked)
 		keys.SortRetracted(v)
-	} else if keys.Unmarked(other) {
-		v.Forgotten = true
+	}
+	keys.Inherit(doc, v, doc, other)
+	for _, transfer := range other.Transfers {
+		keys.AddTransfer(v, transfer)
 	}
 }

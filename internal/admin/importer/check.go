@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/extract"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/admin/importer/source"
@@ -22,6 +23,8 @@ import (
 type input struct {
 	rules   *rules.Set
 	sources []source.Source
+	// feeds is the JSON Lines and Parquet files.
+	feeds []age.File
 	// ids is by the items' order over all sources, and "" for a file without text.
 	ids []string
 

@@ -30,6 +30,7 @@ type loader struct {
 	done []bool
 
 	moves
+	staleFeeds
 
 	mu     sync.Mutex
 	report Report
@@ -94,20 +95,34 @@ func (l *loader) putDocuments(ctx context.Context, stage string, which selection
 		if err != nil {
 			return err
 		}
-		// The text files come after all other sources.
-		files := slices.IndexFunc(
-			entries,
-			func(e entry) bool { return e.ordinal >= len(l.done)-len(l.input.tree.Files) },
-		)
-		if files < 0 {
-			return l.put(ctx, entries, false)
-		}
-		return cmp.Or(l.put(ctx, entries[:files], false), l.put(ctx, entries[files:], true))
+		return l.putByKind(ctx, entries)
 	})
 	if err == nil && int(seen.Load()) != len(l.input.ids) {
 		return errFileChanged
 	}
 	return err
+}
+
+// putByKind makes one request of each run of entries that can share a load.
+func (l *loader) putByKind(ctx context.Context, entries []entry) (err error) {
+	for len(entries) > 0 {
+		kind := l.kindOf(entries[0])
+		n := slices.IndexFunc(entries, func(e entry) bool { return l.kindOf(e) != kind })
+		if n < 0 {
+			n = len(entries)
+		}
+		err, entries = cmp.Or(err, l.put(ctx, entries[:n], kind)), entries[n:]
+	}
+	return err
+}
+
+// A loadKind is what a load says of all its documents.
+type loadKind struct{ files, stale bool }
+
+func (l *loader) kindOf(e entry) loadKind {
+	_, stale := l.stale[e.at.File]
+	// The text files come after all other sources.
+	return loadKind{files: e.ordinal >= len(l.done)-len(l.input.tree.Files), stale: stale}
 }
 
 // shortenExpiries loads nothing of the documents but expiries that are earlier than the stored ones.
@@ -149,25 +164,27 @@ func (l *loader) entriesOf(ctx context.Context, b batch, which selection) (entri
 }
 
 // put sends documents as a load, so the cluster skips those that are unchanged and holds back what is restricted.
-func (l *loader) put(ctx context.Context, entries []entry, areFiles bool) error {
+func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error {
 	if len(entries) == 0 {
 		return nil
 	}
 	if n := l.embedding.fitInPut(entries); n < len(entries) {
-		if err := l.put(ctx, entries[:n], areFiles); err != nil {
+		if err := l.put(ctx, entries[:n], kind); err != nil {
 			return err
 		}
-		return l.put(ctx, entries[n:], areFiles)
+		return l.put(ctx, entries[n:], kind)
 	}
 	req := &picketv1.PutDocumentsRequest{
 		RequestId: rand.Text(),
-		Load:      &picketv1.Load{Source: l.sourceName(), Files: areFiles, OnlyExpiries: l.onlyExpiries},
+		Load: &picketv1.Load{
+			Source: l.sourceName(), Files: kind.files, Stale: kind.stale, OnlyExpiries: l.onlyExpiries,
+		},
 	}
 	if l.reinstate {
 		req.Load.ReinstateThrough = l.input.began
 	}
 	for _, e := range entries {
-		if areFiles {
+		if kind.files {
 			e.doc.MovedFrom = l.plannedMoves.Inherits[e.doc.GetId()]
 		}
 		req.Documents = append(req.Documents, e.doc)
@@ -185,6 +202,9 @@ func (l *loader) count(entries []entry, outcomes []*picketv1.LoadOutcome) {
 	defer l.mu.Unlock()
 	for i, e := range entries {
 		l.done[e.ordinal] = true
+		if outcomes[i].GetStale() {
+			l.heldAsStale[e.at.File] = true
+		}
 		kind, held := outcomes[i].GetKind(), outcomes[i].GetHeldChunks()
 		switch written := len(e.doc.GetChunks()) - len(held); {
 		case kind == picketv1.LoadOutcome_KIND_ADDED:

@@ -85,8 +85,10 @@ func (in *input) open(name string, options Options) error {
 		return in.rules.ReadCSV(name, file, options.IgnoredColumns)
 	case jsonLines:
 		in.sources = append(in.sources, source.JSONLines(name, options.reading()))
+		in.feeds = append(in.feeds, feedFile(name, info))
 	case parquetTable:
 		in.sources = append(in.sources, source.Parquet(name, options.reading()))
+		in.feeds = append(in.feeds, feedFile(name, info))
 	case text:
 		in.texts = append(in.texts, name)
 	}

@@ -94,7 +94,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	if len(in.textless) > 0 {
 		return &l.report, fmt.Errorf("these files are not served, though the others are:\n%w", errors.Join(in.textless...))
 	}
-	return &l.report, nil
+	return &l.report, l.staleError()
 }
 
 // load writes in the one order that shows nothing too early: what closes access,

@@ -71,7 +71,7 @@ func TestAnErrorInAnyFileWritesNothing(t *testing.T) {
 func TestWhatBecomesOfAStoredDocument(t *testing.T) {
 	retract := func(f *fake) error { return f.Retract("a", 0) }
 	// The tokens of the first put, and of the retraction.
-	const stale, fresh = `"based_on": "v1 2"`, `"based_on": "v1 3"`
+	const stale, fresh = `"based_on": "v1 3"`, `"based_on": "v1 4"`
 	for name, c := range map[string]struct {
 		first, second string
 		between       func(*fake) error

@@ -18,14 +18,20 @@ import (
 // catalog implements tree.Catalog.
 type catalog struct{ *session }
 
-func (c catalog) Describe(
-	ctx context.Context,
-	ids []string,
-	makeSketches bool,
+func (c catalog) Describe(ctx context.Context, ids []string, makeSketches bool) ([]*picketv1.StoredDocument, error) {
+	return c.describe(ctx, ids, &picketv1.DescribeDocumentsRequest{MakeSketches: makeSketches})
+}
+
+func (c catalog) WholeSketches(ctx context.Context, ids []string) ([]*picketv1.StoredDocument, error) {
+	return c.describe(ctx, ids, &picketv1.DescribeDocumentsRequest{WholeSketches: true})
+}
+
+// describe sends a request for each batch of the ids.
+func (c catalog) describe(
+	ctx context.Context, ids []string, req *picketv1.DescribeDocumentsRequest,
 ) (docs []*picketv1.StoredDocument, err error) {
 	ids = slices.DeleteFunc(ids, func(id string) bool { return validate.ID("id", id) != nil }) // no document has it
-	for batch := range slices.Chunk(ids, batchItems) {
-		req := &picketv1.DescribeDocumentsRequest{DocumentIds: batch, MakeSketches: makeSketches}
+	for req.DocumentIds = range slices.Chunk(ids, batchItems) {
 		resp, err := patiently(ctx, c.cluster.DescribeDocuments, req)
 		if err != nil {
 			return nil, err
@@ -70,6 +76,9 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 	if !hasDocuments && l.input.rules.Len() == 0 && !l.input.tree.WasImported() {
 		return errors.New("the files hold no documents and no permissions")
 	}
+	if err := l.dateFeeds(ctx); err != nil {
+		return err
+	}
 	for changes := range slices.Chunk(plan.Roots, validate.MaxItems) {
 		_, err := patiently(
 			ctx,
@@ -106,12 +115,20 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 			file.MovedTo = ""
 		}
 	}
+	return l.withdraw(ctx, plan)
+}
+
+// withdraw records the transfers first, since no later run could find those of a file that is withdrawn.
+func (l *loader) withdraw(ctx context.Context, plan *tree.Plan) error {
+	var requests []*picketv1.WithdrawFilesRequest
+	for transfers := range slices.Chunk(plan.Transfers, batchItems) {
+		requests = append(requests, &picketv1.WithdrawFilesRequest{Transfers: transfers, RequestId: rand.Text()})
+	}
 	for files := range slices.Chunk(plan.Withdrawals, batchItems) {
-		_, err := patiently(
-			ctx,
-			l.cluster.WithdrawFiles,
-			&picketv1.WithdrawFilesRequest{Files: files, RequestId: rand.Text()},
-		)
+		requests = append(requests, &picketv1.WithdrawFilesRequest{Files: files, RequestId: rand.Text()})
+	}
+	for _, req := range requests {
+		_, err := patiently(ctx, l.cluster.WithdrawFiles, req)
 		if l.noteWrite(err); err != nil {
 			return err
 		}

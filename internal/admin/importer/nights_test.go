@@ -154,5 +154,5 @@ func TestEndlessRetractionsKeepARecordSmallAndOldTextOut(t *testing.T) {
 	s.load("hb")
 	s.write("hb/moved.md", "steady", "new", "v3")
 	s.load("hb")
-	s.serves("hb/moved.md") // the old place is erased, so none of its text is known to be harmless
+	s.serves("hb/moved.md steady new")
 }

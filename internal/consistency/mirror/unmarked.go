@@ -8,9 +8,8 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// noteUnmarked leaves out whole retractions by release 0.1.0, which erased their text within minutes.
 func (r *retractions) noteUnmarked(doc []byte, v *wire.Version) {
-	if !keys.Unmarked(v) && !keys.TitleUnchecked(string(doc), v) || v.Retracted && v.Written == 0 {
+	if !keys.InDebt(v) && !keys.TitleUnchecked(string(doc), v) {
 		delete(r.unmarked, string(doc))
 		return
 	}

@@ -12,6 +12,7 @@ import (
 //
 // A load may always bring an expiry forward. It may postpone only one that its own source set. If that source
 // has brought it forward, a later date may come from a stale file, so only a higher source_version will do.
+// The same goes for a load that is known to be stale.
 func (l *load) inheritExpiry() (kept bool) {
 	next, source := l.next, cmp.Or(l.GetSource(), keys.DefaultSource)
 	asked, now := next.Expires, l.earliestExpiry()
@@ -21,6 +22,9 @@ func (l *load) inheritExpiry() (kept bool) {
 	case asked == nil && !l.doc.GetNeverExpires():
 	case keys.Postpones(now.Expires, asked):
 		if !own || now.ExpiryShortened && !l.isNewer() {
+			return true
+		}
+		if l.outcome.Stale = l.GetStale() && !l.isNewer(); l.outcome.Stale {
 			return true
 		}
 		next.Expires, next.ExpiryShortened = asked, false
@@ -43,9 +47,9 @@ func (l *load) shorten() step {
 	l.outcome.Kind = picketv1.LoadOutcome_KIND_UNCHANGED
 	s := step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome, read: l.ids}
 	if next := l.next; l.latest != nil && keys.Postpones(next.Expires, l.latest.Expires) && !l.isOutdated() {
-		s.learned = &wire.Version{
+		s.notes = append(s.notes, l.note(&wire.Version{
 			Expires: next.Expires, ExpirySource: next.ExpirySource, ExpiryShortened: next.ExpiryShortened,
-		}
+		}))
 	}
 	return s
 }

@@ -6,8 +6,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fingerprint"
@@ -27,6 +25,7 @@ type load struct {
 	latest, next *wire.Version
 	// ids is the document's id, and then the earlier ones that it inherits from.
 	ids     []string
+	past    *past
 	outcome *picketv1.LoadOutcome
 }
 
@@ -42,9 +41,6 @@ func (l *load) plan(ctx context.Context) (step, error) {
 		return l.shorten(), nil
 	}
 	if err := l.inheritRetractions(ctx); err != nil {
-		return step{}, err
-	}
-	if err := l.screenTitle(ctx); err != nil {
 		return step{}, err
 	}
 	if l.next.Retracted && keys.WhollyRetracted(l.latest) {
@@ -73,21 +69,16 @@ func (l *load) isNewer() bool {
 	return l.latest != nil && l.latest.SourceVersion != nil && l.doc.GetSourceVersion() > *l.latest.SourceVersion
 }
 
-// inheritRetractions says what of the next version is retracted from the start, and what it must remember.
+// inheritRetractions says what of the next version is retracted from the start, and which marks it lifts.
 func (l *load) inheritRetractions(ctx context.Context) error {
-	var p past
-	next, chunks := l.next, l.doc.GetChunks()
+	next := l.next
 	for _, id := range l.ids {
 		v := l.stored.of[id]
 		if !keys.HasRetractions(v) {
 			continue
 		}
-		if v.Overflowed {
-			v = proto.CloneOf(v)
-			v.Forgotten, next.Overflowed = true, true
-		}
-		if err := l.recall(ctx, &p, id, v); err != nil {
-			return err
+		if id != l.doc.GetId() {
+			l.put.Inherits = append(l.put.Inherits, id)
 		}
 		if keys.WhollyRetracted(v) {
 			// A document that another was merged into loses only the other's text.
@@ -97,24 +88,34 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 			next.RetractedAt, next.RetractedSketch = v.RetractedAt, v.RetractedSketch
 		}
 	}
-	switch allowed, err := l.mayReinstate(); {
+	l.past = l.recall(ctx, l.stored, l.ids)
+	reinstates, err := l.mayReinstate()
+	switch {
 	case err != nil:
-		return err
-	case allowed:
+	case reinstates:
 		next.Retracted = false
-		p.reinstate(slices.Concat(chunks, earlierChunks(l.doc)))
-	case next.Retracted:
-		if p.forgotten {
-			p.screen(chunks) // for its marks
-		}
-	default:
-		next.RetractedChunks = union(p.screen(chunks), reworded(p.marks, l.doc))
-		if bytes.Equal(next.Digest, l.latest.GetDigest()) {
-			next.RetractedChunks = union(next.RetractedChunks, l.latest.GetRetractedChunks())
-		}
+		l.past.reinstate(l.put, slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)))
+	case !next.Retracted:
+		next.RetractedChunks, err = l.heldChunks(ctx)
 	}
-	next.Marks, next.Forgotten, next.Marked = p.marks, p.forgotten, keys.RetractedExtent(next)
-	return nil
+	if err != nil {
+		return err
+	}
+	next.Marked = keys.RetractedExtent(next)
+	l.past.checkTitle(next, reinstates, func() { err = l.screenTitle(ctx) })
+	return err
+}
+
+// heldChunks returns the positions of the chunks that must not be served.
+func (l *load) heldChunks(ctx context.Context) ([]uint32, error) {
+	marked, _ := l.past.marks.Find(l.doc.GetChunks())
+	suspects, err := l.past.suspects(ctx, l.doc, l.next.Digest)
+	held := union(slices.Concat(marked, suspects), reworded(l.past.marks, l.doc))
+	// What was retracted by its position stays so. What a load held back is judged again, since a debt may be paid.
+	if bytes.Equal(l.next.Digest, l.latest.GetDigest()) && l.latest.RetractedAt == l.latest.Written {
+		held = union(held, l.latest.RetractedChunks)
+	}
+	return held, err
 }
 
 // staysItself reports whether a served file still has most of its own sentences, whatever it has gained.
@@ -151,7 +152,7 @@ func (l *load) mayReinstate() (bool, error) {
 func (l *load) unchanged(ctx context.Context) (bool, error) {
 	latest, next := l.latest, l.next
 	switch {
-	case latest == nil, latest.Retracted, next.Retracted, latest.Chunks != next.Chunks,
+	case latest == nil, latest.Retracted, next.Retracted, latest.Chunks != next.Chunks, len(l.put.Lifted) > 0,
 		!slices.Equal(latest.RetractedChunks, next.RetractedChunks), !equal(latest.Expires, next.Expires),
 		latest.TitleCheck.GetRetracted() && !next.TitleCheck.GetRetracted(),
 		next.SourceVersion != nil && !equal(latest.SourceVersion, next.SourceVersion):
@@ -181,25 +182,23 @@ func equal[T comparable](a, b *T) bool { return a == b || a != nil && b != nil &
 func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	latest, next := l.latest, l.next
 	l.outcome.Kind, l.outcome.HeldChunks = kind, latest.RetractedChunks
-	skipped := step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome, read: l.ids}
+	skipped := step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, notes: l.past.notes, outcome: l.outcome, read: l.ids}
 	complete := bytes.Equal(latest.Digest, next.Digest) && latest.MovedTo == "" &&
-		(!l.GetFiles() || latest.Origin == wire.Version_ORIGIN_FILE) &&
-		!keys.Unmarked(latest) && bytes.Equal(latest.Marks, next.Marks)
+		(!l.GetFiles() || latest.Origin == wire.Version_ORIGIN_FILE) && len(l.put.Inherits) == 0
 	if complete || kind == picketv1.LoadOutcome_KIND_OUTDATED {
 		return skipped
 	}
 	l.identify()
-	skipped.learned = &wire.Version{
-		Origin: next.Origin, Digest: next.Digest, Sketch: next.Sketch,
-		Marks: next.Marks, Marked: keys.RetractedExtent(latest), Forgotten: next.Forgotten,
+	note := l.note(&wire.Version{Origin: next.Origin, Digest: next.Digest, Sketch: next.Sketch})
+	if note.Inherits = l.put.Inherits; kind == picketv1.LoadOutcome_KIND_UNCHANGED {
+		note.Learned.ExpirySource = next.ExpirySource
 	}
-	if latest.Retracted && latest.Written > 0 && next.Forgotten && !latest.Forgotten {
-		skipped.learned.Marked = 0 // the text may only be out of reach, so gateways should go on trying
-	}
-	if kind == picketv1.LoadOutcome_KIND_UNCHANGED {
-		skipped.learned.ExpirySource = next.ExpirySource
-	}
+	skipped.notes = append(skipped.notes, note)
 	return skipped
+}
+
+func (l *load) note(learned *wire.Version) *wire.VersionCommand_Note {
+	return &wire.VersionCommand_Note{Id: l.doc.GetId(), Number: l.latest.Number, Learned: learned}
 }
 
 // identify gives the next version its origin. A file stays one, whatever loads it later.
@@ -240,5 +239,5 @@ func (l *load) write() step {
 	default:
 		l.outcome.Kind = picketv1.LoadOutcome_KIND_REPLACED
 	}
-	return step{put: l.put, outcome: l.outcome, read: l.ids}
+	return step{put: l.put, notes: l.past.notes, outcome: l.outcome, read: l.ids}
 }

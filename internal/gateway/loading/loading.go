@@ -1,9 +1,9 @@
 // Package loading keeps puts from undoing retractions and expiries (promise 9), and serves picket.v1.LoadService.
 //
-// The version store never sees text, so the work is shared. A gateway marks text when it is retracted,
-// and the marks are kept in the document's record. Before a put it reads that record, compares the new
-// text with the marks, and plans a command that names the record as it was read. The store refuses the
-// command if the record has changed since, or if it has marks that the gateway didn't look at.
+// The version store never sees text, so the work is shared. A gateway marks text when it is retracted, or else
+// as soon as it can: until then the retraction is a debt. Before a put it reads the document's record and marks,
+// compares the new text with them, and plans a command that names the record as it was read. The store refuses
+// the command if the record has changed since, or if it has marks that the gateway didn't look at.
 package loading
 
 import (
@@ -16,12 +16,18 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// parallelDocuments bounds how many documents of one request are worked on, and so fetched, at once.
-const parallelDocuments = 8
+const (
+	// parallelDocuments bounds how many documents of one request are worked on, and so fetched, at once.
+	parallelDocuments = 8
+	// markedDocuments is how many documents' marks one read asks for.
+	markedDocuments = 128
+)
 
 // A Request is a client's write.
 type Request interface {
@@ -34,6 +40,7 @@ type Backend interface {
 	// Read reads the version store, at a revision with every write that was acknowledged before the call.
 	Read(ctx context.Context, req *wire.GetRequest) (*wire.GetResponse, error)
 	// Content returns what is left of a version. A chunk that has been erased is empty.
+	// The error is ErrErased if nothing is left.
 	Content(ctx context.Context, id string, v *wire.Version) (*picketv1.Document, error)
 	// UntitledSeal returns the seal with which index nodes can erase a version's title.
 	UntitledSeal(ctx context.Context, id string, v *wire.Version) ([]byte, error)
@@ -88,6 +95,40 @@ func (s Service) readRecords(ctx context.Context, req *wire.GetRequest) (records
 		found.of[id] = v
 	}
 	return found, nil
+}
+
+// readMarks puts the marks of the wanted documents into their records. They may be newer than those. That
+// matters only if a put has lifted some, and then the store refuses whatever was planned from the older record.
+func (s Service) readMarks(ctx context.Context, stored records, wanted func(string, *wire.Version) bool) error {
+	var prefixes [][]byte
+	for id, v := range stored.of {
+		if v.HasMarks && wanted(id, v) {
+			prefixes = append(prefixes, keys.MarksPrefix(id))
+		}
+	}
+	for some := range slices.Chunk(prefixes, markedDocuments) {
+		resp, err := s.Backend.Read(ctx, &wire.GetRequest{Prefixes: some})
+		if err != nil {
+			return err
+		}
+		pages := map[string][]fingerprint.Marks{}
+		for _, op := range resp.GetOps() {
+			id, page, err := keys.ParseMarksPage(op.GetKey(), op.GetValue())
+			if err != nil {
+				return err
+			}
+			pages[id] = append(pages[id], page)
+		}
+		for id, all := range pages {
+			stored.of[id].Marks = fingerprint.Join(append(all, stored.of[id].Marks)...)
+		}
+	}
+	return nil
+}
+
+func unreadable(id string) error {
+	return refusal.Unavailable(refusal.Unreachable,
+		"%q has retracted text that isn't marked, and no index node gave the version to compare the new one with", id)
 }
 
 func (r records) seen(id string) *wire.VersionCommand_Seen { return keys.AsSeen(id, r.of[id]) }

@@ -2,6 +2,8 @@ package loading
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,12 +19,15 @@ import (
 const (
 	// notesBudget is the size past which a command takes no more marks.
 	notesBudget = 4 << 20
-	// erasedPatience is how long content is looked for that may have been erased.
-	erasedPatience = 2 * time.Second
+	// debtTimeout is how long the content of one retraction is waited for.
+	debtTimeout = 2 * time.Second
 )
 
-// MarkRetracted returns notes with the marks of the text that the retractions are about to withdraw,
-// and of any that is retracted already and not marked. It leaves out what it can't read before ctx ends.
+// ErrErased says that every index node has answered, and none has the content.
+var ErrErased = errors.New("no index node has the content")
+
+// MarkRetracted returns notes with the marks of the text that the retractions are about to withdraw. Without
+// retractions, the notes pay the documents' debts. It leaves out what it can't read before ctx ends.
 func (s Service) MarkRetracted(
 	ctx context.Context, ids []string, retractions []*picketv1.Retraction,
 ) (notes []*wire.VersionCommand_Note) {
@@ -35,6 +40,9 @@ func (s Service) MarkRetracted(
 			keys.Retract(v, r.GetChunks())
 		}
 	}
+	if s.readMarks(ctx, stored, keys.TitleUnchecked) != nil {
+		return nil
+	}
 	var (
 		group errgroup.Group
 		mu    sync.Mutex
@@ -44,49 +52,166 @@ func (s Service) MarkRetracted(
 	defer enough()
 	group.SetLimit(parallelDocuments)
 	for id, v := range stored.of {
-		if keys.SortRetracted(v); !keys.Unmarked(v) && !keys.TitleUnchecked(id, v) || ctx.Err() != nil {
-			continue
+		if keys.SortRetracted(v); ctx.Err() != nil {
+			break
 		}
 		group.Go(func() error {
-			doc, err := s.Backend.Content(ctx, id, v)
-			if err != nil {
-				return err
-			}
-			note := &wire.VersionCommand_Note{Id: id, Number: v.Number, Learned: mark(v, doc.GetChunks())}
-			s.checkTitle(ctx, id, v, doc, note.Learned)
+			found := s.newDebtor(id, v).notes(ctx, len(retractions) == 0)
 			mu.Lock()
 			defer mu.Unlock()
-			if notes, size = append(notes, note), size+note.SizeVT(); size > notesBudget {
+			for _, note := range found {
+				notes, size = append(notes, note), size+note.SizeVT()
+			}
+			if size > notesBudget {
 				enough()
 			}
 			return nil
 		})
 	}
-	_ = group.Wait() // what is left out stays unmarked, and is tried again
+	_ = group.Wait() // what is left out stays a debt, and is tried again
 	return notes
 }
 
-// mark returns what there is to learn from the chunks of a version with retracted text.
-func mark(v *wire.Version, chunks []*picketv1.Chunk) *wire.Version {
-	retracted, kept := partition(v, chunks)
+// A debtor marks one document's retracted text. It changes its copy of the record as the store will.
+type debtor struct {
+	Service
+	id string
+	v  *wire.Version
+	// latest is the latest version's content, once it has been asked for.
+	latest    *picketv1.Document
+	latestErr error
+}
+
+func (s Service) newDebtor(id string, v *wire.Version) *debtor {
+	return &debtor{Service: s, id: id, v: v}
+}
+
+// notes returns all that can be learned now. A retraction has no time for the older debts.
+func (d *debtor) notes(ctx context.Context, older bool) (notes []*wire.VersionCommand_Note) {
+	if older {
+		notes = slices.Concat(d.payEarlier(ctx), d.settleInherited(ctx))
+	}
+	notes = append(notes, d.payLatest(ctx)...)
+	if !keys.TitleUnchecked(d.id, d.v) {
+		return notes
+	}
+	// Until its debts are paid, only a title that gives nothing away can be cleared.
+	if doc, err := d.content(ctx); err == nil && (len(d.v.Debts) == 0 || !isTitleRetracted(doc, d.v, nil, true)) {
+		note := &wire.VersionCommand_Note{Id: d.id, Number: d.v.Number, Learned: &wire.Version{}}
+		if d.checkTitle(ctx, d.id, d.v, doc, note.Learned); note.Learned.TitleCheck != nil {
+			notes = append(notes, note)
+		}
+	}
+	return notes
+}
+
+func (d *debtor) content(ctx context.Context) (*picketv1.Document, error) {
+	if d.latest == nil && d.latestErr == nil {
+		d.latest, d.latestErr = d.read(ctx, d.v)
+	}
+	return d.latest, d.latestErr
+}
+
+func (d *debtor) read(ctx context.Context, v *wire.Version) (*picketv1.Document, error) {
+	brief, cancel := context.WithTimeout(ctx, debtTimeout+time.Duration(v.Chunks)*time.Millisecond)
+	defer cancel()
+	return d.Backend.Content(brief, d.id, v)
+}
+
+// payLatest marks what is retracted from the latest version.
+func (d *debtor) payLatest(ctx context.Context) []*wire.VersionCommand_Note {
+	if !keys.Unmarked(d.v) {
+		return nil
+	}
+	doc, err := d.content(ctx)
+	if err != nil && !errors.Is(err, ErrErased) {
+		return nil
+	}
+	learned := mark(d.v, doc)
+	if doc != nil {
+		learned.Sketch = sketchAfterRetraction(d.v, doc.GetChunks())
+	}
+	d.v.Marked = learned.Marked
+	return []*wire.VersionCommand_Note{d.noteOf(d.v, learned)}
+}
+
+// payEarlier marks what was retracted from versions that have been superseded. No put could
+// bring new text since then without reinstate, so whatever the latest version serves is lifted.
+func (d *debtor) payEarlier(ctx context.Context) (notes []*wire.VersionCommand_Note) {
+	d.v.Debts = slices.DeleteFunc(slices.Clone(d.v.Debts), func(debt *wire.Debt) bool {
+		if debt.Id != d.id {
+			return false
+		}
+		doc, err := d.read(ctx, debt.Version)
+		if err != nil && !errors.Is(err, ErrErased) {
+			return false
+		}
+		learned := mark(debt.Version, doc)
+		learned.Content, learned.Number = debt.Version.Content, d.v.Number
+		if !d.v.Retracted && len(learned.Marks) > 0 {
+			latest, err := d.content(ctx)
+			if err != nil {
+				return false
+			}
+			_, served := partition(d.v, latest.GetChunks())
+			_, learned.Marks = fingerprint.Marks(learned.Marks).Find(served)
+		}
+		notes = append(notes, d.noteOf(debt.Version, learned))
+		return true
+	})
+	return notes
+}
+
+// settleInherited takes over the marks of the documents whose debts this one shares, once they have paid them.
+func (d *debtor) settleInherited(ctx context.Context) []*wire.VersionCommand_Note {
+	owed := map[string][]uint64{}
+	for _, debt := range d.v.Debts {
+		if debt.Id != d.id {
+			owed[debt.Id] = append(owed[debt.Id], debt.Version.GetContent())
+		}
+	}
+	if len(owed) == 0 {
+		return nil
+	}
+	others, err := d.readDocuments(ctx, slices.Collect(maps.Keys(owed)))
+	maps.DeleteFunc(owed, func(id string, contents []uint64) bool {
+		return slices.ContainsFunc(contents, func(content uint64) bool { return keys.Owes(others.of[id], content) })
+	})
+	if err != nil || len(owed) == 0 {
+		return nil
+	}
+	return []*wire.VersionCommand_Note{{Id: d.id, Inherits: slices.Sorted(maps.Keys(owed))}}
+}
+
+func (d *debtor) noteOf(v, learned *wire.Version) *wire.VersionCommand_Note {
+	d.v.Marks, d.v.Forgotten = fingerprint.Union(d.v.Marks, learned.Marks), d.v.Forgotten || learned.Forgotten
+	return &wire.VersionCommand_Note{Id: d.id, Number: v.Number, Learned: learned}
+}
+
+// mark returns what there is to learn from what is left of a version with retracted text. That is nil if it is erased.
+func mark(v *wire.Version, doc *picketv1.Document) *wire.Version {
+	retracted, kept := partition(v, doc.GetChunks())
 	readable := slices.DeleteFunc(slices.Clone(retracted), isErased)
-	learned := &wire.Version{
+	return &wire.Version{
 		Marks: fingerprint.Mark(readable, kept), Marked: keys.RetractedExtent(v),
-		Forgotten: len(retracted)-len(readable) > int(v.Marked),
+		Forgotten: doc == nil || len(retracted)-len(readable) > int(v.Marked),
 	}
+}
+
+// sketchAfterRetraction lets a file, or what may be one, be known if it is moved, split or copied.
+func sketchAfterRetraction(v *wire.Version, chunks []*picketv1.Chunk) []byte {
 	if v.Origin == wire.Version_ORIGIN_NAMED {
-		return learned
+		return nil
 	}
-	// It is a file, or may be one, and must be known if it is moved, split or copied.
 	sketch := fingerprint.ParseSketch(v.Sketch)
 	if len(v.Sketch) == 0 {
 		sketch = fingerprint.SketchOf(chunks)
 	}
+	retracted, kept := partition(v, chunks)
 	if keys.WhollyRetracted(v) {
-		kept, readable = readable, nil // no clause stands out
+		retracted, kept = nil, retracted // no clause stands out
 	}
-	learned.Sketch = sketch.RecordWith(kept, readable, v.Sketch)
-	return learned
+	return sketch.RecordWith(kept, retracted, v.Sketch)
 }
 
 func partition(v *wire.Version, chunks []*picketv1.Chunk) (retracted, kept []*picketv1.Chunk) {
@@ -102,69 +227,4 @@ func partition(v *wire.Version, chunks []*picketv1.Chunk) (retracted, kept []*pi
 
 func isErased(chunk *picketv1.Chunk) bool {
 	return chunk.GetText() == "" && len(chunk.GetVector()) == 0
-}
-
-// A past is all that has been retracted from a document, under its present id and earlier ones.
-type past struct {
-	marks fingerprint.Marks
-	// forgotten says that some retracted text has no marks. Only the chunks in harmless are known not to be it.
-	forgotten bool
-	harmless  []*picketv1.Chunk
-}
-
-// recall adds one record to a past.
-func (s Service) recall(ctx context.Context, p *past, id string, v *wire.Version) error {
-	p.marks, p.forgotten = fingerprint.Union(p.marks, v.GetMarks()), p.forgotten || v.GetForgotten()
-	if !keys.Unmarked(v) && !v.GetForgotten() {
-		return nil
-	}
-	doc, err := s.remains(ctx, id, v)
-	if doc == nil {
-		p.forgotten = true
-		return err
-	}
-	if keys.Unmarked(v) {
-		learned := mark(v, doc.GetChunks())
-		p.marks, p.forgotten = fingerprint.Union(p.marks, learned.Marks), p.forgotten || learned.Forgotten
-	}
-	_, kept := partition(v, doc.GetChunks())
-	p.harmless = append(p.harmless, kept...)
-	return nil
-}
-
-// remains returns nil, and no error, if the version is no longer served and its content can't be had.
-func (s Service) remains(ctx context.Context, id string, v *wire.Version) (*picketv1.Document, error) {
-	if !v.GetRetracted() {
-		return s.Backend.Content(ctx, id, v)
-	}
-	brief, cancel := context.WithTimeout(ctx, erasedPatience)
-	defer cancel()
-	if doc, err := s.Backend.Content(brief, id, v); err == nil {
-		return doc, nil
-	}
-	return nil, ctx.Err()
-}
-
-// screen returns the positions of the chunks that must not be served.
-func (p *past) screen(chunks []*picketv1.Chunk) []uint32 {
-	held, _ := p.marks.Find(chunks)
-	if !p.forgotten {
-		return held
-	}
-	// The forgotten text may be among these. Once they are marked, reinstating some doesn't let the rest back.
-	novel := fingerprint.Novel(chunks, p.harmless)
-	suspects, others := partition(&wire.Version{RetractedChunks: novel}, chunks)
-	p.marks = fingerprint.Union(p.marks, fingerprint.Mark(suspects, others))
-	return union(held, novel)
-}
-
-// reinstate forgives the retracted text that the chunks have, and no other. It reports whether they have any.
-func (p *past) reinstate(chunks []*picketv1.Chunk) bool {
-	found, absent := p.marks.Find(chunks)
-	*p = past{marks: absent}
-	return len(found) > 0
-}
-
-func union(a, b []uint32) []uint32 {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }

@@ -43,7 +43,7 @@ func (p *Plan) Response(token string, versions []uint64) *picketv1.PutDocumentsR
 // A step is one document's share of a plan.
 type step struct {
 	put     *wire.VersionCommand_Put
-	learned *wire.Version
+	notes   []*wire.VersionCommand_Note
 	outcome *picketv1.LoadOutcome
 	// read lists the records that the step depends on.
 	read []string
@@ -64,6 +64,11 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 			ctx,
 			&wire.GetRequest{Keys: keysOf(ids), RequestId: req.GetRequestId()},
 		); err != nil {
+			return nil, err
+		}
+		// An import that may only restrict compares no text.
+		isScreened := func(string, *wire.Version) bool { return !req.GetLoad().GetOnlyExpiries() }
+		if err := s.readMarks(ctx, stored, isScreened); err != nil {
 			return nil, err
 		}
 	}
@@ -106,39 +111,32 @@ func (s Service) planDocument(
 	if req.GetLoad() != nil {
 		return (&load{Service: s, Load: req.GetLoad(), doc: doc, put: put, stored: stored}).plan(ctx)
 	}
-	return s.planPut(ctx, doc, put, stored.of[doc.GetId()])
+	return s.planPut(ctx, doc, put, stored)
 }
-
-// Each put reads and writes all of its document's marks. So a document that programs retract and put again without
-// end loses them past these bounds, and no load can then give it new text unasked. See journal/marks-without-end.md.
-const manyVersions, mostMarkBytes = 64, 2 << 10
 
 // planPut screens a plain put, and leaves it to the store to refuse it: a repeat must get the first answer.
 func (s Service) planPut(
-	ctx context.Context, doc *picketv1.Document, put *wire.VersionCommand_Put, latest *wire.Version,
+	ctx context.Context, doc *picketv1.Document, put *wire.VersionCommand_Put, stored records,
 ) (step, error) {
+	ids, latest := []string{doc.GetId()}, stored.of[doc.GetId()]
 	if !keys.HasRetractions(latest) {
 		put.Unscreened = true
 		return step{put: put}, nil
 	}
-	var p past
-	// Without the old text the put can still go ahead: if that is unmarked, it needs reinstate anyway.
-	_ = s.recall(ctx, &p, doc.GetId(), latest)
-	put.Version.Forgotten = p.forgotten && !doc.GetReinstate()
-	put.Revives = p.reinstate(doc.GetChunks())
-	if latest.Number >= manyVersions && len(p.marks) > mostMarkBytes {
-		p.marks, put.Version.Overflowed = nil, true
+	p := s.recall(ctx, stored, ids)
+	p.reinstate(put, doc.GetChunks())
+	put.Revives = len(put.Lifted) > 0
+	if !doc.GetReinstate() && !put.Revives {
+		suspects, err := p.suspects(ctx, doc, nil)
+		put.Revives = err != nil || len(suspects) > 0
 	}
-	put.Version.Marks = p.marks
-	if len(p.marks) > 0 || put.Version.Overflowed || latest.Overflowed {
-		put.Version.RetractedAt, put.Version.RetractedSketch = latest.RetractedAt, latest.RetractedSketch
-	}
-	s.screenPutTitle(ctx, doc, put, latest)
-	return step{put: put, read: []string{doc.GetId()}}, ctx.Err()
+	put.Version.RetractedSketch = latest.RetractedSketch
+	p.checkTitle(put.Version, doc.GetReinstate(), func() { s.screenPutTitle(ctx, doc, put, latest) })
+	return step{put: put, notes: p.notes, read: ids}, ctx.Err()
 }
 
 func (s Service) assemble(steps []step, stored records) *Plan {
-	cmd := &wire.VersionCommand{}
+	cmd := &wire.VersionCommand{Carries: true}
 	plan := &Plan{Command: cmd}
 	writes := stored.repeated
 	for _, step := range steps {
@@ -146,19 +144,14 @@ func (s Service) assemble(steps []step, stored records) *Plan {
 		if step.outcome != nil {
 			plan.outcomes = append(plan.outcomes, step.outcome)
 		}
-		if step.put.Version == nil && step.learned == nil {
+		if step.put.Version == nil && len(step.notes) == 0 {
 			continue
 		}
 		writes = true
 		for _, id := range step.read {
 			cmd.Seen = append(cmd.Seen, stored.seen(id))
 		}
-		if id := step.put.Id; step.learned != nil {
-			cmd.Notes = append(
-				cmd.Notes,
-				&wire.VersionCommand_Note{Id: id, Number: stored.of[id].Number, Learned: step.learned},
-			)
-		}
+		cmd.Notes = append(cmd.Notes, step.notes...)
 	}
 	if !writes {
 		plan.Token = s.Backend.Token(stored.at)

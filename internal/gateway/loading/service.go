@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,20 +17,30 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// pageDocuments is about how many documents a page of a listing holds.
-const pageDocuments = 20_000
+const (
+	// pageDocuments is about how many documents a page of a listing holds.
+	pageDocuments = 20_000
+	// sketchTimeout is how long one request reads text for whole sketches.
+	sketchTimeout = 5 * time.Second
+)
 
 // ListRoots returns every root.
 func (s Service) ListRoots(ctx context.Context, req *picketv1.ListRootsRequest) (*picketv1.ListRootsResponse, error) {
 	if err := validate.Known(req); err != nil {
 		return nil, err
 	}
-	found, err := s.Backend.Read(ctx, &wire.GetRequest{Prefixes: [][]byte{keys.Roots.Key("")}})
+	found, err := s.Backend.Read(ctx, &wire.GetRequest{
+		Keys: [][]byte{keys.Sources.Key(req.GetSource())}, Prefixes: [][]byte{keys.Roots.Key("")},
+	})
 	if err != nil {
 		return nil, err
 	}
 	resp := &picketv1.ListRootsResponse{Token: s.Backend.Token(token.PointOf(found.GetPosition().GetPoint()))}
 	for _, op := range found.GetOps() {
+		if keys.BucketOf(op.GetKey()) == keys.Sources {
+			resp.History = op.GetValue()
+			continue
+		}
 		root := &picketv1.Root{}
 		if err := root.UnmarshalVT(op.GetValue()); err != nil {
 			return nil, fmt.Errorf("the record of the root %q: %w", keys.Name(op.GetKey()), err)
@@ -50,6 +61,11 @@ func (s Service) SaveRoots(ctx context.Context, req *picketv1.SaveRootsRequest) 
 		old, _ := change.GetExpected().MarshalVT()
 		write.Entries = append(write.Entries, &wire.RawWrite_Entry{
 			Key: keys.Roots.Key(change.GetRoot().GetName()), Value: value, Expected: append([]byte{}, old...),
+		})
+	}
+	if h := req.GetHistory(); h != nil {
+		write.Entries = append(write.Entries, &wire.RawWrite_Entry{
+			Key: keys.Sources.Key(h.GetSource()), Value: h.GetHistory(), Expected: append([]byte{}, h.GetExpected()...),
 		})
 	}
 	saved, err := s.Backend.Write(ctx, req, &wire.VersionCommand{Raw: write})
@@ -74,10 +90,16 @@ func (s Service) DescribeDocuments(
 	if err != nil {
 		return nil, err
 	}
+	if req.GetWholeSketches() {
+		s.widenSketches(ctx, found)
+	}
 	for id, v := range found.of {
 		doc := export.Describe(id, v)
 		doc.MovedTo, doc.FirstId, doc.Origin, doc.Sketch = v.MovedTo, v.FirstId, picketv1.Origin(v.Origin), v.Sketch
 		doc.HasRetractions, doc.RetractedSketch = keys.HasRetractions(v), v.RetractedSketch
+		for _, t := range v.Transfers {
+			doc.Transfers = append(doc.Transfers, &picketv1.Transfer{From: id, To: t.To, Passages: t.Passages})
+		}
 		resp.Documents = append(resp.Documents, doc)
 	}
 	return resp, nil
@@ -123,6 +145,27 @@ func (s Service) makeSketches(ctx context.Context, found records) (notes []*wire
 	return notes, group.Wait()
 }
 
+// widenSketches gives the records sketches with all of their sentences, as far as their content can be read in time.
+func (s Service) widenSketches(ctx context.Context, found records) {
+	brief, cancel := context.WithTimeout(ctx, sketchTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(parallelDocuments)
+	for id, v := range found.of {
+		if v.Retracted {
+			continue
+		}
+		group.Go(func() error {
+			doc, err := s.Backend.Content(brief, id, v)
+			if err == nil {
+				v.Sketch = fingerprint.WholeRecord(doc.GetChunks())
+			}
+			return err
+		})
+	}
+	_ = group.Wait() // the import's walls must not wait for a shard
+}
+
 // WithdrawFiles stops serving documents. Their sketches stay, so that a file is known if it turns up elsewhere.
 func (s Service) WithdrawFiles(
 	ctx context.Context,
@@ -131,7 +174,7 @@ func (s Service) WithdrawFiles(
 	if err := validate.WithdrawFiles(req); err != nil {
 		return nil, err
 	}
-	cmd := &wire.VersionCommand{}
+	cmd := &wire.VersionCommand{Carries: true}
 	var ids []string
 	for _, file := range req.GetFiles() {
 		ids = append(ids, file.GetDocumentId())
@@ -146,6 +189,10 @@ func (s Service) WithdrawFiles(
 	}
 	if err != nil {
 		return nil, err
+	}
+	for _, t := range req.GetTransfers() {
+		transfer := &wire.Transfer{To: t.GetTo(), Passages: t.GetPassages()}
+		cmd.Notes = append(cmd.Notes, &wire.VersionCommand_Note{Id: t.GetFrom(), Transfer: transfer})
 	}
 	saved, err := s.Backend.Write(ctx, req, cmd)
 	return &picketv1.WithdrawFilesResponse{Token: saved}, err

@@ -28,11 +28,13 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// A Store erases retracted and withdrawn text the moment that it may. It is safe for concurrent use.
+// A Store erases retracted and withdrawn text the moment that nothing is owed on it. It is safe for concurrent use.
 type Store struct {
 	loading.Service
 	// Replaying applies writes as release 0.1.0 did.
 	Replaying bool
+	// IndexDown fails every read of content.
+	IndexDown bool
 	// BeforeCommit, if set, runs between the planning of a put and its commit, and may fail it.
 	BeforeCommit func() error
 
@@ -40,6 +42,8 @@ type Store struct {
 	mu      sync.Mutex
 	state   *state.State
 	content map[uint64]*picketv1.Document
+	// erasedUnmarked has the documents with a retraction by release 0.1.0, which waited for no marks.
+	erasedUnmarked map[string]bool
 }
 
 // New returns an empty store, which lasts as long as the test.
@@ -47,7 +51,7 @@ func New(t testing.TB) *Store {
 	opened, err := state.Open(disk.Disk{FS: vfs.NewMem(), Dir: "/", Log: slog.New(slog.DiscardHandler)}, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
-	s := &Store{t: t, state: opened, content: map[uint64]*picketv1.Document{}}
+	s := &Store{t: t, state: opened, content: map[uint64]*picketv1.Document{}, erasedUnmarked: map[string]bool{}}
 	s.Backend = backend{s}
 	_, err = opened.Apply(versions.Machine{}, &wire.EntryID{Term: 1, Index: 1}, s.encode(&wire.LogEntry{Mint: 1}))
 	require.NoError(t, err)
@@ -94,6 +98,7 @@ func (s *Store) PutDocuments(
 		if plan.Token != "" {
 			return plan.Response(plan.Token, nil), nil
 		}
+		plan.Command.Carries = !s.Replaying
 		s.stage(plan.Command, req.GetDocuments())
 		if s.BeforeCommit != nil {
 			if err := s.BeforeCommit(); err != nil {
@@ -128,7 +133,9 @@ func (s *Store) stage(cmd *wire.VersionCommand, docs []*picketv1.Document) {
 // Retract withdraws chunks of a document's latest version, or with none given all of it.
 func (s *Store) Retract(id string, chunks ...uint32) error {
 	cmd := &wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{{Id: id, Chunks: chunks}}}
-	if !s.Replaying {
+	if cmd.Carries = !s.Replaying; s.Replaying {
+		s.erasedUnmarked[id] = true
+	} else {
 		cmd.Notes = s.MarkRetracted(
 			s.t.Context(),
 			[]string{id},
@@ -137,6 +144,26 @@ func (s *Store) Retract(id string, chunks ...uint32) error {
 	}
 	_, _, err := s.commit(cmd)
 	return err
+}
+
+// PayDebts does what a gateway's housekeeping does for some documents.
+func (s *Store) PayDebts(ids ...string) {
+	for _, id := range ids {
+		_, _, err := s.commit(&wire.VersionCommand{Notes: s.MarkRetracted(s.t.Context(), []string{id}, nil), Carries: true})
+		require.NoError(s.t, err)
+	}
+}
+
+// Rewrite changes a document's record as it is stored.
+func (s *Store) Rewrite(id string, change func(*wire.Version)) {
+	found, err := s.Backend.Read(s.t.Context(), &wire.GetRequest{Keys: [][]byte{keys.VersionKey(id)}})
+	require.NoError(s.t, err)
+	var v wire.Version
+	require.NoError(s.t, v.UnmarshalVT(found.Ops[0].Value))
+	change(&v)
+	entry := &wire.RawWrite_Entry{Key: keys.VersionKey(id), Value: s.encode(&v)}
+	_, _, err = s.commit(&wire.VersionCommand{Raw: &wire.RawWrite{Entries: []*wire.RawWrite_Entry{entry}}})
+	require.NoError(s.t, err)
 }
 
 // SetExpiry takes microseconds since 1970, or nil for never.
@@ -149,7 +176,7 @@ func (s *Store) SetExpiry(id string, expires *int64) error {
 
 // ListDocuments gives everything on one page, with the content that is served.
 func (s *Store) ListDocuments(
-	ctx context.Context,
+	_ context.Context,
 	_ *picketv1.ListDocumentsRequest,
 ) (*picketv1.ListDocumentsResponse, error) {
 	view, err := s.state.View()
@@ -161,7 +188,9 @@ func (s *Store) ListDocuments(
 		id, v := string(keys.Name(op.Key)), &wire.Version{}
 		require.NoError(s.t, v.UnmarshalVT(op.Value))
 		doc := export.Describe(id, v)
-		doc.Content, _ = s.Backend.Content(ctx, id, v) // nil if it isn't served
+		if !v.Retracted {
+			doc.Content = s.without(id, v.Content, v.RetractedChunks)
+		}
 		resp.Documents = append(resp.Documents, doc)
 	}
 	return resp, err
@@ -185,17 +214,27 @@ func (b backend) Content(ctx context.Context, id string, asked *wire.Version) (*
 	require.NoError(b.t, err)
 	var v wire.Version
 	require.NoError(b.t, v.UnmarshalVT(found.Ops[0].Value))
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if v.Retracted || v.Content != asked.Content {
-		return nil, refusal.Unavailable(refusal.Unreachable, "the content has been erased")
+	switch owed := keys.Owes(&v, asked.Content) && !b.erasedUnmarked[id]; {
+	case b.IndexDown:
+		return nil, refusal.Unavailable(refusal.Unreachable, "no replica answered")
+	case owed:
+		return b.without(id, asked.Content, nil), nil
+	case v.Retracted || v.Content != asked.Content:
+		return nil, loading.ErrErased
 	}
-	doc := b.content[v.Content]
+	return b.without(id, v.Content, v.RetractedChunks), nil
+}
+
+// without returns some content with the chunks at some positions empty.
+func (s *Store) without(id string, content uint64, positions []uint32) *picketv1.Document {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	doc := s.content[content]
 	remains := &picketv1.Document{Id: id, Title: doc.Title, Metadata: doc.Metadata, Chunks: slices.Clone(doc.Chunks)}
-	for _, position := range v.RetractedChunks {
+	for _, position := range positions {
 		remains.Chunks[position] = &picketv1.Chunk{}
 	}
-	return remains, nil
+	return remains
 }
 
 func (b backend) Write(_ context.Context, _ loading.Request, cmd *wire.VersionCommand) (string, error) {

@@ -38,12 +38,33 @@ func inherit(p *wire.VersionCommand_Put, latest *wire.Version) {
 	}
 }
 
-// note passes over what was learned of an earlier version.
+func (w *writer) noteAll(notes []*wire.VersionCommand_Note) {
+	for _, note := range notes {
+		w.note(note)
+	}
+}
+
+// note adds what a gateway has learned to a record.
 func (w *writer) note(n *wire.VersionCommand_Note) {
-	v, learned := w.load(n.Id), n.Learned
-	if v.Number == 0 || v.Number != n.Number || learned == nil {
+	v := w.load(n.Id)
+	if v.Number == 0 {
 		return
 	}
+	for _, from := range n.Inherits {
+		w.inherit(n.Id, v, from)
+	}
+	if n.Transfer != nil {
+		keys.AddTransfer(v, n.Transfer)
+	}
+	payDebts(v, n)
+	if v.Number == n.Number && n.Learned != nil {
+		w.learn(v, n.Learned)
+	}
+	w.save(n.Id, v)
+}
+
+// learn is for what was learned of the latest version.
+func (w *writer) learn(v, learned *wire.Version) {
 	v.Origin, v.ExpirySource = cmp.Or(learned.Origin, v.Origin), cmp.Or(learned.ExpirySource, v.ExpirySource)
 	w.shorten(v, learned)
 	if len(learned.Digest) > 0 { // a load has found the file in this place
@@ -60,7 +81,6 @@ func (w *writer) note(n *wire.VersionCommand_Note) {
 	}
 	v.Marks = fingerprint.Union(v.Marks, learned.Marks)
 	w.noteTitle(v, learned)
-	w.save(n.Id, v)
 }
 
 // withdraw leaves a retracted document retracted.
@@ -82,8 +102,7 @@ func (w *writer) withdraw(file *wire.VersionCommand_Withdraw) {
 	v.MovedTo, v.AlsoMovedTo = file.MovedTo, slices.Compact(others)
 	w.save(file.Id, v)
 	for _, id := range nextPlaces(v) {
-		w.passOn(v, id)
-		w.passHolds(file.Id, id)
+		w.passOn(file.Id, id)
 	}
 }
 
@@ -100,22 +119,6 @@ func (w *writer) shorten(v, other *wire.Version) {
 		v.Expires, v.ExpiryWritten = other.Expires, w.tx.Revision()
 		v.ExpirySource, v.ExpiryShortened = other.ExpirySource, other.ExpiryShortened
 	}
-}
-
-// passOn gives the expiry and the marks of a withdrawn document to its file's new place, if that is stored
-// already. Its file may be unchanged, and then no load would name the old id. The next load applies the marks.
-func (w *writer) passOn(old *wire.Version, id string) {
-	v := w.load(id)
-	if v.Number == 0 || v.Retracted {
-		return
-	}
-	w.shorten(v, old)
-	v.Overflowed = v.Overflowed || old.Overflowed
-	marks := fingerprint.Union(v.Marks, old.Marks)
-	if len(marks) > len(v.Marks) {
-		v.Marks, v.RetractedAt, v.Written = marks, max(v.RetractedAt, old.RetractedAt), w.tx.Revision()
-	}
-	w.save(id, v)
 }
 
 // laterPlaces returns the stored documents that a file has become since it had the record.

@@ -29,7 +29,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err := checkEpoch(tx, cmd.Epoch); err != nil {
 		return nil, err
 	}
-	w := writer{tx: tx, err: raw.Apply(tx, cmd.Raw), keepsHeld: cmd.KeepsHeld}
+	w := writer{tx: tx, err: raw.Apply(tx, cmd.Raw), keepsHeld: cmd.KeepsHeld, carries: cmd.Carries}
 	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts))}
 	if len(cmd.Puts) > 0 && w.err == nil {
 		w.usedThrough, w.err = readNumber(tx, keys.VersionsUsedKey)
@@ -37,6 +37,10 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	w.prefetch(cmd.Puts)
 	for _, seen := range cmd.Seen {
 		w.checkSeen(seen)
+	}
+	if w.carries && len(cmd.Retracts) == 0 { // the puts were planned with these marks, and may lift some
+		w.noteAll(cmd.Notes)
+		cmd.Notes = nil
 	}
 	for i, put := range cmd.Puts {
 		if !tx.Replaying() { // replicas that applied the entry under release 0.1.0 have none in its receipt
@@ -49,9 +53,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		}
 	}
 	w.retractAll(cmd.Retracts)
-	for _, note := range cmd.Notes {
-		w.note(note)
-	}
+	w.noteAll(cmd.Notes)
 	w.retain(cmd.Retention)
 	for _, file := range cmd.Withdrawals {
 		w.withdraw(file)
@@ -76,7 +78,10 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 
 // Abridge implements state.Abridger.
 func (Machine) Abridge(key, value []byte) []byte {
-	if keys.BucketOf(key) >= keys.Partitions {
+	switch bucket := keys.BucketOf(key); {
+	case bucket == keys.Marks || bucket == keys.Sources:
+		return nil
+	case bucket >= keys.Partitions:
 		return value
 	}
 	return keys.WithoutFingerprints(value)
@@ -106,6 +111,8 @@ type writer struct {
 	// keepsHeld is the command's. covered lists the versions that it needs copies of. See holds.go.
 	keepsHeld bool
 	covered   []versionName
+	// carries is the command's. See marks.go.
+	carries bool
 }
 
 // prefetch reads the records that the puts will need, which the transaction then remembers.
@@ -149,10 +156,11 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 	case latest.SourceVersion != nil && *next.SourceVersion <= *latest.SourceVersion:
 	case retracted(latest) && !p.Reinstate:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is retracted, wholly or in part, so a put needs reinstate", p.Id))
-	case p.Unscreened && keys.HasRetractions(latest), p.Kept != w.putIsHeld(p.Id, latest, next):
+	case p.Unscreened && keys.HasRetractions(latest), p.Debts > keys.Debts(latest),
+p.Kept != w.putIsHeld(p.Id, latest, next):
 		w.unseen = append(w.unseen, strconv.Quote(p.Id))
 	case p.Revives && !p.Reinstate:
-		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has text that was retracted from it, so the put needs reinstate", p.Id))
+		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has text that was retracted from it, or might be, so the put needs reinstate", p.Id))
 	default:
 		next.Number, next.Written = max(latest.Number, w.usedThrough)+1, w.tx.Revision()
 		if next.Held, next.FirstWritten = p.Kept, latest.FirstWritten; latest.Number == 0 {
@@ -160,6 +168,9 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		}
 		if !p.WholeRecord {
 			inherit(p, latest)
+		}
+		if w.carries {
+			w.carryOver(p, latest)
 		}
 		w.guardPut(p, latest)
 		w.save(p.Id, next)

@@ -77,7 +77,10 @@ func (t *Tree) findMoves(ctx context.Context, gone map[string]bool, plan *Plan) 
 	}
 	lost := m.lostPassages(gone)
 	m.matchEarlierCopies(gone)
-	return m.movedTo, m.matchEarlierParts(ctx, lost, gone)
+	if err := m.matchEarlierParts(ctx, lost, gone); err != nil {
+		return nil, err
+	}
+	return m.movedTo, m.matchTransfers(ctx, gone)
 }
 
 func sketchOf(doc *picketv1.StoredDocument) fingerprint.Sketch {

@@ -27,6 +27,8 @@ type Plan struct {
 	Reused, ReusedFolders []string
 	// Inherits lists, by file, the documents whose retractions and expiry it takes: it was moved or copied from them.
 	Inherits map[string][]string
+	// Transfers is the text that has gone from one file to another.
+	Transfers []*picketv1.Transfer
 	// ExpiringCopies lists the files that take an earlier expiry from a document whose place they haven't taken.
 	ExpiringCopies []string
 }

@@ -24,6 +24,8 @@ import (
 type Catalog interface {
 	// Describe leaves out the ids that were never stored.
 	Describe(ctx context.Context, ids []string, makeSketches bool) ([]*picketv1.StoredDocument, error)
+	// WholeSketches is Describe, but a sketch has all of its document's sentences if the text can be read.
+	WholeSketches(ctx context.Context, ids []string) ([]*picketv1.StoredDocument, error)
 	// List returns the documents whose ids begin with a prefix.
 	List(ctx context.Context, prefix string) ([]*picketv1.StoredDocument, error)
 }

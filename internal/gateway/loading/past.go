@@ -1,0 +1,94 @@
+package loading
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A past is all that has been retracted from a document, under its present id and earlier ones.
+type past struct {
+	marks fingerprint.Marks
+	// unknown says that some retracted text has no marks, so that any new text might be it.
+	// inDebt says that some of that may yet be marked.
+	unknown, inDebt bool
+	// notes pay the debts that could be paid meanwhile.
+	notes []*wire.VersionCommand_Note
+	// debtors is the records, as they will be after the notes.
+	debtors []*debtor
+}
+
+// recall reads the past of the first of some documents, which inherits from the others.
+func (s Service) recall(ctx context.Context, stored records, ids []string) *past {
+	p := &past{}
+	for _, id := range ids {
+		v := stored.of[id]
+		if keys.InDebt(v) {
+			v = proto.CloneOf(v) // other documents of the request may inherit from it too
+		}
+		d := s.newDebtor(id, v)
+		if p.debtors = append(p.debtors, d); keys.InDebt(v) {
+			p.notes = slices.Concat(p.notes, d.payEarlier(ctx), d.payLatest(ctx))
+		}
+		p.marks = fingerprint.Union(v.GetMarks(), p.marks)
+		p.inDebt = p.inDebt || keys.InDebt(v)
+		p.unknown = p.unknown || p.inDebt || keys.IsForgotten(v)
+	}
+	return p
+}
+
+// suspects returns the positions of the chunks that might be the unknown text: all but those that are served already.
+// digest is the document's, or nil.
+func (p *past) suspects(ctx context.Context, doc *picketv1.Document, digest []byte) ([]uint32, error) {
+	if !p.unknown {
+		return nil, nil
+	}
+	var harmless []*picketv1.Chunk
+	for i, d := range p.debtors {
+		// What another document serves says nothing of this one's unknown text.
+		isUnknown := keys.InDebt(d.v) || keys.IsForgotten(d.v)
+		if d.v == nil || keys.WhollyRetracted(d.v) || i > 0 && !isUnknown {
+			continue
+		}
+		stored := doc
+		if len(digest) == 0 || !bytes.Equal(digest, d.v.Digest) {
+			var err error
+			if stored, err = d.content(ctx); err != nil && !d.v.Retracted {
+				return nil, unreadable(d.id)
+			}
+		}
+		_, served := partition(d.v, stored.GetChunks())
+		harmless = append(harmless, served...)
+	}
+	return fingerprint.Novel(doc.GetChunks(), harmless), nil
+}
+
+// reinstate has a put lift the marks of the text that its chunks have, and no others.
+func (p *past) reinstate(put *wire.VersionCommand_Put, chunks []*picketv1.Chunk) {
+	put.Debts = keys.Debts(p.debtors[0].v)
+	if found, absent := p.marks.Find(chunks); len(found) > 0 {
+		put.Lifted, p.marks = p.marks.Without(absent), absent
+	}
+}
+
+// checkTitle runs a screen of the title, which reads the past in the next version's record. The store fills that in
+// for itself, so it is taken out again. A title that is reinstated in spite of a debt is left to be checked later.
+func (p *past) checkTitle(next *wire.Version, reinstates bool, screen func()) {
+	next.Marks, next.Forgotten = p.marks, p.unknown && !reinstates
+	screen()
+	next.Marks, next.Forgotten = nil, false
+	if p.inDebt && reinstates && !next.TitleCheck.GetRetracted() {
+		next.TitleCheck = nil
+	}
+}
+
+func union(a, b []uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}

@@ -1,0 +1,119 @@
+package versions
+
+import (
+	"slices"
+
+	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Retracted text is in one of three states, and the store carries each from a version to the next, whatever a put says.
+//
+//	state      stored as                            ends
+//	a debt     Version.marked, then Version.debts   with a note that brings its marks, or says that it is gone
+//	marked     pages under keys.MarksPrefix         with a put that reinstates that very text
+//	forgotten  Version.forgotten                    never
+
+// passOn gives all of a document's restrictions in this store to a place that its file has moved to, or was split or
+// merged into. If that is stored already, its file may be unchanged, and then no load would name the old id.
+// The next load applies the marks.
+func (w *writer) passOn(fromID, id string) {
+	from, v := w.load(fromID), w.load(id)
+	switch {
+	case v.Number == 0:
+	case w.carries:
+		w.shorten(v, from)
+		if w.inherit(id, v, fromID); keys.HasRetractions(from) {
+			v.Written = w.tx.Revision() // a put that was planned without these is planned again
+		}
+		w.save(id, v)
+	case !v.Retracted:
+		w.shorten(v, from)
+		w.passMarksInRecord(from, v)
+		w.save(id, v)
+	}
+	w.passHolds(fromID, id)
+}
+
+// passMarksInRecord is for the entries that the last release left in the log.
+func (w *writer) passMarksInRecord(from, v *wire.Version) {
+	v.Overflowed = v.Overflowed || from.Overflowed
+	if marks := fingerprint.Union(v.Marks, from.Marks); len(marks) > len(v.Marks) {
+		v.Marks, v.RetractedAt, v.Written = marks, max(v.RetractedAt, from.RetractedAt), w.tx.Revision()
+	}
+}
+
+// inherit gives a record the marks and debts of a stored document.
+func (w *writer) inherit(id string, v *wire.Version, fromID string) {
+	from := w.load(fromID)
+	if keys.Inherit(id, v, fromID, from); from.HasMarks && fromID != id {
+		for _, page := range w.pages(fromID) {
+			w.set(keys.MarksPage(id, page))
+		}
+	}
+}
+
+// carryOver gives a put's version the past of its document, and of those that its text comes from.
+func (w *writer) carryOver(p *wire.VersionCommand_Put, latest *wire.Version) {
+	next := p.Version
+	titles := next.RetractedTitles // the gateway has worked these out, and may have lifted one
+	w.inherit(p.Id, next, p.Id)
+	for _, from := range p.Inherits {
+		w.inherit(p.Id, next, from)
+	}
+	next.RetractedTitles, next.Transfers = titles, latest.Transfers
+	if len(p.Lifted) > 0 && p.Reinstate {
+		w.lift(p.Id, next, p.Lifted)
+	}
+}
+
+// lift deletes some of a document's marks.
+func (w *writer) lift(id string, v *wire.Version, lifted fingerprint.Marks) {
+	v.Marks, v.HasMarks = fingerprint.Marks(v.Marks).Without(lifted), false
+	for _, page := range w.pages(id) {
+		rest := page.Without(lifted)
+		if len(rest) < len(page) {
+			key, _ := keys.MarksPage(id, page)
+			w.delete(key)
+		}
+		if len(rest) < len(page) && len(rest) > 0 {
+			w.set(keys.MarksPage(id, rest))
+		}
+		v.HasMarks = v.HasMarks || len(rest) > 0
+	}
+}
+
+func (w *writer) pages(id string) (pages []fingerprint.Marks) {
+	for _, op := range w.scan(keys.MarksPrefix(id)) {
+		_, page, err := keys.ParseMarksPage(op.Key, op.Value)
+		if pages = append(pages, page); err != nil {
+			w.err = err
+		}
+	}
+	return pages
+}
+
+// storeMarksApart makes a page of the marks in a record: those that a command
+// has added, and those that the last release kept there.
+func (w *writer) storeMarksApart(id string, v *wire.Version) {
+	if len(v.Marks) > 0 {
+		w.set(keys.MarksPage(id, v.Marks))
+		v.Marks, v.HasMarks = nil, true
+	}
+}
+
+// payDebts ends those of a record's debts that a note has the marks for.
+func payDebts(v *wire.Version, n *wire.VersionCommand_Note) {
+	if n.Learned.GetNumber() != v.Number { // a put has come between, and may have reinstated some of the text
+		return
+	}
+	before := len(v.Debts)
+	v.Debts = slices.DeleteFunc(v.Debts, func(d *wire.Debt) bool {
+		return d.Id == n.Id && d.Version.Number == n.Number && d.Version.Content == n.Learned.GetContent() &&
+			keys.RetractedExtent(d.Version) <= n.Learned.GetMarked()
+	})
+	if len(v.Debts) < before {
+		v.Marks, v.Forgotten = fingerprint.Union(v.Marks, n.Learned.Marks), v.Forgotten || n.Learned.Forgotten
+	}
+}
