@@ -249,6 +249,7 @@ func TestTheAdminKeyIsRotated(t *testing.T) {
 	open(t, c, 1).retract("busy-0")
 
 	c.Start(permissions...)
+	c.WaitReady() // the store needs its witnesses for that
 	c.Kill(versions[0], "gateway-0")
 	c.Start("gateway-0") // its file still has the first key
 	restarted := c.Client(client.Config{URLs: []string{c.URL(0)}, Key: first, RetryFor: rig.Patience})
