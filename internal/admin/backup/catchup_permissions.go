@@ -29,6 +29,9 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 	if err == nil {
 		err = c.credentials(ctx, old, ours)
 	}
+	if err == nil {
+		err = c.sourceNotes(ctx, old, ours)
+	}
 	if err == nil && whyNot == "" {
 		if !ours.some {
 			return c.copyPermissions(ctx, old)
