@@ -136,7 +136,11 @@ func (w *world) export() string {
 	return out.String()
 }
 
-func (w *world) rows() []string { return strings.Split(strings.TrimSpace(w.export()), "\n")[1:] }
+// rows returns the store's rules.
+func (w *world) rows() []string {
+	rows := strings.Split(strings.TrimSpace(w.export()), "\n")[1:]
+	return slices.DeleteFunc(rows, func(row string) bool { return strings.HasSuffix(row, ",known,true") })
+}
 
 func (w *world) holds(rows ...[]string) {
 	w.t.Helper()

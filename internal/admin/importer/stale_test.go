@@ -21,6 +21,8 @@ import (
 
 const day = 24 * time.Hour
 
+var noDate time.Time
+
 var (
 	everyDay = list("group:claims,member,user:zed", "doc:claim,viewer,group:claims", "folder:open,viewer,user:cy",
 		"folder:board,viewer,user:zed", "group:claims,member,user:carl")
@@ -49,12 +51,12 @@ func (w *world) run(command string, asOf time.Time, paths ...string) (err error)
 
 func (w *world) accepts(command string, paths ...string) {
 	w.t.Helper()
-	require.NoError(w.t, w.run(command, time.Time{}, paths...))
+	require.NoError(w.t, w.run(command, noDate, paths...))
 }
 
 func (w *world) findsStale(command string, paths ...string) {
 	w.t.Helper()
-	require.ErrorContains(w.t, w.run(command, time.Time{}, paths...), "--as-of")
+	require.ErrorContains(w.t, w.run(command, noDate, paths...), "--as-of")
 }
 
 func TestAStaleFileOpensNothing(t *testing.T) {
@@ -164,7 +166,7 @@ func TestHonestNightsNeedNoDate(t *testing.T) {
 		"a typing error that is taken out again": func(w *world, night int, ago time.Duration, _ string) {
 			w.accepts("sync", w.named("a.csv", ago, staffOf(0)...))
 			typo := w.named("a.csv", ago-time.Hour, append(staffOf(0), fmt.Sprint("doc:claim,blocked,user:typo", night))...)
-			require.ErrorContains(w.t, w.run("sync", time.Time{}, typo), "is unknown")
+			require.ErrorContains(w.t, w.run("sync", noDate, typo), "is unknown")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

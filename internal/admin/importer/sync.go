@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -218,24 +216,4 @@ func readCSV(into *rules.Set, name string, ignored []string) error {
 	}
 	defer file.Close()
 	return into.ReadCSV(name, file, ignored)
-}
-
-// Export writes the permissions of one revision, sorted, as Import and Sync read them.
-func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
-	current, err := newSession(cluster, nil).readPermissions(ctx, rulesOnly)
-	if err != nil {
-		return err
-	}
-	return rules.WriteCSV(out, current.Sorted())
-}
-
-// ExportSource is Export for the permissions that one source has.
-func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Writer) error {
-	current, err := newSession(cluster, nil).readPermissions(ctx, withSources)
-	if err != nil {
-		return err
-	}
-	own := current.From(source)
-	slices.SortFunc(own, rules.CompareRules)
-	return rules.WriteCSV(out, own)
 }

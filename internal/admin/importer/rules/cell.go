@@ -11,6 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/validate"
 )
 
@@ -74,14 +75,14 @@ func parseLevel(cell string) (uint8, error) {
 	return 0, fmt.Errorf("the level %q is not a whole number from 0 to %d", cell, validate.MaxLevel)
 }
 
-func parseSuspension(cell string) (uint8, error) {
+func parseBool(relation Relation, cell string) (uint8, error) {
 	switch strings.ToLower(cell) {
 	case "true", "yes", "1":
 		return 1, nil
 	case "false", "no", "0":
 		return 0, nil
 	}
-	return 0, fmt.Errorf("suspended takes true or false, not %q", cell)
+	return 0, fmt.Errorf("%s takes true or false, not %q", relation, cell)
 }
 
 // parseRule reads three trimmed cells.
@@ -94,8 +95,8 @@ func parseRule(object, relation, last string) (r Rule, err error) {
 	switch r.Relation {
 	case Level:
 		r.Value, err = parseLevel(last)
-	case Suspended:
-		r.Value, err = parseSuspension(last)
+	case Suspended, known:
+		r.Value, err = parseBool(r.Relation, last)
 	default:
 		r.Subject, err = parseName(last)
 	}
@@ -103,5 +104,8 @@ func parseRule(object, relation, last string) (r Rule, err error) {
 		return r, err
 	}
 	r.Object, r.Subject = validate.PlainName(r.Object), validate.PlainName(r.Subject)
+	if r.Relation == known {
+		return r, validate.CheckNames(&picketv1.CheckNamesRequest{Names: []string{r.Object}})
+	}
 	return r, validate.PermissionChange(Step{Rule: r}.Change())
 }

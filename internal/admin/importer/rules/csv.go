@@ -87,6 +87,10 @@ func (s *Set) ReadCSV(file string, r io.Reader, ignored []string) error {
 
 // addRow adds a row to the set and to its file's end. counted says which of the earlier files' rows this one has had.
 func (s *Set) addRow(r Rule, at textfile.Position, end *fileEnd, counted []bool) error {
+	if r.Relation == known {
+		s.vouch(r)
+		return nil
+	}
 	size := s.Len()
 	place, err := s.add(r, at)
 	end.add(r)

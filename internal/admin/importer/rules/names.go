@@ -73,6 +73,9 @@ func (s *Set) Doubts(current *State, documents []string, mode Mode) *Doubts {
 	for _, id := range documents {
 		delete(d.mentioned, "doc:"+id)
 	}
+	for name := range s.vouched {
+		delete(d.mentioned, name)
+	}
 	return d
 }
 
@@ -106,21 +109,11 @@ func (d *Doubts) Names() []string {
 // It returns a problem for each row that would protect nothing, and the other rows. A name that a grant
 // mentions passes, unless there is a similar one: permissions may be loaded before their documents.
 func (d *Doubts) Resolve(unknown map[string]string) (problems []string, rest *Set) {
-	idle := d.idleNames()
-	for name := range idle {
-		if _, listed := unknown[name]; !listed {
-			unknown[name] = ""
-		}
-	}
-	if len(unknown) == 0 {
+	wrongNames := d.wrongNames(unknown)
+	if len(wrongNames) == 0 {
 		return nil, d.set
 	}
-	d.findSimilar(unknown)
-	isWrong := func(name string) bool {
-		similar, isUnknown := unknown[name]
-		mentioned, doubted := d.mentioned[name]
-		return isUnknown && (similar != "" || doubted && !mentioned && !idle[name])
-	}
+	isWrong := func(name string) bool { return wrongNames[name] }
 	wrongRows := map[int]bool{}
 	for i, r := range d.set.rules {
 		names := r.restricted()
@@ -139,6 +132,56 @@ func (d *Doubts) Resolve(unknown map[string]string) (problems []string, rest *Se
 		return nil, d.set
 	}
 	return problems, d.set.without(func(place int) bool { return wrongRows[place] })
+}
+
+// wrongNames returns those that are probably misspelt, and adds to unknown what was probably meant.
+func (d *Doubts) wrongNames(unknown map[string]string) map[string]bool {
+	idle := d.idleNames()
+	for name := range idle {
+		if _, listed := unknown[name]; !listed {
+			unknown[name] = ""
+		}
+	}
+	if len(unknown) == 0 {
+		return nil
+	}
+	d.findSimilar(unknown)
+	wrong := map[string]bool{}
+	for name, similar := range unknown {
+		mentioned, doubted := d.mentioned[name]
+		if !d.set.vouched[name] && (similar != "" || doubted && !mentioned && !idle[name]) {
+			wrong[name] = true
+		}
+	}
+	return wrong
+}
+
+func (s *Set) vouch(r Rule) {
+	if s.vouched == nil {
+		s.vouched = map[string]bool{}
+	}
+	if r.Value != 0 {
+		s.vouched[r.Object] = true
+	}
+}
+
+// KnownRows returns a row for each name in some of the set's rules that an empty cluster would take
+// for misspelt, such as a leaver of whom only a wall is left. With those, an export can be loaded anywhere.
+func (s *Set) KnownRows(rules []Rule) (rows []Rule) {
+	d, unknown := s.Doubts(&State{}, nil, Keep), map[string]string{}
+	for name := range d.mentioned {
+		unknown[name] = ""
+	}
+	wrong := d.wrongNames(unknown)
+	for _, r := range rules {
+		for _, name := range [...]string{r.Object, r.Subject} {
+			if wrong[name] {
+				delete(wrong, name)
+				rows = append(rows, Rule{Object: name, Relation: known, Value: 1})
+			}
+		}
+	}
+	return rows
 }
 
 // idleNames returns the names in stored restrictions that nothing else mentions. The cluster

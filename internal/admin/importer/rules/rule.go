@@ -24,9 +24,11 @@ const (
 	Parent
 	Level
 	Suspended
+	// known is no rule. Its row says that a name is meant, though nothing else in the file shows that.
+	known
 )
 
-var relationNames = []string{"member", "viewer", "blocked", "parent", "level", "suspended"}
+var relationNames = []string{"member", "viewer", "blocked", "parent", "level", "suspended", "known"}
 
 func (r Relation) String() string { return relationNames[r] }
 
@@ -96,7 +98,7 @@ func (r Rule) lastColumn() string {
 	switch r.Relation {
 	case Level:
 		return strconv.Itoa(int(r.Value))
-	case Suspended:
+	case Suspended, known:
 		return strconv.FormatBool(r.Value != 0)
 	}
 	return r.Subject

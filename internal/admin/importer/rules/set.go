@@ -27,6 +27,8 @@ type Set struct {
 	ends []fileEnd
 	// digest is that of all the files' rows.
 	digest digest
+	// vouched has the names of the files' known rows.
+	vouched map[string]bool
 }
 
 // push is append that always doubles. With millions of rules, append's smaller steps spend more on copying than on reading.
@@ -102,7 +104,7 @@ func (s *Set) Get(r Rule) (Rule, bool) {
 
 // without returns a set that was read from files, less some of its rows.
 func (s *Set) without(drop func(place int) bool) *Set {
-	rest := &Set{ends: s.ends, digest: s.digest}
+	rest := &Set{ends: s.ends, digest: s.digest, vouched: s.vouched}
 	for place, r := range s.rules {
 		if !drop(place) {
 			rest.Put(r)

@@ -1,0 +1,33 @@
+package importer
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"larkmoor.example/picket/internal/admin/importer/rules"
+)
+
+// Export writes the permissions of one revision, sorted, as Import and Sync read them.
+func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
+	current, err := newSession(cluster, nil).readPermissions(ctx, rulesOnly)
+	if err != nil {
+		return err
+	}
+	return writeExport(out, current, current.Sorted())
+}
+
+// ExportSource is Export for the permissions that one source has.
+func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Writer) error {
+	current, err := newSession(cluster, nil).readPermissions(ctx, withSources)
+	if err != nil {
+		return err
+	}
+	own := current.From(source)
+	slices.SortFunc(own, rules.CompareRules)
+	return writeExport(out, current, own)
+}
+
+func writeExport(out io.Writer, current *rules.State, sorted []rules.Rule) error {
+	return rules.WriteCSV(out, slices.Insert(sorted, 0, current.KnownRows(sorted)...))
+}

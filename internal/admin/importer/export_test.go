@@ -1,0 +1,48 @@
+package importer_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// loadsAnywhere checks that the world's export needs no flag, here or in an empty cluster.
+func (w *world) loadsAnywhere() {
+	w.t.Helper()
+	export := w.export()
+	for _, command := range list("import", "sync") {
+		empty := newWorld(w.t)
+		empty.accepts(command, empty.rawFile(export)...)
+		require.Equal(w.t, export, empty.export())
+	}
+	w.accepts("import", w.rawFile(export)...)
+}
+
+func TestAnExportWithALeaversWallLoads(t *testing.T) {
+	w, rows := newWorld(t), append(slices.Clone(staff), "doc:claim,blocked,group:deal", "group:deal,member,user:ben")
+	w.sync("", append(rows, "group:deal,member,user:leaver", "group:staff,member,user:gone", "user:gone,suspended,true")...)
+	w.sync("", rows...)
+	require.True(t, w.has("doc:claim,blocked,user:leaver"))
+	w.byHand("doc:ungranted,level,2", "user:Ben,suspended,true", "group:deal,member,user:CARL", "user:joiner,level,1")
+	w.loadsAnywhere()
+
+	edited := w.export() + "doc:claim,blocked,user:bne\n"
+	empty := newWorld(t)
+	require.ErrorContains(t, empty.run("import", noDate, empty.rawFile(edited)...), `"user:bne" is unknown`)
+}
+
+func TestAnyExportLoads(t *testing.T) {
+	for seed := range uint64(40) {
+		s := &story{
+			world: newWorld(t), r: rand.New(rand.NewPCG(seed, 5)),
+			sayers: map[string]map[string]bool{}, closed: map[string]map[string]bool{},
+		}
+		for range 20 {
+			s.changeByHand()
+		}
+		s.byHand(staff[0])
+		s.loadsAnywhere()
+	}
+}
