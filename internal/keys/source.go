@@ -135,3 +135,6 @@ func Held(f Fact, wish *wire.PermissionPin_Wish) *picketv1.HeldChange {
 
 // NotePrefix begins the key of each source's note, which its name ends.
 var NotePrefix = Control.Key("source/")
+
+// ExportKey holds the id of the export that a source began to load last.
+func ExportKey(source string) []byte { return Control.Key("export/" + source) }

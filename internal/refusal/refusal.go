@@ -40,6 +40,7 @@ const (
 	NoRight          Reason = "NO_RIGHT"
 	StaleBasis       Reason = "STALE_BASIS"
 	TooManyWalls     Reason = "TOO_MANY_WALLS"
+	Overtaken        Reason = "OVERTAKEN"
 	NamesUnchecked   Reason = "NAMES_UNCHECKED"
 )
 

@@ -15,7 +15,7 @@ import (
 // MaxFolderDepth is how many folders may lie one inside another.
 const MaxFolderDepth = 256
 
-const maxSourceNote = 1 << 20
+const maxSourceNote, maxExportID = 1 << 20, 64
 
 var (
 	sourceName = regexp.MustCompile(`^[a-z0-9._-]{1,64}$`)
@@ -53,6 +53,9 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 	var noteErr, changesErr error
 	if size := len(req.GetSourceNote()); size > maxSourceNote || size > 0 && req.GetSource() == "" {
 		noteErr = fmt.Errorf("source_note needs a source, and holds %d KiB at most", maxSourceNote>>10)
+	}
+	if size := len(req.GetExportId()); size > maxExportID || size > 0 && req.GetSource() == "" {
+		noteErr = fmt.Errorf("export_id needs a source, and holds %d bytes at most", maxExportID)
 	}
 	if len(req.GetChanges()) > 0 || len(req.GetSourceNote()) == 0 {
 		changesErr = each("changes", req.GetChanges(), checkInRequest)

@@ -235,8 +235,11 @@ type WritePermissionsRequest struct {
 	SourceNote []byte `protobuf:"bytes,10,opt,name=source_note,json=sourceNote,proto3" json:"source_note,omitempty"`
 	// If set, a request with source_note fails unless this is the note that it replaces. Empty stands for none.
 	ExpectedSourceNote []byte `protobuf:"bytes,11,opt,name=expected_source_note,json=expectedSourceNote,proto3,oneof" json:"expected_source_note,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Optional: names the export that a load in several requests brings, in up to 64 bytes. With source_note, that
+	// becomes the source's latest. Without, the request fails as OVERTAKEN unless it still is.
+	ExportId      string `protobuf:"bytes,12,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WritePermissionsRequest) Reset() {
@@ -344,6 +347,13 @@ func (x *WritePermissionsRequest) GetExpectedSourceNote() []byte {
 		return x.ExpectedSourceNote
 	}
 	return nil
+}
+
+func (x *WritePermissionsRequest) GetExportId() string {
+	if x != nil {
+		return x.ExportId
+	}
+	return ""
 }
 
 type PermissionChange struct {
@@ -512,8 +522,8 @@ func (*PermissionChange_Resume) isPermissionChange_Change() {}
 
 func (*PermissionChange_CopyRestrictions) isPermissionChange_Change() {}
 
-// Gives a document, folder, user or group that has a new id the walls, level, suspension and revocations
-// of its old id, and the parent too, unless that only mirrored its place. Both are "type:id".
+// Gives a document or folder that has a new id the walls, level and revocations of its
+// old id, and the parent too, unless that only mirrored its place. Both are "type:id".
 type CopyRestrictions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -2987,7 +2997,7 @@ var File_picket_v1_picket_proto protoreflect.FileDescriptor
 
 const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xab\x03\n" +
+	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x03\n" +
 	"\x17WritePermissionsRequest\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\achanges\x12\x1d\n" +
 	"\n" +
@@ -3003,7 +3013,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\vsource_note\x18\n" +
 	" \x01(\fR\n" +
 	"sourceNote\x125\n" +
-	"\x14expected_source_note\x18\v \x01(\fH\x00R\x12expectedSourceNote\x88\x01\x01B\x17\n" +
+	"\x14expected_source_note\x18\v \x01(\fH\x00R\x12expectedSourceNote\x88\x01\x01\x12\x1b\n" +
+	"\texport_id\x18\f \x01(\tR\bexportIdB\x17\n" +
 	"\x15_expected_source_note\"\xe1\x02\n" +
 	"\x10PermissionChange\x12+\n" +
 	"\x03add\x18\x01 \x01(\v2\x17.picket.v1.RelationshipH\x00R\x03add\x121\n" +

@@ -54,6 +54,13 @@ func (m *WritePermissionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ExportId) > 0 {
+		i -= len(m.ExportId)
+		copy(dAtA[i:], m.ExportId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExportId)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.ExpectedSourceNote != nil {
 		i -= len(m.ExpectedSourceNote)
 		copy(dAtA[i:], m.ExpectedSourceNote)
@@ -2836,6 +2843,10 @@ func (m *WritePermissionsRequest) SizeVT() (n int) {
 		l = len(m.ExpectedSourceNote)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.ExportId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4214,6 +4225,38 @@ func (m *WritePermissionsRequest) UnmarshalVT(dAtA []byte) error {
 			if m.ExpectedSourceNote == nil {
 				m.ExpectedSourceNote = []byte{}
 			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExportId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExportId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

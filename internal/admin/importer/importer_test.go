@@ -147,5 +147,5 @@ func TestALostListingStartsAfresh(t *testing.T) {
 	}
 	var out bytes.Buffer
 	require.NoError(t, Export(t.Context(), f, &out))
-	require.Equal(t, "object,relation,subject\ndoc:a,level,3\n", out.String())
+	require.Equal(t, "object,relation,subject\ndoc:a,known,true\ndoc:a,level,3\n", out.String())
 }

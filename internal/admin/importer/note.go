@@ -10,6 +10,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/rules"
+	"larkmoor.example/picket/internal/refusal"
 )
 
 // errNoteChanged says that another load of the source has begun since this one read its note.
@@ -18,7 +19,7 @@ var errNoteChanged = errors.New("another load of this source began meanwhile")
 // untilNoteHolds repeats an attempt that another load has overtaken, so that its files are judged against that one's.
 func untilNoteHolds[T any](attempt func() (T, error)) (T, error) {
 	for {
-		if result, err := attempt(); !errors.Is(err, errNoteChanged) {
+		if result, err := attempt(); !errors.Is(err, errNoteChanged) && refusal.ReasonOf(err) != refusal.Overtaken {
 			return result, err
 		}
 	}
@@ -35,7 +36,7 @@ func (s *session) saveNote(ctx context.Context, current *rules.State, note rules
 		return err
 	}
 	_, err = patiently(ctx, s.cluster.WritePermissions, &picketv1.WritePermissionsRequest{
-		Source: s.sourceName(), RequestId: rand.Text(),
+		Source: s.sourceName(), RequestId: rand.Text(), ExportId: s.exportID,
 		SourceNote: encoded, ExpectedSourceNote: append([]byte{}, current.Notes[s.sourceName()]...),
 	})
 	if isConflict(err) {

@@ -193,6 +193,19 @@ func TestALoadThatIsOvertakenIsJudgedAgain(t *testing.T) {
 	}
 }
 
+func TestASyncThatStallsGrantsNothingAfterALaterOne(t *testing.T) {
+	w := newWorld(t)
+	w.write = func(req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
+		if len(req.Changes) > 0 {
+			w.write = nil
+			w.accepts("sync", w.named("tue.csv", day, tuesday...))
+		}
+		return w.store.WritePermissions(t.Context(), req)
+	}
+	w.findsStale("sync", w.named("mon.csv", 2*day, monday...))
+	w.holds(tuesday)
+}
+
 func TestTheLastReleasesNoteStillDatesItsSource(t *testing.T) {
 	w := newWorld(t)
 	static, before := w.named("static.csv", 400*day, everyDay...), monday[:3]

@@ -62,6 +62,7 @@ func Sync(ctx context.Context, cluster Cluster, paths []string, options SyncOpti
 }
 
 func (s *session) sync(ctx context.Context, paths []string, options SyncOptions) (*SyncReport, error) {
+	s.exportID, s.atOnce = "", nil // an earlier attempt's
 	files, current, err := s.readBoth(ctx, paths, options)
 	if err != nil {
 		return nil, err
@@ -98,6 +99,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	case len(stale) > 0:
 		return nil, s.closeOnly(ctx, diff, stale)
 	}
+	s.exportID = string(load.Digest)
 	load.Whole = len(problems) == 0 // files that only get to restrict replace none
 	note.History = note.WithStored(own).After(load, now)
 	if len(problems) > 0 {

@@ -26,6 +26,8 @@ type permissionWrites struct {
 	allowUnknown bool
 	// endsPins says that the rows are all of the source's, and current as far as can be told.
 	endsPins bool
+	// exportID is set by a sync, whose writes must stop once a later one begins.
+	exportID string
 	// atOnce is set if the plan is one write.
 	atOnce *rules.Diff
 
@@ -45,7 +47,7 @@ func (p *permissionWrites) sourceName() string { return cmp.Or(p.source, keys.De
 func (p *permissionWrites) request(changes []*picketv1.PermissionChange, lift bool) *picketv1.WritePermissionsRequest {
 	return &picketv1.WritePermissionsRequest{
 		Changes: changes, RequestId: rand.Text(), AllowUnknown: true, Source: p.sourceName(), Lift: lift,
-		KeepPins: !p.endsPins,
+		KeepPins: !p.endsPins, ExportId: p.exportID,
 	}
 }
 

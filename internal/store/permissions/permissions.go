@@ -6,8 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/refusal"
@@ -30,6 +28,9 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err == nil && len(req.SourceNote) > 0 && tx.Revision() != 0 {
 		err = saveNote(tx, &req)
 	}
+	if err == nil && req.ExportId != "" {
+		err = followExport(tx, &req)
+	}
 	if err != nil || len(req.Changes) == 0 {
 		return nil, err
 	}
@@ -47,19 +48,6 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 			"and no permission names them: %s; try again, or set allow_unknown", refusal.List(w.unknown))
 	}
 	return result, err
-}
-
-// saveNote replaces what a source keeps for its next load.
-func saveNote(tx store.Txn, req *picketv1.WritePermissionsRequest) error {
-	key := slices.Concat(keys.NotePrefix, []byte(req.Source))
-	stored, _, err := tx.Get(key)
-	if err != nil {
-		return err
-	}
-	if req.ExpectedSourceNote != nil && !bytes.Equal(stored, req.ExpectedSourceNote) {
-		return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "another load has changed the note of %q", req.Source)
-	}
-	return tx.Set(key, req.SourceNote)
 }
 
 // A writer applies one request.
