@@ -50,13 +50,21 @@ type draft struct {
 	hasWords       bool
 	isSpoiled      bool
 	isContinuation bool
-	// endsTerm says that a digit or letter would be taken for part of a denominator or an exponent.
+	// endsTerm says that a digit or letter would be taken for part of the number before it.
 	endsTerm bool
+	// endsInPicture says that a small picture has followed the text. If more text comes, it may stand for a sign.
+	endsInPicture bool
 }
 
 func (b *builder) write(text string) {
-	if !b.hasWords && strings.TrimSpace(text) != "" {
-		b.hasWords, b.firstPage = true, b.page
+	if words := strings.TrimSpace(text); words != "" {
+		if b.endsInPicture && (b.hasWords || unicode.IsDigit(firstLetter(words))) {
+			b.doubt("a picture within a sentence")
+			b.text = append(b.text, gap...)
+		}
+		if b.endsInPicture = false; !b.hasWords {
+			b.hasWords, b.firstPage = true, b.page
+		}
 	}
 	if b.endsTerm && isAlphanumeric(firstLetter(text)) {
 		text = " " + text
@@ -124,7 +132,7 @@ func (b *builder) endParagraph() {
 	text := b.tidy(string(d.text))
 	switch {
 	case text == "":
-		b.label = d.label
+		b.label, b.isContinuation = d.label, d.isContinuation
 		return
 	case d.label != "":
 		text = d.label + " " + strings.TrimSpace(text)

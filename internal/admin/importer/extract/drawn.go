@@ -18,9 +18,10 @@ const (
 
 // A drawnPage is a page's picture, and where its words lie in that.
 type drawnPage struct {
-	picture *image.Gray
-	words   []word
-	strokes []*stroke
+	picture       *image.Gray
+	words         []word
+	strokes       []*stroke
+	struckLetters []image.Rectangle
 	// images are the areas of the page that photographs and scans take.
 	images []image.Rectangle
 	fields []formField
@@ -133,17 +134,6 @@ func (p *drawnPage) shownWords(words []word, doubt func()) (shownWords []word) {
 	return shownWords
 }
 
-// drawnLines returns lines in the order in which they are drawn.
-func drawnLines(shown []word) (lines [][]word) {
-	for _, w := range shown {
-		if w.startsLine {
-			lines = append(lines, nil)
-		}
-		lines[len(lines)-1] = append(lines[len(lines)-1], w)
-	}
-	return lines
-}
-
 // measure returns where most of a line's letters stand, and how tall its tall ones are.
 func measure(line []word) (baseline, height int) {
 	var bottoms []int
@@ -159,18 +149,9 @@ func measure(line []word) (baseline, height int) {
 // A leading is the usual step from one line's baseline to the next.
 type leading int
 
-func leadingOf(lines [][]word) leading {
-	var steps []int
-	last := 0
-	for _, line := range lines {
-		baseline, _ := measure(line)
-		if baseline-last >= 2*leastHeight {
-			steps = append(steps, baseline-last)
-		}
-		last = baseline
-	}
-	slices.Sort(steps)
-	return leading(append(steps, 0)[len(steps)/8])
+func usualStep(steps []int) leading {
+	downwards := slices.DeleteFunc(slices.Sorted(slices.Values(steps)), func(step int) bool { return step < 2*leastHeight })
+	return leading(append(downwards, 0)[len(downwards)/8])
 }
 
 // parts reports whether a paragraph ends between two lines: they are further apart than usual, or go back up the page.

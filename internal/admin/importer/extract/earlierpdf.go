@@ -7,8 +7,19 @@ import (
 
 // writeEarlier is frozen. See earlier.go. It reads lines in the order in which they are drawn.
 func (p *drawnPage) writeEarlier(b *earlierBuilder) {
-	lines := drawnLines(p.shownWords(p.words, func() {}))
-	usual := leadingOf(lines)
+	var lines [][]word
+	for _, w := range p.shownWords(p.words, func() {}) {
+		if w.startsLine {
+			lines = append(lines, nil)
+		}
+		lines[len(lines)-1] = append(lines[len(lines)-1], w)
+	}
+	steps, last := make([]int, len(lines)), 0
+	for i, line := range lines {
+		baseline, _ := measure(line)
+		steps[i], last = baseline-last, baseline
+	}
+	usual := usualStep(steps)
 	clear(b.owners)
 	for i, line := range lines {
 		if i > 0 && usual.parts(lines[i-1], line) {

@@ -43,6 +43,6 @@ type Paragraph struct {
 	Page int
 	// Earlier has the positions of the earlier reading's paragraphs that come from the same part of the file.
 	Earlier []int
-	// continues says that only the end of a page or column parts it from the paragraph before.
+	// continues says that only the end of a page or column, or a deleted mark, parts it from the paragraph before.
 	continues bool
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -75,6 +76,8 @@ func TestHTMLKeepsFiguresAndAnswers(t *testing.T) {
 		reading{file: "LM-1<img width=800 height=1100>", want: "LM-1", doubt: "OCR"},
 		reading{file: "<ol start=7><li><p>Wear<ol type=a><li>Rot</ol><li hidden>x<li>Frost</ol>", want: "7. Wear ¶ a. Rot ¶ 8. Frost"},
 		reading{file: "<ol style=list-style:armenian><li>Wear</ol>", want: "Wear", doubt: "number of a clause"},
+		reading{file: "<p><img src=logo.png>Less <img src=minus.png>15<img src=end.png>", want: "Less […]15", doubt: "picture"},
+		reading{file: "<style>b{display:inline-block}</style><b>10</b><b>20</b> <b>a</b><b>t</b>", want: "10 20 at"},
 		reading{file: "洪\n水 and\nfire", want: "洪水 and fire"},
 	)
 }
@@ -200,6 +203,7 @@ func TestWordKeepsFiguresAndAnswers(t *testing.T) {
 		reading{file: para("Is ", field(`<w:ddList><w:result w:val="2"/>`+choices, "")), want: "Is […]", doubt: "answer"},
 		reading{file: para("Pay ", field("", `EQ \f(1,3)`), field("", `XE "SECRET"`)), want: "Pay […]", doubt: "field"},
 		reading{file: para("Pay", `<w:r><w:fldChar w:fldCharType="begin"/></w:r>`) + para("nothing"), want: "Pay", doubt: "never closed"},
+		reading{file: para("<w:pPr><w:rPr><w:del/></w:rPr></w:pPr>", "We do ") + para("not pay."), want: "We do not pay."},
 		reading{file: para("Terms") + "<w:altChunk/>", want: "Terms", doubt: "embedded"},
 		reading{file: para("See ", "<w:r><w:object/></w:r>"), want: "See […]", doubt: "embedded"},
 		reading{file: para("See", `<w:r><w:drawing><graphicData uri="x/chart"/></w:drawing></w:r>`), want: "See", doubt: "embedded"},
@@ -256,16 +260,26 @@ func readPages(streams string) (Text, error) {
 func TestPDFColumnsAndTablesAreReadAsTheyLook(t *testing.T) {
 	left := []string{"We will pay for damage that is", "caused by fire, by lightning or", "by an explosion in the home."}
 	right := []string{"We will not pay for damage that", "is caused by frost, by rot or by", "any gradual wear and tear."}
-	var rows []string
+	var rows, capitals []string
+	staggered := ""
 	for i := range left {
 		rows = append(rows, left[i]+"|"+right[i])
+		capitals = append(capitals, strings.ToUpper(rows[i]))
+		staggered += put(72, 700-14*i, left[i]) + put(330, 693-14*i, right[i])
 	}
+	unsure := append(slices.Clone(capitals), capitals[0])
 	columns := strings.Join(left, " ") + " ¶ " + strings.Join(right, " ")
 	checkReadings(t, readPages,
 		reading{file: rowByRow(260, rows...), want: columns},
 		reading{file: rowByRow(165, rows...), want: columns},
 		reading{file: put(72, 700, left...) + put(330, 700, right...), want: columns},
-		reading{file: put(72, 760, "Cover") + rowByRow(260, strings.Split(strings.ToUpper(strings.Join(rows, "\n")), "\n")...), want: "Cover", doubt: "columns"},
+		reading{file: put(72, 760, "Cover") + rowByRow(260, unsure...), want: "Cover", doubt: "columns"},
+		reading{file: rowByRow(260, capitals...), want: strings.ToUpper(columns)},
+		reading{file: staggered, want: columns},
+		reading{
+			file: put(72, 700, "Peril", "Fire", "Flood", "Hail") + put(200, 700, "Limit", "100", "", "200"),
+			want: "Peril | Limit ¶ Fire | 100 ¶ Flood | ¶ Hail | 200",
+		},
 		reading{
 			file: rowByRow(120, "Covered|Excluded", "Burst pipes|Wear", "|Subsidence", "Fire|", "Hail|Frost"),
 			want: "Covered | Excluded ¶ Burst pipes | Wear ¶ | Subsidence ¶ Fire | ¶ Hail | Frost",
@@ -286,6 +300,11 @@ func TestPDFColumnsAndTablesAreReadAsTheyLook(t *testing.T) {
 func TestPDFKeepsFiguresAndBrokenWords(t *testing.T) {
 	third := put(72, 700, "We pay") + put(115, 707, "1") + put(115, 693, "3") + "114 704 m 122 704 l S " + put(126, 700, "of it")
 	checkReadings(t, readPages,
+		reading{file: put(72, 700, "Less") + "98 703.5 6 0.7 re f " + put(105, 700, "15%"), want: "Less […] 15%", doubt: "drawn"},
+		reading{
+			file: put(72, 700, "Yes") + put(115, 700, "No") + "101 699 9 9 re 101 699 m 110 708 l 110 699 m 101 708 l S",
+			want: "Yes […] No", doubt: "drawn",
+		},
 		reading{file: third, want: "We pay 1/3 of it"},
 		reading{file: "BT /F 11 Tf 72 500 Td (10) Tj /F 7 Tf 4 Ts (-3) Tj ET", want: "10⁻³"},
 		reading{file: put(72, 700, "under CLM-", "2026-004417 and CLM-2026-", "009911 in Stoke-", "On-Trent"), want: "under CLM-2026-004417 and CLM-2026-009911 in Stoke-On-Trent"},

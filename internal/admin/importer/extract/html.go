@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/html"
 	"golang.org/x/text/encoding"
@@ -143,6 +144,10 @@ func (p *page) readBox(n *html.Node, s *style) {
 		p.write(" ")
 		p.readElement(n, s)
 		p.write(" ")
+	case strings.HasPrefix(display, "inline-"): // it may be part of a word, but not of a number
+		p.endsTerm = unicode.IsDigit(p.lastLetter())
+		p.readElement(n, s)
+		p.endsTerm = unicode.IsDigit(p.lastLetter())
 	default:
 		p.readElement(n, s)
 	}
@@ -193,15 +198,18 @@ func numberIn(n *html.Node, name string, otherwise int) int {
 }
 
 func (p *page) readPicture(n *html.Node) {
-	const pageWidth, pageHeight = 500, 700 // pixels
+	const signWidth, pageWidth, pageHeight = 100, 500, 700 // pixels
 	if p.pictures++; n.Parent.Data == "a" {
 		p.buttons++
+	} else if isDecor := hasAttribute(n, "align") || attribute(n, "aria-hidden") == "true"; !isDecor {
+		p.endsInPicture = numberIn(n, "width", 0) <= signWidth
 	}
 	if numberIn(n, "width", 0) >= pageWidth && numberIn(n, "height", 0) >= pageHeight {
 		p.doubt(largePicture)
 	}
 	for inner := range n.Descendants() {
 		if inner.Type == html.ElementNode && (inner.Data == "text" || inner.Data == "foreignObject") {
+			p.endsInPicture = false
 			p.omit("the text of a drawing")
 			return
 		}

@@ -18,7 +18,7 @@ func isFinished(text string) bool { return finished.MatchString(text[max(0, len(
 // finishSentences gives each sentence that a page break cuts to the page where it begins.
 func finishSentences(paragraphs []Paragraph) (whole []Paragraph) {
 	for _, p := range paragraphs {
-		if last := len(whole) - 1; p.continues && last >= 0 && !isFinished(whole[last].Text) {
+		if last := len(whole) - 1; p.continues && last >= 0 && !whole[last].Row && !isFinished(whole[last].Text) {
 			moveSentenceEnd(&p, &whole[last])
 		}
 		if p.Text != "" {

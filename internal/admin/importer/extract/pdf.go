@@ -128,6 +128,7 @@ func drawPage(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, index int
 	hasFields := p.readAnnotations(drawn)
 	p.findStrokes()
 	drawn.words, drawn.strokes, drawn.images = p.words(), p.strokes, p.images
+	drawn.struckLetters = p.struckLetters
 	if hasFields {
 		p.readFields(drawn)
 	}

@@ -3,6 +3,7 @@ package extract
 import (
 	"image"
 	"slices"
+	"strings"
 
 	"github.com/klippa-app/go-pdfium/enums"
 	"github.com/klippa-app/go-pdfium/references"
@@ -18,6 +19,8 @@ type formField struct {
 	words []word
 	// isFilled says that the file holds a value for it, which its words may fail to show.
 	isFilled bool
+	// typed is the value of a field that takes any text.
+	typed string
 }
 
 // asideNotes are the annotations that add nothing to what a page says.
@@ -140,7 +143,9 @@ func (p *pdfPage) fieldOf(form references.FPDF_FORMHANDLE, note references.FPDF_
 	case kind == enums.FPDF_FORMFIELD_TYPE_LISTBOX, kind == enums.FPDF_FORMFIELD_TYPE_RADIOBUTTON:
 		field.isFilled = true // only its look says what is chosen
 	default:
-		field.isFilled, hasWords = value != "", true
+		if field.isFilled, hasWords = value != "", true; kind == enums.FPDF_FORMFIELD_TYPE_TEXTFIELD {
+			field.typed = value
+		}
 	}
 	return field, hasWords
 }
@@ -162,7 +167,8 @@ func (p *drawnPage) answerOf(field formField, b *builder) []word {
 	words := p.filledIn.shownWords(field.words, func() { b.doubt(maybeHidden) })
 	sign := field.tick
 	switch {
-	case len(words) > 0:
+	// A program may have changed the value and not the look, and then viewers differ about which they show.
+	case len(words) > 0 && (field.typed == "" || unformatted(field.typed) == unformatted(segment{words: words}.text())):
 		return words
 	case field.isFilled:
 		b.doubt(formAnswer)
@@ -174,6 +180,11 @@ func (p *drawnPage) answerOf(field formField, b *builder) []word {
 	area := field.area
 	area.Min.Y, area.Max.Y = area.Min.Y+area.Dy()/6, area.Max.Y-area.Dy()/6
 	return []word{{reading: []string{sign}, letters: []image.Rectangle{area}, startsLine: true}}
+}
+
+func unformatted(text string) string {
+	parts := strings.FieldsFunc(text, func(r rune) bool { return !isAlphanumeric(r) })
+	return strings.Trim(strings.Join(parts, ""), "0")
 }
 
 // withAnswer puts an answer after the nearest word to its left, or else before that to its right, or else after that above it.

@@ -31,7 +31,7 @@ func (p *drawnPage) writeTo(b *builder) {
 	if len(words) > 0 && p.hasUnreadPicture(words) {
 		b.doubt(largePicture)
 	}
-	l := &layout{builder: b, usual: leadingOf(drawnLines(words)), spelled: map[string]bool{}}
+	l := &layout{builder: b, spelled: map[string]bool{}}
 	l.findRules(p.strokes)
 	words = l.withFractions(words)
 	for _, field := range p.fields {
@@ -47,9 +47,26 @@ func (p *drawnPage) writeTo(b *builder) {
 	}
 	if slices.Sort(heights); len(heights) > 0 {
 		l.height = heights[len(heights)*2/3]
-		l.writeSegments(l.segments(words))
+		segments := l.segments(l.withDrawnSigns(words, p))
+		l.usual = leadingIn(segments)
+		l.writeSegments(segments)
 		l.endLines()
 	}
+}
+
+// leadingIn measures from each segment to the next that is below it, since another column's may come between.
+func leadingIn(segments []segment) leading {
+	const mostColumns = 8
+	var steps []int
+	for i, s := range segments {
+		later := segments[i+1 : min(i+1+mostColumns, len(segments))]
+		if j := slices.IndexFunc(later, func(other segment) bool { return space(s.box, other.box) < 0 }); j >= 0 {
+			above, _ := measure(s.words)
+			below, _ := measure(later[j].words)
+			steps = append(steps, below-above)
+		}
+	}
+	return usualStep(steps)
 }
 
 func (l *layout) findRules(strokes []*stroke) {
@@ -95,33 +112,6 @@ func (l *layout) ruleBelow(above, below image.Rectangle) (rule image.Rectangle, 
 	return l.across[i], true
 }
 
-// withFractions puts a slash between two words that stand above and below a short bar in the middle of a line.
-func (l *layout) withFractions(words []word) []word {
-	for i := 0; i+1 < len(words) && len(l.across) > 0; i++ {
-		above, below := words[i].box(), words[i+1].box()
-		both := above.Union(below)
-		if space(above, below) >= 0 || below.Min.Y < above.Max.Y || below.Min.Y > above.Max.Y+2*above.Dy() {
-			continue
-		}
-		bar, found := l.ruleBelow(above, below)
-		if !found || bar.Dx() > both.Dx()+above.Dy() {
-			continue
-		}
-		for _, j := range []int{i - 1, i + 2} {
-			if j < 0 || j >= len(words) {
-				continue
-			}
-			if beside := words[j].box(); isLevel(beside, bar) && space(beside, bar) < 2*both.Dy() {
-				words[i].reading = []string{term(words[i].text()) + "/" + term(words[i+1].text())}
-				words[i].letters = []image.Rectangle{image.Rect(both.Min.X, beside.Min.Y, both.Max.X, beside.Max.Y)}
-				words[i+1].reading, words[i+1].letters, words[i+1].startsLine = nil, words[i].letters, false
-				break
-			}
-		}
-	}
-	return words
-}
-
 // A segment is a line, or as much of one as lies between two wide spaces.
 type segment struct {
 	words []word
@@ -147,10 +137,7 @@ func (l *layout) segments(words []word) (all []segment) {
 			end++
 		}
 		for _, part := range l.splitLine(words[:end]) {
-			s := segment{words: part, order: len(all)}
-			for _, w := range part {
-				s.box = s.box.Union(w.box())
-			}
+			s := segment{words: part, box: extent(part), order: len(all)}
 			// A dash or a blank to fill in has next to no height of its own.
 			s.box.Min.Y = min(s.box.Min.Y, s.box.Max.Y-l.height*2/3)
 			all = append(all, s)
@@ -158,6 +145,13 @@ func (l *layout) segments(words []word) (all []segment) {
 		words = words[end:]
 	}
 	return all
+}
+
+func extent(words []word) (box image.Rectangle) {
+	for _, w := range words {
+		box = box.Union(w.box())
+	}
+	return box
 }
 
 // goesOn reports whether a word is on the line of the one before it.
@@ -201,7 +195,7 @@ func (l *layout) addLines(segments []segment) {
 			l.lines[last] = slices.Concat(l.lines[last], apart(l.lines[last], s), s.words)
 			continue
 		}
-		if last >= 0 && l.usual.parts(l.lines[last], s.words) {
+		if last >= 0 && (l.usual.parts(l.lines[last], s.words) || space(extent(l.lines[last]), s.box) > 4*l.height) {
 			l.endLines()
 		}
 		l.lines = append(l.lines, s.words)

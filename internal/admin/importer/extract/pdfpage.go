@@ -26,7 +26,9 @@ type pdfPage struct {
 	underline underline
 	// struck has what annotations strike out, or mark for redaction.
 	struck []image.Rectangle
-	err    error
+	// struckLetters has those that words has left out.
+	struckLetters []image.Rectangle
+	err           error
 }
 
 // ask returns an empty answer once any call has failed.
@@ -108,6 +110,8 @@ func (p *pdfPage) words() (words []word) {
 			w.spelling = append(w.spelling, p.placed(text, i, box, letter, raisedDigits.Replace(letter), &earlierBase))
 			w.letters = append(w.letters, box)
 			startsWord, startsLine, nameless = false, false, ""
+		} else {
+			p.struckLetters = append(p.struckLetters, box)
 		}
 		if letter == brokenWord {
 			startsWord, startsLine = true, true
@@ -127,7 +131,7 @@ type baseLetter struct {
 func (p *pdfPage) placed(
 	text references.FPDF_TEXTPAGE, char int, box image.Rectangle, letter, small string, base *baseLetter,
 ) string {
-	if strings.HasPrefix(small, "^") && strings.Contains("snrt", letter) { // it begins the end of an ordinal
+	if strings.HasPrefix(small, "^") && strings.ContainsAny(letter, "snrt") { // it begins the end of an ordinal
 		small = letter
 	}
 	if small != letter && box.Max.Y < base.bottom-1 && p.isRaised(text, char, base.char) {

@@ -27,10 +27,10 @@ func (l *layout) bandsOf(segments []segment) (bands []group) {
 		y := middleOf(s.box).Y
 		isInTheWay := func(other segment) bool { return space(other.box, s.box) < 0 && middleOf(other.box).Y >= y }
 		first := len(bands)
-		for first > 0 && bands[first-1].box.Max.Y > y && !slices.ContainsFunc(bands[first-1].segments, isInTheWay) {
+		for first > 0 && bands[first-1].box.Max.Y > s.box.Min.Y+s.box.Dy()/5 && !slices.ContainsFunc(bands[first-1].segments, isInTheWay) {
 			first--
 		}
-		if first < len(bands) && bands[first].box.Min.Y > s.box.Max.Y+l.near() { // such as a footer that is drawn first
+		if first < len(bands) && bands[first].box.Min.Y > s.box.Max.Y+4*l.height { // such as a footer that is drawn first
 			first = len(bands)
 		}
 		bands = append(bands, group{[]segment{s}, s.box})
@@ -39,11 +39,55 @@ func (l *layout) bandsOf(segments []segment) (bands []group) {
 		}
 		bands = bands[:first+1]
 	}
-	return bands
+	var rows []group
+	for _, band := range bands {
+		if isListOfRows(band) {
+			rows = append(rows, linesOf(band)...)
+		} else {
+			rows = append(rows, band)
+		}
+	}
+	return rows
 }
 
-// near is the most space between two rows of a table.
-func (l *layout) near() int { return 4 * l.height }
+// linesOf parts a band into lines, from the top down.
+func linesOf(band group) (lines []group) {
+	byHeight := func(a, b segment) int { return cmp.Compare(middleOf(a.box).Y, middleOf(b.box).Y) }
+	for _, s := range slices.SortedStableFunc(slices.Values(band.segments), byHeight) {
+		if last := len(lines) - 1; last < 0 || !isLevel(lines[last].box, s.box) {
+			lines = append(lines, group{})
+		}
+		lines[len(lines)-1] = lines[len(lines)-1].with(group{[]segment{s}, s.box})
+	}
+	return lines
+}
+
+// isListOfRows reports whether a band is a table that is drawn a column at a time: it has lines that run across,
+// and none of its columns is running text.
+func isListOfRows(band group) bool {
+	const leastRows, fewWords = 3, 3
+	if len(band.segments) < leastRows {
+		return len(band.segments) == 2 && band.box.Dy() >= band.segments[0].box.Dy()+band.last().box.Dy()
+	}
+	g := grid{columns: columnsOf(nil, band.segments)}
+	hasTerseColumn := false
+	for i, stack := range g.rowOf(band) {
+		words, small := 0, 0
+		for _, s := range stack.segments {
+			if words += len(s.words); unicode.IsLower(firstLetter(s.text())) {
+				small++
+			}
+		}
+		lines := len(stack.segments)
+		if lines > 1 && (stack.isProse(g.columns[i]) != no || 2*small >= lines && small < lines) {
+			return false
+		}
+		hasTerseColumn = hasTerseColumn || lines >= leastRows && words <= fewWords*lines
+	}
+	lines := linesOf(band)
+	across := slices.DeleteFunc(slices.Clone(lines), func(line group) bool { return len(g.rowOf(line).filled()) < 2 })
+	return hasTerseColumn && len(across) > 1 && 2*len(across) >= len(lines)
+}
 
 // columnsOf returns the areas that some segments take, from left to right. No segment crosses from one to another.
 func columnsOf(known []image.Rectangle, segments []segment) (columns []image.Rectangle) {
@@ -85,7 +129,7 @@ func (g grid) widenedBy(band group) ([]image.Rectangle, bool) {
 
 // follows reports whether a band stands close below another.
 func (l *layout) follows(above, below group) bool {
-	return below.box.Min.Y > above.box.Min.Y && below.box.Min.Y-above.box.Max.Y < l.near()
+	return below.box.Min.Y > above.box.Min.Y && below.box.Min.Y-above.box.Max.Y < 6*l.height
 }
 
 // writeSegments writes running text as it is drawn, and whatever stands side by side as a table or as columns.
@@ -330,7 +374,7 @@ func (l *layout) isProse(r row, g grid) truth {
 	return min(prose, truthOf(hasLines))
 }
 
-// isProse is sure of lines that wrap and go on with a small letter. Without those, sentences may be a table's too.
+// isProse is sure of lines that wrap, and go on with a small letter or end in a full stop.
 func (g group) isProse(column image.Rectangle) truth {
 	const leastWords, lettersPerWord = 3, 2
 	words, unfinished, wrapped, small, hasStop := 0, 0, 0, 0, false
@@ -350,12 +394,15 @@ func (g group) isProse(column image.Rectangle) truth {
 			}
 		}
 	}
-	switch lines := len(g.segments); {
-	case words < leastWords*lines || 3*unfinished < lines-1:
+	lines, mostlyWraps := len(g.segments), 3*wrapped >= 2*unfinished
+	isWordy := words > (leastWords+1)*lines
+	switch {
+	case words+1 < leastWords*lines || 3*unfinished < lines-1:
 		return no
-	case small > 0 && 2*small >= unfinished && (hasStop || words > (leastWords+1)*lines):
+	case small > 0 && 2*small >= unfinished && (hasStop || isWordy),
+		mostlyWraps && 2*unfinished >= lines && isFinished(g.last().text()):
 		return yes
-	case hasStop && wrapped > 1 && 3*wrapped >= 2*unfinished && words > (leastWords+1)*lines:
+	case hasStop && wrapped > 1 && mostlyWraps && isWordy:
 		return maybe
 	}
 	return no

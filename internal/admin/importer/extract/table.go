@@ -35,10 +35,17 @@ func (c cell) repeated() cell {
 	return cell{}
 }
 
+// isArticle reports whether a cell has headings or tables of its own, or more text than a chunk takes.
+func (c cell) isArticle() bool {
+	const long = 1000 // bytes
+	return slices.ContainsFunc(c.paragraphs, func(p Paragraph) bool { return p.Heading || p.Row }) ||
+		len(oneLine(c.paragraphs).Text) > long
+}
+
 // addRow writes a row as one line, in which an empty cell keeps its place.
-// A table that has one column, or one row of long cells, only frames its text, which is then read as any other.
+// A table that has one column, or one row with an article in it, only frames its text, which is then read as any other.
 func (b *builder) addRow(cells []cell, isOnlyRow bool) {
-	if len(cells) == 1 || isOnlyRow && slices.ContainsFunc(cells, func(c cell) bool { return len(c.paragraphs) > 1 }) {
+	if len(cells) == 1 || isOnlyRow && slices.ContainsFunc(cells, cell.isArticle) {
 		for _, c := range cells {
 			b.add(c.paragraphs...)
 		}

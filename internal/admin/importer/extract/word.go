@@ -158,8 +158,9 @@ func (w *wordReader) readParagraph(p *element, at place) {
 		w.write(w.label)
 		w.label = ""
 	}
+	runsOn := w.hasWords && p.child("pPr", "rPr", "del") != nil
 	w.endParagraph()
-	w.heading, w.label = false, ""
+	w.heading, w.label, w.isContinuation = false, "", runsOn && len(w.asides) == 0
 	if !at.inCell {
 		w.addAsides()
 	}

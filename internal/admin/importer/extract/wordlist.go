@@ -127,5 +127,5 @@ func (w *wordReader) numberParagraph(p *element, at place) {
 		w.doubt(listNumber)
 	}
 	w.size += len(label)
-	w.label = w.tidy(label)
+	w.label, w.isContinuation = w.tidy(label), false
 }

@@ -41,6 +41,9 @@ func (w *wordReader) readInRun(e, run *element, shown truth, at place) {
 		w.write(characters[name])
 	case w.notes[name] != nil:
 		note := w.notes.take(e)
+		if note == nil {
+			w.doubt("a note that the file lacks")
+		}
 		w.asides = append(w.asides, func() { w.read(note, place{paper: w.paper}) })
 	case name == "AlternateContent":
 		for _, c := range alternative(e).children() {
@@ -48,6 +51,7 @@ func (w *wordReader) readInRun(e, run *element, shown truth, at place) {
 		}
 	case name == "drawing", name == "pict":
 		w.pictures++
+		w.endsInPicture = w.endsInPicture || e.child("inline") != nil || e.child("shape", "imagedata") != nil
 		w.readShapes(e, at.paper)
 	case name == "object", name == "contentPart":
 		w.omit(embeddedPart)

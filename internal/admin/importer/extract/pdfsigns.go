@@ -1,0 +1,78 @@
+package extract
+
+import (
+	"image"
+	"math"
+	"slices"
+	"unicode"
+)
+
+// withFractions puts a slash between two words that stand above and below a short bar in the middle of a line.
+func (l *layout) withFractions(words []word) []word {
+	for i := 0; i+1 < len(words) && len(l.across) > 0; i++ {
+		above, below := words[i].box(), words[i+1].box()
+		both := above.Union(below)
+		if space(above, below) >= 0 || below.Min.Y < above.Max.Y || below.Min.Y > above.Max.Y+2*above.Dy() {
+			continue
+		}
+		bar, found := l.ruleBelow(above, below)
+		if !found || bar.Dx() > both.Dx()+above.Dy() {
+			continue
+		}
+		for _, j := range []int{i - 1, i + 2} {
+			if j < 0 || j >= len(words) {
+				continue
+			}
+			if beside := words[j].box(); isLevel(beside, bar) && space(beside, bar) < 2*both.Dy() {
+				words[i].reading = []string{term(words[i].text()) + "/" + term(words[i+1].text())}
+				words[i].letters = []image.Rectangle{image.Rect(both.Min.X, beside.Min.Y, both.Max.X, beside.Max.Y)}
+				words[i+1].reading, words[i+1].letters, words[i+1].startsLine = nil, words[i].letters, false
+				break
+			}
+		}
+	}
+	return words
+}
+
+// withDrawnSigns leaves a gap for each tick, cross, minus or small picture that stands beside a word, and is no letter.
+func (l *layout) withDrawnSigns(words []word, p *drawnPage) []word {
+	const mostSigns = 300 // more are a drawing
+	signs := slices.DeleteFunc(slices.Clone(p.images), func(area image.Rectangle) bool {
+		return min(area.Dx(), area.Dy()) < l.height/3 || max(area.Dx(), area.Dy()) > 2*l.height
+	})
+	for _, s := range p.strokes {
+		width, height := math.Abs(real(s.to-s.from)), math.Abs(imag(s.to-s.from))
+		if size := float64(l.height); min(width, height) > size/3 && max(width, height) < 2*size {
+			signs = append(signs, s.bounds)
+		}
+	}
+	dashes := slices.DeleteFunc(slices.Clone(l.across), func(rule image.Rectangle) bool { return rule.Dx() > 3*l.height/2 })
+	if len(signs)+len(dashes) > mostSigns {
+		return words
+	}
+	add := func(sign image.Rectangle, isBeside func(w word) bool) {
+		isTaken := func(w word) bool {
+			return middleOf(sign).In(w.box().Inset(-1)) || w.text() == gap && w.box().Overlaps(sign)
+		}
+		if slices.ContainsFunc(p.struckLetters, sign.Overlaps) || !p.hasContrast(sign) {
+			return
+		}
+		if i := slices.IndexFunc(words, isBeside); i >= 0 && !slices.ContainsFunc(words, isTaken) {
+			l.doubt("a sign that is drawn, and is no letter,")
+			area := image.Rect(sign.Min.X, words[i].box().Min.Y, sign.Max.X, words[i].box().Max.Y)
+			words = withAnswer(words, []word{{reading: []string{gap}, letters: []image.Rectangle{area}, startsLine: true}})
+		}
+	}
+	for _, sign := range signs {
+		inRow := slices.ContainsFunc(l.down, func(rule image.Rectangle) bool { return rule.Dy() > l.height && isLevel(rule, sign) })
+		add(sign, func(w word) bool { return isLevel(w.box(), sign) && (inRow || space(w.box(), sign) < 2*l.height) })
+	}
+	for _, dash := range dashes {
+		add(dash, func(w word) bool {
+			box, y := w.box(), middleOf(dash).Y
+			return box.Min.Y+box.Dy()/4 < y && y < box.Max.Y-box.Dy()/4 && dash.Min.X < box.Min.X &&
+				space(dash, box) < l.height/2 && unicode.IsDigit(firstLetter(w.text()))
+		})
+	}
+	return words
+}
