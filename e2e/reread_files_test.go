@@ -49,6 +49,8 @@ func TestReadingFilesBetterBringsBackNoRetractedText(t *testing.T) {
 	retractAsFirstRead(t, s, "files/")
 	count := func(word string) int { return strings.Count(strings.Join(s.texts("ana"), " "), word) }
 
+	// This one shares no word with its earlier reading, and is renamed as well.
+	require.NoError(t, os.Rename(filepath.Join(folder, "garbled.html"), filepath.Join(folder, "minutes.html")))
 	for range 2 {
 		picket(t, "import", "--dir", c.Dir, "--folders", folder)
 		require.Zero(t, count("SECRET"))

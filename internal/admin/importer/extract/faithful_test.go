@@ -293,6 +293,10 @@ func TestPDFColumnsAndTablesAreReadAsTheyLook(t *testing.T) {
 			file: put(72, 700, "Burst", "Pipes") + put(200, 700, "Wear") + put(200, 660, "Rot"),
 			want: "Burst Pipes | Wear ¶ | Rot",
 		},
+		reading{
+			file: put(72, 700, "To make the files, a person runs    autoreconf    -f", "and waits a while."),
+			want: "To make the files, a person runs autoreconf -f and waits a while.",
+		},
 		reading{file: rowByRow(30, "7.1|Wear and tear", "7.2|Frost"), want: "7.1 Wear and tear 7.2 Frost"},
 	)
 }

@@ -143,7 +143,7 @@ func (l *layout) writeSegments(segments []segment) {
 	}
 	for i := 0; i < len(bands); i = max(i+1, written) {
 		start, g := l.gridAround(bands[written:], i-written)
-		if l.isSure(g) {
+		if g = l.withSureGutters(g); len(g.columns) > 1 {
 			addLinesUpTo(written + start)
 			l.writeGrid(g)
 			written += len(g.bands)
@@ -176,21 +176,42 @@ func (l *layout) gridAround(bands []group, first int) (start int, g grid) {
 	return start, g
 }
 
-// isSure tells a grid from a line that happens to have a wide space.
-func (l *layout) isSure(g grid) bool {
-	split := 0
-	for _, band := range g.bands {
-		own := columnsOf(nil, band.segments)
-		for i := 1; i < len(own); i++ {
-			if space(own[i-1], own[i]) > 2*l.height || l.isRuledBetween(own[i-1], own[i]) || len(band.segments) > len(own) {
-				return true
-			}
-		}
-		if len(own) > 1 {
-			split++
+// withSureGutters joins columns that only a wide space in some line of running text has parted.
+func (l *layout) withSureGutters(g grid) grid {
+	for i := len(g.columns) - 1; i > 0; i-- {
+		if !l.isGutter(g, i) {
+			g = g.withoutGutter(i)
 		}
 	}
-	return split > 1
+	return g
+}
+
+// withoutGutter joins a column to the one before it.
+func (g grid) withoutGutter(i int) grid {
+	g.columns = slices.Replace(slices.Clone(g.columns), i-1, i+1, g.columns[i-1].Union(g.columns[i]))
+	return g
+}
+
+// isGutter reports whether a rule, several lines or a very wide space part a column from those before it.
+func (l *layout) isGutter(g grid, i int) bool {
+	parted := 0
+	for _, band := range g.bands {
+		r := g.rowOf(band)
+		before, after := r[:i].filled(), r[i:].filled()
+		if len(before) == 0 || len(after) == 0 {
+			continue
+		}
+		left, right := before[len(before)-1], after[0]
+		wide := 2 * l.height
+		if unicode.IsLower(firstLetter(right.segments[0].text())) { // it may be a justified line
+			wide *= 3
+		}
+		if space(left.box, right.box) > wide || l.isRuledBetween(left.box, right.box) {
+			return true
+		}
+		parted += max(len(linesOf(left)), len(linesOf(right)))
+	}
+	return parted > 1 && 2*space(g.columns[i-1], g.columns[i]) > l.height
 }
 
 // A row has a stack for each column of its grid.
@@ -240,7 +261,7 @@ func (l *layout) joinColumns(g grid) grid {
 		head := g.rowOf(g.bands[0])
 		isHeadApart := left == 1 && len(head[i-1].segments) > 0 || i > 1 && right == 1 && len(head[i].segments) > 0
 		if both == 0 && !isRuled(i) && (hasRules || isHeadApart) {
-			g.columns = slices.Replace(slices.Clone(g.columns), i-1, i+1, g.columns[i-1].Union(g.columns[i]))
+			g = g.withoutGutter(i)
 			i--
 		}
 	}

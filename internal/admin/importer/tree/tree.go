@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/source"
@@ -54,6 +55,9 @@ type Tree struct {
 	files   map[string]*file
 	// stored has the records that have been read, of documents that are or may be files.
 	stored map[string]*picketv1.StoredDocument
+	// sketches is those of the records that Open read.
+	sketches      map[fingerprint.Sketch]bool
+	indexSketches sync.Once
 }
 
 // A scope is a file or folder that the import covers wholly.
@@ -237,9 +241,28 @@ func (t *Tree) Note(doc *picketv1.Document) {
 	if f := t.files[doc.GetId()]; f != nil {
 		f.chunks = len(doc.GetChunks())
 		if len(t.stored) > 0 || t.roots.anyRecorded { // or else there is nothing to compare it with
-			f.sketch, f.passages = fingerprint.Outline(doc.GetChunks())
+			f.sketch, f.passages = t.outline(doc)
 		}
 	}
+}
+
+// outline goes by a file's earlier reading if a record has exactly that text, so that the file is known under any name.
+func (t *Tree) outline(doc *picketv1.Document) (fingerprint.Sketch, fingerprint.Passages) {
+	t.indexSketches.Do(func() {
+		t.sketches = map[fingerprint.Sketch]bool{}
+		for _, stored := range t.stored {
+			t.sketches[sketchOf(stored)] = true
+		}
+	})
+	sketch, passages := fingerprint.Outline(doc.GetChunks())
+	var earlier []*picketv1.Chunk
+	for _, passage := range doc.GetEarlierReading().GetPassages() {
+		earlier = append(earlier, &picketv1.Chunk{Text: passage.GetText()})
+	}
+	if len(earlier) > 0 && !t.sketches[sketch] && t.sketches[fingerprint.SketchOf(earlier)] {
+		return fingerprint.Outline(earlier)
+	}
+	return sketch, passages
 }
 
 // hasText reports whether the import has a document for the id.
