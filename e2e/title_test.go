@@ -157,3 +157,41 @@ func TestAStaleShardGivesAWithheldTitleNoWeight(t *testing.T) {
 	require.Len(t, waited, 2)
 	require.Equal(t, s.wordScores(words.Text, token), waited)
 }
+
+// The corrections are staged on the other shard, while no gateway can read the first versions.
+func TestATitleIsCheckedOnceItsRetractionIsMarked(t *testing.T) {
+	shape := titleShape
+	shape.Shards = 2
+	c, s := start(t, rig.Options{Options: shape})
+	ids := each(12, "d%d") // so that some are on the paused shard
+	titleOf := func(i int) string { return []string{struckTitle, "Motor wording"}[i%2] }
+	for i, id := range ids {
+		s.share("ana", titled(id, titleOf(i), "# "+struckTitle+"\n\nIt applies to all.", otherClause))
+	}
+	correct := func(text string, reinstate bool) {
+		req := docs()
+		for i, id := range ids {
+			req.Documents = append(req.Documents, titled(id, titleOf(i), text, otherClause))
+			req.Documents[i].Reinstate = reinstate
+		}
+		require.NoError(t, errorOf(s.PutDocuments(s.ctx(), req)))
+	}
+	check := func() {
+		for i, id := range ids {
+			rig.Eventually(t, "the title of "+id+" is settled", func() bool {
+				title := s.titleOf(id)
+				require.NotEqual(t, struckTitle, title)
+				return title == []string{"", "Motor wording"}[i%2]
+			})
+		}
+	}
+	c.Pause("index-0-0")
+	for _, id := range ids {
+		s.strike(id, 0)
+	}
+	correct("Water damage has a limit.", true)
+	c.Resume("index-0-0")
+	check()
+	correct("A second correction.", false)
+	check()
+}

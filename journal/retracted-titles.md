@@ -23,6 +23,9 @@ commonest correction, a new paragraph under the same heading, would have lost it
 My first rule let `reinstate` lift the title. But the store demands `reinstate` of every put after a retraction, so each correction
 would have brought the title back. It now lifts a title only with the retracted text, or when the store didn't ask for it.
 
+A correction may land while the retraction is still a debt. At first its title was dropped for that version and forgotten for the next, which lost
+innocent titles and let retracted ones back. It is now stored and withheld, and whoever pays the debt also marks the old title.
+
 ## Scores
 
 Masking the title's bit in the postings would tie this to their format, and would leave its words on disk. So the document is indexed again, as new
@@ -37,6 +40,11 @@ dropping it also takes its chunks out of the other samples. So that answer is `p
 One seal covers the title and the metadata, and index nodes can't seal. Leaving the metadata unsealed would let a shard forge it. A second
 seal in each blob would do nothing for stored content. Staging the content again under a new id would change what the trail and page tokens
 name. So the check carries the 8-byte seal of the label without its title, and a sweep rewrites the blob with it.
+
+## What the tests missed
+
+A fault run of 100 s crashed `picket backup` seven times, on a wholly retracted document with a withheld title and so no content (fcbed97).
+Restoring a real backup of c850a07 showed a corrected document's old title again: a restore cleared the revision that said it had a past.
 
 ## What it costs
 

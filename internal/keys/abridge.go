@@ -19,6 +19,11 @@ var fingerprintFields = func() map[protowire.Number]bool {
 	}
 }()
 
+var marksField = new(wire.Version).ProtoReflect().Descriptor().Fields().ByName("marks").Number()
+
+// hasMarks stands in for the marks that the last release kept in a record, since they withhold its title.
+var hasMarks, _ = (&wire.Version{HasMarks: true}).MarshalVT()
+
 // WithoutFingerprints returns an encoded wire.Version with only what mirrors and index nodes need.
 // It returns its argument if that has nothing to leave out, or is malformed.
 func WithoutFingerprints(version []byte) []byte {
@@ -32,6 +37,9 @@ func WithoutFingerprints(version []byte) []byte {
 			kept = append([]byte{}, version[:at]...)
 		case !fingerprintFields[number] && kept != nil:
 			kept = append(kept, version[at:at+size]...)
+		}
+		if number == marksField {
+			kept = append(kept, hasMarks...)
 		}
 		at += size
 	}

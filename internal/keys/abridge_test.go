@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/wire"
 )
@@ -17,6 +18,9 @@ func TestOnlyFingerprintsAreLeftOut(t *testing.T) {
 	version.Marks, version.Sketch, version.RetractedSketch = make([]byte, 1<<20), []byte("a"), []byte("b")
 	whole, err := version.MarshalVT()
 	require.NoError(t, err)
-	require.Equal(t, want, WithoutFingerprints(whole))
+	var abridged wire.Version
+	require.NoError(t, abridged.UnmarshalVT(WithoutFingerprints(whole)))
+	version.Marks, version.Sketch, version.RetractedSketch, version.HasMarks = nil, nil, nil, true
+	require.True(t, proto.Equal(version, &abridged), &abridged)
 	require.Equal(t, whole[:100], WithoutFingerprints(whole[:100]), "a malformed record is left for its reader to refuse")
 }

@@ -23,7 +23,7 @@ func TitleUnchecked(doc string, v *wire.Version) bool {
 	case check != nil:
 		return int(check.RetractedChunks) < retracted
 	}
-	return retracted > 0 || v.GetRetractedAt() > 0 || v.GetForgotten() || v.GetOverflowed()
+	return HasRetractions(v) || v.GetRetractedAt() > 0
 }
 
 // FileTitle returns what a file is called in place of a withheld title: its name, without folders or an extension.

@@ -148,6 +148,7 @@ func (d *debtor) payEarlier(ctx context.Context) (notes []*wire.VersionCommand_N
 		}
 		learned := mark(debt.Version, doc)
 		learned.Content, learned.Number = debt.Version.Content, d.v.Number
+		learned.RetractedTitles = retractedTitleOf(doc, debt.Version)
 		if !d.v.Retracted && len(learned.Marks) > 0 {
 			latest, err := d.content(ctx)
 			if err != nil {
@@ -185,6 +186,7 @@ func (d *debtor) settleInherited(ctx context.Context) []*wire.VersionCommand_Not
 
 func (d *debtor) noteOf(v, learned *wire.Version) *wire.VersionCommand_Note {
 	d.v.Marks, d.v.Forgotten = fingerprint.Union(d.v.Marks, learned.Marks), d.v.Forgotten || learned.Forgotten
+	d.v.RetractedTitles = fingerprint.Union(d.v.RetractedTitles, learned.RetractedTitles)
 	return &wire.VersionCommand_Note{Id: d.id, Number: v.Number, Learned: learned}
 }
 

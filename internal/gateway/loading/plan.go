@@ -131,7 +131,7 @@ func (s Service) planPut(
 		put.Revives = err != nil || len(suspects) > 0
 	}
 	put.Version.RetractedSketch = latest.RetractedSketch
-	p.checkTitle(put.Version, doc.GetReinstate(), func() { s.screenPutTitle(ctx, doc, put, latest) })
+	p.checkTitle(put.Version, doc.GetReinstate(), func() { p.screenPutTitle(ctx, doc, put, latest) })
 	return step{put: put, notes: p.notes, read: ids}, ctx.Err()
 }
 

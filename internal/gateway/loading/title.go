@@ -51,21 +51,30 @@ func (s Service) checkTitle(ctx context.Context, id string, v *wire.Version, doc
 	learned.TitleCheck = check
 }
 
-// recallTitles gives the next version the retracted titles of an earlier record.
-// It reports whether they are all known.
-func (s Service) recallTitles(ctx context.Context, id string, earlier, next *wire.Version) (known bool) {
-	next.RetractedTitles = fingerprint.Union(next.RetractedTitles, earlier.GetRetractedTitles())
-	if !keys.TitleUnchecked(id, earlier) {
-		return true
+// retractedTitleOf returns the marks of a superseded version's title, if it repeats that version's retracted chunks.
+func retractedTitleOf(doc *picketv1.Document, v *wire.Version) fingerprint.Marks {
+	if keys.WhollyRetracted(v) || !isTitleRetracted(doc, v, nil, false) {
+		return nil
 	}
-	doc, err := s.Backend.Content(ctx, id, earlier)
-	if err != nil {
-		return false
+	return fingerprint.Title(doc.GetTitle()).Marks()
+}
+
+// recallTitles gives the next version the retracted titles of its past. It reports whether they are all known, or will
+// be once a debt is paid.
+func (p *past) recallTitles(ctx context.Context, next *wire.Version) (known bool) {
+	known = true
+	for _, d := range p.debtors {
+		next.RetractedTitles = fingerprint.Union(next.RetractedTitles, d.v.GetRetractedTitles())
+		if !keys.TitleUnchecked(d.id, d.v) {
+			continue
+		}
+		if doc, err := d.content(ctx); err != nil {
+			known = known && keys.InDebt(d.v)
+		} else if isStoredTitleRetracted(doc, d.v) {
+			next.RetractedTitles = fingerprint.Union(next.RetractedTitles, fingerprint.Title(doc.GetTitle()).Marks())
+		}
 	}
-	if isStoredTitleRetracted(doc, earlier) {
-		next.RetractedTitles = fingerprint.Union(next.RetractedTitles, fingerprint.Title(doc.GetTitle()).Marks())
-	}
-	return true
+	return known
 }
 
 // screenTitle gives a new version the check of its title, once its marks and retracted chunks are settled.
@@ -84,22 +93,20 @@ func screenTitle(doc *picketv1.Document, next *wire.Version, unknown, reinstates
 
 // screenPutTitle is screenTitle for a plain put. Every correction of a retracted version says reinstate, so that lifts
 // a title only if the put brings retracted text back, or says it unasked.
-func (s Service) screenPutTitle(
+func (p *past) screenPutTitle(
 	ctx context.Context, doc *picketv1.Document, put *wire.VersionCommand_Put, latest *wire.Version,
 ) {
-	known := s.recallTitles(ctx, doc.GetId(), latest, put.Version)
+	known := p.recallTitles(ctx, put.Version)
 	reinstates := doc.GetReinstate() && (put.Revives || keys.RetractedExtent(latest) == 0)
 	screenTitle(doc, put.Version, !known || put.Version.Forgotten, reinstates)
 }
 
 // screenTitle is the function of that name for a load. A file whose title is retracted is named after itself.
 func (l *load) screenTitle(ctx context.Context) error {
-	known, inherits := true, false
-	for _, id := range l.ids {
-		if v := l.stored.of[id]; keys.HasRetractions(v) || keys.TitleWithheld(id, v) {
-			known, inherits = l.recallTitles(ctx, id, v, l.next) && known, true
-		}
-	}
+	known := l.past.recallTitles(ctx, l.next)
+	inherits := slices.ContainsFunc(l.past.debtors, func(d *debtor) bool {
+		return keys.HasRetractions(d.v) || keys.TitleWithheld(d.id, d.v)
+	})
 	reinstates, err := l.mayReinstate()
 	if err != nil || l.next.Retracted || !inherits && l.next.RetractedAt == 0 {
 		return err

@@ -115,5 +115,6 @@ func payDebts(v *wire.Version, n *wire.VersionCommand_Note) {
 	})
 	if len(v.Debts) < before {
 		v.Marks, v.Forgotten = fingerprint.Union(v.Marks, n.Learned.Marks), v.Forgotten || n.Learned.Forgotten
+		v.RetractedTitles = fingerprint.Union(v.RetractedTitles, n.Learned.RetractedTitles)
 	}
 }
