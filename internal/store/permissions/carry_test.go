@@ -36,6 +36,7 @@ func TestARevocationFollowsEveryKindOfNameInAnyOrder(t *testing.T) {
 		{"group", "%s,member,user:u", "-%s,member,user:u"},
 		{"group", "group:g,member,%s", "-group:g,member,%s"},
 		{"doc", "%s,viewer,user:u", "-%s,viewer,user:u"},
+		{"doc", "%s,parent,folder:f", "-%s,parent,folder:f"},
 		{"folder", "%s,viewer,group:g", "-%s,viewer,group:g"},
 	} {
 		for _, order := range []string{

@@ -45,33 +45,55 @@ func (w *writer) newIDs(object string) []string {
 
 // forward repeats a change that has just been applied to a slot, if it closes access, at the new ids of both of its names.
 func (w *writer) forward(change *picketv1.PermissionChange, s *slot, e edit) (changed bool) {
-	if e.missing || e.lift || s.isTempWall() {
+	owner, relation := s.fact.Name(), s.fact.Relation
+	// The last release forwarded fewer of a person's changes.
+	byHand := e.byHand() && !w.protocol2
+	switch {
+	case e.missing || e.lift || s.isTempWall():
 		return false
+	case relation == keys.Level && isUser(owner):
+		return byHand && w.forwardClearance(owner, e.strength(), s.closedToAll())
+	case relation == keys.Parent && !e.present:
+		return byHand && !s.present && w.forwardUnfiling(owner)
+	case relation == keys.Parent:
+		return e.byHand() && w.repeatAtNewIDs(change, s, true)
+	case s.fact.Restricts():
+		return e.present && w.repeatAtNewIDs(change, s, true)
 	}
-	owner, target, relation := s.fact.Name(), string(s.fact.Target), s.fact.Relation
-	if relation == keys.Level && isUser(owner) {
-		return e.byHand() && !w.protocol2 && w.forwardClearance(owner, e.strength(), s.closedToAll())
-	}
-	restricts := e.present && s.fact.Restricts()
-	revokes := !e.present && (relation == keys.Viewer || relation == keys.MemberOf)
-	places := e.present && relation == keys.Parent && e.byHand()
 	// A group's old name stays in use for its members, so a feed that drops a row there closes nothing elsewhere.
-	follows := func(name string) bool { return !revokes || !isGroup(name) || e.byHand() && !w.protocol2 }
-	if (restricts || revokes || places) && follows(owner) {
+	return !e.present && w.repeatAtNewIDs(change, s, byHand)
+}
+
+func (w *writer) repeatAtNewIDs(change *picketv1.PermissionChange, s *slot, groupsToo bool) (changed bool) {
+	owner, target := s.fact.Name(), string(s.fact.Target)
+	if groupsToo || !isGroup(owner) {
 		for _, to := range w.newIDs(owner) {
-			changed = w.repeat(change, restricts, to, target, s) || changed
+			changed = w.repeat(change, to, target, s) || changed
 		}
 	}
-	if (restricts && relation == keys.Blocked || revokes) && follows(target) {
+	namesPrincipal := s.fact.Relation == keys.Viewer || s.fact.Relation == keys.Blocked || s.fact.Relation == keys.MemberOf
+	if namesPrincipal && (groupsToo || !isGroup(target)) {
 		for _, to := range w.newIDs(target) {
-			changed = w.repeat(change, restricts, owner, to, s) || changed
+			changed = w.repeat(change, owner, to, s) || changed
 		}
 	}
 	return changed
 }
 
+// forwardUnfiling follows a person who has taken an old id out of its folder.
+func (w *writer) forwardUnfiling(object string) (changed bool) {
+	for _, to := range w.newIDs(object) {
+		before := w.load(keys.FactKey(to, keys.Parent, ""))
+		after := before.clone()
+		after.carryRevocation()
+		changed = w.saveCarried(before, after, keys.ByHand) || changed
+		changed = w.forwardUnfiling(to) || changed
+	}
+	return changed
+}
+
 // repeat applies a change to a slot once more, with another owner or target.
-func (w *writer) repeat(change *picketv1.PermissionChange, restricts bool, owner, target string, s *slot) (changed bool) {
+func (w *writer) repeat(change *picketv1.PermissionChange, owner, target string, s *slot) (changed bool) {
 	next, object, subject := proto.CloneOf(change), owner, target
 	if s.fact.Relation == keys.MemberOf {
 		object, subject = target, owner
@@ -87,7 +109,7 @@ func (w *writer) repeat(change *picketv1.PermissionChange, restricts bool, owner
 	default:
 		next.Change = &picketv1.PermissionChange_Suspend{Suspend: owner}
 	}
-	if restricts {
+	if s.fact.Restricts() {
 		next.Source = keys.ByHand // as in carrySlot
 	}
 	newID := owner
