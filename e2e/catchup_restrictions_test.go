@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -255,4 +258,52 @@ func TestCatchUpWithholdsRetractedTitles(t *testing.T) {
 	}
 	s.put(documents...)
 	require.Equal(t, []string{"", "", "Annual report"}, titles(s))
+}
+
+func TestCatchUpKeepsDebtsInheritedMarksAndTheAgesOfFiles(t *testing.T) {
+	t.Parallel()
+	backup, old, folder := filepath.Join(t.TempDir(), "backup"), t.TempDir(), filepath.Join(t.TempDir(), "in")
+	line := func(id, expires string, texts ...string) string {
+		return fmt.Sprintf(`{"id": %q, "expires_at": %q, "chunks": [{"text": "%s"}]}`, id, expires, strings.Join(texts, `"}, {"text": "`))
+	}
+	feedOf := func(age time.Duration, lines ...string) string {
+		path := inputFile(t, "feed.jsonl", lines...)
+		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+		return path
+	}
+	lapsed, owed := line("lapsed", "2020-01-01", "lapsed cover"), line("owed", "2200-01-01", coveredClause, unmarkedClause)
+	const shared = unmarkedClause + "\n\n" + coveredClause
+	const original = shared + "\n\n" + retractedClause
+	require.NoError(t, os.Mkdir(folder, 0o700))
+	write := func(name, text string) {
+		require.NoError(t, os.WriteFile(filepath.Join(folder, name), []byte(text), 0o600))
+	}
+
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
+		open(t, c).permit("doc:lapsed viewer user:ana", "doc:owed viewer user:ana", "folder:in viewer user:bo")
+		write("a.md", original)
+		write("b.md", shared)
+		mustRun(t, "import", "--dir", c.Dir, "--folders", folder, feedOf(72*time.Hour, lapsed))
+		mustRun(t, "backup", "--dir", c.Dir, backup)
+
+		mustRun(t, "retract", "--dir", c.Dir, "in/a.md", "--version", "1", "--chunks", "2")
+		require.NoError(t, os.Remove(filepath.Join(folder, "a.md"))) // b.md is unchanged, and takes its place
+		mustRun(t, "import", "--dir", c.Dir, "--folders", folder, feedOf(time.Hour, lapsed, owed))
+		c.Pause(c.Role(cluster.Index)...)
+		mustRun(t, "retract", "--dir", c.Dir, "owed", "--version", "1", "--chunks", "1")
+		retire(t, c, old)
+	}))
+
+	c, s := restoredFrom(t, backup)
+	serveAgain(t, c)
+	mustRun(t, "import", "--dir", c.Dir, feedOf(60*time.Hour, lapsed)) // both clusters have now changed the source's history
+	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	picketFails(t, "--as-of", "import", "--dir", c.Dir, feedOf(48*time.Hour, line("lapsed", "2200-01-01", "lapsed cover")))
+	mustRun(t, "import", "--dir", c.Dir, feedOf(0, lapsed, owed))
+	require.Subset(t, []string{coveredClause}, s.texts("ana"))
+	write("b.md", original)
+	mustRun(t, "import", "--dir", c.Dir, "--folders", folder)
+	require.Equal(t, []string{unmarkedClause, coveredClause}, s.texts("bo"))
+	c.WaitReady()
 }

@@ -63,7 +63,8 @@ catch-up named what it carried, and whatever it didn't name was dropped.
 
 The defaults are now the other way round. A backup has every bucket but the cluster's own control records. A document's record
 starts as the whole of the later one. Any record without a step of its own is copied (`catchup_others.go`). That paid within the hour:
-the marks' pages, the purged-through numbers and the moves arrived from other work, and needed no line here. A title's check did, since it holds
+the marks' pages, the purged-through numbers and the moves arrived from other work, and needed no line here. Sources' histories did, since both
+clusters may have added to them. So did a title's check, since it holds
 a revision and a seal of the old cluster. No default can know that.
 
 A second property test reloads the feed after the restrictions. Its first form failed at seed 268, where the reload itself raised a folder's

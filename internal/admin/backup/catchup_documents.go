@@ -26,6 +26,7 @@ func (c *catchUp) versions(ctx context.Context, old *survivor) error {
 	steps := []func(context.Context) error{
 		holds.add,
 		holds.keepVersions,
+		func(ctx context.Context) error { return c.histories(ctx, old, ours) },
 		func(ctx context.Context) error { return c.carryOthers(ctx, old, ours) },
 		func(ctx context.Context) error { return c.documents(ctx, old, holds.isHeld) },
 		holds.release,
@@ -77,6 +78,11 @@ func (c *catchUp) documents(ctx context.Context, old *survivor, isHeld func(doc 
 			if merged.Withdrawn && !theirs.Retracted {
 				lost = append(lost, strconv.Quote(doc))
 			}
+		} else if isSameText(ours, theirs) {
+			// What a gateway notes in a record, such as marks and transfers, has no revision. Its expiry is one that we have had.
+			forgetRevisions(theirs)
+			theirs.Expires = nil
+			addRestrictions(doc, merged, theirs)
 		}
 		merged.Held = merged.Held || merged.Number > 0 && isHeld(doc)
 		if proto.Equal(merged, ours) {
@@ -114,29 +120,22 @@ func (c *catchUp) isLater(old *survivor, theirs *wire.Version) bool {
 	return written > c.origin.has(token.Versions, old.history()) || written == 0 && c.origin.Backup.Format == 1
 }
 
+func isSameText(a, b *wire.Version) bool {
+	return a.Number > 0 && b.Number > 0 && a.Content == b.Content
+}
+
 // mergeVersions returns a record that hides all that either hides. Ours is empty if the backup lacks the document.
 // Versions above versionsUsed were put in this cluster.
 //
 // It starts from the whole of the later record, so a field that it doesn't name is carried too. If that is theirs and
 // we lack its text, the result is withdrawn, and keeps the restrictions for when the document is loaded again.
 func mergeVersions(doc string, ours, theirs *wire.Version, versionsUsed uint64) *wire.Version {
-	putHere, sameText := ours.Number > versionsUsed, ours.Number > 0 && ours.Content == theirs.Content
+	putHere, sameText := ours.Number > versionsUsed, isSameText(ours, theirs)
 	v, earlier := proto.CloneOf(ours), theirs
 	if ours.Number == 0 || ours.Number <= theirs.Number && theirs.Number <= versionsUsed {
-		v, earlier = proto.CloneOf(theirs), ours
-		forgetRevisions(v)
-		v.Written, v.ExpiryWritten, v.RetractedAt, v.FirstWritten = ours.Written, ours.ExpiryWritten, ours.RetractedAt, ours.FirstWritten
-		v.Shard, v.Held, v.SourceVersion = ours.Shard, ours.Held, ours.SourceVersion
-		if sameText && (ours.TitleCheck.GetRetracted() || proto.Equal(ours.TitleCheck, v.TitleCheck)) {
-			v.TitleCheck = ours.TitleCheck
-		} else if sameText && v.TitleCheck.GetRetracted() {
-			v.TitleCheck = nil // the title is withheld, and a gateway's own check lets the index erase it
-		}
-		if !sameText && keys.Unmarked(v) {
-			v.Forgotten, v.Marked = true, keys.RetractedExtent(v)
-		}
+		v, earlier = adopt(theirs, ours), ours
 	}
-	addRestrictions(doc, v, earlier, sameText)
+	addRestrictions(doc, v, earlier)
 
 	switch {
 	case keys.WhollyRetracted(ours) || keys.WhollyRetracted(theirs):
@@ -152,14 +151,37 @@ func mergeVersions(doc string, ours, theirs *wire.Version, versionsUsed uint64) 
 	return v
 }
 
+// adopt returns their record, with what only ours can say of this cluster.
+func adopt(theirs, ours *wire.Version) *wire.Version {
+	v := proto.CloneOf(theirs)
+	forgetRevisions(v)
+	v.Written, v.ExpiryWritten, v.RetractedAt, v.FirstWritten = ours.Written, ours.ExpiryWritten, ours.RetractedAt, ours.FirstWritten
+	v.Shard, v.Held, v.SourceVersion = ours.Shard, ours.Held, ours.SourceVersion
+	if !isSameText(ours, theirs) {
+		if keys.Unmarked(v) { // we lack the text to mark
+			v.Forgotten, v.Marked = true, keys.RetractedExtent(v)
+		}
+		return v
+	}
+	if ours.TitleCheck.GetRetracted() {
+		v.TitleCheck = ours.TitleCheck
+	} else if v.TitleCheck.GetRetracted() {
+		v.TitleCheck = nil // the title is withheld, and a gateway's own check lets the index erase it
+	}
+	if ours.MovedTo != "" {
+		v.MovedTo, v.AlsoMovedTo = ours.MovedTo, ours.AlsoMovedTo
+	}
+	return v
+}
+
 // addRestrictions gives a record the expiry and the retractions of another of the same document.
-func addRestrictions(doc string, v, other *wire.Version, sameText bool) {
+func addRestrictions(doc string, v, other *wire.Version) {
 	// A load may lift only an expiry that it has set itself, and never brought forward.
 	isFirmer := other.Expires != nil && !keys.Postpones(v.Expires, other.Expires) && (other.ExpirySource == "" || other.ExpiryShortened)
 	if keys.Postpones(other.Expires, v.Expires) || isFirmer && v.ExpirySource != "" {
 		v.Expires, v.ExpirySource, v.ExpiryShortened = other.Expires, other.ExpirySource, other.ExpiryShortened
 	}
-	if sameText {
+	if isSameText(v, other) {
 		v.RetractedChunks, v.Marked = append(v.RetractedChunks, other.RetractedChunks...), max(v.Marked, other.Marked)
 		keys.SortRetracted(v)
 	}

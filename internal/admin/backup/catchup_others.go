@@ -12,7 +12,8 @@ import (
 // ownStep has the prefixes of the records that carryOthers leaves alone, with the step that carries them.
 // Documents and facts have steps of their own too.
 var ownStep = [][]byte{
-	keys.Control.Key(""),   // credentials; the rest describes the old cluster itself
+	keys.Control.Key(""),   // credentials and histories; the rest describes the old cluster itself
+	keys.Sources.Key(""),   // histories
 	keys.Pinned.Key(""),    // copyPins
 	keys.Derived.Key(""),   // carryForwards; the permission store makes the rest from the facts
 	keys.Directory.Key(""), // they must agree with the memberships, so they come only with an exact copy
@@ -35,12 +36,12 @@ func otherBuckets() keys.Set {
 // carryOthers brings in every record that has no step of its own, so that a new kind of record can't be missed.
 // It adds those that we lack, and replaces those that only the old cluster has changed. It deletes none.
 func (c *catchUp) carryOthers(ctx context.Context, old *survivor, ours *edits) error {
-	out, follows := c.writer(ctx, old.of), c.followsOurs(old)
+	out := c.writer(ctx, old.of)
 	err := compare(ctx, c.Session, old, otherBuckets(), func(p pair) error {
 		switch {
 		case p.theirs == nil || !p.differs() || ours.areOursAlone(p):
 		case slices.ContainsFunc(ownStep, func(prefix []byte) bool { return bytes.HasPrefix(p.key, prefix) }):
-		case p.ours == nil || follows && !ours.mayHaveChanged(p.key):
+		case c.mayReplace(old, ours, p):
 			return out.add(p.set(p.theirs.Value))
 		}
 		return nil
@@ -49,6 +50,11 @@ func (c *catchUp) carryOthers(ctx context.Context, old *survivor, ours *edits) e
 		return err
 	}
 	return out.flush()
+}
+
+// mayReplace reports whether our record is absent, or an earlier state of the survivor's.
+func (c *catchUp) mayReplace(old *survivor, ours *edits, p pair) bool {
+	return p.ours == nil || c.followsOurs(old) && !ours.mayHaveChanged(p.key)
 }
 
 // followsOurs reports whether all that this cluster has of the old stores is an earlier state of the survivor's.

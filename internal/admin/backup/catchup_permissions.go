@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -30,7 +31,7 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 		err = c.credentials(ctx, old, ours)
 	}
 	if err == nil {
-		err = c.sourceNotes(ctx, old, ours)
+		err = c.histories(ctx, old, ours)
 	}
 	if err == nil && whyNot == "" {
 		if !ours.some {
@@ -229,7 +230,18 @@ func (c *catchUp) laterPins(ctx context.Context, old *survivor, ours *edits) (ma
 func theirPinIsStricter(p pair) (bool, error) {
 	ours, theirs, err := parsePair[wire.PermissionPin](p)
 	onlyWeLetIn := func(source string) bool { return !slices.Contains(theirs.Agreed, source) }
-	return err == nil && theirs.Closed && (!ours.Closed || slices.ContainsFunc(ours.Agreed, onlyWeLetIn)), err
+	stricter := !ours.Closed || slices.ContainsFunc(ours.Agreed, onlyWeLetIn) || bytes.Compare(capOf(theirs), capOf(ours)) < 0
+	return err == nil && theirs.Closed && stricter, err
+}
+
+// capOf returns the clearance that a pin lets a feed give beyond the present one, or nil.
+func capOf(pin *wire.PermissionPin) []byte {
+	for _, wish := range pin.Wishes {
+		if wish.Source == keys.ByHand {
+			return wish.Target
+		}
+	}
+	return nil
 }
 
 // copyPins looks again, since the restrictions have made pins of their own.

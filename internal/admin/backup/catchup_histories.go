@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"larkmoor.example/picket/internal/admin/importer/age"
+	"larkmoor.example/picket/internal/admin/importer/rules"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/keys"
+)
+
+// sourceHistories says where each store keeps what its sources have loaded, and how two such records are joined.
+var sourceHistories = [...]struct {
+	prefix []byte
+	merge  func(ours, theirs []byte, now time.Time) ([]byte, error)
+}{
+	token.Permissions: {keys.NotePrefix, rules.MergeNotes},
+	token.Versions:    {keys.Sources.Key(""), mergeDocumentHistories},
+}
+
+// histories brings in what each source loaded after the backup, so that a file that was stale in the old cluster is stale here.
+func (c *catchUp) histories(ctx context.Context, old *survivor, ours *edits) error {
+	out, kind := c.writer(ctx, old.of), sourceHistories[old.of]
+	err := compare(ctx, c.Session, old, keys.NewSet(keys.BucketOf(kind.prefix)), func(p pair) error {
+		if !bytes.HasPrefix(p.key, kind.prefix) || p.theirs == nil || !p.differs() {
+			return nil
+		}
+		if merged, err := kind.merge(p.ours.GetValue(), p.theirs.Value, time.Now()); err == nil {
+			return out.add(p.set(merged))
+		}
+		if c.mayReplace(old, ours, p) { // it is in another program's format
+			return out.add(p.set(p.theirs.Value))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return out.flush()
+}
+
+func mergeDocumentHistories(ours, theirs []byte, now time.Time) ([]byte, error) {
+	our, ourErr := age.ParseHistory(ours)
+	their, theirErr := age.ParseHistory(theirs)
+	if err := errors.Join(ourErr, theirErr); err != nil {
+		return nil, err
+	}
+	merged := age.Merge(their, our, now)
+	merged.Replaced = nil // document files are told by their dates alone
+	return age.EncodeHistory(merged)
+}
