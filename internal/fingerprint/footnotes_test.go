@@ -1,6 +1,7 @@
 package fingerprint
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -56,4 +57,13 @@ func TestAnotherNumberIsNoFootnote(t *testing.T) {
 		positions, _ := Mark(chunks(retracted), nil).Find(chunks(corrected))
 		require.Empty(t, positions, corrected)
 	}
+}
+
+func TestEverySentenceOfALongTextIsMarked(t *testing.T) {
+	var text []string
+	for i := range 8500 {
+		text = append(text, fmt.Sprintf("This is clause %d of many. It covers peril %[1]d.", i+1000))
+	}
+	positions, _ := Mark(chunks(strings.Join(text, "|")), nil).Find(chunks("It covers peril 9499."))
+	require.NotEmpty(t, positions)
 }

@@ -48,7 +48,7 @@ func undecorated(text string) string {
 const mostInterposed = 16
 
 // searchLaidOut finds what search misses for the sake of decorations, or of paragraphs that interrupt a sentence.
-func (f *finder) searchLaidOut(marks []mark, chunks []*picketv1.Chunk) {
+func (f *finder) searchLaidOut(chunks []*picketv1.Chunk) {
 	var paragraphs []*picketv1.Chunk
 	var chunkOf []int
 	for i, chunk := range chunks {
@@ -56,8 +56,7 @@ func (f *finder) searchLaidOut(marks []mark, chunks []*picketv1.Chunk) {
 			paragraphs, chunkOf = append(paragraphs, &picketv1.Chunk{Text: undecorated(text)}), append(chunkOf, i)
 		}
 	}
-	bare := newFinder(marks, paragraphs)
-	bare.found = f.found
+	bare := f.in(paragraphs)
 	bare.findWhole()
 	for i, paragraph := range paragraphs {
 		if !sentenceEnd.MatchString(paragraph.GetText()) && len(bare.chunk(i)) > 0 {

@@ -3,6 +3,7 @@ package fingerprint
 import (
 	"bytes"
 	"crypto/sha256"
+	"maps"
 	"regexp"
 	"slices"
 	"sort"
@@ -29,8 +30,6 @@ const (
 	openingSize = 24
 	// A sentence that folds to less than shortSentence says too little to be held against a document.
 	shortSentence = 12
-	// Past mostSentences, only whole chunks are marked, which bounds a document's record.
-	mostSentences = 16_000
 )
 
 // The kinds of mark.
@@ -124,15 +123,13 @@ func Mark(retracted, kept []*picketv1.Chunk) Marks {
 		} else {
 			chunks = append(chunks, wordless(chunk))
 		}
-		if len(sentences) < mostSentences {
-			sentences = append(sentences, markSentences(chunk.GetText())...)
-			bare := undecorated(chunk.GetText())
-			if bare != chunk.GetText() {
-				sentences = append(sentences, markSentences(bare)...)
-			}
-			if parted := falseTenths.ReplaceAllString(bare, "$1$2"); parted != bare {
-				sentences = append(sentences, markSentences(parted)...)
-			}
+		sentences = append(sentences, markSentences(chunk.GetText())...)
+		bare := undecorated(chunk.GetText())
+		if bare != chunk.GetText() {
+			sentences = append(sentences, markSentences(bare)...)
+		}
+		if parted := falseTenths.ReplaceAllString(bare, "$1$2"); parted != bare {
+			sentences = append(sentences, markSentences(parted)...)
 		}
 	}
 	served := search(slices.Concat(chunks, sentences), kept).found
@@ -178,7 +175,7 @@ func (m Marks) Find(chunks []*picketv1.Chunk) (positions []uint32, absent Marks)
 			positions = append(positions, uint32(i))
 		}
 	}
-	return positions, setOf(slices.DeleteFunc(m.list(), func(m mark) bool { return s.found[m] }))
+	return positions, m.Without(setOf(slices.Collect(maps.Keys(s.found))))
 }
 
 // A finder looks for marks in one document.
@@ -195,7 +192,7 @@ func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
 	lengths := map[int]map[int][]int{}
 	f := &finder{
 		folded:  foldChunks(chunks),
-		wanted:  map[mark]bool{},
+		wanted:  make(map[mark]bool, len(marks)),
 		found:   map[mark]bool{},
 		hit:     make([]bool, len(chunks)),
 		lengths: lengths,
@@ -213,6 +210,13 @@ func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
 	return f
 }
 
+// in returns a finder that looks for the same marks in another reading of the document, and shares what is found.
+func (f *finder) in(chunks []*picketv1.Chunk) *finder {
+	return &finder{
+		folded: foldChunks(chunks), wanted: f.wanted, found: f.found, lengths: f.lengths, hit: make([]bool, len(chunks)),
+	}
+}
+
 func (f *finder) findWhole() {
 	for size, byOpening := range f.lengths {
 		for start := 0; start+size <= len(f.text); start++ {
@@ -225,10 +229,13 @@ func (f *finder) findWhole() {
 
 func search(marks []mark, chunks []*picketv1.Chunk) *finder {
 	f := newFinder(marks, chunks)
+	if len(chunks) == 0 {
+		return f
+	}
 	f.findWhole()
 	f.findFootnoted()
 	f.findBeforeDecimals(marks, chunks)
-	f.searchLaidOut(marks, chunks)
+	f.searchLaidOut(chunks)
 	for i, chunk := range chunks {
 		m := newMark(f.chunk(i), wholeChunk)
 		if m.length() == 0 {
@@ -238,7 +245,7 @@ func search(marks []mark, chunks []*picketv1.Chunk) *finder {
 			f.found[m], f.hit[i] = true, true
 		}
 	}
-	if len(chunks) > 0 && !sentenceEnd.MatchString(strings.TrimSpace(chunks[len(chunks)-1].GetText())) {
+	if !sentenceEnd.MatchString(strings.TrimSpace(chunks[len(chunks)-1].GetText())) {
 		f.findCutOff(marks)
 	}
 	return f

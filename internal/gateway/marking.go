@@ -2,11 +2,9 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"time"
 
 	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -53,9 +51,7 @@ func (g *gateway) markDocuments(ctx context.Context, ids []string) {
 	if len(notes) == 0 {
 		return
 	}
-	command := &wire.Command{RequestId: rand.Text(), Author: g.Node.Name, Stamp: &wire.Point{}, Bulk: true}
-	w := write{gateway: g, store: token.Versions, command: command}
-	if _, err := w.commit(ctx, &wire.VersionCommand{Notes: notes, Carries: true}, &wire.VersionResult{}); err != nil {
+	if _, err := g.ownWrite().commit(ctx, &wire.VersionCommand{Notes: notes, Carries: true}, &wire.VersionResult{}); err != nil {
 		g.Log.Debug("marking retracted text will be tried again", "cause", err)
 	}
 }

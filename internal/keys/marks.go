@@ -68,7 +68,8 @@ func Inherit(id string, v *wire.Version, fromID string, from *wire.Version) {
 	if !HasRetractions(from) {
 		return
 	}
-	v.Marks, v.HasMarks = fingerprint.Union(v.Marks, from.Marks), v.HasMarks || from.HasMarks
+	v.LiftPending = v.LiftPending && fromID == id // nobody has reinstated another document's text
+	v.Marks, v.MarkPages = fingerprint.Union(v.Marks, from.Marks), max(v.MarkPages, from.MarkPages)
 	v.RetractedTitles = fingerprint.Union(v.RetractedTitles, from.RetractedTitles)
 	v.Forgotten, v.RetractedAt = v.Forgotten || IsForgotten(from), max(v.RetractedAt, from.RetractedAt)
 	for _, debt := range from.Debts {

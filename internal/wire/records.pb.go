@@ -106,8 +106,11 @@ type Version struct {
 	AlsoMovedTo []string `protobuf:"bytes,24,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
 	// The id that a moved file had at first, which all of its places share.
 	FirstId string `protobuf:"bytes,23,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
-	// The document has pages of fingerprint.Marks, for the text retracted from this and earlier versions.
-	HasMarks bool `protobuf:"varint,27,opt,name=has_marks,json=hasMarks,proto3" json:"has_marks,omitempty"`
+	// About how many pages of fingerprint.Marks it has, for the text retracted from this and earlier versions.
+	// It is 0 only if there are none.
+	MarkPages uint32 `protobuf:"varint,27,opt,name=mark_pages,json=markPages,proto3" json:"mark_pages,omitempty"`
+	// Its put said reinstate, and didn't read those pages. The next put that does lifts the text that this one serves.
+	LiftPending bool `protobuf:"varint,30,opt,name=lift_pending,json=liftPending,proto3" json:"lift_pending,omitempty"`
 	// More such marks. Any write moves them to a page, so only the last release's records have them.
 	Marks []byte `protobuf:"bytes,16,opt,name=marks,proto3" json:"marks,omitempty"`
 	// How much of this version's retracted text is marked, as keys.RetractedExtent counts.
@@ -289,9 +292,16 @@ func (x *Version) GetFirstId() string {
 	return ""
 }
 
-func (x *Version) GetHasMarks() bool {
+func (x *Version) GetMarkPages() uint32 {
 	if x != nil {
-		return x.HasMarks
+		return x.MarkPages
+	}
+	return 0
+}
+
+func (x *Version) GetLiftPending() bool {
+	if x != nil {
+		return x.LiftPending
 	}
 	return false
 }
@@ -2335,7 +2345,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\x9e\t\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xc3\t\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -2354,8 +2364,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\twithdrawn\x18\x0e \x01(\bR\twithdrawn\x12\x19\n" +
 	"\bmoved_to\x18\x0f \x01(\tR\amovedTo\x12\"\n" +
 	"\ralso_moved_to\x18\x18 \x03(\tR\valsoMovedTo\x12\x19\n" +
-	"\bfirst_id\x18\x17 \x01(\tR\afirstId\x12\x1b\n" +
-	"\thas_marks\x18\x1b \x01(\bR\bhasMarks\x12\x14\n" +
+	"\bfirst_id\x18\x17 \x01(\tR\afirstId\x12\x1d\n" +
+	"\n" +
+	"mark_pages\x18\x1b \x01(\rR\tmarkPages\x12!\n" +
+	"\flift_pending\x18\x1e \x01(\bR\vliftPending\x12\x14\n" +
 	"\x05marks\x18\x10 \x01(\fR\x05marks\x12\x16\n" +
 	"\x06marked\x18\x11 \x01(\rR\x06marked\x12'\n" +
 	"\x05debts\x18\x1c \x03(\v2\x11.picket.wire.DebtR\x05debts\x12\x1c\n" +

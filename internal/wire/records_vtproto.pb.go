@@ -82,6 +82,18 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.LiftPending {
+		i--
+		if m.LiftPending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Transfers) > 0 {
 		for iNdEx := len(m.Transfers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Transfers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -110,13 +122,8 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
-	if m.HasMarks {
-		i--
-		if m.HasMarks {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.MarkPages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkPages))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2267,8 +2274,8 @@ func (m *Version) SizeVT() (n int) {
 	if m.FirstWritten != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstWritten))
 	}
-	if m.HasMarks {
-		n += 3
+	if m.MarkPages != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MarkPages))
 	}
 	if len(m.Debts) > 0 {
 		for _, e := range m.Debts {
@@ -2281,6 +2288,9 @@ func (m *Version) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LiftPending {
+		n += 3
 	}
 	if m.Overflowed {
 		n += 3
@@ -3702,9 +3712,9 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 			}
 		case 27:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasMarks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkPages", wireType)
 			}
-			var v int
+			m.MarkPages = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3714,12 +3724,11 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.MarkPages |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasMarks = bool(v != 0)
 		case 28:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Debts", wireType)
@@ -3788,6 +3797,26 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiftPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LiftPending = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overflowed", wireType)

@@ -78,6 +78,19 @@ func TestNoNumberOfPutsDropsAMark(t *testing.T) {
 	require.Less(t, s.RecordSize("a"), 100)
 }
 
+func TestADocumentThatIsRetractedWithoutEndKeepsEveryMark(t *testing.T) {
+	s := newSite(t)
+	for i := range 80 {
+		require.NoError(t, s.putByHand("a", true, fmt.Sprint("v", i)))
+		require.NoError(t, s.Retract("a"))
+	}
+	require.NoError(t, s.putByHand("a", true, "last"))
+	for i := range 80 {
+		require.ErrorContains(t, s.putByHand("a", false, fmt.Sprint("v", i)), "needs reinstate")
+	}
+	require.NoError(t, s.putByHand("a", false, "new"))
+}
+
 func TestWhatTheLastReleaseKeptInARecordStillHolds(t *testing.T) {
 	marks := fingerprint.Mark([]*picketv1.Chunk{{Text: prose("bad")}, {Text: prose("worse")}}, nil)
 	for name, record := range map[string]*wire.Version{

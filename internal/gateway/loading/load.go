@@ -101,7 +101,7 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	next.Marked = keys.RetractedExtent(next)
+	next.Marked, l.put.Lifted = keys.RetractedExtent(next), l.past.lifted
 	l.past.checkTitle(next, reinstates, func() { err = l.screenTitle(ctx) })
 	return err
 }

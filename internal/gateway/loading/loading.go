@@ -62,6 +62,8 @@ type records struct {
 	at token.Point
 	// repeated says that the store has already served the request that they were read for.
 	repeated bool
+	// marksRead has the documents whose pages readMarks has read.
+	marksRead map[string]bool
 }
 
 // keysOf returns the keys in their own order, in which a store reads them fastest.
@@ -85,7 +87,7 @@ func (s Service) readRecords(ctx context.Context, req *wire.GetRequest) (records
 	}
 	found := records{
 		of: make(map[string]*wire.Version, len(resp.GetOps())),
-		at: token.PointOf(resp.GetPosition().GetPoint()), repeated: resp.GetRequestIdUsed(),
+		at: token.PointOf(resp.GetPosition().GetPoint()), repeated: resp.GetRequestIdUsed(), marksRead: map[string]bool{},
 	}
 	for _, op := range resp.GetOps() {
 		id, v := string(keys.Name(op.GetKey())), &wire.Version{}
@@ -102,8 +104,8 @@ func (s Service) readRecords(ctx context.Context, req *wire.GetRequest) (records
 func (s Service) readMarks(ctx context.Context, stored records, wanted func(string, *wire.Version) bool) error {
 	var prefixes [][]byte
 	for id, v := range stored.of {
-		if v.HasMarks && wanted(id, v) {
-			prefixes = append(prefixes, keys.MarksPrefix(id))
+		if v.MarkPages > 0 && wanted(id, v) {
+			prefixes, stored.marksRead[id] = append(prefixes, keys.MarksPrefix(id)), true
 		}
 	}
 	for some := range slices.Chunk(prefixes, markedDocuments) {

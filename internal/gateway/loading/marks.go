@@ -40,7 +40,9 @@ func (s Service) MarkRetracted(
 			keys.Retract(v, r.GetChunks())
 		}
 	}
-	if s.readMarks(ctx, stored, keys.TitleUnchecked) != nil {
+	// A title that has been checked before need only be compared with what is retracted now.
+	isNeverChecked := func(id string, v *wire.Version) bool { return v.TitleCheck == nil && keys.TitleUnchecked(id, v) }
+	if s.readMarks(ctx, stored, isNeverChecked) != nil {
 		return nil
 	}
 	var (

@@ -15,7 +15,8 @@ import (
 
 // A past is all that has been retracted from a document, under its present id and earlier ones.
 type past struct {
-	marks fingerprint.Marks
+	// marks is those that hold, and lifted those that the put is to delete.
+	marks, lifted fingerprint.Marks
 	// unknown says that some retracted text has no marks, so that any new text might be it.
 	// inDebt says that some of that may yet be marked.
 	unknown, inDebt bool
@@ -37,11 +38,25 @@ func (s Service) recall(ctx context.Context, stored records, ids []string) *past
 		if p.debtors = append(p.debtors, d); keys.InDebt(v) {
 			p.notes = slices.Concat(p.notes, d.payEarlier(ctx), d.payLatest(ctx))
 		}
-		p.marks = fingerprint.Union(v.GetMarks(), p.marks)
+		marks := fingerprint.Marks(v.GetMarks())
+		if id == ids[0] && v.GetLiftPending() && !v.Retracted && stored.marksRead[id] {
+			p.lifted = d.servedMarks(ctx)
+			marks = marks.Without(p.lifted)
+		}
+		p.marks = fingerprint.Union(marks, p.marks)
 		p.inDebt = p.inDebt || keys.InDebt(v)
 		p.unknown = p.unknown || p.inDebt || keys.IsForgotten(v)
 	}
+	p.lifted = p.lifted.Without(p.marks) // what another document has retracted stays so
 	return p
+}
+
+// servedMarks returns the marks of the text that the latest version serves, or none if that can't be read.
+func (d *debtor) servedMarks(ctx context.Context) fingerprint.Marks {
+	doc, _ := d.content(ctx)
+	_, served := partition(d.v, doc.GetChunks())
+	_, absent := fingerprint.Marks(d.v.Marks).Find(served)
+	return fingerprint.Marks(d.v.Marks).Without(absent)
 }
 
 // suspects returns the positions of the chunks that might be the unknown text: all but those that are served already.
@@ -70,12 +85,14 @@ func (p *past) suspects(ctx context.Context, doc *picketv1.Document, digest []by
 	return fingerprint.Novel(doc.GetChunks(), harmless), nil
 }
 
-// reinstate has a put lift the marks of the text that its chunks have, and no others.
-func (p *past) reinstate(put *wire.VersionCommand_Put, chunks []*picketv1.Chunk) {
+// reinstate lifts the marks of the text that a put's chunks have, and no others. It reports whether they have any.
+func (p *past) reinstate(put *wire.VersionCommand_Put, chunks []*picketv1.Chunk) bool {
 	put.Debts = keys.Debts(p.debtors[0].v)
-	if found, absent := p.marks.Find(chunks); len(found) > 0 {
-		put.Lifted, p.marks = p.marks.Without(absent), absent
+	found, absent := p.marks.Find(chunks)
+	if len(found) > 0 {
+		p.lifted, p.marks = fingerprint.Union(p.lifted, p.marks.Without(absent)), absent
 	}
+	return len(found) > 0
 }
 
 // checkTitle runs a screen of the title, which reads the past in the next version's record. The store fills that in

@@ -66,9 +66,7 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 		); err != nil {
 			return nil, err
 		}
-		// An import that may only restrict compares no text.
-		isScreened := func(string, *wire.Version) bool { return !req.GetLoad().GetOnlyExpiries() }
-		if err := s.readMarks(ctx, stored, isScreened); err != nil {
+		if err := s.readMarks(ctx, stored, needsMarks(req)); err != nil {
 			return nil, err
 		}
 	}
@@ -86,6 +84,21 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 		return nil, err
 	}
 	return s.assemble(steps, stored), nil
+}
+
+// manyPages is how many retractions a document may have had before a plain put stops reading its marks.
+const manyPages = 32
+
+// needsMarks says whose marks a request must read. A plain put with reinstate needs them only to lift some. In a
+// document that a program retracts and puts without end, that would get ever slower, so it is left to a later put.
+func needsMarks(req *picketv1.PutDocumentsRequest) func(string, *wire.Version) bool {
+	onlyLifts := map[string]bool{}
+	for _, doc := range req.GetDocuments() {
+		onlyLifts[doc.GetId()] = req.GetLoad() == nil && doc.GetReinstate() && doc.ExpectedVersion == nil
+	}
+	return func(id string, v *wire.Version) bool {
+		return !req.GetLoad().GetOnlyExpiries() && (!onlyLifts[id] || v.MarkPages <= manyPages)
+	}
 }
 
 func (s Service) planDocument(
@@ -124,8 +137,8 @@ func (s Service) planPut(
 		return step{put: put}, nil
 	}
 	p := s.recall(ctx, stored, ids)
-	p.reinstate(put, doc.GetChunks())
-	put.Revives = len(put.Lifted) > 0
+	put.Revives = p.reinstate(put, doc.GetChunks())
+	put.Lifted, put.Version.LiftPending = p.lifted, latest.MarkPages > 0 && !stored.marksRead[doc.GetId()]
 	if !doc.GetReinstate() && !put.Revives {
 		suspects, err := p.suspects(ctx, doc, nil)
 		put.Revives = err != nil || len(suspects) > 0

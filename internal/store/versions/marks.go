@@ -47,7 +47,7 @@ func (w *writer) passMarksInRecord(from, v *wire.Version) {
 // inherit gives a record the marks and debts of a stored document.
 func (w *writer) inherit(id string, v *wire.Version, fromID string) {
 	from := w.load(fromID)
-	if keys.Inherit(id, v, fromID, from); from.HasMarks && fromID != id {
+	if keys.Inherit(id, v, fromID, from); from.MarkPages > 0 && fromID != id {
 		for _, page := range w.pages(fromID) {
 			w.set(keys.MarksPage(id, page))
 		}
@@ -63,24 +63,24 @@ func (w *writer) carryOver(p *wire.VersionCommand_Put, latest *wire.Version) {
 		w.inherit(p.Id, next, from)
 	}
 	next.RetractedTitles, next.Transfers = titles, latest.Transfers
-	if len(p.Lifted) > 0 && p.Reinstate {
+	if len(p.Lifted) > 0 {
 		w.lift(p.Id, next, p.Lifted)
 	}
 }
 
 // lift deletes some of a document's marks.
 func (w *writer) lift(id string, v *wire.Version, lifted fingerprint.Marks) {
-	v.Marks, v.HasMarks = fingerprint.Marks(v.Marks).Without(lifted), false
+	v.Marks, v.MarkPages = fingerprint.Marks(v.Marks).Without(lifted), 0
 	for _, page := range w.pages(id) {
 		rest := page.Without(lifted)
 		if len(rest) < len(page) {
 			key, _ := keys.MarksPage(id, page)
 			w.delete(key)
 		}
-		if len(rest) < len(page) && len(rest) > 0 {
-			w.set(keys.MarksPage(id, rest))
+		if len(rest) > 0 {
+			w.set(keys.MarksPage(id, rest)) // which records nothing if it is the same
+			v.MarkPages++
 		}
-		v.HasMarks = v.HasMarks || len(rest) > 0
 	}
 }
 
@@ -99,7 +99,7 @@ func (w *writer) pages(id string) (pages []fingerprint.Marks) {
 func (w *writer) storeMarksApart(id string, v *wire.Version) {
 	if len(v.Marks) > 0 {
 		w.set(keys.MarksPage(id, v.Marks))
-		v.Marks, v.HasMarks = nil, true
+		v.Marks, v.MarkPages = nil, v.MarkPages+1
 	}
 }
 
