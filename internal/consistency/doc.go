@@ -142,6 +142,14 @@
 //	consistency/mirror/title.go   what the mirror keeps of it
 //	gateway/search/title.go       results, scores and samples without the title
 //
+// No later version brings retracted text back unasked. A retraction is a debt until a gateway has marked its
+// text. Meanwhile its content isn't erased, and all new text in its document counts as retracted.
+//
+//	store/versions/marks.go       the states of retracted text, and what carries them to a new version or place
+//	keys/marks.go                 debts, and the pages of marks
+//	gateway/loading/marks.go      paying a debt
+//	gateway/loading/past.go       comparing a put with its document's past
+//
 // # Seals
 //
 // Text comes from the index, which is not trusted. Each put gives its content a random id, and

@@ -1,0 +1,82 @@
+# Retractions as debts, and marks without end
+
+## The problem
+
+At c850a07 a retraction was remembered only if its text could be read at the right moment. An independent check found four ways
+in which it was forgotten. A shard paused for 1.3 s over a retraction and its correction. Sixty-five puts dropped the marks. A
+footnote's plain digit made a sentence new. A stale folder undid a merge. Each time the code knew nothing, and opened.
+
+## Debts
+
+The gateway used to write the next version's whole record, so whatever it failed to learn was lost. Now the store copies debts and
+marks to the next version itself, and a put can only name marks to lift. Index nodes erase no content that a debt names.
+
+| while a debt can't be paid, a load | verdict |
+| --- | --- |
+| fails | Not built. One shard that is away would stop the expiries of a whole batch |
+| marks the new text as suspect, as c850a07 did | Removed. The marks outlived the doubt, and "the file has shown it" was a guess |
+| holds new text back, and the next load judges it again | Chosen |
+| pays the debt from the file, if its digest is the version's | Not built. A load overwrites a retracted record's digest, so a match proves nothing |
+
+A debt becomes *forgotten* only when every index node has answered that it lacks the content. Nothing ends that state. The cost is
+that such a document needs `reinstate` for each change. It affects 0.1.0's whole retractions, c850a07's overflows, a document
+that is retracted after its file's content was erased, and a debt that a backup caught.
+
+My first version held back too much. In the paused-shard script, 2 of 8 documents lost a clause that their correction had
+reinstated. I saw two races that would do that, and closed both: marks that were taken before the correction could land after it,
+and a debt could be paid between a put's plan and its commit. Now a payment names the version that it was compared with, and a put
+names the debts that it saw.
+
+What c850a07 forgot in the paused-shard case left no trace in the record, so no migration can close it.
+
+## Marks without end
+
+The benchmark's hottest documents are retracted and put again with new text several times a second. With marks in the record,
+records passed 64 KB within minutes, the version store compacted 26 to 40 MB a second, and mirrors waited 20 to 30 ms.
+
+| option | verdict |
+| --- | --- |
+| Drop them past a bound (c850a07) | A plain put could then bring old text back |
+| A key for each mark | Not built. A long document's retraction would be tens of thousands of ops, and it mustn't be slow |
+| A page for each write, keyed by its digest | Chosen. A retraction writes only what it adds, and a catch-up copies the keys that it lacks |
+
+Pages fixed the writes, and not the reads. `BenchmarkPutAfterManyRetractions` has 48,000 marks in 1,000 pages. These are single
+runs on a machine at a load of over 100.
+
+| a plain put with `reinstate` | ms |
+| --- | --: |
+| reads and searches every page (2ab451a) | 220 |
+| past 32 pages, reads none | 5 |
+
+Such a put needs the marks only to lift some. I first had it lift nothing, and an existing test showed the flaw: a paragraph that
+every edition kept was held back by the next load. So the version says that its lift is pending, and the next put that reads the
+marks lifts what that version serves. Loads, and puts without `reinstate`, still read them all.
+
+## Footnotes
+
+A mark is a digest, so old marks can only be met by changing the new text. It is searched without up to three of its small numbers.
+Digits that end a word are dropped on both sides, so a renumbered footnote is found too. That holds back `tier2` after `tier1` was
+retracted, which c850a07 served. A sentence that c850a07 marked *with* its plain digit is still missed if the digit goes or changes.
+
+## Stale folders
+
+The script's cause was one line: a returning file's old record made its sentences seem old. But a sample of 24 sentences can't show
+that one clause has left a long file, so the neighbouring inputs still leaked.
+
+| option | verdict |
+| --- | --- |
+| Refuse a folder that is stale as a whole | Not built. It misses two stale files among fresh ones, and a deleted file may come back with no flag |
+| Compare a stale file with every retracted sentence | Not built. The same clause in an unrelated document must be served |
+| Record each transfer of text between files, and follow it when the text returns | Chosen. It needs no dates, so a copied folder is no different |
+
+To see a transfer, an import with new text has the gateway read the stored text of the files that changed. The property test
+found my wrong guesses, all of which held back too much through its one shared paragraph. None leaked.
+
+| a transfer is recorded when | seeds that fail |
+| --- | --- |
+| a file loses a sentence that just one other has | 3 of 24 |
+| a file gains a sentence that just one other had | 4 of 150 |
+| the same, if the other loses it too, or there are four sentences (2ab451a) | 3 of 200 |
+
+For JSON Lines and Parquet only an expiry can be lifted by a source's word, and one that it had brought forward already stayed.
+What was missing was an older file that had never been loaded, so each source now has the date of its newest file.
