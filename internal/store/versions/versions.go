@@ -157,7 +157,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 	case retracted(latest) && !p.Reinstate:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is retracted, wholly or in part, so a put needs reinstate", p.Id))
 	case p.Unscreened && keys.HasRetractions(latest), p.Debts > keys.Debts(latest),
-p.Kept != w.putIsHeld(p.Id, latest, next):
+		p.Kept != w.putIsHeld(p.Id, latest, next):
 		w.unseen = append(w.unseen, strconv.Quote(p.Id))
 	case p.Revives && !p.Reinstate:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has text that was retracted from it, or might be, so the put needs reinstate", p.Id))
