@@ -22,7 +22,7 @@ var fingerprintFields = func() map[protowire.Number]bool {
 var marksField = new(wire.Version).ProtoReflect().Descriptor().Fields().ByName("marks").Number()
 
 // hasMarks stands in for the marks that the last release kept in a record, since they withhold its title.
-var hasMarks, _ = (&wire.Version{HasMarks: true}).MarshalVT()
+var hasMarks, _ = (&wire.Version{MarkPages: 1}).MarshalVT()
 
 // WithoutFingerprints returns an encoded wire.Version with only what mirrors and index nodes need.
 // It returns its argument if that has nothing to leave out, or is malformed.

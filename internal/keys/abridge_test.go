@@ -20,7 +20,7 @@ func TestOnlyFingerprintsAreLeftOut(t *testing.T) {
 	require.NoError(t, err)
 	var abridged wire.Version
 	require.NoError(t, abridged.UnmarshalVT(WithoutFingerprints(whole)))
-	version.Marks, version.Sketch, version.RetractedSketch, version.HasMarks = nil, nil, nil, true
+	version.Marks, version.Sketch, version.RetractedSketch, version.MarkPages = nil, nil, nil, 1
 	require.True(t, proto.Equal(version, &abridged), &abridged)
 	require.Equal(t, whole[:100], WithoutFingerprints(whole[:100]), "a malformed record is left for its reader to refuse")
 }
