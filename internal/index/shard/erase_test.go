@@ -45,6 +45,7 @@ func retractVectors(t *testing.T, w *twin) {
 	w.awaitSaved("d1", 0, 1, 2, 3)
 	left := w.versions["d0"]
 	struck := &wire.Version{Content: w.versions["d1"].Content, Chunks: 4, RetractedChunks: []uint32{1, 2}}
+	struck.TitleCheck = &wire.TitleCheck{RetractedChunks: 2} // so it keeps its rows
 	w.update(Update{"d0", nil}, Update{"d1", struck})
 	w.shard.Erase()
 	w.awaitSaved("d0")
