@@ -284,6 +284,10 @@ func TestPDFColumnsAndTablesAreReadAsTheyLook(t *testing.T) {
 			file: rowByRow(120, "Covered|Excluded", "Burst pipes|Wear", "|Subsidence", "Fire|", "Hail|Frost"),
 			want: "Covered | Excluded ¶ Burst pipes | Wear ¶ | Subsidence ¶ Fire | ¶ Hail | Frost",
 		},
+		reading{
+			file: rowByRow(66, "Animal|Description|Price ($)", "Gnat|per gram|13.65", "|each|0.01"),
+			want: "Animal | Description | Price ($) ¶ Gnat | per gram | 13.65 ¶ | each | 0.01",
+		},
 		reading{file: rowByRow(40, "100|200|300", "|5|", "1||3"), want: "100 | 200 | 300 ¶ | 5 | ¶ 1 | | 3"},
 		reading{
 			file: rowByRow(200, "Fire|paid in full if it is reported", "|within thirty days", "Rot|never paid"),

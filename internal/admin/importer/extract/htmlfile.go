@@ -138,13 +138,19 @@ func (p *parsedPage) title() string {
 func (p *parsedPage) readEarlier(data, decoded []byte, styleSheet func(href string) []byte) (*earlierBuilder, error) {
 	guessed := decodeEarlier(data)
 	if bytes.Equal(guessed, decoded) {
-		return readEarlierPage(p), nil
+		earlier := readEarlierPage(p)
+		err := p.cascade.err()
+		p.cascade.steps = 0 // each reading may take them all
+		return earlier, err
 	}
 	other, err := parsePage(guessed, styleSheet)
 	if err != nil {
 		return nil, err
 	}
 	earlier := readEarlierPage(other)
+	if err := other.cascade.err(); err != nil {
+		return nil, err
+	}
 	nodes, others := slices.Collect(p.root.Descendants()), slices.Collect(other.root.Descendants())
 	if len(nodes) != len(others) {
 		// The encodings even differ about the tags. No piece has an owner, and so each may be any.

@@ -65,6 +65,9 @@ type span struct {
 func (p *page) readRows(rows []box, isOnlyRow bool) {
 	spans := map[int]span{} // by column
 	for i, row := range rows {
+		if p.size > maxText {
+			return
+		}
 		var cells []cell
 		passSpans := func() {
 			for s, ok := spans[len(cells)]; ok && i <= s.lastRow; s, ok = spans[len(cells)] {

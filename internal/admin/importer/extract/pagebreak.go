@@ -110,3 +110,8 @@ func firstLetter(text string) rune {
 	first, _ := utf8.DecodeRuneInString(text)
 	return first
 }
+
+func endsInDigit(text string) bool {
+	last, _ := utf8.DecodeLastRuneInString(text)
+	return unicode.IsDigit(last)
+}

@@ -172,7 +172,7 @@ func (l *layout) splitLine(line []word) (parts [][]word) {
 	for i := range spaces {
 		spaces[i] = space(line[i].box(), line[i+1].box())
 	}
-	usual := append(slices.Sorted(slices.Values(spaces)), 0)[len(spaces)/3]
+	usual := append(slices.Sorted(slices.Values(spaces)), 0)[len(spaces)/6]
 	start, isRuled := 0, false
 	for i, width := range spaces {
 		isWide := width >= height && (width > 2*usual || width > 2*height || len(spaces) <= 2)
@@ -205,7 +205,7 @@ func (l *layout) addLines(segments []segment) {
 // apart returns a bar to put between two numbers that a wide space parts.
 func apart(line []word, next segment) []word {
 	last := line[len(line)-1]
-	if text := last.text(); text == "" || !unicode.IsDigit(rune(text[len(text)-1])) || !unicode.IsDigit(firstLetter(next.text())) {
+	if !endsInDigit(last.text()) || !unicode.IsDigit(firstLetter(next.text())) {
 		return nil
 	}
 	return []word{{reading: []string{"|"}, letters: last.letters}}

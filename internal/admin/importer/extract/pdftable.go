@@ -361,7 +361,8 @@ func (l *layout) continues(above, below row, g grid) bool {
 		if next.order == last.order+1 && l.isBoxed(above[i].box.Union(stack.box)) {
 			return true
 		}
-		if wraps(last, next, g.columns[i]) && unicode.IsLower(firstLetter(next.text())) && len(last.words) > 1 {
+		if wraps(last, next, g.columns[i]) && unicode.IsLower(firstLetter(next.text())) && len(last.words) > 1 &&
+			!endsInDigit(last.text()) {
 			wrapped++
 		}
 		if len(last.words) > 3 {

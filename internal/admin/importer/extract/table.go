@@ -80,7 +80,7 @@ func oneLine(paragraphs []Paragraph) (all Paragraph) {
 			switch {
 			case before == "":
 			case i == 0 && !p.continues && !isFinished(before) && !strings.HasSuffix(before, ","),
-				unicode.IsDigit(rune(before[len(before)-1])) && unicode.IsDigit(firstLetter(line)):
+				endsInDigit(before) && unicode.IsDigit(firstLetter(line)):
 				text.WriteString("; ")
 			default:
 				text.WriteString(" ")
