@@ -29,7 +29,7 @@ A mark is a digest of exact wording. With the new readers and nothing else, 12 o
 | Hold back all new text in a document with an old mark that isn't found | A mark is also not found once the file is corrected, so every later edit would be held |
 | **Read each file both ways, and hold back what took a marked passage's place** | Chosen, at d041c9f. Nothing is stored, and no migration is needed |
 
-The price is about 400 frozen lines, and up to twice the text in a load's request. The two readings share the parsing and the drawing.
+The price is about 300 frozen lines, and up to twice the text in a load's request. The two readings share the parsing and the drawing.
 The frozen one equalled c850a07's, byte for byte, on 143 real PDF and HTML files. It is used only for marks that the new reading doesn't account
 for, or else a new retraction would hold back its neighbours wherever chunks had shifted. A later change of wording has the same problem with today's marks.
 
@@ -50,4 +50,4 @@ things stand side by side. Those become columns if they are running text, and ot
 A table that is drawn from the bottom up still loses its empty cells.
 
 Of 114 TeX manuals, 56 now warn of a symbol. In those that I looked at, the old text was indeed wrong: "hcommandi" for ⟨command⟩, and "P" for ∑.
-Three or four warn of columns, and three of drawn signs. Of the HTML manuals that I tried, none has a new warning.
+Three warn of columns, and three of drawn signs. Of the HTML manuals that I tried, none has a new warning.
