@@ -307,3 +307,52 @@ func TestCatchUpKeepsDebtsInheritedMarksAndTheAgesOfFiles(t *testing.T) {
 	require.Equal(t, []string{unmarkedClause, coveredClause}, s.texts("bo"))
 	c.WaitReady()
 }
+
+func TestRestrictionsInTheNewClusterFollowTheOldOnesMoves(t *testing.T) {
+	t.Parallel()
+	backup, old, shelf := filepath.Join(t.TempDir(), "backup"), t.TempDir(), filepath.Join(t.TempDir(), "shelf")
+	texts := map[string]string{
+		"retracted": restrictedFiles["retracted.md"], "expired": restrictedFiles["expired.md"], "walled": restrictedFiles["late.md"],
+		"partly": restrictedFiles["clauses.md"], "held": heldWording, "purged": restrictedFiles["purged.md"],
+	}
+	named := func(suffix string) map[string]string {
+		files := map[string]string{}
+		for name, text := range texts {
+			files[name+suffix] = text
+		}
+		return files
+	}
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
+		loadRestricted(t, c, shelf, named("-1.md"))
+		key := strings.TrimSpace(mustRun(t, "key", "create", "--dir", c.Dir, "--scope", "permissions,lift", "directory"))
+		p := provisioner{open(t, c), c.URL(0) + "/scim/v2", key}
+		ida := p.user("ida.old")
+		p.group("Adjusters", ida)
+		mustRun(t, "backup", "--dir", c.Dir, backup)
+		loadRestricted(t, c, shelf, named("-2.md"))
+		loadRestricted(t, c, shelf, named("-3.md"))
+		for name := range texts { // nothing but the old cluster's records now ties these files to their first places
+			texts[name] = "A wholly new wording of " + name
+		}
+		texts["partly"] = strings.Repeat("This part is new. ", 8) + "\n\n" + retractedClause
+		loadRestricted(t, c, shelf, named("-3.md"))
+		p.patch("/Users/"+ida, `{"op": "Replace", "path": "userName", "value": "ida"}`)
+		retire(t, c, old)
+	}))
+
+	c, s := restoredFrom(t, backup)
+	serveAgain(t, c)
+	s.retract("shelf/retracted-1.md")
+	s.permit("doc:shelf/walled-1.md blocked user:fay", "suspend user:ida.old")
+	mustRun(t, "retract", "--dir", c.Dir, "shelf/partly-1.md", "--version", "1", "--chunks", "1")
+	mustRun(t, "expire", "--dir", c.Dir, "--at", "2020-01-01T00:00:00Z", "shelf/expired-1.md")
+	mustRun(t, "hold", "--dir", c.Dir, "shelf/held-1.md", "--reason", "matter 1")
+	mustRun(t, "purge", "--dir", c.Dir, "shelf/purged-1.md")
+	mustRun(t, "catch-up", "--dir", c.Dir, old)
+
+	loadRestricted(t, c, shelf, named("-3.md"))
+	require.Equal(t, []string{texts["held"], strings.TrimSpace(strings.Repeat("This part is new. ", 8))}, s.texts("fay"))
+	require.Empty(t, s.texts("ida", s.permit("folder:shelf viewer user:ida")))
+	require.Contains(t, mustRun(t, "audit", "kept", "--dir", c.Dir), "shelf/held-3.md")
+}

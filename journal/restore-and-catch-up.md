@@ -84,6 +84,10 @@ operator to repeat, and the test now lets the old cluster load the feed first.
 A release is certain if a purge followed it. Otherwise it needs a majority of one history, and a cluster that doesn't serve yet: holding again for
 the same reason writes nothing, so the history can't show it. A purge that a hold of ours blocks is reported, and the run still finishes.
 
+A restriction that is made in the new cluster may name a file that the old one had moved. My first test of each kind passed for all but holds, but only
+because the importer recognised the text. With the files rewritten after their move, nothing can. So holds, retractions, expiries, walls, suspensions and
+revocations now follow the survivor's own records of moves and renames (`catchup_moves.go`).
+
 Versions that a hold kept after the backup exist only on the old index disks, so the catch-up now reads those for them. It doesn't take newer *live*
 text from there, though it could: that text may depend on a revocation that is lost, and its source has it.
 

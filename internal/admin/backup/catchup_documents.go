@@ -63,6 +63,7 @@ func (c *catchUp) documents(ctx context.Context, old *survivor, isHeld func(doc 
 	}
 	out := c.writer(ctx, token.Versions)
 	var lost []string
+	moved := map[string]*wire.Version{} // our records with restrictions of their own, of files that have moved
 	err = compare(ctx, c.Session, old, keys.Through(keys.Partitions-1), func(p pair) error {
 		doc := string(keys.Name(p.key))
 		if !p.differs() && !isHeld(doc) || keys.IsCopy(doc) {
@@ -75,6 +76,9 @@ func (c *catchUp) documents(ctx context.Context, old *survivor, isHeld func(doc 
 		merged := proto.CloneOf(ours)
 		if p.theirs != nil && c.isLater(old, theirs) {
 			merged = mergeVersions(doc, ours, theirs, c.origin.VersionsUsed)
+			if theirs.MovedTo != "" && isStricter(ours, theirs) {
+				moved[doc] = ours
+			}
 			if merged.Withdrawn && !theirs.Retracted {
 				lost = append(lost, strconv.Quote(doc))
 			}
@@ -101,6 +105,11 @@ func (c *catchUp) documents(ctx context.Context, old *survivor, isHeld func(doc 
 	})
 	if err == nil {
 		err = out.flush()
+	}
+	for doc, ours := range moved {
+		if err == nil {
+			err = c.restrictLaterPlaces(ctx, old, doc, ours)
+		}
 	}
 	if err != nil {
 		return err

@@ -32,13 +32,16 @@ func (c *catchUp) carryForwards(ctx context.Context, old *survivor, edited *edit
 		}
 		return nil
 	})
-	if err != nil || len(theirs.wanted) == 0 {
+	if err != nil || len(theirs.from) == 0 {
 		return err
 	}
 	if err := c.writeForwards(ctx, theirs); err != nil {
 		return err
 	}
-	return c.writeForwards(ctx, ours)
+	if err := c.writeForwards(ctx, ours); err != nil {
+		return err
+	}
+	return c.repeatUnderNewNames(ctx, edited, func(name string) bool { return len(theirs.from[name]) > 0 })
 }
 
 func (fs *forwards) add(f permissions.Forward, wanted bool) {

@@ -81,12 +81,14 @@ func without(holds, others []*wire.HoldRecord) []*wire.HoldRecord {
 
 // add places the survivor's holds beside ours. Where both have a reason, the survivor's author and date count.
 func (h *legalHolds) add(ctx context.Context) error {
+	if err := h.followMoves(); err != nil {
+		return err
+	}
 	out := h.writer(ctx, token.Versions)
 	for doc, d := range h.of {
-		if d.settled {
-			continue
+		if !d.settled {
+			d.ours = slices.Concat(d.theirs, d.oursAlone())
 		}
-		d.ours = slices.Concat(d.theirs, d.oursAlone())
 		value, err := (&wire.HoldRecords{Holds: d.ours}).MarshalVT()
 		if err == nil && !bytes.Equal(value, d.stored) {
 			err = out.add(swap(keys.Under(keys.HoldsPrefix, doc), string(d.stored), string(value))...)
