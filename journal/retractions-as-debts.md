@@ -78,5 +78,8 @@ found my wrong guesses, all of which held back too much through its one shared p
 | a file gains a sentence that just one other had | 4 of 150 |
 | the same, if the other loses it too, or there are four sentences (2ab451a) | 3 of 200 |
 
+If that text can't be read in 5 s, the import goes on with the sample, since its walls must not wait for a shard. One clause of a long
+file can then move unrecorded. Closing that needs an import that writes its walls and then stops, which I didn't build.
+
 For JSON Lines and Parquet only an expiry can be lifted by a source's word, and one that it had brought forward already stayed.
 What was missing was an older file that had never been loaded, so each source now has the date of its newest file.

@@ -157,7 +157,9 @@ func (w *world) send(blob content.Blob, to ...string) {
 }
 
 func (w *world) commit(key content.Key, shard uint32, retracted bool) uint64 {
-	return w.save(key.Doc, &wire.Version{Number: 1, Content: key.ID, Shard: shard, Chunks: 1, Retracted: retracted})
+	version := &wire.Version{Number: 1, Content: key.ID, Shard: shard, Chunks: 1, Retracted: retracted}
+	version.Marked = keys.RetractedExtent(version)
+	return w.save(key.Doc, version)
 }
 
 func (w *world) save(doc string, version *wire.Version) uint64 {

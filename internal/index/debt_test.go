@@ -1,0 +1,26 @@
+package index
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/wire"
+)
+
+func TestContentStaysWhileItsRetractionIsADebt(t *testing.T) {
+	w := newWorld(t)
+	name := shard0[0]
+	latest, earlier, marked := w.put("latest", shard0...), w.put("earlier", shard0...), w.put("marked", shard0...)
+	w.save("latest", &wire.Version{Number: 1, Content: latest.ID, Chunks: 1, Retracted: true})
+	debt := &wire.Debt{Id: "earlier", Version: &wire.Version{Number: 1, Content: earlier.ID, Chunks: 1, Retracted: true}}
+	w.save("earlier", &wire.Version{Number: 2, Content: 1, Chunks: 1, Retracted: true, Marked: 2, Debts: []*wire.Debt{debt}})
+	w.commit(marked, 0, true)
+	w.advanceEpoch(2)
+	w.eventually(func() bool { return !w.holds(name, marked) })
+	require.Never(t, func() bool { return !w.holds(name, latest) || !w.holds(name, earlier) }, 20*sweepEvery, sweepEvery)
+
+	w.commit(latest, 0, true)
+	w.save("earlier", &wire.Version{Number: 2, Content: 1, Chunks: 1, Retracted: true, Marked: 2})
+	w.eventually(func() bool { return !w.holds(name, latest) && !w.holds(name, earlier) })
+}
