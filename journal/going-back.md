@@ -26,7 +26,8 @@ A majority of empty disks still waits for the operator, since going on makes a l
 
 - I first let only polls feed the witness. A follower's batch can be ahead of its polls, so a loss of exactly those
   revisions would have gone unseen. Reads and writes carry terms since bace454.
-- A gateway that had not seen the lost write could be served before another's poll arrived. Hence the 0.6 s of listening.
+- A gateway that had not seen the lost write could be served before another's poll arrived. Hence the 0.6 s of listening,
+  which was [not enough](hearing-the-witnesses.md).
 - The end-to-end test that loses a majority twice found that a survivor, killed before it had flushed the first fork,
   passed its old doubt to the empty disks, which took it for the operator's consent. The simulation goes back only once a run.
 - Seeds 2313, 2338, 2705 and 3408 acknowledged a write on a poll's answer from before the loss, which had reached the same
