@@ -18,11 +18,17 @@ type caseState struct {
 	forever bool
 	// open is since when the text must be shown, or 0.
 	open history.Time
-	// settled says that a load has ended on the case, so a late removal may still be on its way.
-	settled   bool
-	abandoned bool
+	// granted says that a load has had its row. Settled says that one has ended since, so a late removal may be on its way.
+	granted, settled bool
+	trial            history.Trial
+	abandoned        bool
 	// restriction describes the last one made by hand.
 	restriction string
+}
+
+var trialRules = map[history.Trial]Rule{
+	history.StaleFile: StaleFiles, history.StaleFolder: StaleFolders, history.Correction: Corrections,
+	history.Title: Titles, history.Directory: Directory,
 }
 
 type cases map[string]*caseState
@@ -32,7 +38,11 @@ func (all cases) apply(e *history.Event) {
 		if all[c.Name] == nil {
 			all[c.Name] = &caseState{}
 		}
-		switch s := all[c.Name]; e.Kind {
+		s := all[c.Name]
+		s.trial, s.granted = cmp.Or(c.Trial, s.trial), s.granted || c.Row == history.Grants
+		switch e.Kind {
+		case history.Opened:
+			s.open = e.End
 		case history.Abandoned:
 			s.abandoned = true
 		case history.Restricted:
@@ -41,11 +51,12 @@ func (all cases) apply(e *history.Event) {
 		case history.LoadBegan:
 			s.allowFor(c.Row)
 		case history.LoadEnded:
+			s.trial = c.Trial // a stale file is to blame only until the next load
 			s.allowFor(c.Row) // again, for a restriction that was made while the load ran
 			if e.Code == 0 {
 				s.finishLoad(c.Row, e.End)
 			}
-			s.settled = s.settled || e.Code == 0 || c.Row != history.Grants
+			s.settled = s.settled || s.granted && (e.Code == 0 || c.Row != history.Grants)
 		}
 	}
 }
@@ -89,10 +100,10 @@ func (c *Checker) judgeLook(e *history.Event) {
 		switch s := c.cases[look.Name]; {
 		case s == nil:
 		case s.closed != 0 && e.Start > s.closed:
-			c.expect(s.rule, e, !look.Shown, "the case %s was closed at %v by %s, and nobody has lifted that",
+			c.expect(cmp.Or(trialRules[s.trial], s.rule), e, !look.Shown, "the case %s was closed at %v by %s, and nobody has lifted that",
 				look.Name, s.closed, cmp.Or(s.restriction, "a load"))
 		case s.open != 0 && e.Start > s.open:
-			c.expect(LoadsApply, e, look.Shown, "the case %s was loaded at %v, and is not shown", look.Name, s.open)
+			c.expect(LoadsApply, e, look.Shown, "the case %s was opened at %v, and is not shown", look.Name, s.open)
 		}
 	}
 }

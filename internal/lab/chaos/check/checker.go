@@ -32,10 +32,11 @@ const (
 
 // Checker judges a record as it is read, keeping only the last few minutes of it.
 type Checker struct {
-	report *Report
-	trail  trail
-	keys   keys
-	cases  cases
+	report  *Report
+	trail   trail
+	keys    keys
+	cases   cases
+	filings filings
 
 	permissionLog, versionLog *log
 	permissions               permissions
@@ -57,7 +58,7 @@ func New(out io.Writer) *Checker { return newChecker(newReport(out)) }
 
 func newChecker(report *Report) *Checker {
 	return &Checker{
-		report: report, trail: newTrail(), keys: newKeys(), cases: cases{},
+		report: report, trail: newTrail(), keys: newKeys(), cases: cases{}, filings: filings{},
 		permissionLog: newLog("permission"), versionLog: newLog("version"),
 		permissions: permissions{}, versions: versions{byID: map[string]*document{}},
 		answers: map[string]answer{}, backedUp: never,
@@ -100,7 +101,9 @@ func (c *Checker) Add(e *history.Event) {
 		c.rotations = append(c.rotations, e)
 	case history.KeyRevoked:
 		c.keys.revocations[e.Key.Name] = e
-	case history.Restricted, history.Abandoned, history.LoadBegan, history.LoadEnded:
+	case history.Filed, history.Held, history.Releasing, history.Purged, history.KeptRead, history.DiskRead:
+		c.addFiling(e)
+	case history.Planned, history.Opened, history.Restricted, history.Abandoned, history.LoadBegan, history.LoadEnded:
 		c.cases.apply(e)
 	case history.Look:
 		c.judgeLook(e)

@@ -44,6 +44,8 @@ func (c *Checker) judgeMessages(e *history.Event) {
 	case e.Kind == history.Fetch:
 		c.judgeMustRefuse(e)
 	case e.Code != 0:
+	case e.Kind == history.Tool:
+		c.judgeTool(e, request.(*picketv1.SearchRequest).GetUser(), response.(*picketv1.SearchResponse))
 	case e.Kind == history.Explain:
 		c.judgeExplanation(e, request.(*picketv1.ExplainRequest), response.(*picketv1.ExplainResponse))
 	case e.Kind == history.WhoSaw:

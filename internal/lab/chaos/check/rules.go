@@ -11,6 +11,7 @@ const (
 	Tokens
 	Text
 	Citations
+	Tools
 	Agree
 	Unexpired
 	SnapshotTime
@@ -30,8 +31,15 @@ const (
 	Context
 	NoLateWrite
 	Sticks
+	StaleFiles
+	StaleFolders
+	Corrections
+	Titles
+	Directory
 	LoadsApply
 	RefusesLoss
+	HoldsHold
+	Receipts
 	KeyEnds
 	KeyScope
 	KeyWrites
@@ -78,6 +86,7 @@ var rules = [ruleCount]struct {
 	Tokens:       {promise: "2 one snapshot", says: "the snapshot is no older than a presented token"},
 	Text:         {promise: "2 one snapshot", says: "text, title and metadata are the version's; one token"},
 	Citations:    {promise: "2 one snapshot", says: "Check allows exactly what is visible at its snapshot"},
+	Tools:        {promise: "2 one snapshot", says: "MCP gives the version's text, with its snapshot"},
 	Agree:        {promise: "3 stores agree", says: "no write without those acknowledged before it was sent"},
 	Unexpired:    {promise: "4 expiry", says: "a result with an expiry has not reached it"},
 	SnapshotTime: {promise: "4 expiry", says: "the snapshot's time follows the true start and tokens"},
@@ -109,6 +118,11 @@ var rules = [ruleCount]struct {
 		promise: "9 restrictions",
 		says:    "no load, repeat or recovery lifts a restriction", fault: "load",
 	},
+	StaleFiles:   {promise: "9 restrictions", says: "a stale file of permissions opens nothing", fault: "load"},
+	StaleFolders: {promise: "9 restrictions", says: "yesterday's folder lifts nothing", fault: "reorganize"},
+	Corrections:  {promise: "9 restrictions", says: "no load brings back a corrected clause", fault: "correct"},
+	Titles:       {promise: "9 restrictions", says: "retracted text is no title, and doesn't match", fault: "correct"},
+	Directory:    {promise: "9 restrictions", says: "SCIM's removals hold, and its renames lift nothing", fault: "scim"},
 	LoadsApply: {
 		promise: "9 restrictions",
 		says:    "a finished load lets joiners in and leavers out", fault: "load",
@@ -117,6 +131,8 @@ var rules = [ruleCount]struct {
 		promise: "10 history",
 		says:    "a store that went back serves nothing until released", fault: "go-back",
 	},
+	HoldsHold: {promise: "11 holds", says: "each held version reads back, and isn't purged", fault: "holds"},
+	Receipts:  {promise: "11 holds", says: "a purge leaves no kept copy, and no text on a disk", fault: "holds"},
 	KeyEnds:   {promise: "keys", says: "a key works until it is revoked, and never after"},
 	KeyScope:  {promise: "keys", says: "a key has its scopes and no more"},
 	KeyWrites: {promise: "keys", says: "a key's write is stored exactly if it was served", optional: true},

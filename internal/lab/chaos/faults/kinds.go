@@ -23,6 +23,7 @@ var kinds = []kind{
 	{"pause", 2, func(t *turn) plan { return t.pause([]*node{t.one()}, t.awhile()) }},
 	{"long-pause", 1, func(t *turn) plan { return t.pause([]*node{t.one()}, t.long()) }},
 	{"pause-shard", 1, func(t *turn) plan { return t.pause(t.group(t.one(cluster.Index)), t.long()) }},
+	{"pause-retraction", 2, (*turn).pauseOverRetraction},
 	{"lone-replica", 2, (*turn).loneReplica},
 	{"left-behind", 1, (*turn).leftBehind},
 	{"lose-majority", 1, (*turn).loseMajority},
@@ -70,6 +71,10 @@ var jobs = []job{
 	{"keys", 1, func(t *turn) error { return t.clients.HandOutKey(t.r, t.picket) }},
 	{"load", 0.2, func(t *turn) error { return t.clients.LoadFiles(t.ctx, t.r, t.picket) }},
 	{"copies", 2, (*turn).churnCopies},
+	{"correct", 2, (*turn).correct},
+	{"reorganize", 0.5, func(t *turn) error { return t.clients.Reorganize(t.r, t.picket) }},
+	{"scim", 0.2, func(t *turn) error { return t.clients.Provision(t.r, t.picket) }},
+	{"holds", 1, (*turn).litigate},
 }
 
 // IsJob reports whether a kind of fault is one that the operator repeats throughout a run.

@@ -44,6 +44,10 @@ func (s Stores) Any() bool { return s.Permissions || s.Versions }
 
 // The events of cases. Each names its cases in Event.Cases.
 const (
+	// Planned says which trial a case is part of.
+	Planned Kind = "planned"
+	// Opened says that all that a case needs to be open has been acknowledged.
+	Opened Kind = "opened"
 	// Restricted is a restriction by hand that was acknowledged.
 	Restricted Kind = "restricted"
 	// Abandoned is a write that would open the case, whose caller had its answer or gave up at End.
@@ -62,6 +66,8 @@ const (
 type Case struct {
 	// Name says which kind of fact it is, too.
 	Name string
+	// Trial is set if the case tries one way to lift a restriction.
+	Trial Trial `json:",omitempty"`
 	// Row is what a load's files say about the fact.
 	Row Row `json:",omitempty"`
 	// Lasting marks a restriction that no file can agree with, such as a retraction or a person's wall.
@@ -70,11 +76,26 @@ type Case struct {
 	Shown bool `json:",omitempty"`
 }
 
+// A Trial is a way in which a restriction might be lifted unasked. Each is counted by itself, so that none goes untried.
+type Trial string
+
+const (
+	// StaleFile is a load of permissions that their source has replaced, or that are dated before its last.
+	StaleFile Trial = "stale-file"
+	// StaleFolder is a load of a folder as it was before a file was merged, split or renamed.
+	StaleFolder Trial = "stale-folder"
+	// Correction is a load of a clause that was retracted and corrected, and Title is one that was also the title.
+	Correction Trial = "correction"
+	Title      Trial = "title"
+	// Directory is a removal or a rename by SCIM.
+	Directory Trial = "directory"
+)
+
 // Row is what a load's files say about a case.
 type Row string
 
 const (
-	// Silent files say nothing that the load may act on: it only adds, or the row is missing from a cut file.
+	// Silent files say nothing that the load may act on: it only adds, the row is cut off, or they are stale.
 	Silent Row = ""
 	// Grants means that the files hold the grant, the membership or the text.
 	Grants Row = "grants"

@@ -46,6 +46,8 @@ const (
 	Explain     Kind = "Explain"
 	WhoSaw      Kind = "WhoSaw"
 	Fetch       Kind = "FetchDocuments"
+	// Tool is a call of the MCP tool in Message. It is recorded as a search, with the passages that it gave or allowed.
+	Tool Kind = "tool"
 	// List is all the pages of one listing, without the rows of other runs.
 	List Kind = "ListPermissions"
 
@@ -175,6 +177,7 @@ type Event struct {
 	Key          *Key          `json:",omitempty"`
 	Verification *Verification `json:",omitempty"`
 	Cases        []Case        `json:",omitempty"`
+	Filing       *Filing       `json:",omitempty"`
 	// Restored is set on calls to a cluster that a backup was loaded into.
 	Restored *Restored `json:",omitempty"`
 }
@@ -191,7 +194,7 @@ func (e *Event) Messages() (request, response proto.Message, err error) {
 		req, resp = &picketv1.RetractDocumentsRequest{}, &picketv1.RetractDocumentsResponse{}
 	case SetExpiry:
 		req, resp = &picketv1.SetExpiryRequest{}, &picketv1.SetExpiryResponse{}
-	case Search:
+	case Search, Tool:
 		req, resp = &picketv1.SearchRequest{}, &picketv1.SearchResponse{}
 	case Get:
 		req, resp = &picketv1.GetDocumentRequest{}, &picketv1.GetDocumentResponse{}

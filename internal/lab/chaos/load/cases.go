@@ -68,6 +68,16 @@ func (l *Load) noteRestriction(c *testCase, request proto.Message, lasting bool)
 	l.note(history.Restricted, how, history.Case{Name: c.name, Lasting: lasting})
 }
 
+// matches reports whether a search for a case's text, as a phrase, finds a document. That would tell what it said.
+func (l *Load) matches(c *testCase, id string) bool {
+	response, _ := l.call(l.pick(""), &picketv1.SearchRequest{
+		User: c.reader, Text: `"` + c.text() + `"`, Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD,
+		Within: &picketv1.Within{Documents: []string{id}},
+	}, patience())
+	found, _ := response.(*picketv1.SearchResponse)
+	return len(found.GetResults()) > 0
+}
+
 // look tries once to read a case's text, under each id that it has had. Only an answer is recorded.
 func (l *Load) look(c *testCase) (answered bool) {
 	e := &history.Event{Kind: history.Look, Start: history.Now(), Cases: []history.Case{{Name: c.name}}}
@@ -79,8 +89,13 @@ func (l *Load) look(c *testCase) (answered bool) {
 		}
 		found, _ := response.(*picketv1.GetDocumentResponse)
 		holdsText := func(chunk *picketv1.Chunk) bool { return strings.Contains(chunk.GetText(), c.text()) }
-		if slices.ContainsFunc(found.GetDocument().GetChunks(), holdsText) {
+		document := found.GetDocument()
+		if slices.ContainsFunc(document.GetChunks(), holdsText) || strings.Contains(document.GetTitle(), c.text()) {
 			e.Cases[0].Shown = true
+			break
+		}
+		if document != nil && l.matches(c, id) {
+			e.Cases[0].Shown, e.Message = true, "by a search"
 			break
 		}
 	}

@@ -1,11 +1,13 @@
 package load
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/chaos/history"
@@ -16,16 +18,18 @@ type export struct {
 	*Load
 	source, path string
 	entries      []*entry
+	// newest is the latest night whose file has been written.
+	newest int
 }
 
 // entry is a case of an export.
 type entry struct {
 	*testCase
 	stay
-	// fixed rows are in every export. The row is there during the stay, and otherwise on the other nights.
-	fixed          []string
-	row, otherwise string
-	says           history.Row
+	// fixed rows are in every export. The row is there during the stay, and the other two before and after it.
+	fixed              []string
+	row, before, after string
+	says               history.Row
 	// revocation undoes a row that grants.
 	revocation *picketv1.PermissionChange
 }
@@ -39,7 +43,7 @@ func (l *Load) newExport(r *rand.Rand, dir string) *export {
 	x := &export{Load: l, source: source, path: filepath.Join(dir, source+".csv")}
 	puts := &picketv1.PutDocumentsRequest{RequestId: source}
 	for n := range casesInFeed {
-		e := x.newEntry(r.IntN(12))
+		e := x.newEntry(r.IntN(13))
 		e.stay = randomStay(r, n)
 		x.entries, puts.Documents = append(x.entries, e), append(puts.Documents, e.put().Documents...)
 	}
@@ -48,12 +52,15 @@ func (l *Load) newExport(r *rand.Rand, dir string) *export {
 }
 
 func (x *export) newEntry(kind int) *entry {
-	names := []string{"wall", "walled-group", "suspension", "level", "member", "member", "member", "grant"}
+	names := []string{"wall", "walled-group", "suspension", "level", "clearance", "member", "member", "member", "grant"}
 	name := names[min(kind, len(names)-1)]
 	c := x.newCase("export." + name)
 	e := &entry{testCase: c, says: history.Restricts, fixed: []string{
-		"group:" + x.source + ",member," + c.user(), c.user() + ",level,1", c.doc() + ",parent," + c.folder(),
+		"group:" + x.source + ",member," + c.user(), c.doc() + ",parent," + c.folder(),
 	}}
+	if name != "clearance" {
+		e.fixed = append(e.fixed, c.user()+",level,1")
+	}
 	if name != "level" {
 		e.fixed = append(e.fixed, c.doc()+",level,1")
 	}
@@ -66,9 +73,12 @@ func (x *export) newEntry(kind int) *entry {
 		e.row, e.fixed = csvRow(c.membership()), append(e.fixed, csvRow(relate(c.doc(), "blocked", c.group())))
 		e.fixed = append(e.fixed, csvRow(relate(c.group(), "member", c.user()+".colleague")))
 	case "suspension":
-		e.row = c.user() + ",suspended,true"
+		e.row, e.before = c.user()+",suspended,true", c.user()+",suspended,false"
 	case "level":
-		e.row, e.otherwise = c.doc()+",level,3", c.doc()+",level,1"
+		e.row, e.before, e.after = c.doc()+",level,3", c.doc()+",level,1", c.doc()+",level,1"
+	case "clearance":
+		e.fixed = append(e.fixed, csvRow(grant))
+		e.says, e.row, e.after, e.revocation = history.Grants, c.user()+",level,1", c.user()+",level,0", setLevel(c.user(), 0)
 	case "member":
 		e.fixed = append(e.fixed, csvRow(relate(c.folder(), "viewer", c.group())))
 		e.says, e.row, e.revocation = history.Grants, csvRow(c.membership()), remove(c.membership())
@@ -104,11 +114,11 @@ func (x *export) write(r *rand.Rand, night int, cut bool) (name string, args []s
 		switch {
 		case e.covers(night):
 			says = e.says
-			fmt.Fprintln(&file, e.row)
 		case e.says == history.Grants && name == "sync" && !cut:
 			says = history.Drops
-		case e.otherwise != "":
-			fmt.Fprintln(&file, e.otherwise)
+		}
+		if row := e.rowOn(night); row != "" {
+			fmt.Fprintln(&file, row)
 		}
 		rows = append(rows, history.Case{Name: e.name, Row: says})
 	}
@@ -116,7 +126,35 @@ func (x *export) write(r *rand.Rand, night int, cut bool) (name string, args []s
 	if cut {
 		text = x.cut(r, text, rows)
 	}
-	return name, []string{"--source", x.source, x.path}, rows, os.WriteFile(x.path, []byte(text), 0o600)
+	args = []string{"--source", x.source, x.path}
+	if x.newest = max(x.newest, night); night < x.newest {
+		return name, args, rows, x.writeStale(r, text, rows)
+	}
+	return name, args, rows, writeFile(x.path, text)
+}
+
+func (e *entry) rowOn(night int) string {
+	switch {
+	case night < e.from:
+		return e.before
+	case night >= e.until:
+		return e.after
+	}
+	return e.row
+}
+
+// writeStale writes an earlier night's rows as a fresh copy, or with one more row and an old date. Such a file may
+// close what it likes, and must open nothing.
+func (x *export) writeStale(r *rand.Rand, text string, rows []history.Case) error {
+	for i := range rows {
+		rows[i].Row, rows[i].Trial = history.Silent, history.StaleFile
+	}
+	if r.IntN(2) == 0 {
+		return writeFile(x.path, text)
+	}
+	text += fmt.Sprintf("group:%s,member,user:%s.%d\n", x.source, x.source, r.Uint32())
+	yesterday := time.Now().Add(-24 * time.Hour)
+	return errors.Join(writeFile(x.path, text), os.Chtimes(x.path, yesterday, yesterday))
 }
 
 // cut ends a file inside one of its last rows, and has it say nothing of the cases whose rows are lost.

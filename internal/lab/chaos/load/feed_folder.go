@@ -101,8 +101,7 @@ func (f *folder) writePage(p *page, night int) error {
 	if night >= p.edited {
 		text = "Revised: " + text
 	}
-	path := filepath.Join(filepath.Dir(f.path), id)
-	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o750), os.WriteFile(path, []byte(text+"\n"), 0o600))
+	return writeFile(filepath.Join(filepath.Dir(f.path), id), text+"\n")
 }
 
 // meddle closes a file that is being served. It passes over one that this load

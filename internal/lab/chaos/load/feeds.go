@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -30,10 +28,7 @@ type feed interface {
 
 // LoadFiles runs a feed of permissions and a feed of documents, night after night, until they or ctx end.
 func (l *Load) LoadFiles(ctx context.Context, r *rand.Rand, picket command.Runner) error {
-	dir := filepath.Join(picket.Dir, "feeds")
-	if err := os.MkdirAll(dir, 0o750); err != nil {
-		return err
-	}
+	dir := feedsDir(picket)
 	var errs [2]error
 	var group sync.WaitGroup
 	for i, f := range []feed{l.newExport(r, dir), l.newFolder(r, dir)} {
@@ -53,10 +48,10 @@ func (l *Load) runFeed(ctx context.Context, r *rand.Rand, picket command.Runner,
 			return err
 		}
 		var err error
-		switch r.IntN(3) {
-		case 0:
+		switch turn := r.IntN(3); {
+		case turn == 0 || night == 1: // however short the run, it has a stale file
 			err = l.loadNight(r, picket, f, max(0, night-1-r.IntN(2)), false, false)
-		case 1:
+		case turn == 1:
 			err = l.loadNight(r, picket, f, night, true, false)
 		}
 		if err != nil || !clock.Sleep(ctx, 500*time.Millisecond) && night > 0 {

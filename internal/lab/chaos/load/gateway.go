@@ -1,8 +1,10 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -22,6 +24,7 @@ import (
 type gateway struct {
 	name, url string
 	open      atomic.Int64
+	http      *http.Client
 
 	picketv1connect.PermissionServiceClient
 	picketv1connect.DocumentServiceClient
@@ -30,6 +33,7 @@ type gateway struct {
 	picketv1connect.AuditServiceClient
 	picketv1connect.CredentialServiceClient
 	picketv1connect.ExportServiceClient
+	picketv1connect.RetentionServiceClient
 }
 
 func newGateway(name, url string, trust *tls.Config) *gateway {
@@ -39,7 +43,7 @@ func newGateway(name, url string, trust *tls.Config) *gateway {
 	}}
 	plain := connect.WithAcceptCompression("gzip", nil, nil)
 	return &gateway{
-		name: name, url: url,
+		name: name, url: url, http: client,
 		PermissionServiceClient: picketv1connect.NewPermissionServiceClient(client, url, plain),
 		DocumentServiceClient:   picketv1connect.NewDocumentServiceClient(client, url, plain),
 		SearchServiceClient:     picketv1connect.NewSearchServiceClient(client, url, plain),
@@ -47,6 +51,7 @@ func newGateway(name, url string, trust *tls.Config) *gateway {
 		AuditServiceClient:      picketv1connect.NewAuditServiceClient(client, url, plain),
 		CredentialServiceClient: picketv1connect.NewCredentialServiceClient(client, url, plain),
 		ExportServiceClient:     picketv1connect.NewExportServiceClient(client, url, plain),
+		RetentionServiceClient:  picketv1connect.NewRetentionServiceClient(client, url, plain),
 	}
 }
 
@@ -104,8 +109,46 @@ func (g *gateway) send(ctx context.Context, request proto.Message) (proto.Messag
 		return g.ListDocuments(ctx, req)
 	case *picketv1.FetchDocumentsRequest:
 		return g.FetchDocuments(ctx, req)
+	case *picketv1.HoldRequest:
+		return g.Hold(ctx, req)
+	case *picketv1.ReleaseHoldRequest:
+		return g.ReleaseHold(ctx, req)
+	case *picketv1.ListKeptRequest:
+		return g.ListKept(ctx, req)
+	case *picketv1.ReadKeptRequest:
+		return g.ReadKept(ctx, req)
+	case *picketv1.PurgeRequest:
+		return g.Purge(ctx, req)
 	}
 	return sendWrite(ctx, g, request)
+}
+
+// object is a JSON object.
+type object = map[string]any
+
+// callJSON makes one attempt at a call of MCP or SCIM, and returns its status, or 0 if there was no whole answer.
+func (g *gateway) callJSON(ctx context.Context, k *key, method, path string, body object, answer any) (status int) {
+	g.open.Add(1)
+	defer g.open.Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, patience())
+	defer cancel()
+	encoded, _ := json.Marshal(body) // it has only maps, lists, strings and numbers
+	request, err := http.NewRequestWithContext(ctx, method, g.url+path, bytes.NewReader(encoded))
+	if err != nil {
+		return 0
+	}
+	request.Header.Set("Authorization", "Bearer "+k.secret)
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Accept", "application/json, text/event-stream")
+	response, err := g.http.Do(request)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusNoContent && json.NewDecoder(response.Body).Decode(answer) != nil {
+		return 0
+	}
+	return response.StatusCode
 }
 
 // writer is what the plain client and the Go client have in common.

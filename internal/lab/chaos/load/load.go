@@ -47,6 +47,8 @@ type Load struct {
 	began     history.Time
 	memory    memory
 	keys      keyring
+	userKeys  map[string]*key // by user; it never changes once the company is made
+	finished  finished
 	cases     atomic.Int64 // how many have been made
 	signingIn sync.Mutex
 
@@ -103,6 +105,7 @@ func (l *Load) Populate() error {
 		errs = append(errs, l.put(batch...).err())
 	}
 	l.keys.assistant.Store(l.createKey("search"))
+	l.createUserKeys()
 	return errors.Join(errs...)
 }
 
@@ -132,6 +135,7 @@ func (l *Load) Run(ctx context.Context) {
 		{2, 2, l.askWhoSaw},
 		{0.2, 1, func(*rand.Rand) { l.list() }},
 		{l.config.Queries * 0.1, 32, l.checkCitations},
+		{l.config.Queries * 0.1, 32, l.assist},
 	} {
 		group.Go(func() {
 			var turns errgroup.Group

@@ -73,6 +73,8 @@ func (l *Load) follow(r *rand.Rand, f *file, written *reply) {
 		l.ask(&picketv1.GetDocumentRequest{User: user, DocumentId: f.id}, written.Gateway)
 	case n < 8:
 		l.ask(l.cite(r, user, f), written.Gateway)
+	case n < 9:
+		l.useTool(r, user, f, written.Gateway)
 	}
 }
 

@@ -31,6 +31,7 @@ func (l *Load) ReadBack() error {
 
 	// Tokens that cover all earlier writes, whichever of those was answered last.
 	errs := []error{l.permit(resume(reader)).err(), l.expire(nil, l.files[len(l.files)-1].id).err()}
+	errs = append(errs, l.finished.revisit(l, func(revisit) bool { return true }))
 	errs = append(errs, l.repeatUntil(func() bool { return l.list().Code == 0 }))
 	errs = append(errs, l.askEach(l.users, func(user string) proto.Message { return everything(user, nil) }))
 	for batch := range slices.Chunk(l.clearance(reader, ids), 2000) {

@@ -123,7 +123,7 @@ func (r *Restored) RevokeMeanwhile(ctx context.Context, planted Planted) (revoke
 func (r *Restored) Inspect() error {
 	random, caughtUp := r.random(0, 4), r.restored.Load().CaughtUp.Any()
 	ids := slices.Sorted(maps.Keys(r.old.memory.editions))
-	var errs []error
+	errs := []error{r.old.finished.revisit(r.Load, r.mustKnow)}
 	if !caughtUp {
 		errs = append(errs, r.repeatUntil(func() bool { return r.list().Code == 0 }))
 		for batch := range slices.Chunk(ids, 100) {
@@ -149,6 +149,12 @@ func (r *Restored) Inspect() error {
 		errs = append(errs, r.repeatUntil(func() bool { return r.use(r.pick(""), k, search) }))
 	}
 	return errors.Join(errs...)
+}
+
+// mustKnow reports whether the backup, or a catch-up from both stores, has brought the outcome of a trial along.
+func (r *Restored) mustKnow(trial revisit) bool {
+	stage := r.restored.Load()
+	return trial.since < stage.Began || !trial.held && stage.CaughtUp.Permissions && stage.CaughtUp.Versions
 }
 
 // PutAgain gives the busiest files new versions, whose numbers the old cluster must not have used.
