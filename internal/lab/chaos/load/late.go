@@ -101,7 +101,7 @@ func (l *Load) prepareLateWrites(route string) (writes []*lateWrite) {
 
 func (c *testCase) expiry() *picketv1.SetExpiryRequest {
 	past := timestamppb.New(time.Now().Add(-time.Minute))
-	return &picketv1.SetExpiryRequest{DocumentIds: c.documents, ExpiresAt: past, RequestId: crand.Text()}
+	return &picketv1.SetExpiryRequest{DocumentIds: c.documents[len(c.documents)-1:], ExpiresAt: past, RequestId: crand.Text()}
 }
 
 // overtake gives up on each opening write, restricts its case, lets the writes arrive, and watches the cases.
