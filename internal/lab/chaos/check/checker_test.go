@@ -152,6 +152,7 @@ func TestEachViolationIsCaughtAndNothingElse(t *testing.T) {
 	caught := map[Rule]bool{}
 	for _, stories := range [][]story{
 		leaks, snapshots, citations, answers, keywords, options, writes, reopenings, credentials, audits, restores,
+		trials, tools, holds,
 	} {
 		for _, story := range stories {
 			t.Run(story.name, func(t *testing.T) {

@@ -177,6 +177,9 @@ func (c *Checker) judgeDocument(e *history.Event, req *picketv1.GetDocumentReque
 	same := got.GetId() == id && s.mayBeTitled(got.GetTitle()) &&
 		maps.Equal(got.GetMetadata(), s.version.GetMetadata()) && len(got.GetChunks()) == len(s.version.Chunks) &&
 		sameLists(got.GetMetadataLists(), s.version.GetMetadataLists())
+	if e.ReadBack && s.mustBeTitled() {
+		same = same && got.GetTitle() == s.version.GetTitle()
+	}
 	for i, chunk := range got.GetChunks() {
 		if s.withdrawn(i) {
 			c.expect(Allowed, e, chunk.GetText() == "" && len(chunk.GetVector())+len(chunk.GetMetadata()) == 0,

@@ -42,6 +42,8 @@ type state struct {
 	source          *uint64
 	// written is the revision of the last put or retraction.
 	written uint64
+	// corrected says that an earlier version had a retraction.
+	corrected bool
 }
 
 func (s *state) withdrawn(chunk int) bool {
@@ -146,6 +148,7 @@ func (m *versions) put(req *picketv1.PutDocumentsRequest, given []uint64, revisi
 		}
 		next := &state{version: &version{number: previous.number() + 1, Document: d}, source: d.SourceVersion, expires: timeOf(d.GetExpiresAt())}
 		next.written = revision
+		next.corrected = previous != nil && (previous.corrected || previous.retracted || len(previous.retractedChunks) > 0)
 		if m.jumped && previous == nil && i < len(given) {
 			next.version.number = max(1, given[i])
 		}
