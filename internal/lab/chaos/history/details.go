@@ -84,9 +84,10 @@ const (
 	StaleFile Trial = "stale-file"
 	// StaleFolder is a load of a folder as it was before a file was merged, split or renamed.
 	StaleFolder Trial = "stale-folder"
-	// Correction is a load of a clause that was retracted and corrected, and Title is one that was also the title.
+	// Correction is a load of a clause that was retracted and corrected.
 	Correction Trial = "correction"
-	Title      Trial = "title"
+	// Title is the same, of a clause that was also the title.
+	Title Trial = "title"
 	// Directory is a removal or a rename by SCIM.
 	Directory Trial = "directory"
 )

@@ -32,6 +32,11 @@ type matter struct {
 
 func (m *matter) place() string { return m.documents[len(m.documents)-1] }
 
+// move puts the file into a new folder.
+func (m *matter) move() {
+	m.documents = append(m.documents, fmt.Sprintf("%[1]s/%[2]d/%[1]s.md", m.name, len(m.documents)))
+}
+
 // A DiskSearch returns the file of a node that has a text, or "".
 type DiskSearch func(node, text string) (file string)
 
@@ -39,15 +44,16 @@ type DiskSearch func(node, text string) (file string)
 // held, or releases and purges it. It stops waiting for the nodes to erase when ctx ends.
 func (l *Load) Litigate(ctx context.Context, r *rand.Rand, picket command.Runner, purges bool, search DiskSearch) error {
 	m := &matter{testCase: l.newCase("matter"), paragraphs: paragraphs(r, 6)}
-	m.secret = crand.Text() // so that no id, which a purge leaves, has it
-	m.documents, m.paragraphs[1] = []string{m.name + "/0/claim.md"}, m.text()+" "+m.paragraphs[1]
+	m.documents, m.secret = nil, crand.Text() // a purge leaves the ids, so the secret is in none
+	m.paragraphs[1] = m.text() + " " + m.paragraphs[1]
+	m.move()
 	err := l.file(r, picket, m, "")
 	for step := 0; step < stepsInMatter && err == nil && ctx.Err() == nil; step++ {
 		switch from := m.place(); r.IntN(3) {
 		case 0:
 			l.hold(oneOf(r, m.documents), fmt.Sprint("matter ", step))
 		case 1:
-			m.documents = append(m.documents, fmt.Sprintf("%s/%d/claim.md", m.name, len(m.documents)))
+			m.move()
 			err = l.file(r, picket, m, from)
 		default:
 			m.paragraphs[5] = paragraph(r)

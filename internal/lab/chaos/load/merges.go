@@ -15,7 +15,8 @@ import (
 func (l *Load) Reorganize(r *rand.Rand, picket command.Runner) error {
 	c := l.newTrial(history.StaleFolder)
 	root := c.name
-	main, annex, other := root+"/main.md", root+"/annex.md", root+"/filed/other.md"
+	// A file would get the restrictions of any that has gone and had its name.
+	main, annex, other := root+"/main."+root+".md", root+"/annex."+root+".md", root+"/filed/other."+root+".md"
 	mainText, annexText := paragraphs(r, 6), paragraphs(r, 6)
 	annexText[4] = c.text() + " " + annexText[4]
 	yesterday := map[string][]string{main: mainText, annex: annexText}
