@@ -127,5 +127,6 @@ func (f *folder) meddle(r *rand.Rand, night int) {
 	// The load may have replaced the version meanwhile.
 	if response, _, _ := f.persist(request); response != nil {
 		f.noteRestriction(c, request, true)
+		f.noteRestriction(p.oldPlace, request, true)
 	}
 }
