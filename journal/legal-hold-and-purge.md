@@ -85,13 +85,13 @@ A hold's copy has an id that follows from the version. With a random id, a hold 
 copy on disk for two epochs, under a name that the receipt couldn't ask about.
 
 Entries that c850a07 left in a Raft log must not be refused on replay, since other replicas have applied them. So the new rules
-apply only to commands that set `keeps_held`. Gateways mend what that release left: they copy a held live version that has no
+apply only to entries of protocol 3. Gateways mend what that release left: they copy a held live version that has no
 copy, and record where held files went. They can't bring back what was erased. `status` fails for a copy that was retracted, but a
 version that was never copied and is gone left no record to find.
 
 Every put now reads its document's holds. Applying 500,000 puts to a store in memory took 2.5 and 2.1 s with that, and 2.1 and
 1.5 s without, on a busy machine: about 1 µs a document.
 
-One rule is not tied to `keeps_held`: a copy is out of reach for old entries too. I had c850a07 retract a copy, and upgraded. After a
+One rule is not tied to the protocol: a copy is out of reach for old entries too. I had c850a07 retract a copy, and upgraded. After a
 clean stop, `status` named the lost version. After a kill, the replay skipped that retraction and the text was readable. So
 replicas could differ in that one record, if such a retraction was among the last entries before the upgrade.

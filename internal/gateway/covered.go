@@ -35,7 +35,7 @@ func (g *gateway) writeWithCopies(
 	if err != nil {
 		return "", false, err
 	}
-	w.command.Bulk, cmd.KeepsHeld = isBulkRestriction(cmd), true
+	w.command.Bulk = isBulkRestriction(cmd)
 	seen := slices.Clip(cmd.Seen)
 	saved, err = restage(ctx, g, func(bool) (string, error) {
 		cmd.Puts, cmd.Seen, cmd.Epoch = nil, nil, nil

@@ -150,7 +150,7 @@ func (g *gateway) sweepKept(ctx context.Context) bool {
 	if err != nil || len(next) == 0 || keys.ParseEpoch(next[0].Value) >= before {
 		return false
 	}
-	sweep := &wire.VersionCommand{Retention: &wire.VersionCommand_Retention{SweepBefore: before}, KeepsHeld: true}
+	sweep := &wire.VersionCommand{Retention: &wire.VersionCommand_Retention{SweepBefore: before}}
 	_, err = g.ownWrite().commit(ctx, sweep, &wire.VersionResult{})
 	return err == nil
 }

@@ -51,7 +51,7 @@ func (g *gateway) markDocuments(ctx context.Context, ids []string) {
 	if len(notes) == 0 {
 		return
 	}
-	if _, err := g.ownWrite().commit(ctx, &wire.VersionCommand{Notes: notes, Carries: true}, &wire.VersionResult{}); err != nil {
+	if _, err := g.ownWrite().commit(ctx, &wire.VersionCommand{Notes: notes}, &wire.VersionResult{}); err != nil {
 		g.Log.Debug("marking retracted text will be tried again", "cause", err)
 	}
 }

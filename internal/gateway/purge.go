@@ -39,7 +39,6 @@ func (g *gateway) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*picke
 			Retracts:  []*wire.VersionCommand_Retract{{Id: id}},
 			Notes:     g.loading().MarkRetracted(brief, []string{id}, []*picketv1.Retraction{{DocumentId: id}}),
 			Retention: &wire.VersionCommand_Retention{Id: id, Purge: record},
-			KeepsHeld: true,
 		}); err != nil {
 			return nil, err
 		}

@@ -114,7 +114,7 @@ func (g *gateway) stage(ctx context.Context, cmd *wire.VersionCommand, docs []*p
 	if err != nil {
 		return nil, err
 	}
-	cmd.Epoch, cmd.KeepsHeld = new(keys.ParseEpoch(epoch)), true
+	cmd.Epoch = new(keys.ParseEpoch(epoch))
 	staged := &stagedPut{command: cmd, documents: docs, blobs: make([]content.Blob, len(docs)), layout: layout, history: history}
 	var live []*wire.Version
 	var blobs []content.Blob
@@ -141,7 +141,7 @@ func (g *gateway) RetractDocuments(ctx context.Context, req *picketv1.RetractDoc
 	if err := validate.RetractDocuments(req); err != nil {
 		return nil, err
 	}
-	cmd := &wire.VersionCommand{Carries: true}
+	cmd := &wire.VersionCommand{}
 	var ids []string
 	for _, r := range req.Retractions {
 		ids = append(ids, r.DocumentId)
@@ -178,7 +178,7 @@ func (g *gateway) writeVersions(ctx context.Context, req writeRequest, cmd *wire
 	if err != nil {
 		return "", err
 	}
-	w.command.Bulk, cmd.Carries = isBulkRestriction(cmd), true
+	w.command.Bulk = isBulkRestriction(cmd)
 	return w.commit(ctx, cmd, &wire.VersionResult{})
 }
 

@@ -15,7 +15,7 @@ import (
 func TestACallerOfAnotherProtocolIsRefusedInWords(t *testing.T) {
 	config := keys(t)
 	_, addr := serve(t, config, "127.0.0.1:0")
-	for _, other := range []string{"picket/1", "picket/999"} {
+	for _, other := range []string{"picket/1", "picket/2", "picket/999"} {
 		tlsConfig, err := config.NodeTLS("gateway-0")
 		require.NoError(t, err)
 		tlsConfig.ServerName, tlsConfig.NextProtos = "versions-0", []string{other}

@@ -928,14 +928,8 @@ type VersionCommand struct {
 	Notes       []*VersionCommand_Note     `protobuf:"bytes,7,rep,name=notes,proto3" json:"notes,omitempty"`
 	Withdrawals []*VersionCommand_Withdraw `protobuf:"bytes,8,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	Retention   *VersionCommand_Retention  `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
-	// Every command that puts, holds, moves, purges or sweeps sets this. The entries that earlier releases left in
-	// the log lack it, and must have the effect that they had then.
-	KeepsHeld bool `protobuf:"varint,61,opt,name=keeps_held,json=keepsHeld,proto3" json:"keeps_held,omitempty"`
 	// It is only being tried, to learn which versions a hold would cover. So it needs no copies.
-	DryRun bool `protobuf:"varint,62,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// The store carries marks and debts from one version to the next, and keeps marks in pages. As with keeps_held,
-	// only the entries of earlier releases lack this. Their puts have the whole record.
-	Carries       bool `protobuf:"varint,63,opt,name=carries,proto3" json:"carries,omitempty"`
+	DryRun        bool `protobuf:"varint,62,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,23 +1027,9 @@ func (x *VersionCommand) GetRetention() *VersionCommand_Retention {
 	return nil
 }
 
-func (x *VersionCommand) GetKeepsHeld() bool {
-	if x != nil {
-		return x.KeepsHeld
-	}
-	return false
-}
-
 func (x *VersionCommand) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
-	}
-	return false
-}
-
-func (x *VersionCommand) GetCarries() bool {
-	if x != nil {
-		return x.Carries
 	}
 	return false
 }
@@ -2438,7 +2418,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
-	"\x06target\x18\x04 \x01(\fR\x06target\"\xdc\x0f\n" +
+	"\x06target\x18\x04 \x01(\fR\x06target\"\xa3\x0f\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -2448,11 +2428,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04seen\x18\x06 \x03(\v2 .picket.wire.VersionCommand.SeenR\x04seen\x126\n" +
 	"\x05notes\x18\a \x03(\v2 .picket.wire.VersionCommand.NoteR\x05notes\x12F\n" +
 	"\vwithdrawals\x18\b \x03(\v2$.picket.wire.VersionCommand.WithdrawR\vwithdrawals\x12C\n" +
-	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x1d\n" +
-	"\n" +
-	"keeps_held\x18= \x01(\bR\tkeepsHeld\x12\x17\n" +
-	"\adry_run\x18> \x01(\bR\x06dryRun\x12\x18\n" +
-	"\acarries\x18? \x01(\bR\acarries\x1a\xf4\x03\n" +
+	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
+	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\xf4\x03\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +

@@ -133,7 +133,6 @@ func (h *legalHolds) releaseOursAlone(ctx context.Context, doc string, d *heldDo
 		_, err := send(ctx, h.Session, token.Versions, operator.Write{}, &wire.VersionCommand{
 			Raw:       &wire.RawWrite{Entries: h.unchanged(doc)},
 			Retention: &wire.VersionCommand_Retention{Id: doc, Reason: hold.Reason, Minute: keys.Minute(time.Now())},
-			KeepsHeld: true,
 		})
 		if err != nil {
 			return fmt.Errorf("releasing the hold on %q: %w", doc, err)

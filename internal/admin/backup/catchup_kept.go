@@ -165,7 +165,7 @@ func (h *legalHolds) saveCopy(ctx context.Context, x *index, w *wantedCopy, blob
 	defer x.done.Add(1)
 	return x.save(ctx, []*document{d}, func(epoch uint64) error {
 		put := &wire.VersionCommand_Put{Id: d.content.Id, Version: d.version, CopyOf: w.of}
-		command := &wire.VersionCommand{Puts: []*wire.VersionCommand_Put{put}, Epoch: &epoch, KeepsHeld: true}
+		command := &wire.VersionCommand{Puts: []*wire.VersionCommand_Put{put}, Epoch: &epoch}
 		_, err := send(ctx, h.Session, token.Versions, operator.Write{Bulk: true}, command)
 		return err
 	})

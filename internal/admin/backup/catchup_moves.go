@@ -74,7 +74,7 @@ func (c *catchUp) restrictLaterPlaces(ctx context.Context, old *survivor, doc st
 		req.Keys = append(req.Keys, keys.VersionKey(place))
 	}
 	stored, err := c.Read(ctx, token.Versions, req)
-	command := &wire.VersionCommand{Carries: true, KeepsHeld: true}
+	command := &wire.VersionCommand{}
 	for _, place := range places {
 		var v wire.Version
 		if err = cmp.Or(err, v.UnmarshalVT(stored.Values[string(keys.VersionKey(place))])); v.Number == 0 {

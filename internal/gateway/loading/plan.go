@@ -149,7 +149,7 @@ func (s Service) planPut(
 }
 
 func (s Service) assemble(steps []step, stored records) *Plan {
-	cmd := &wire.VersionCommand{Carries: true}
+	cmd := &wire.VersionCommand{}
 	plan := &Plan{Command: cmd}
 	writes := stored.repeated
 	for _, step := range steps {

@@ -174,7 +174,7 @@ func (s Service) WithdrawFiles(
 	if err := validate.WithdrawFiles(req); err != nil {
 		return nil, err
 	}
-	cmd := &wire.VersionCommand{Carries: true}
+	cmd := &wire.VersionCommand{}
 	var ids []string
 	for _, file := range req.GetFiles() {
 		ids = append(ids, file.GetDocumentId())

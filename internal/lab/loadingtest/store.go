@@ -98,7 +98,6 @@ func (s *Store) PutDocuments(
 		if plan.Token != "" {
 			return plan.Response(plan.Token, nil), nil
 		}
-		plan.Command.Carries = !s.Replaying
 		s.stage(plan.Command, req.GetDocuments())
 		if s.BeforeCommit != nil {
 			if err := s.BeforeCommit(); err != nil {
@@ -133,7 +132,7 @@ func (s *Store) stage(cmd *wire.VersionCommand, docs []*picketv1.Document) {
 // Retract withdraws chunks of a document's latest version, or with none given all of it.
 func (s *Store) Retract(id string, chunks ...uint32) error {
 	cmd := &wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{{Id: id, Chunks: chunks}}}
-	if cmd.Carries = !s.Replaying; s.Replaying {
+	if s.Replaying {
 		s.erasedUnmarked[id] = true
 	} else {
 		cmd.Notes = s.MarkRetracted(
@@ -149,7 +148,7 @@ func (s *Store) Retract(id string, chunks ...uint32) error {
 // PayDebts does what a gateway's housekeeping does for some documents.
 func (s *Store) PayDebts(ids ...string) {
 	for _, id := range ids {
-		_, _, err := s.commit(&wire.VersionCommand{Notes: s.MarkRetracted(s.t.Context(), []string{id}, nil), Carries: true})
+		_, _, err := s.commit(&wire.VersionCommand{Notes: s.MarkRetracted(s.t.Context(), []string{id}, nil)})
 		require.NoError(s.t, err)
 	}
 }

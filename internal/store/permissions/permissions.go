@@ -39,7 +39,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		return replay(k, &req)
 	}
 	w := &writer{
-		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, protocol2: tx.Protocol() < min(3, wire.Protocol),
+		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, protocol2: tx.Protocol() < 3,
 		tree: newTree(k), groups: map[string][]string{},
 	}
 	result, err := w.write()

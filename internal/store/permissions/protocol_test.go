@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // A replica may find entries of protocol 2 in its log after the upgrade, which its peers applied before it.
@@ -18,7 +17,7 @@ func TestEntriesOfProtocol2KeepTheirMeaning(t *testing.T) {
 	digest := sha256.New()
 	for seed := range uint64(60) {
 		f, r := newFixture(t), rand.New(rand.NewPCG(seed, 6))
-		f.Protocol = min(3, wire.Protocol) - 1
+		f.Protocol = 2
 		for range 120 {
 			row := randomRow(r)
 			suffixes := []string{"", "", "2", "3"}

@@ -31,7 +31,7 @@ func (w *writer) holds(id string) []*wire.HoldRecord {
 
 // isHeld also reports true of a moved file's new place that has no version yet.
 func (w *writer) isHeld(id string) bool {
-	if !w.keepsHeld {
+	if w.protocol2 {
 		return w.load(id).Held
 	}
 	return len(w.holds(id)) > 0
@@ -39,7 +39,7 @@ func (w *writer) isHeld(id string) bool {
 
 // putIsHeld reports whether a put must bring a copy of its version.
 func (w *writer) putIsHeld(id string, latest, next *wire.Version) bool {
-	if !w.keepsHeld {
+	if w.protocol2 {
 		return latest.Held || latest.Number == 0 && next.FirstId != "" && len(w.holds(id)) > 0
 	}
 	return w.isHeld(id)
@@ -48,7 +48,7 @@ func (w *writer) putIsHeld(id string, latest, next *wire.Version) bool {
 // cover passes over a retracted version, whose text may have been erased.
 func (w *writer) cover(id string, versions ...*wire.Version) {
 	for _, v := range versions {
-		if w.keepsHeld && v.Number > 0 && !v.Retracted {
+		if !w.protocol2 && v.Number > 0 && !v.Retracted {
 			w.covered = append(w.covered, versionName{id, v.Number})
 		}
 	}
@@ -75,12 +75,12 @@ func (w *writer) hold(id string, hold *wire.HoldRecord) {
 // passHolds is all that holds and purges need to hear of a file that has moved, or was merged or split.
 func (w *writer) passHolds(from, to string) {
 	holds := w.holds(from)
-	if w.keepsHeld {
+	if !w.protocol2 {
 		w.noteMove(from, to)
 	}
 	switch {
 	case len(holds) == 0:
-	case w.keepsHeld:
+	case !w.protocol2:
 		w.holdFile(to, holds...)
 	case w.isHeld(from):
 		w.addHolds(to, holds...)
@@ -92,7 +92,7 @@ func (w *writer) holdFile(id string, holds ...*wire.HoldRecord) {
 	for _, place := range append(w.laterPlaces(w.load(id)), id) {
 		w.addHolds(place, holds...)
 		for _, next := range nextPlaces(w.load(place)) {
-			if w.keepsHeld && w.load(next).Number == 0 && !keys.IsCopy(next) {
+			if !w.protocol2 && w.load(next).Number == 0 && !keys.IsCopy(next) {
 				w.addHolds(next, holds...)
 			}
 		}

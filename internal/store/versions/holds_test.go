@@ -15,7 +15,7 @@ import (
 )
 
 // heldStore returns a function that applies a command to a store in which "held" is held, and "other" is not.
-func heldStore(t *testing.T) (apply func(*wire.VersionCommand) error) {
+func heldStore(t *testing.T, protocol uint32) (apply func(*wire.VersionCommand) error) {
 	s, err := state.Open(disk.Disk{FS: vfs.NewMem(), Dir: "/", Log: slog.New(slog.DiscardHandler)}, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
@@ -23,7 +23,7 @@ func heldStore(t *testing.T) (apply func(*wire.VersionCommand) error) {
 	apply = func(c *wire.VersionCommand) error {
 		body, _ := c.MarshalVT()
 		command, _ := (&wire.Command{Body: body}).MarshalVT()
-		entry, _ := (&wire.LogEntry{Command: command, Protocol: wire.Protocol}).MarshalVT()
+		entry, _ := (&wire.LogEntry{Command: command, Protocol: protocol}).MarshalVT()
 		index++
 		effect, err := s.Apply(Machine{}, &wire.EntryID{Term: 1, Index: index}, entry)
 		require.NoError(t, err)
@@ -32,7 +32,6 @@ func heldStore(t *testing.T) (apply func(*wire.VersionCommand) error) {
 	require.NoError(t, apply(&wire.VersionCommand{
 		Puts:      []*wire.VersionCommand_Put{plainPut("held"), plainPut("other"), copyPut("held")},
 		Retention: &wire.VersionCommand_Retention{Id: "held", Hold: &wire.HoldRecord{Reason: "matter"}},
-		KeepsHeld: true,
 	}))
 	return apply
 }
@@ -53,10 +52,9 @@ func TestAHoldReachesNoLiveVersionWithoutItsCopy(t *testing.T) {
 		"a move": {Withdrawals: []*wire.VersionCommand_Withdraw{{Id: "held", Number: 1, MovedTo: "other"}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.NoError(t, heldStore(t)(cmd), "an entry that an earlier release logged")
+			require.NoError(t, heldStore(t, 2)(cmd), "an entry that an earlier release logged")
 
-			apply := heldStore(t)
-			cmd.KeepsHeld = true
+			apply := heldStore(t, wire.Protocol)
 			require.Equal(t, Replan, refusal.ReasonOf(apply(cmd)))
 			cmd.Puts = append(cmd.Puts, copyPut("other"))
 			require.NoError(t, apply(cmd))
@@ -65,7 +63,7 @@ func TestAHoldReachesNoLiveVersionWithoutItsCopy(t *testing.T) {
 }
 
 func TestNoCommandWritesACopyByName(t *testing.T) {
-	apply, id := heldStore(t), keys.CopyID("held", 1)
+	apply, id := heldStore(t, wire.Protocol), keys.CopyID("held", 1)
 	require.Error(t, apply(&wire.VersionCommand{Puts: []*wire.VersionCommand_Put{plainPut(id)}}))
 	require.Error(t, apply(&wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{{Id: id}}}))
 	require.Error(t, apply(&wire.VersionCommand{Expire: &wire.VersionCommand_Expire{Ids: []string{id}}}))

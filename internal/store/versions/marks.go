@@ -22,7 +22,7 @@ func (w *writer) passOn(fromID, id string) {
 	from, v := w.load(fromID), w.load(id)
 	switch {
 	case v.Number == 0:
-	case w.carries:
+	case !w.protocol2:
 		w.shorten(v, from)
 		if w.inherit(id, v, fromID); keys.HasRetractions(from) {
 			v.Written = w.tx.Revision() // a put that was planned without these is planned again

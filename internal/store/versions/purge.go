@@ -46,7 +46,7 @@ func (w *writer) purgePlace(id string, last uint64, record *wire.PurgeRecord) {
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is on legal hold, so it can't be purged", id))
 	}
 	*record.FirstWritten = min(*record.FirstWritten, v.FirstWritten)
-	if w.keepsHeld {
+	if !w.protocol2 {
 		w.set(keys.Under(keys.PurgedPrefix, id), binary.AppendUvarint(nil, max(last, w.purgedThrough(id))))
 	}
 }

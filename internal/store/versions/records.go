@@ -64,7 +64,7 @@ func (w *writer) save(id string, v *wire.Version) {
 		w.conflicts = append(w.conflicts, strconv.Quote(id)+" is a kept version's copy")
 		return
 	}
-	if w.carries {
+	if !w.protocol2 {
 		w.storeMarksApart(id, v)
 	}
 	w.setMessage(keys.VersionKey(id), v)

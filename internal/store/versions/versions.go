@@ -29,7 +29,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err := checkEpoch(tx, cmd.Epoch); err != nil {
 		return nil, err
 	}
-	w := writer{tx: tx, err: raw.Apply(tx, cmd.Raw), keepsHeld: cmd.KeepsHeld, carries: cmd.Carries}
+	w := writer{tx: tx, err: raw.Apply(tx, cmd.Raw), protocol2: tx.Protocol() < 3}
 	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts))}
 	if len(cmd.Puts) > 0 && w.err == nil {
 		w.usedThrough, w.err = readNumber(tx, keys.VersionsUsedKey)
@@ -38,7 +38,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	for _, seen := range cmd.Seen {
 		w.checkSeen(seen)
 	}
-	if w.carries && len(cmd.Retracts) == 0 { // the puts were planned with these marks, and may lift some
+	if !w.protocol2 && len(cmd.Retracts) == 0 { // the puts were planned with these marks, and may lift some
 		w.noteAll(cmd.Notes)
 		cmd.Notes = nil
 	}
@@ -108,11 +108,11 @@ type writer struct {
 	unseen []string
 	// usedThrough is the value of keys.VersionsUsedKey.
 	usedThrough uint64
-	// keepsHeld is the command's. covered lists the versions that it needs copies of. See holds.go.
-	keepsHeld bool
-	covered   []versionName
-	// carries is the command's. See marks.go.
-	carries bool
+	// covered lists the versions that the command needs copies of. See holds.go.
+	covered []versionName
+	// protocol2 is set for an entry that an earlier release left in the log. It must have the effect that it had
+	// then: it needs no copies, and its puts have the whole record, with marks.
+	protocol2 bool
 }
 
 // prefetch reads the records that the puts will need, which the transaction then remembers.
@@ -169,7 +169,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		if !p.WholeRecord {
 			inherit(p, latest)
 		}
-		if w.carries {
+		if !w.protocol2 {
 			w.carryOver(p, latest)
 		}
 		w.guardPut(p, latest)
