@@ -148,8 +148,10 @@ func (s *Store) Retract(id string, chunks ...uint32) error {
 // PayDebts does what a gateway's housekeeping does for some documents.
 func (s *Store) PayDebts(ids ...string) {
 	for _, id := range ids {
-		_, _, err := s.commit(&wire.VersionCommand{Notes: s.MarkRetracted(s.t.Context(), []string{id}, nil)})
-		require.NoError(s.t, err)
+		if notes := s.MarkRetracted(s.t.Context(), []string{id}, nil); len(notes) > 0 {
+			_, _, err := s.commit(&wire.VersionCommand{Notes: notes})
+			require.NoError(s.t, err)
+		}
 	}
 }
 
