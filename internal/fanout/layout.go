@@ -6,6 +6,7 @@ import (
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -14,7 +15,9 @@ type Layout struct {
 	Placement *wire.Placement
 	// shards are those that own a partition or are taking one over.
 	shards []*shard
-	config *cluster.Config
+	// bySlice has those of them that have part of each keyword.Slice.
+	bySlice map[keyword.Slice][]*shard
+	config  *cluster.Config
 }
 
 // FirstPlacement deals the partitions out to the shards in turn.
@@ -40,6 +43,13 @@ func (x *Index) Layout(value []byte) (l *Layout, err error) {
 		s := x.shard(int(number))
 		s.own(l.Placement)
 		l.shards = append(l.shards, s)
+	}
+	l.bySlice = map[keyword.Slice][]*shard{keyword.Everything: l.shards}
+	for i, number := range slices.Concat(l.Placement.Owner, l.Placement.Next) {
+		slice := keyword.SliceOf(keys.Bucket(i % keys.Partitions))
+		if s := x.shard(int(number)); !slices.Contains(l.bySlice[slice], s) {
+			l.bySlice[slice] = append(l.bySlice[slice], s)
+		}
 	}
 	return l, nil
 }

@@ -83,7 +83,7 @@ type Search struct {
 // Search asks each shard for its likely share of the query's limit. Only
 // replicas that have reached need are heard.
 func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRequest, need token.Pair) *Search {
-	s := x.newSearch(ctx, l, query, need)
+	s := x.newSearch(ctx, l.shards, query, need)
 	mean := float64(query.Limit) / float64(len(l.shards))
 	// The slack is more than chance would need, since one document's chunks are often near each other.
 	ask := min(int(query.Limit)+1, int(mean+3*math.Sqrt(mean)+5))
@@ -107,13 +107,13 @@ func passagesFor(mean float64) int {
 	return max(1, int(min(mean+2*math.Sqrt(mean)+1.5, mostPerWinner*mean)))
 }
 
-func (x *Index) newSearch(ctx context.Context, l *Layout, query *wire.ShardSearchRequest, need token.Pair) *Search {
-	s := &Search{index: x, query: query, need: need, sources: make([]source, len(l.shards))}
+func (x *Index) newSearch(ctx context.Context, of []*shard, query *wire.ShardSearchRequest, need token.Pair) *Search {
+	s := &Search{index: x, query: query, need: need, sources: make([]source, len(of))}
 	s.caller, s.via = callerOf(ctx), heavyRoute
 	if query.Limit <= longReply {
 		s.via = x.usage.route(s.caller.Name)
 	}
-	for i, shard := range l.shards {
+	for i, shard := range of {
 		s.sources[i] = source{shard: shard, ceiling: NoMinScore}
 	}
 	return s
@@ -200,13 +200,17 @@ func (s *Search) TopUp(ctx context.Context, minScore float32, winners []*Candida
 
 // Complete reports whether every partition was searched, and no shard may hold more above minScore.
 func (s *Search) Complete(minScore float32) bool {
-	var all coverage
+	all := s.covered(minScore)
+	return all.whole()
+}
+
+func (s *Search) covered(minScore float32) (all coverage) {
 	for i := range s.sources {
 		if from := &s.sources[i]; from.progress != nil && !s.mayHoldMore(from, minScore) {
 			all.add(from.progress.Covers)
 		}
 	}
-	return all.whole()
+	return all
 }
 
 // Overloaded returns a shard's refusal, if one shed this search.

@@ -30,7 +30,7 @@ type meaning struct {
 	exact           uint64 // the hash of that form
 	term            Term
 	digits, letters uint8 // how many bytes, up to 255
-	signature       uint8
+	code            code
 	stop, spaceless bool
 }
 
@@ -38,8 +38,6 @@ type meaning struct {
 type occurrence struct {
 	term        Term
 	first, last int32
-	// next is the signature of the word that follows.
-	next uint8
 }
 
 // An analyzed text aliases nothing, and its slices are reused.
@@ -65,33 +63,18 @@ const maxStemmed = 40
 func (a *analyzer) analyze(text string, into *analyzed) {
 	ws := a.appendWords(into.words[:0], text)
 	occurrences := slices.Grow(into.occurrences[:0], len(ws))[:len(ws)]
-	// A word's signature skips stop words, so that "change of control" stands together. A stop word's doesn't.
-	var nextAny, nextTelling uint8
-	for i := len(ws) - 1; i >= 0; i-- {
-		w, next, telling := &ws[i], nextTelling, ws[i].signature
-		if w.stop {
-			next, telling = nextAny, nextTelling
-		}
-		occurrences[i] = occurrence{term: w.term, first: int32(i), last: int32(i), next: next}
-		nextAny, nextTelling = w.signature, telling
+	for i := range ws {
+		occurrences[i] = occurrence{term: ws[i].term, first: int32(i), last: int32(i)}
 	}
 	for i := 1; i < len(ws); i++ {
 		switch {
 		case ws[i].joiner == adjoining:
-			occurrences = appendCompound(occurrences, ws, i-1, i)
+			occurrences = append(occurrences, compound(ws, i-1, i))
 		case ws[i].joiner != 0 && ws[i-1].joiner == 0:
 			occurrences = appendIdentifiers(occurrences, ws, i-1, chainEnd(ws, i))
 		}
 	}
 	into.words, into.occurrences = ws, occurrences
-}
-
-// signature sets two bits of eight. A posting holds those of all the words that follow its term in the chunk, which
-// is enough to rule out most phrases, and takes less room than positions.
-func signature(t Term) uint8 {
-	first := uint(t) % 8
-	second := (first + 1 + uint(t>>3&0xffff)*7>>16) % 8
-	return 1<<first | 1<<second
 }
 
 func (a *analyzer) appendWords(ws []word, text string) []word {
@@ -173,8 +156,11 @@ func meaningOf(folded string, spaceless bool) meaning {
 	if digits == 0 && !spaceless && len(folded) <= maxStemmed {
 		env := snowballstem.NewEnv(folded)
 		english.Stem(env)
-		m.term, m.stop = Term(xxh3.HashString(env.Current())), stopWords[folded]
+		m.term = Term(xxh3.HashString(env.Current()))
 	}
-	m.signature = signature(m.term)
+	m.code = codeOf(m.term, m.exact)
+	if stop := stopWords[folded]; stop != 0 {
+		m.code, m.stop = code{stem: stop}, true
+	}
 	return m
 }

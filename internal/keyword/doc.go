@@ -13,8 +13,11 @@
 //     may see. The lower the last lot, the commoner the term. A sample that is not full is an exact count.
 //  3. Shards propose chunks in the order of their lots. The gateway rechecks each one as it does a result, and goes
 //     back for more until no shard can have a lower lot.
+//  4. Samples are drawn from one Slice of the documents, which the query's terms choose. If those samples show that
+//     the user sees too little of it, they are drawn from all the documents.
 //
 // A forbidden chunk fails the recheck, and the next lot takes its place, just as if the chunk had never been stored.
-// So the samples, the weights and the scores depend only on the visible chunks, however they are spread over shards.
+// So the samples, the weights, the terms that a long query keeps and the scores depend only on the visible chunks,
+// however they are spread over shards.
 // Equal scores are ordered by document id and position, and not by anything that the index has chosen.
 package keyword

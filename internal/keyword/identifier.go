@@ -66,29 +66,25 @@ func appendIdentifiers(occurrences []occurrence, ws []word, first, last int) []o
 	if !isIdentifier(ws[first : last+1]) {
 		return occurrences
 	}
-	occurrences = appendCompound(occurrences, ws, first, last)
+	occurrences = append(occurrences, compound(ws, first, last))
 	for from := first; from < last; from++ {
 		for to := from + 1; to <= min(last, from+maxPiece-1) && ws[from].startsPiece(); to++ {
 			whole := from == first && to == last
 			if !whole && (to == last || ws[to+1].startsPiece()) && isIdentifier(ws[from:to+1]) {
-				occurrences = appendCompound(occurrences, ws, from, to)
+				occurrences = append(occurrences, compound(ws, from, to))
 			}
 		}
 	}
 	return occurrences
 }
 
-// appendCompound appends the words from first to last as one term. The words' own occurrences must be there.
-func appendCompound(occurrences []occurrence, ws []word, first, last int) []occurrence {
-	return append(occurrences, compound(occurrences, ws, first, last))
-}
-
-func compound(occurrences []occurrence, ws []word, first, last int) occurrence {
+// compound makes the words from first to last one term.
+func compound(ws []word, first, last int) occurrence {
 	hash := ws[first].exact
 	for _, w := range ws[first+1 : last+1] {
 		hash = mix(hash+uint64(w.joiner)) ^ w.exact
 	}
-	return occurrence{term: Term(hash), first: int32(first), last: int32(last), next: occurrences[last].next}
+	return occurrence{term: Term(hash), first: int32(first), last: int32(last)}
 }
 
 // mix spreads every bit of x over the result.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 )
 
 // marked returns the text with brackets around its matches, or "" if the chunk doesn't match.
@@ -107,10 +108,11 @@ func TestTermsNeverChange(t *testing.T) {
 	defer r.Close()
 	r.Read("Generously", "The skies, dying news and communities of CLM-2026-004417.pdf, 512(f)(1), Straße, 洪水による")
 	sum := uint64(LotOf("doc", 1))
-	for term, p := range r.Terms {
-		sum = mix(sum^uint64(term)) + uint64(p.Freq)<<8 + uint64(p.Next)
+	for term, one := range r.Terms {
+		sum = mix(sum^uint64(term)) + uint64(one.Posting())
 	}
-	require.Equal(t, "facf02c8bda28bcc", fmt.Sprintf("%x", sum))
+	sum += xxh3.Hash(r.AppendWording(nil))
+	require.Equal(t, "4d00c0b2ffd1ebdd", fmt.Sprintf("%x", sum))
 }
 
 func TestSamplesEstimateCounts(t *testing.T) {
@@ -123,7 +125,7 @@ func TestSamplesEstimateCounts(t *testing.T) {
 				lots[i] = LotOf(fmt.Sprint(trial, "/", i/7), uint32(i%7))
 			}
 			slices.Sort(lots)
-			var s Sample
+			s := Sample{Full: SampleSize}
 			for _, lot := range lots[:min(count, SampleSize)] {
 				s.Add(lot, 1)
 			}
@@ -133,19 +135,74 @@ func TestSamplesEstimateCounts(t *testing.T) {
 	}
 }
 
-func TestAPeakBoundsItsPostings(t *testing.T) {
-	random, q := rand.New(rand.NewPCG(1, 2)), Parse("flood damage")
-	s := q.Scorer(q.Weigh(nil))
-	for range 2000 {
-		all, most := NoPeak, Points(0)
-		for range 1 + random.IntN(5) {
-			p := Posting{Freq: uint8(1 + random.IntN(12)), Next: uint8(random.Uint32())}
-			one, length := NoPeak, Length(random.Uint32())
-			one.Include(p, length)
-			all.Join(one)
-			most = max(most, s.AtMost(0, p, length))
+// scoreOf scores a text, with every word of the query weighing the same.
+func scoreOf(query, text string) Points {
+	q, r := Parse(query), NewReader()
+	defer r.Close()
+	r.Read("", text)
+	points, _ := q.Scorer(q.Weigh(nil)).Score(r)
+	return points
+}
+
+func TestTheWordsOfAShortQueryEarnByStandingTogether(t *testing.T) {
+	require.Greater(t, scoreOf("Ana Reyes", "Ben called Ana Reyes"), scoreOf("Ana Reyes", "Ana called Ben Reyes"))
+	require.Greater(t, scoreOf("changing control", "big change of control"), scoreOf("changing control", "change of big control"))
+}
+
+func TestBoundsHoldForEveryLength(t *testing.T) {
+	random, q := rand.New(rand.NewPCG(1, 2)), Parse("flood CLM-2026-004417")
+	for range 20_000 {
+		s := q.Scorer(Weights{byte(1 + random.IntN(255)), byte(1 + random.IntN(255)), byte(1 + random.IntN(255))})
+		postings := []Posting{Posting(random.IntN(Postings)), Posting(random.IntN(Postings))}
+		usual, length := Length(random.Uint32()), Length(random.Uint32())
+		sum, _ := s.Add(postings, length)
+		bound := float32(s.AtMost(0, postings[0], usual)+s.AtMost(1, postings[1], usual)) * s.Stretch(usual, min(usual, length))
+		require.LessOrEqual(t, float32(sum.AtMost()), bound)
+	}
+}
+
+func TestALongQueryIsCutToItsWeightiestWords(t *testing.T) {
+	words := []string{`"first phrase"`, "CLM-2026-004417", "misspelt"}
+	for i := range 20 {
+		words = append(words, fmt.Sprintf("w%cq", 'a'+i))
+	}
+	q := Parse(strings.Join(words, " "))
+	samples := NewSamples(len(q.Sampled()))
+	// The phrase's words and the identifier are the commonest, and each later word is rarer than the one before.
+	counts := []int{31, 31, 31, 31, 0}
+	for i := range 20 {
+		counts = append(counts, 25-i)
+	}
+	for i, count := range counts {
+		for lot := range count {
+			samples[i].Add(Lot(lot), 20)
 		}
-		require.GreaterOrEqual(t, s.Bound(0, all), most)
+	}
+	var cut []int
+	for i, weight := range q.Weigh(samples)[1:] {
+		if weight == 0 {
+			cut = append(cut, i)
+		}
+	}
+	require.Equal(t, []int{4, 5, 6, 7}, cut)
+
+	q = Parse(strings.Join(words[3:3+KeptTerms], " "))
+	require.NotContains(t, q.Weigh(nil), byte(0))
+}
+
+func TestAWordingHasEveryPhraseOfItsText(t *testing.T) {
+	r := NewReader()
+	defer r.Close()
+	text := strings.Fields("If there is a change of control, the insurer's duty under 512(f) ends with 洪水")
+	r.Read("Travel policy", strings.Join(text, " "))
+	wording := r.AppendWording(nil)
+	for first := range text {
+		for end := first + 1; end <= len(text); end++ {
+			require.True(t, Parse(`"`+strings.Join(text[first:end], " ")+`"`).MayHavePhrases(wording))
+		}
+	}
+	for _, absent := range []string{`"changes of control"`, `"change in control"`, `"policy if"`, `"of the"`} {
+		require.False(t, Parse(absent).MayHavePhrases(wording), absent)
 	}
 }
 

@@ -16,7 +16,7 @@ type Match struct{ Start, End int }
 // PhrasesIn reports whether the reader's chunk has each of the query's phrases, in its text or in its title.
 func (q *Query) PhrasesIn(r *Reader) bool {
 	for _, phrase := range q.phrases {
-		if indexOfPhrase(r.ofText.words, phrase, 0) < 0 && indexOfPhrase(r.ofTitle.words, phrase, 0) < 0 {
+		if indexOfPhrase(r.ofText.words, phrase.exact, 0) < 0 && indexOfPhrase(r.ofTitle.words, phrase.exact, 0) < 0 {
 			return false
 		}
 	}
@@ -53,7 +53,8 @@ func (q *Query) matches(text string, a *analyzed) []Match {
 			add(int(o.first), int(o.last))
 		}
 	}
-	for _, phrase := range q.phrases {
+	for _, p := range q.phrases {
+		phrase := p.exact
 		for at := indexOfPhrase(a.words, phrase, 0); at >= 0; at = indexOfPhrase(a.words, phrase, at+len(phrase)) {
 			add(at, at+len(phrase)-1)
 		}

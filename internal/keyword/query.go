@@ -8,14 +8,26 @@ import (
 	"larkmoor.example/picket/internal/words"
 )
 
-// MaxTerms bounds the distinct terms of a query that count. Those of phrases go first, then identifiers, then the
-// other words from the start of the text. Phrases are matched in full all the same.
-const MaxTerms = 64
+const (
+	// MaxTerms bounds the distinct terms of a query that are weighed, which is more than a page of text has. Those of
+	// phrases go first, then identifiers, then the other words from the start of the text.
+	MaxTerms = 512
+	// maxRequired bounds the terms that stand for a query's phrases. Phrases are matched in full all the same.
+	maxRequired = 32
+	// MaxIdentifiers bounds a query's identifiers, none of which may be dropped.
+	MaxIdentifiers = 256
+)
 
 // A Query is the parsed text of a search. A chunk matches if it has every phrase and at least one term.
 type Query struct {
 	Terms   []QueryTerm
-	phrases [][]uint64 // the exact words of each
+	phrases []phrase
+}
+
+// A phrase is some words that must stand in order.
+type phrase struct {
+	exact   []uint64
+	wording Wording
 }
 
 // A QueryTerm is one of a query's distinct terms.
@@ -27,11 +39,9 @@ type QueryTerm struct {
 	loose      bool // it stands outside the phrases, so it matches anywhere
 	stop       bool
 	identifier bool
-	// needs joins the signatures of the words that follow it in phrases.
-	needs uint8
-	// follower is the term after it, if there is one, and next is that one's signature.
-	follower Term
-	next     uint8
+	// follower is the term after it, if there is one. They stand together where a wording has these two stems in turn.
+	follower           Term
+	lastStem, nextStem byte
 }
 
 // Parse never fails. A quotation mark without a partner is punctuation, and a text without words matches nothing.
@@ -51,9 +61,7 @@ func Parse(text string) *Query {
 		terms = slices.DeleteFunc(terms, func(t QueryTerm) bool { return t.stop && !t.Required })
 	}
 	slices.SortStableFunc(terms, func(a, b QueryTerm) int { return a.priority() - b.priority() })
-	for _, t := range terms {
-		q.addTerm(t)
-	}
+	q.addTerms(terms)
 	return q
 }
 
@@ -68,24 +76,42 @@ func (t *QueryTerm) priority() int {
 }
 
 func (q *Query) addPhrase(ws []word) {
-	phrase := make([]uint64, len(ws))
+	exact := make([]uint64, len(ws))
 	for i := range ws {
-		phrase[i] = ws[i].exact
+		exact[i] = ws[i].exact
 	}
-	if !slices.ContainsFunc(q.phrases, func(known []uint64) bool { return slices.Equal(known, phrase) }) {
-		q.phrases = append(q.phrases, phrase)
+	if !slices.ContainsFunc(q.phrases, func(known phrase) bool { return slices.Equal(known.exact, exact) }) {
+		q.phrases = append(q.phrases, phrase{exact: exact, wording: appendCodes(nil, ws)})
 	}
 }
 
-func (q *Query) addTerm(t QueryTerm) {
-	switch i := q.find(t.Term); {
-	case i >= 0:
-		known := &q.Terms[i]
-		known.Required, known.loose = known.Required || t.Required, known.loose || t.loose
-		known.stop, known.needs = known.stop && t.stop, known.needs|t.needs
-	case len(q.Terms) < MaxTerms:
-		q.Terms = append(q.Terms, t)
+// addTerms adds each term once, as far as there is room.
+func (q *Query) addTerms(terms []QueryTerm) {
+	required := 0
+	for _, t := range terms {
+		switch i := q.find(t.Term); {
+		case i >= 0:
+			known := &q.Terms[i]
+			known.Required, known.loose = known.Required || t.Required, known.loose || t.loose
+			known.stop = known.stop && t.stop
+		case t.Required && required == maxRequired, len(q.Terms) == MaxTerms:
+		case t.Required:
+			required++
+			fallthrough
+		default:
+			q.Terms = append(q.Terms, t)
+		}
 	}
+}
+
+// Identifiers counts the query's identifiers. The count is exact if it is not above MaxIdentifiers.
+func (q *Query) Identifiers() (count int) {
+	for _, t := range q.Terms {
+		if t.identifier {
+			count++
+		}
+	}
+	return count
 }
 
 // find returns the position of a term, or -1.
@@ -134,18 +160,26 @@ func appendQueryTerms(terms []QueryTerm, text string, a *analyzed, quoted bool) 
 			acronym := !shouted && len(written) > 1 && written == strings.ToUpper(written) // IT, US, WHO
 			t.stop = !acronym || written == "AND" || written == "OR" || written == "NOT"
 		}
-		if quoted {
-			t.needs = o.next
-		}
 		if !t.stop {
 			if previous >= 0 {
 				terms[previous].follower = t.Term
 			}
-			previous, t.next = len(terms), o.next
+			previous = len(terms)
+			t.lastStem, t.nextStem = stemsFrom(a.words[o.last:])
 		}
 		terms = append(terms, t)
 	}
 	return terms
+}
+
+// stemsFrom returns the stems of the first word and of the next that is not a stop word, as a Wording has them.
+// They are zero unless there are two such words.
+func stemsFrom(ws []word) (first, next byte) {
+	at := slices.IndexFunc(ws[1:], func(w word) bool { return !w.stop })
+	if ws[0].stop || at < 0 {
+		return 0, 0
+	}
+	return ws[0].code.stem, ws[1+at].code.stem
 }
 
 // queryOccurrences returns what to search for: identifiers whole, pairs of characters, and the other words.
@@ -155,10 +189,10 @@ func queryOccurrences(a *analyzed) (list []occurrence) {
 		switch chain := a.words[first : last+1]; {
 		case chain[0].spaceless && len(chain) > 1:
 			for i := first; i < last; i++ {
-				list = append(list, compound(a.occurrences, a.words, i, i+1))
+				list = append(list, compound(a.words, i, i+1))
 			}
 		case isIdentifier(chain) && !isMeasure(chain):
-			list = append(list, compound(a.occurrences, a.words, first, last))
+			list = append(list, compound(a.words, first, last))
 		default:
 			list = append(list, a.occurrences[first:last+1]...)
 		}

@@ -14,6 +14,10 @@ const (
 	identifierBoost = float32(3)
 )
 
+// mostAdjacent is the most terms, other than stop words, of a query whose words earn by standing together. That tells
+// a name from its parts. In longer queries it doesn't improve the ranking, and it is costly: see journal/postings.md.
+const mostAdjacent = 4
+
 // Points measure a score in whole numbers, whose sum doesn't depend on the order of adding.
 type Points int32
 
@@ -28,8 +32,11 @@ func PointsFor(score float32) Points { return Points(min(max(score, 0), 1) * ful
 
 // A Scorer scores chunks for one query under one set of weights. It is immutable.
 type Scorer struct {
+	// Query has only the terms that the weights keep.
 	*Query
 	worth []worth // by term
+	pairs []pair
+	mean  Length
 	// damping is BM25's k1 × (1 - b + b × length / mean length), by Length.
 	damping [256]float32
 	// likeness is what a similarity of 1 adds to a score.
@@ -38,145 +45,163 @@ type Scorer struct {
 
 // A worth is the most that a term earns in each way.
 type worth struct {
-	text            float32
-	title, adjacent Points
-	follower        int
+	text  float32
+	title Points
+	// adjacent is its half of the pairs that it is in.
+	adjacent Points
+}
+
+// A pair is two terms that earn points by standing together.
+type pair struct {
+	first, second int
+	points        Points
 }
 
 // Scorer returns nil if the weights are not those of the query.
 func (q *Query) Scorer(weights Weights) *Scorer {
-	if len(weights) != 1+len(q.Terms) || slices.Contains(weights, 0) {
+	if len(weights) != 1+len(q.Terms) || weights[0] == 0 {
 		return nil
 	}
-	s := &Scorer{Query: q, worth: make([]worth, len(q.Terms))}
+	s := &Scorer{Query: &Query{phrases: q.phrases}, mean: Length(weights[0])}
 	// The conversions keep a compiler from fusing two roundings into one, as some machines could and others not.
-	mean := float32(Length(weights[0]).Words())
+	mean := float32(s.mean.Words())
 	for l := range s.damping {
 		s.damping[l] = saturation * (1 - lengthPull + float32(lengthPull*(float32(Length(l).Words())/mean)))
 	}
-	weightOf := func(i int) float32 {
-		if q.Terms[i].identifier {
-			return float32(identifierBoost * float32(weights[1+i]))
-		}
-		return float32(weights[1+i])
-	}
-	titleShareOf := func(i int) float32 {
-		if q.Terms[i].identifier {
-			return 1 // the document that is named for it goes before any that cites it
-		}
-		return titleShare
-	}
-	var total float32
-	for i := range q.Terms {
-		total += float32(weightOf(i) * (1 + titleShareOf(i) + adjacentShare))
-	}
-	unit := fullPoints / total
+	var kept []float32
 	for i, t := range q.Terms {
-		w := &s.worth[i]
-		w.text = unit * weightOf(i)
-		s.likeness += likenessOf(t, w.text)
-		w.title = Points(titleShareOf(i) * w.text)
-		if w.follower = q.find(t.follower); w.follower >= 0 && t.next != 0 {
-			w.adjacent = Points(adjacentShare * unit * min(weightOf(i), weightOf(w.follower)))
+		if weights[1+i] > 0 {
+			s.Terms, kept = append(s.Terms, t), append(kept, float32(t.boost()*float32(weights[1+i])))
 		}
 	}
+	s.shareOut(kept)
 	return s
 }
 
-// AtMost returns what a term earns in a chunk, provided that the chunk has the query's next term too.
-func (s *Scorer) AtMost(term int, p Posting, length Length) Points {
-	w, times := &s.worth[term], float32(p.times())
-	points := Points(w.text*times/(times+s.damping[length])) + w.title*Points(p.Freq&inTitle)
-	if next := s.Terms[term].next; p.Next&next == next {
-		points += w.adjacent
+func (t *QueryTerm) boost() float32 {
+	if t.identifier {
+		return identifierBoost
 	}
-	return points
+	return 1
 }
 
-// A Peak bounds the postings of some chunks. It holds the highest Freq, with inTitle set if any has it. Then come the
-// least Length of a chunk that has the term once, twice, three times, and more often.
-type Peak [PeakSize]uint8
-
-// PeakSize is the bytes of a Peak.
-const PeakSize = 5
-
-// NoPeak bounds no postings.
-var NoPeak = Peak{0, 255, 255, 255, 255}
-
-// Include raises the peak to bound a posting.
-func (k *Peak) Include(p Posting, length Length) {
-	// The tests nearly always fail, which costs less than a store that the next call would wait for.
-	if p.Freq|k[0]&inTitle > k[0] || p.Freq&^k[0]&inTitle != 0 {
-		k[0] = max(k[0], p.Freq) | (k[0]|p.Freq)&inTitle
+func (t *QueryTerm) titleShare() float32 {
+	if t.identifier {
+		return 1 // the document that is named for it goes before any that cites it
 	}
-	if times := min(p.times(), PeakSize-1); uint8(length) < k[times] && times > 0 {
-		k[times] = uint8(length)
-	}
+	return titleShare
 }
 
-// Join raises the peak to bound all that another does.
-func (k *Peak) Join(other Peak) {
-	k.Include(Posting{Freq: other[0]}, 255)
-	for times := 1; times < PeakSize; times++ {
-		k[times] = min(k[times], other[times])
-	}
-}
-
-// Bound returns the most that a term earns in any chunk under the peak.
-func (s *Scorer) Bound(term int, k Peak) Points {
-	most := s.AtMost(term, Posting{Freq: k[0], Next: 0xff}, Length(k[PeakSize-1]))
-	for times := uint8(1); times < PeakSize-1; times++ {
-		p := Posting{Freq: times*inText - k[0]&inTitle, Next: 0xff} // with the title as one of the times, if any has it
-		if p.Freq <= k[0] {
-			most = max(most, s.AtMost(term, p, Length(k[times])))
+// shareOut divides the full points among the terms, by their weights.
+func (s *Scorer) shareOut(weights []float32) {
+	var total float32
+	telling := 0
+	for i, t := range s.Terms {
+		total += float32(weights[i] * (1 + t.titleShare() + adjacentShare))
+		if !t.stop {
+			telling++
 		}
 	}
-	return most
-}
-
-// LeastFreq returns the least Freq with which a chunk under the peak can have a term earn so many points.
-func (s *Scorer) LeastFreq(term int, k Peak, points Points) uint8 {
-	freq := uint8(1)
-	for ; freq < k[0]; freq++ {
-		p := Posting{Freq: freq, Next: 0xff}
-		if freq&inTitle <= k[0]&inTitle && s.AtMost(term, p, Length(k[min(p.times(), PeakSize-1)])) >= points {
-			break
-		}
-	}
-	return freq
-}
-
-// Total returns the points of a chunk that has the given posting for each term, and whether it may match. It does
-// match, unless the query has phrases.
-func (s *Scorer) Total(postings []Posting, length Length) (total Points, ok bool) {
-	for i, p := range postings {
-		t := &s.Terms[i]
-		if t.Required && (p.Freq == 0 || p.Next&t.needs != t.needs) {
-			return 0, false
-		}
-		if p.Freq == 0 {
+	unit := fullPoints / total
+	s.worth = make([]worth, len(s.Terms))
+	for i, t := range s.Terms {
+		w := &s.worth[i]
+		w.text = unit * weights[i]
+		w.title = Points(t.titleShare() * w.text)
+		s.likeness += likenessOf(t, w.text)
+		if telling > mostAdjacent || t.nextStem == 0 {
 			continue
 		}
-		if follower := s.worth[i].follower; follower < 0 || postings[follower].Freq == 0 {
-			p.Next = 0
+		if next := s.find(t.follower); next >= 0 {
+			half := Points(adjacentShare / 2 * unit * min(weights[i], weights[next]))
+			s.pairs = append(s.pairs, pair{first: i, second: next, points: 2 * half})
+			w.adjacent += half
+			s.worth[next].adjacent += half
 		}
-		total, ok = total+s.AtMost(i, p, length), true
 	}
-	return total, ok
+}
+
+func (s *Scorer) earned(term int, p Posting, length Length) Points {
+	w, times := &s.worth[term], p.times()
+	return Points(w.text*times/(times+s.damping[length])) + w.title*Points(p&inTitle)
+}
+
+// MeanLength is the length that the weights take for usual.
+func (s *Scorer) MeanLength() Length { return s.mean }
+
+// AtMost bounds what a term adds to the points of a chunk that is no shorter than the given length.
+func (s *Scorer) AtMost(term int, p Posting, length Length) Points {
+	if p == 0 {
+		return 0
+	}
+	return s.earned(term, p, length) + s.worth[term].adjacent + 4 // for the rounding of floats
+}
+
+// Stretch returns a factor which makes bounds for one length hold for a shorter one.
+func (s *Scorer) Stretch(length, shorter Length) float32 {
+	return (1 + s.damping[length]) / (1 + s.damping[shorter])
+}
+
+// A Sum is what the postings say of a chunk. Its wording may add to that, or show that it lacks a phrase.
+type Sum struct {
+	points, more Points
+	pairs        uint8 // a bit for each pair of which it has both terms
+}
+
+// AtMost returns the most points that the chunk may have.
+func (u Sum) AtMost() Points { return u.points + u.more }
+
+// Add sums up a chunk that has the given posting for each term, and reports whether it may match.
+func (s *Scorer) Add(postings []Posting, length Length) (sum Sum, ok bool) {
+	for i, p := range postings {
+		if p != 0 {
+			sum.points, ok = sum.points+s.earned(i, p, length), true
+		} else if s.Terms[i].Required {
+			return Sum{}, false
+		}
+	}
+	for i, p := range s.pairs {
+		if postings[p.first] != 0 && postings[p.second] != 0 {
+			sum.more, sum.pairs = sum.more+p.points, sum.pairs|1<<i
+		}
+	}
+	return sum, ok
+}
+
+// NeedsWording reports whether Finish will read the chunk's wording.
+func (s *Scorer) NeedsWording(sum Sum) bool { return sum.pairs != 0 || s.HasPhrases() }
+
+// Finish returns the points of a chunk, and whether it may match. It does match, unless the query has phrases.
+func (s *Scorer) Finish(sum Sum, w Wording) (points Points, ok bool) {
+	if !s.MayHavePhrases(w) {
+		return 0, false
+	}
+	for i, p := range s.pairs {
+		if t := &s.Terms[p.first]; sum.pairs>>i&1 != 0 && w.hasPair(t.lastStem, t.nextStem) {
+			sum.points += p.points
+		}
+	}
+	return sum.points, true
 }
 
 // Score scores the reader's chunk from its text, and reports whether it matches.
 func (s *Scorer) Score(r *Reader) (Points, bool) {
-	var room [MaxTerms]Posting
-	postings := room[:len(s.Terms)]
-	for term, p := range r.Terms {
+	r.tallies = append(r.tallies[:0], make([]Tally, len(s.Terms))...)
+	for term, one := range r.Terms {
 		if i := s.find(term); i >= 0 {
-			postings[i].Add(p)
+			r.tallies[i].Add(one)
 		}
 	}
-	points, ok := s.Total(postings, r.Length())
+	r.postings = slices.Grow(r.postings[:0], len(s.Terms))
+	for _, t := range r.tallies {
+		r.postings = append(r.postings, t.Posting())
+	}
+	sum, ok := s.Add(r.postings, r.Length())
 	if !ok || !s.PhrasesIn(r) {
 		return 0, false
 	}
-	return points, true
+	if s.NeedsWording(sum) {
+		r.wording = r.AppendWording(r.wording[:0])
+	}
+	return s.Finish(sum, r.wording)
 }

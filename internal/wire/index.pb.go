@@ -56,7 +56,9 @@ type ShardSearchRequest struct {
 	// Equal scores are then in the order of their documents' ids and their positions.
 	Keywords *Keywords `protobuf:"bytes,20,opt,name=keywords,proto3" json:"keywords,omitempty"`
 	// If set, the answer has no candidates, but a sample of up to limit chunks for each of these keyword.Terms.
-	SampleTerms   []uint64 `protobuf:"fixed64,21,rep,packed,name=sample_terms,json=sampleTerms,proto3" json:"sample_terms,omitempty"`
+	SampleTerms []uint64 `protobuf:"fixed64,21,rep,packed,name=sample_terms,json=sampleTerms,proto3" json:"sample_terms,omitempty"`
+	// The keyword.Slice that the samples are drawn from.
+	SampleSlice   uint32 `protobuf:"varint,22,opt,name=sample_slice,json=sampleSlice,proto3" json:"sample_slice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *ShardSearchRequest) GetSampleTerms() []uint64 {
 		return x.SampleTerms
 	}
 	return nil
+}
+
+func (x *ShardSearchRequest) GetSampleSlice() uint32 {
+	if x != nil {
+		return x.SampleSlice
+	}
+	return 0
 }
 
 // Which of the chunks that a user may see a search wants.
@@ -368,6 +377,8 @@ type Keywords struct {
 	Weights []byte `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
 	// With a vector, a chunk that is this similar needs none of the words.
 	MinSimilarity float32 `protobuf:"fixed32,3,opt,name=min_similarity,json=minSimilarity,proto3" json:"min_similarity,omitempty"`
+	// A wording has led to a chunk that lacks a phrase, so the text must be read to make sure.
+	ReadText      bool `protobuf:"varint,4,opt,name=read_text,json=readText,proto3" json:"read_text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +432,13 @@ func (x *Keywords) GetMinSimilarity() float32 {
 		return x.MinSimilarity
 	}
 	return 0
+}
+
+func (x *Keywords) GetReadText() bool {
+	if x != nil {
+		return x.ReadText
+	}
+	return false
 }
 
 // The visible chunks that have a term, from the lowest keyword.Lot up. The fields run side by side.
@@ -1681,7 +1699,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xac\x04\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xcf\x04\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -1702,7 +1720,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x06caller\x18\x12 \x01(\tR\x06caller\x124\n" +
 	"\tselection\x18\x1e \x01(\v2\x16.picket.wire.SelectionR\tselection\x121\n" +
 	"\bkeywords\x18\x14 \x01(\v2\x15.picket.wire.KeywordsR\bkeywords\x12!\n" +
-	"\fsample_terms\x18\x15 \x03(\x06R\vsampleTermsJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11\"\xe2\x01\n" +
+	"\fsample_terms\x18\x15 \x03(\x06R\vsampleTerms\x12!\n" +
+	"\fsample_slice\x18\x16 \x01(\rR\vsampleSliceJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11\"\xe2\x01\n" +
 	"\tSelection\x12)\n" +
 	"\x05where\x18\x01 \x03(\v2\x13.picket.wire.ClauseR\x05where\x12\x18\n" +
 	"\afolders\x18\x02 \x03(\fR\afolders\x12\x1c\n" +
@@ -1714,11 +1733,12 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bfield_hi\x18\x01 \x01(\x06R\afieldHi\x12\x19\n" +
 	"\bfield_lo\x18\x02 \x01(\x06R\afieldLo\x12\x1c\n" +
 	"\tintervals\x18\x03 \x03(\x06R\tintervals\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"_\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"|\n" +
 	"\bKeywords\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\aweights\x18\x02 \x01(\fR\aweights\x12%\n" +
-	"\x0emin_similarity\x18\x03 \x01(\x02R\rminSimilarity\"t\n" +
+	"\x0emin_similarity\x18\x03 \x01(\x02R\rminSimilarity\x12\x1b\n" +
+	"\tread_text\x18\x04 \x01(\bR\breadText\"t\n" +
 	"\x06Sample\x12\x1c\n" +
 	"\tdocuments\x18\x01 \x03(\tR\tdocuments\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x06R\bcontents\x12\x16\n" +

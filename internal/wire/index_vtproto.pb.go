@@ -62,6 +62,13 @@ func (m *ShardSearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.SampleSlice != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SampleSlice))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.SampleTerms) > 0 {
 		for iNdEx := len(m.SampleTerms) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -380,6 +387,16 @@ func (m *Keywords) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadText {
+		i--
+		if m.ReadText {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.MinSimilarity != 0 {
 		i -= 4
@@ -1650,6 +1667,9 @@ func (m *ShardSearchRequest) SizeVT() (n int) {
 	if len(m.SampleTerms) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SampleTerms)*8)) + len(m.SampleTerms)*8
 	}
+	if m.SampleSlice != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SampleSlice))
+	}
 	if m.Selection != nil {
 		l = m.Selection.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1737,6 +1757,9 @@ func (m *Keywords) SizeVT() (n int) {
 	}
 	if m.MinSimilarity != 0 {
 		n += 5
+	}
+	if m.ReadText {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2654,6 +2677,25 @@ func (m *ShardSearchRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SampleTerms", wireType)
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SampleSlice", wireType)
+			}
+			m.SampleSlice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SampleSlice |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Selection", wireType)
@@ -3257,6 +3299,26 @@ func (m *Keywords) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.MinSimilarity = float32(math.Float32frombits(v))
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadText", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadText = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,7 +83,7 @@ func weigh(s *shard.Shard, query *keyword.Query, principals [][]byte) keyword.We
 	for _, term := range query.Sampled() {
 		req.SampleTerms = append(req.SampleTerms, uint64(term))
 	}
-	samples := make([]keyword.Sample, len(req.SampleTerms))
+	samples := keyword.NewSamples(len(req.SampleTerms))
 	for i, list := range s.Sample(req) {
 		for j, doc := range list.Documents {
 			samples[i].Add(keyword.LotOf(doc, list.Chunks[j]), keyword.Length(list.Lengths[j]))

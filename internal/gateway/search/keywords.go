@@ -67,6 +67,10 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 		terms: keyword.Parse(req.Text), request: &wire.Keywords{Text: req.Text, MinSimilarity: minSimilarity},
 		confirmed: make(map[*fanout.Candidate]places, q.limit),
 	}
+	if q.keywords.terms.Identifiers() > keyword.MaxIdentifiers {
+		return refusal.Invalid("the text has over %d different identifiers, such as claim numbers: search for fewer at a time",
+			keyword.MaxIdentifiers)
+	}
 	if q.keywords.terms.Sampled() == nil {
 		q.useWeights(q.keywords.terms.Weigh(nil))
 	}
@@ -101,7 +105,7 @@ func (s *search) askForSamples(ctx context.Context, time int64) {
 	for _, term := range s.keywords.terms.Sampled() {
 		req.SampleTerms = append(req.SampleTerms, uint64(term))
 	}
-	s.keywords.sampling = s.Index.Sample(ctx, s.layout, req, s.indexed)
+	s.keywords.sampling = s.Index.Sample(ctx, s.layout, req, s.keywords.terms.Slice(), s.indexed)
 }
 
 // weighAndAsk settles the samples, and asks for candidates. It needs the fence to have come.
@@ -193,9 +197,17 @@ func (s *search) confirmWords(c *fanout.Candidate, title string) (confirmed, mat
 	if !matches || score != c.Score {
 		return false, matches
 	}
-	inTitle, inText := k.terms.Matches(r)
+	inTitle, inText := k.scorer.Matches(r)
 	k.confirmed[c] = places{title, inTitle, inText}
 	return true, true
+}
+
+// startReadingText has the shards confirm phrases from text, and reports whether that is new. Their wordings are
+// hashes, and one that has misled this search will mislead it wherever the same words stand.
+func (k *keywords) startReadingText() bool {
+	wasReading := k.request.ReadText
+	k.request.ReadText = k.terms.HasPhrases()
+	return k.request.ReadText && !wasReading
 }
 
 // matchesOf returns where the words stand in a confirmed winner. A search without keywords has no matches.

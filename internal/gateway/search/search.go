@@ -164,6 +164,9 @@ func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again b
 		case confirmed:
 		case !s.refenced: // its shard may know that its title has been withheld since
 			return true, s.refence(ctx)
+		case mayAsk && !matches && s.keywords.startReadingText():
+			s.ask(ctx, v.snapshot.Time)
+			return true, nil
 		default:
 			s.dropChunk(c)
 			s.lostText = s.lostText || matches // it belongs somewhere in the answer

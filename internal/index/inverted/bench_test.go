@@ -2,6 +2,7 @@ package inverted
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,11 +15,11 @@ import (
 func BenchmarkIndexing(b *testing.B) {
 	const rows, copies, chunksEach = 16 << 10, 16, 8
 	for name, claims := range map[string]int{"100B": 0, "1KB": larkmoor.MinClaims} {
-		world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: larkmoor.MinChunks, Claims: claims})
+		world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: larkmoor.MinChunks, Claims: claims, Typed: claims > 0})
 		require.NoError(b, err)
 		chunks := make([]chunk, rows)
 		for i := range chunks {
-			chunks[i] = chunk{"File 1", string(world.AppendText(nil, uint32(i), 0, 0)), keyword.LotOf("", uint32(i))}
+			chunks[i] = chunk{"File 1", string(world.AppendText(nil, uint32(i), 0, 0)), "d", uint32(i)}
 		}
 		perRow := func(step string, rows int, do func()) {
 			b.Run(step+"/"+name, func(b *testing.B) {
@@ -37,19 +38,16 @@ func BenchmarkIndexing(b *testing.B) {
 		perRow("readAndBuild", rows, func() { build(chunks, pieceRecords) })
 
 		// As in a shard, the documents of each input keep their order, and those of different inputs are mixed.
-		x, inputs, kept := build(chunks, pieceRecords), make([]Input, copies), make([]uint32, copies)
-		random := rand.New(rand.NewPCG(1, 1))
-		for i := range inputs {
-			inputs[i] = NewInput(x)
-		}
-		for to := uint32(0); to < rows*copies; {
-			if i := random.IntN(copies); kept[i] < rows {
-				inputs[i].Keep(Run{Start: kept[i], End: kept[i] + chunksEach}, to, nil)
-				kept[i], to = kept[i]+chunksEach, to+chunksEach
-			}
-		}
+		inputs := slices.Repeat([]*Index{build(chunks, pieceRecords)}, copies)
 		perRow("merge", rows*copies, func() {
-			_, err := Merge(b.Context(), inputs, rows*copies, "")
+			m, kept, random := NewMerge(inputs, rows*copies), make([]uint32, copies), rand.New(rand.NewPCG(1, 1))
+			for left := rows * copies; left > 0; {
+				if i := random.IntN(copies); kept[i] < rows {
+					m.Append(i, Run{Start: kept[i], End: kept[i] + chunksEach}, nil)
+					kept[i], left = kept[i]+chunksEach, left-chunksEach
+				}
+			}
+			_, err := m.Run(b.Context(), "")
 			require.NoError(b, err)
 		})
 	}

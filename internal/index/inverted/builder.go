@@ -6,10 +6,11 @@ import (
 	"slices"
 	"sync"
 
+	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/keyword"
 )
 
-// pieceRecords bounds the postings that a builder holds before it encodes them, at 16 bytes each.
+// pieceRecords bounds the postings that a builder holds before it encodes them, at 12 bytes each.
 const pieceRecords = 4 << 20
 
 // A Builder makes the index of new rows.
@@ -18,23 +19,19 @@ type Builder struct {
 	most   int // records in a piece
 
 	// The rows since the last piece.
-	lengths []keyword.Length
-	rowEnds []int // in records
-	records []record
-	table   []termSlot // open addressing; its size is a power of two
-	terms   []termCount
-	sorted  []rowPosting
+	columns
+	wordings keyword.Wording
+	rowEnds  []int // in records
+	records  []record
+	table    []termSlot // open addressing; its size is a power of two
+	terms    []termCount
+	sorted   []rowPosting
 }
 
 // A record is a posting of the term with a number.
 type record struct {
 	number uint32
-	keyword.Posting
-}
-
-type rowPosting struct {
-	row uint32
-	keyword.Posting
+	keyword.Tally
 }
 
 type termSlot struct {
@@ -59,38 +56,44 @@ func NewBuilder() *Builder {
 }
 
 func (b *Builder) reset() {
-	b.lengths, b.rowEnds, b.records, b.terms = nil, b.rowEnds[:0], b.records[:0], b.terms[:0]
+	b.columns, b.wordings = newColumns(0), b.wordings[:0]
+	b.rowEnds, b.records, b.terms = b.rowEnds[:0], b.records[:0], b.terms[:0]
 	b.table = make([]termSlot, 256)
 }
 
-// Add appends the reader's chunk as the next row.
-func (b *Builder) Add(r *keyword.Reader, lot keyword.Lot) {
-	first := len(b.records)
-	for term, p := range r.Terms {
-		b.record(term, p, first)
+// listed is the tally of a list that only says which rows it has.
+const listed keyword.Tally = 1
+
+// Add appends the reader's chunk as the next row. It stands at a position of a document.
+func (b *Builder) Add(r *keyword.Reader, doc string, position uint32) {
+	first, lot := len(b.records), keyword.LotOf(doc, position)
+	for term, one := range r.Terms {
+		b.record(term, one, first)
 	}
-	b.record(keyword.AnyChunk, present, first)
+	b.record(keyword.AnyChunk, listed, first)
 	own := b.records[first:]
 	for tier := 1; tier <= TierOf(lot); tier++ {
 		for _, rec := range own {
-			b.record(inTier(b.terms[rec.number].term, tier), present, first)
+			b.record(inTier(b.terms[rec.number].term, tier), listed, first)
 		}
 	}
-	b.endRow(r.Length())
+	b.wordings = r.AppendWording(b.wordings)
+	b.endRow(r.Length(), shorten(lot, keyword.SliceOf(keys.Partition(doc))))
 }
 
 // Skip appends a row that has no terms.
-func (b *Builder) Skip() { b.endRow(0) }
+func (b *Builder) Skip() { b.endRow(0, 0) }
 
-func (b *Builder) endRow(length keyword.Length) {
-	b.lengths, b.rowEnds = append(b.lengths, length), append(b.rowEnds, len(b.records))
+func (b *Builder) endRow(length keyword.Length, lot shortLot) {
+	b.appendRow(length, lot, len(b.wordings)-b.wordingsSize())
+	b.rowEnds = append(b.rowEnds, len(b.records))
 	if len(b.records) >= b.most {
 		b.endPiece()
 	}
 }
 
 // record notes an occurrence in the row whose records start at first.
-func (b *Builder) record(term keyword.Term, p keyword.Posting, first int) {
+func (b *Builder) record(term keyword.Term, p keyword.Tally, first int) {
 	slot := b.slotOf(term)
 	if int(slot.last) > first {
 		b.records[slot.last-1].Add(p)
@@ -142,20 +145,17 @@ func (b *Builder) endPiece() {
 	start := 0
 	for row, end := range b.rowEnds {
 		for _, rec := range b.records[start:end] {
-			b.sorted[next[rec.number]] = rowPosting{uint32(row), rec.Posting}
+			b.sorted[next[rec.number]] = pack(uint32(row), rec.Posting())
 			next[rec.number]++
 		}
 		pace.step(end - start)
 		start = end
 	}
 
-	w, left := newWriter(b.lengths, len(b.terms)), b.sorted
-	w.entries = make([]byte, 0, 11*len(b.terms)+3*len(b.records)+padding)
+	w, left := newWriter(b.columns, len(b.terms)), b.sorted
+	w.body = append(make([]byte, 0, len(b.wordings)+12*len(b.terms)+2*len(b.records)), b.wordings...)
 	for _, t := range b.terms {
-		for _, p := range left[:t.count] {
-			w.add(p.row, p.Posting)
-		}
-		w.endList(t.term)
+		w.addList(t.term, left[:t.count])
 		left = left[t.count:]
 		pace.step(int(t.count))
 	}
@@ -165,7 +165,7 @@ func (b *Builder) endPiece() {
 
 // Finish returns the index. The builder must not be used again.
 func (b *Builder) Finish() *Index {
-	if len(b.lengths) > 0 || len(b.pieces) == 0 {
+	if b.Rows() > 0 || len(b.pieces) == 0 {
 		b.endPiece()
 	}
 	pieces := b.pieces
@@ -174,12 +174,10 @@ func (b *Builder) Finish() *Index {
 	if len(pieces) == 1 {
 		return pieces[0]
 	}
-	inputs, rows := make([]Input, len(pieces)), 0
+	m := NewMerge(pieces, 0)
 	for i, piece := range pieces {
-		inputs[i] = NewInput(piece)
-		inputs[i].Keep(Run{End: uint32(piece.Rows())}, uint32(rows), nil)
-		rows += piece.Rows()
+		m.Append(i, Run{End: uint32(piece.Rows())}, nil)
 	}
-	whole, _ := Merge(context.Background(), inputs, rows, "") // only a file or the context can fail it
+	whole, _ := m.Run(context.Background(), "") // only a file, the context or 268 million rows can fail it
 	return whole
 }

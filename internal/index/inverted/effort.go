@@ -1,9 +1,13 @@
 package inverted
 
-// effortPerYield is about 10 ms of work.
-const effortPerYield = 2 << 20
+const (
+	// effortPerYield is about 10 ms of work.
+	effortPerYield = 2 << 20
+	// postingsPerEffort is how many postings are added up in one unit.
+	postingsPerEffort = 4
+)
 
-// An Effort counts a search's work, in which looking at a posting is 1. A busy machine doesn't change it.
+// An Effort counts a search's work, in units of about 5 ns. A busy machine doesn't change it.
 type Effort struct {
 	// Yield is called after each stretch of work. If it returns false, the search stops.
 	Yield func() bool

@@ -1,16 +1,3 @@
-// Package inverted leads from each term to the rows of one segment that have it. Rows are in access order, so a
-// search reads only the stretches of each list that lie in the user's runs. Package keyword makes the terms and scores.
-//
-// An index is immutable. It has an entry for each term, in the order of the terms, which are hashes:
-//
-//	entry = term:8 size:uvarint list
-//	list  = count:uvarint (gap:uvarint freq:1 next:1)...     if count is at most shortList
-//	      | count:uvarint peak:5 skip... block...
-//	skip  = lastRow:4 end:4 peak:5                           for each block
-//	block = gapWidth:1 freqBase:1 freqWidth:1 nextBase:1 nextWidth:1 gaps freqs nexts
-//
-// A block has up to blockSize postings, in three columns of packed bits. A dense one has a bitmap of its rows in place
-// of the gaps. A directory gives the first entry of each range of terms, and a further array has each row's length.
 package inverted
 
 import (
@@ -19,19 +6,22 @@ import (
 	"math/bits"
 	"sync/atomic"
 
+	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/index/nearest"
 	"larkmoor.example/picket/internal/index/segfile"
 	"larkmoor.example/picket/internal/keyword"
 )
 
-// format also stands for the terms, lots and postings of package keyword.
-const format = "postings 3"
+// format also stands for the terms, lots, postings and wordings of package keyword.
+const format = "postings 4"
 
 // The arrays of a file.
 const (
-	entriesArray = iota
+	bodyArray = iota // the wordings, and then the entries
 	directoryArray
 	lengthsArray
+	lotsArray
+	wordingEndsArray
 	unwantedArray
 	arrays
 )
@@ -39,9 +29,9 @@ const (
 const (
 	termSize = 8
 	// termsPerBucket is about how many entries a look-up walks over, at worst.
-	termsPerBucket = 8
-	// padding follows the entries, so that eight bytes can be read from anywhere in them.
-	padding = 8
+	termsPerBucket = 4
+	// MaxRows is the most that an index can have, since a row's number shares four bytes with a posting.
+	MaxRows = 1 << (32 - postingBits)
 )
 
 var le = binary.LittleEndian
@@ -51,18 +41,56 @@ type Run = nearest.Run
 
 // An Index is safe for concurrent use.
 type Index struct {
-	entries []byte
-	// directory has the offset of each bucket's first entry, then that of the end, and last the number of terms.
+	body []byte
+	// directory has the offset in the body of each bucket's first entry, then that of the end, and last the number of
+	// terms.
 	directory []uint64
-	lengths   []keyword.Length
+	columns
 
 	file *segfile.File // nil if it is in the heap
 	// users counts those that have acquired it, and its maker until the first Release.
 	users atomic.Int32
 }
 
-func newIndex(entries []byte, directory []uint64, lengths []keyword.Length) *Index {
-	x := &Index{entries: entries, directory: directory, lengths: lengths}
+// columns have a value for each row.
+type columns struct {
+	lengths     []keyword.Length // padded to whole groups
+	lots        []shortLot
+	wordingEnds []uint64 // after a zero
+}
+
+func newColumns(rows int) columns {
+	return columns{
+		lengths: make([]keyword.Length, 0, groupsOf(rows)*groupRows), lots: make([]shortLot, 0, rows),
+		wordingEnds: make([]uint64, 1, rows+1),
+	}
+}
+
+func (c *columns) appendRow(length keyword.Length, lot shortLot, wordingSize int) {
+	c.lengths, c.lots = append(c.lengths, length), append(c.lots, lot)
+	c.wordingEnds = append(c.wordingEnds, uint64(c.wordingsSize()+wordingSize))
+}
+
+// pad follows the last appendRow.
+func (c *columns) pad() {
+	c.lengths = append(c.lengths, make([]keyword.Length, groupsOf(c.Rows())*groupRows-len(c.lengths))...)
+}
+
+// Rows returns the number of rows.
+func (c *columns) Rows() int { return len(c.lots) }
+
+func (c *columns) wordingsSize() int { return int(c.wordingEnds[len(c.wordingEnds)-1]) }
+
+// laterArrays returns the arrays of a file that follow its directory, with no row marked as unwanted.
+func (c *columns) laterArrays(directory []uint64) [][]byte {
+	return [][]byte{
+		segfile.Bytes(directory), segfile.Bytes(c.lengths), segfile.Bytes(c.lots), segfile.Bytes(c.wordingEnds),
+		Unwanted{}.encode(c.Rows()),
+	}
+}
+
+func newIndex(body []byte, directory []uint64, c columns) *Index {
+	x := &Index{body: body, directory: directory, columns: c}
 	x.users.Store(1)
 	return x
 }
@@ -77,15 +105,18 @@ func Open(path string) (*Index, error) {
 		defer file.Close()
 		return nil, fmt.Errorf("%s: %w: it has %d arrays", path, segfile.ErrDamaged, file.Arrays())
 	}
-	x := newIndex(file.Array(entriesArray), segfile.Values[uint64](file.Array(directoryArray)),
-		segfile.Values[keyword.Length](file.Array(lengthsArray)))
+	x := newIndex(file.Array(bodyArray), segfile.Values[uint64](file.Array(directoryArray)), columns{
+		lengths:     segfile.Values[keyword.Length](file.Array(lengthsArray)),
+		lots:        segfile.Values[shortLot](file.Array(lotsArray)),
+		wordingEnds: segfile.Values[uint64](file.Array(wordingEndsArray)),
+	})
 	x.file = file
 	return x, nil
 }
 
 // Save writes the index to a new file, with no row marked as unwanted.
 func (x *Index) Save(path string) error {
-	return segfile.Save(path, format, x.entries, segfile.Bytes(x.directory), segfile.Bytes(x.lengths), noRows(x.Rows()))
+	return segfile.Save(path, format, append([][]byte{x.body}, x.laterArrays(x.directory)...)...)
 }
 
 // Acquire keeps the index open until a Release, unless it reports that it has been closed.
@@ -105,48 +136,51 @@ func (x *Index) Release() {
 	}
 }
 
-// Rows returns the number of rows.
-func (x *Index) Rows() int { return len(x.lengths) }
-
 // Size returns about how many bytes the index takes.
-func (x *Index) Size() int { return len(x.entries) + 8*len(x.directory) + len(x.lengths) }
+func (x *Index) Size() int {
+	return len(x.body) + 8*len(x.directory) + len(x.lengths) + 4*len(x.lots) + 8*len(x.wordingEnds)
+}
 
 // Length returns the length of a row's text.
 func (x *Index) Length(row uint32) keyword.Length { return x.lengths[row] }
 
-// Count returns how many rows have a term.
-func (x *Index) Count(term keyword.Term) int { return countOf(x.list(term)) }
+// Count returns how many rows have a term, or had it before they were erased.
+func (x *Index) Count(term keyword.Term) int { return x.list(term).count }
 
-func countOf(list []byte) int {
-	count, _ := binary.Uvarint(list)
-	return int(count)
+func (x *Index) wording(row uint32) keyword.Wording {
+	return x.body[x.wordingEnds[row]:x.wordingEnds[row+1]]
 }
 
-func (x *Index) terms() int   { return int(x.directory[len(x.directory)-1]) }
-func (x *Index) buckets() int { return len(x.directory) - 2 }
+func (x *Index) groupLengths() []kernel.RowBytes {
+	return segfile.Values[kernel.RowBytes](segfile.Bytes(x.lengths))
+}
+
+func (x *Index) entries() []byte { return x.body[x.wordingsSize():] }
+func (x *Index) terms() int      { return int(x.directory[len(x.directory)-1]) }
+func (x *Index) buckets() int    { return len(x.directory) - 2 }
 
 func bucketOf(term keyword.Term, buckets int) int {
 	bucket, _ := bits.Mul64(uint64(term), uint64(buckets))
 	return int(bucket)
 }
 
-// list returns a term's list, or nil. Its capacity takes in the padding.
-func (x *Index) list(term keyword.Term) []byte {
+// list returns a term's list, which may be empty.
+func (x *Index) list(term keyword.Term) list {
 	bucket := bucketOf(term, x.buckets())
-	for rest := x.entries[x.directory[bucket]:x.directory[bucket+1]]; len(rest) > 0; {
-		found, list, after := cutEntry(rest)
-		switch {
-		case found == term:
-			return list
-		case found > term:
-			return nil
+	for rest := x.body[x.directory[bucket]:x.directory[bucket+1]]; len(rest) > 0; {
+		found, encoded, after := cutEntry(rest)
+		if found == term {
+			return openList(encoded, x.Rows())
+		}
+		if found > term {
+			break
 		}
 		rest = after
 	}
-	return nil
+	return list{}
 }
 
-func cutEntry(b []byte) (term keyword.Term, list, rest []byte) {
+func cutEntry(b []byte) (term keyword.Term, encoded, rest []byte) {
 	size, n := binary.Uvarint(b[termSize:])
 	start := termSize + n
 	return keyword.Term(le.Uint64(b)), b[start : start+int(size)], b[start+int(size):]

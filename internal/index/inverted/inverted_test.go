@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,13 +13,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/index/kernel"
+	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/keyword"
 )
 
 // A chunk without text stands for a row that has been left out.
 type chunk struct {
 	title, text string
-	lot         keyword.Lot
+	doc         string
+	position    uint32
 }
 
 func prose(random *rand.Rand, words int) string {
@@ -40,7 +45,7 @@ func randomChunks(random *rand.Rand, n int) (chunks []chunk) {
 	for len(chunks) < n {
 		title := prose(random, random.IntN(3))
 		for range 1 + random.IntN(20) {
-			chunks = append(chunks, chunk{title, prose(random, 1+random.IntN(40)), keyword.Lot(random.Uint64())})
+			chunks = append(chunks, chunk{title, prose(random, 1+random.IntN(40)), fmt.Sprint(random.Uint64()), random.Uint32()})
 		}
 	}
 	return chunks[:n]
@@ -52,32 +57,36 @@ func build(chunks []chunk, pieceRecords int) *Index {
 	b.most = pieceRecords
 	for _, c := range chunks {
 		r.Read(c.title, c.text)
-		b.Add(r, c.lot)
+		b.Add(r, c.doc, c.position)
 	}
 	return b.Finish()
 }
 
 // shuffled merges indexes of the given sizes in a random order, and leaves some rows out.
 func shuffled(t *testing.T, random *rand.Rand, path string, sizes ...int) (*Index, []chunk) {
-	var inputs []Input
+	var inputs []*Index
 	var all [][]chunk
 	var origins [][2]int
 	for i, size := range sizes {
 		all = append(all, randomChunks(random, size))
-		inputs = append(inputs, NewInput(build(all[i], 20_000)))
+		inputs = append(inputs, build(all[i], 20_000))
 		for row := range size {
 			origins = append(origins, [2]int{i, row})
 		}
 	}
 	random.Shuffle(len(origins), func(i, j int) { origins[i], origins[j] = origins[j], origins[i] })
-	chunks := make([]chunk, len(origins))
+	chunks, m := make([]chunk, len(origins)), NewMerge(inputs, len(origins))
 	for to, o := range origins {
-		if random.IntN(10) > 0 {
-			inputs[o[0]].Keep(Run{Start: uint32(o[1]), End: uint32(o[1] + 1)}, uint32(to), nil)
+		var unwanted Unwanted
+		row := Run{Start: uint32(o[1]), End: uint32(o[1] + 1)}
+		if random.IntN(10) == 0 {
+			unwanted = unwanted.With(inputs[o[0]], []Run{row})
+		} else {
 			chunks[to] = all[o[0]][o[1]]
 		}
+		m.Append(o[0], row, unwanted.Rows)
 	}
-	x, err := Merge(t.Context(), inputs, len(chunks), path)
+	x, err := m.Run(t.Context(), path)
 	require.NoError(t, err)
 	t.Cleanup(x.Release)
 	return x, chunks
@@ -103,33 +112,35 @@ func best(hits []hit, k int) []hit {
 	return hits[:min(k, len(hits))]
 }
 
-func TestSearchesAgreeWithReadingEveryChunk(t *testing.T) {
-	random, r := rand.New(rand.NewPCG(1, 1)), keyword.NewReader()
+// checkSearches compares random searches of an index with reading each of its chunks.
+func checkSearches(t *testing.T, random *rand.Rand, x *Index, chunks []chunk, searches int) {
+	r := keyword.NewReader()
 	defer r.Close()
 	var s Searcher
-	for _, path := range []string{"", filepath.Join(t.TempDir(), "postings")} {
-		x, chunks := shuffled(t, random, path, 4000, 900, 1, 0, 100)
-		for range 150 {
-			text := prose(random, 1+random.IntN(6))
-			if random.IntN(4) == 0 {
-				text = `"` + prose(random, 1+random.IntN(2)) + `" ` + prose(random, random.IntN(3))
-			}
-			query := keyword.Parse(text)
-			weights := query.Weigh(nil)
-			for i := range weights {
-				weights[i] = byte(1 + random.IntN(60))
-			}
-			scorer, runs, k := query.Scorer(weights), randomRuns(random, len(chunks)), 1<<random.IntN(8)
+	for range searches {
+		text := prose(random, 1+random.IntN(1<<random.IntN(7)))
+		if random.IntN(4) == 0 {
+			text = `"` + prose(random, 1+random.IntN(3)) + `" ` + prose(random, random.IntN(3))
+		}
+		query := keyword.Parse(text)
+		weights := query.Weigh(nil)
+		for i := range weights {
+			weights[i] = byte(1 + random.IntN(60))
+		}
+		scorer, runs, k := query.Scorer(weights), randomRuns(random, len(chunks)), 1<<random.IntN(8)
 
-			var want, got []hit
-			for _, run := range runs {
-				for row := run.Start; row < run.End; row++ {
-					r.Read(chunks[row].title, chunks[row].text)
-					if points, ok := scorer.Score(r); ok {
-						want = append(want, hit{row, points})
-					}
+		var want []hit
+		for _, run := range runs {
+			for row := run.Start; row < run.End; row++ {
+				r.Read(chunks[row].title, chunks[row].text)
+				if points, ok := scorer.Score(r); ok {
+					want = append(want, hit{row, points})
 				}
 			}
+		}
+		for _, name := range kernel.Available() { // the fastest is last, and stays in use
+			require.NoError(t, kernel.Use(name))
+			var got []hit
 			effort := &Effort{Yield: func() bool { return true }}
 			s.Search(x, scorer, runs, 0, effort, func(row uint32, points keyword.Points) keyword.Points {
 				if r.Read(chunks[row].title, chunks[row].text); query.PhrasesIn(r) {
@@ -140,9 +151,17 @@ func TestSearchesAgreeWithReadingEveryChunk(t *testing.T) {
 				}
 				return got[k-1].points
 			})
-			require.Equal(t, best(want, k), got, text)
+			require.Equal(t, best(want, k), got, "%s: %s", name, text)
 		}
 	}
+}
+
+func TestSearchesAgreeWithReadingEveryChunk(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	x, chunks := shuffled(t, random, "", 4000, 900, 1, 0, 100)
+	checkSearches(t, random, x, chunks, 200)
+	x, chunks = shuffled(t, random, filepath.Join(t.TempDir(), "postings"), 20_000, 9000)
+	checkSearches(t, random, x, chunks, 100)
 }
 
 func TestALongSearchYieldsAndCanBeStopped(t *testing.T) {
@@ -167,31 +186,88 @@ func TestTiersHoldTheLowestLots(t *testing.T) {
 	x, chunks := shuffled(t, random, "", 3000, 3000)
 	var s Searcher
 	for tier := range topTier + 1 {
-		var want, got []uint32
-		runs := randomRuns(random, len(chunks))
-		for _, run := range runs {
-			for row := run.Start; row < run.End; row++ {
-				c := chunks[row]
-				if TierOf(c.lot) >= tier && slices.Contains(strings.Fields(c.title+" "+c.text), "w2") {
-					want = append(want, row)
+		for _, slice := range []keyword.Slice{keyword.Everything, 7} {
+			var want, got []uint32
+			runs := randomRuns(random, len(chunks))
+			for _, run := range runs {
+				for row := run.Start; row < run.End; row++ {
+					c := chunks[row]
+					if TierOf(keyword.LotOf(c.doc, c.position)) >= tier && slice.Has(keyword.SliceOf(keys.Partition(c.doc))) &&
+						slices.Contains(strings.Fields(c.title+" "+c.text), "w2") {
+						want = append(want, row)
+					}
 				}
 			}
+			for _, d := range s.AppendTier(nil, x, keyword.Parse("w2").Terms[0].Term, tier, slice, runs) {
+				got = append(got, d.Row())
+				require.Less(t, keyword.LotOf(chunks[d.Row()].doc, chunks[d.Row()].position)-d.LeastLot(), keyword.Lot(1<<38))
+			}
+			require.Equal(t, want, got)
 		}
-		s.VisitTier(x, keyword.Parse("w2").Terms[0].Term, tier, runs, func(row uint32) { got = append(got, row) })
-		require.Equal(t, want, got)
 	}
 }
 
+// saved returns an index of some chunks that is mapped from a file.
+func saved(t *testing.T, chunks []chunk) (x *Index, path string) {
+	path = filepath.Join(t.TempDir(), "postings")
+	require.NoError(t, build(chunks, pieceRecords).Save(path))
+	x, err := Open(path)
+	require.NoError(t, err)
+	t.Cleanup(x.Release)
+	return x, path
+}
+
 func TestAFileRemembersItsUnwantedRows(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "postings")
-	x := build(randomChunks(rand.New(rand.NewPCG(3, 3)), 50), pieceRecords)
-	require.NoError(t, x.Save(path))
-	unwanted := RowSet(nil).With(x, []Run{{Start: 7, End: 9}, {Start: 49, End: 50}})
-	require.NoError(t, MarkUnwanted(path, unwanted))
+	x, path := saved(t, randomChunks(rand.New(rand.NewPCG(3, 3)), 50))
+	runs := []Run{{Start: 7, End: 9}, {Start: 49, End: 50}}
+	unwanted := Unwanted{}.With(x, runs)
+	require.NoError(t, x.EraseWordings(path, runs, unwanted))
 	opened, err := Open(path)
 	require.NoError(t, err)
-	require.Equal(t, unwanted, opened.Unwanted())
+	require.Equal(t, runs, opened.Unwanted().Rows.Runs())
+	require.Equal(t, unwanted.Since.UnixMicro(), opened.Unwanted().Since.UnixMicro())
 	require.Equal(t, 50, opened.Count(keyword.AnyChunk))
 	opened.Release()
 	require.False(t, opened.Acquire())
+}
+
+func TestErasingLeavesNothingOfARowAndAllOfTheOthers(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	chunks := randomChunks(random, 10_000)
+	for row := 5000; row < 6000; row++ { // terms that go with these rows, in lists of each form
+		chunks[row].text += fmt.Sprint(" gone all gone", row%50, " gone", row)
+	}
+	x, path := saved(t, chunks)
+	for _, runs := range [][]Run{randomRuns(random, 4000), {{Start: 4090, End: 5500}}, {{Start: 5500, End: 6000}, {Start: 9999, End: 10_000}}} {
+		unwanted := Unwanted{}.With(x, runs)
+		require.NoError(t, x.EraseWordings(path, runs, unwanted))
+		require.NoError(t, x.ErasePostings(t.Context(), path, unwanted.Rows, func() {}))
+		require.Zero(t, x.Unwanted())
+		for _, r := range runs {
+			clear(chunks[r.Start:r.End])
+		}
+		checkSearches(t, random, x, chunks, 40)
+	}
+
+	for entries := x.entries(); len(entries) > 0; {
+		var encoded []byte
+		_, encoded, entries = cutEntry(entries)
+		l := openList(encoded, x.Rows())
+		for _, p := range l.appendRun(nil, Run{End: uint32(x.Rows())}) {
+			require.NotEmpty(t, chunks[p.row()].text)
+		}
+		for _, p := range l.plain {
+			require.True(t, p == 0 || chunks[p.row()].text != "", "a blank names an erased row")
+		}
+	}
+	require.Equal(t, make(keyword.Wording, len(x.wording(5000))), x.wording(5000))
+	file, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, word := range []string{"gone", "gone7", "gone5999", "w2"} {
+		hash := segfile.Bytes([]keyword.Term{keyword.Parse(word).Terms[0].Term})
+		require.Equal(t, word == "w2", strings.Contains(string(file), string(hash)), word)
+	}
+	sound, err := Open(path)
+	require.NoError(t, err)
+	sound.Release()
 }

@@ -3,73 +3,93 @@ package inverted
 import (
 	"container/heap"
 	"context"
+	"fmt"
 	"math/bits"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"larkmoor.example/picket/internal/index/segfile"
 	"larkmoor.example/picket/internal/keyword"
 )
 
-// An Input is an index to be merged, and where its rows go.
-type Input struct {
+// A Merge makes one index of rows of others.
+type Merge struct {
+	inputs []input
+	pieces []piece
+	merged columns
+}
+
+// An input is an index to be merged, and where its rows go.
+type input struct {
 	*Index
 	// moves has each row's new number plus one, or 0 if the row is left out.
 	moves []uint32
 }
 
-// NewInput returns an input of which no row is kept yet.
-func NewInput(x *Index) Input { return Input{Index: x, moves: make([]uint32, x.Rows())} }
+// A piece is some rows of an input whose wordings are kept.
+type piece struct {
+	input int32
+	rows  Run
+}
 
-// Keep moves a run so that it starts at a row of the merged index. The unwanted rows keep their places, and no terms.
-func (in Input) Keep(rows Run, to uint32, unwanted RowSet) {
+// NewMerge begins a merge that will have so many rows.
+func NewMerge(inputs []*Index, rows int) *Merge {
+	m := &Merge{merged: newColumns(rows)}
+	for _, x := range inputs {
+		m.inputs = append(m.inputs, input{Index: x, moves: make([]uint32, x.Rows())})
+	}
+	return m
+}
+
+// Append makes some rows of an input the next rows. The unwanted ones keep their places, and nothing else.
+func (m *Merge) Append(from int, rows Run, unwanted RowSet) {
+	in := m.inputs[from]
 	for row := rows.Start; row < rows.End; row++ {
-		if !unwanted.Has(row) {
-			in.moves[row] = to + row - rows.Start + 1
+		if unwanted.Has(row) {
+			m.merged.appendRow(0, 0, 0)
+			continue
+		}
+		m.merged.appendRow(in.lengths[row], in.lots[row], len(in.wording(row)))
+		in.moves[row] = uint32(m.merged.Rows())
+		if last := len(m.pieces) - 1; last >= 0 && m.pieces[last].input == int32(from) && m.pieces[last].rows.End == row {
+			m.pieces[last].rows.End++
+		} else {
+			m.pieces = append(m.pieces, piece{int32(from), Run{Start: row, End: row + 1}})
 		}
 	}
 }
 
-// Merge makes one index of so many rows. Unless path is empty, it is written there as it is made, and mapped. The
-// merge then needs about ten bytes of memory a row, and one a term, however long the texts are.
-func Merge(ctx context.Context, inputs []Input, rows int, path string) (*Index, error) {
-	return MergeResting(ctx, inputs, rows, path, nil)
-}
-
-// MergeResting is Merge, but calls rest after every millisecond or so of work.
-func MergeResting(ctx context.Context, inputs []Input, rows int, path string, rest func()) (*Index, error) {
-	lengths, terms := make([]keyword.Length, rows), 0
-	size := padding
-	var pace pacer
-	for _, in := range inputs {
-		for row, move := range in.moves {
-			if move != 0 {
-				lengths[move-1] = in.lengths[row]
-			}
-			pace.step(1)
-		}
-		terms, size = terms+in.terms(), size+len(in.entries)
+// Run returns the merged index. Unless path is empty, it is written there as it is made, and mapped. The merge then
+// needs about thirty bytes of memory a row, and two a term, however long the texts are.
+func (m *Merge) Run(ctx context.Context, path string) (*Index, error) {
+	if m.merged.Rows() > MaxRows {
+		return nil, fmt.Errorf("a segment of %d rows is too large for its postings: use more shards", m.merged.Rows())
 	}
-	m := merger{writer: newWriter(lengths, terms), pace: pacer{rest: rest}}
+	terms, size := 0, 0
+	for _, in := range m.inputs {
+		terms, size = terms+in.terms(), size+len(in.body)
+		if in.file != nil { // it is mapped for searches, which want no reading ahead
+			in.file.ReadAhead(true)
+			defer in.file.ReadAhead(false)
+		}
+	}
+	w := merger{writer: newWriter(m.merged, terms)}
 	if path == "" {
-		m.entries = make([]byte, 0, size)
-		if err := m.run(ctx, inputs); err != nil {
+		w.body = make([]byte, 0, size)
+		if err := w.run(ctx, m); err != nil {
 			return nil, err
 		}
-		return m.index(), nil
+		return w.index(), nil
 	}
 
 	var err error
-	if m.file, err = segfile.CreateGrowing(path, format); err != nil {
+	if w.file, err = segfile.CreateGrowing(path, format); err != nil {
 		return nil, err
 	}
-	defer m.file.Discard()
-	if err := m.run(ctx, inputs); err != nil {
+	defer w.file.Discard()
+	if err := w.run(ctx, m); err != nil {
 		return nil, err
 	}
-	if err := m.commit(); err != nil {
+	if err := w.commit(); err != nil {
 		return nil, err
 	}
 	return Open(path)
@@ -77,36 +97,27 @@ func MergeResting(ctx context.Context, inputs []Input, rows int, path string, re
 
 type merger struct {
 	*writer
-	cursor cursor
-	moves  [blockSize]uint32
-	pace   pacer
-	// A term's postings are put in their new order in one of two ways. Few are sorted, and many are scattered.
+	pace pacer
+	// A term's postings are gathered, and then put in their new order in one of two ways. Few are sorted, and many
+	// are scattered.
 	gathered, spare []rowPosting
 	starts          [1 << maxDigitBits]uint32
-	byMove          []keyword.Posting
-	taken           []uint64 // a bitmap of byMove
+	byRow           []keyword.Posting
+	taken           []uint64 // a bitmap of byRow
 }
 
 // A source reads an input's entries in turn.
 type source struct {
-	Input
-	term       keyword.Term
-	list, rest []byte
-	prefetched int // bytes of the entries
+	input
+	term          keyword.Term
+	encoded, rest []byte
 }
 
 func (s *source) advance() bool {
-	if len(s.rest) <= padding {
+	if len(s.rest) == 0 {
 		return false
 	}
-	s.term, s.list, s.rest = cutEntry(s.rest)
-	// The file is mapped for searches, which want no reading ahead.
-	const ahead = 1 << 20
-	for s.file != nil && s.prefetched < min(len(s.entries), len(s.entries)-len(s.rest)+ahead) {
-		end := min(len(s.entries), s.prefetched+ahead)
-		_ = unix.Madvise(s.entries[s.prefetched:end], unix.MADV_WILLNEED) // only advice
-		s.prefetched = end
-	}
+	s.term, s.encoded, s.rest = cutEntry(s.rest)
 	return true
 }
 
@@ -123,38 +134,31 @@ func (h *sources) Pop() any {
 	return last
 }
 
-// A movedList is a list of an input.
-type movedList struct {
-	list  []byte
-	moves []uint32
-}
-
-func (m *merger) run(ctx context.Context, inputs []Input) error {
+func (m *merger) run(ctx context.Context, of *Merge) error {
+	for _, p := range of.pieces {
+		in := of.inputs[p.input]
+		m.put(in.body[in.wordingEnds[p.rows.Start]:in.wordingEnds[p.rows.End]])
+		m.pace.step(16 * int(p.rows.End-p.rows.Start))
+	}
 	var open sources
-	for _, in := range inputs {
-		if s := (&source{Input: in, rest: in.entries}); s.advance() {
+	for _, in := range of.inputs {
+		if s := (&source{input: in, rest: in.entries()}); s.advance() {
 			heap.Push(&open, s)
 		}
 	}
-	var lists []movedList
 	for len(open) > 0 {
-		term, count := open[0].term, 0
-		for lists = lists[:0]; len(open) > 0 && open[0].term == term; {
-			s := open[0]
-			lists, count = append(lists, movedList{s.list, s.moves}), count+countOf(s.list)
-			if s.advance() {
+		term := open[0].term
+		for m.gathered = m.gathered[:0]; len(open) > 0 && open[0].term == term; {
+			m.gather(open[0])
+			if open[0].advance() {
 				heap.Fix(&open, 0)
 			} else {
 				heap.Pop(&open)
 			}
 		}
-		if count > blockSize && count > len(m.lengths)/scatterShare {
-			m.scatter(lists)
-		} else {
-			m.gather(lists)
-		}
-		m.endList(term)
-		m.pace.step(16)
+		m.order()
+		m.addList(term, m.gathered)
+		m.pace.step(16 + len(m.gathered))
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -162,78 +166,70 @@ func (m *merger) run(ctx context.Context, inputs []Input) error {
 	return nil
 }
 
-// scatterShare bounds a merge's memory: a term is scattered if more than one row in so many has it.
-const scatterShare = 64
-
-// eachBlock visits the moves of the rows of each block in turn, with the cursor at that block.
-func (m *merger) eachBlock(lists []movedList, visit func(moves []uint32)) {
-	c := &m.cursor
-	for _, l := range lists {
-		for c.open(l.list); c.nextBlock(); m.pace.step(c.size) {
-			moves := m.moves[:c.size]
-			for i, row := range c.rows[:c.size] { // a loop so tight that the cache misses overlap
-				moves[i] = l.moves[row]
+// gather appends the postings of a source's list that are kept, with their new rows.
+func (m *merger) gather(s *source) {
+	const rowsAtOnce = 1 << 18
+	l, step := openList(s.encoded, s.Rows()), uint32(rowsAtOnce)
+	if l.form == plain {
+		step = MaxRows
+	}
+	for start := uint32(0); start < uint32(s.Rows()); start += step {
+		kept := len(m.gathered)
+		all := l.appendRun(m.gathered, Run{Start: start, End: min(start+step, uint32(s.Rows()))})
+		for _, p := range all[kept:] {
+			move := s.moves[p.row()]
+			all[kept] = pack(move-1, p.posting())
+			if move != 0 {
+				kept++
 			}
-			visit(moves)
 		}
+		m.pace.step(len(all) - len(m.gathered))
+		m.gathered = all[:kept]
 	}
 }
 
-func (m *merger) scatter(lists []movedList) {
-	if m.byMove == nil {
-		m.byMove, m.taken = make([]keyword.Posting, 1+len(m.lengths)), make([]uint64, 1+len(m.lengths)/64)
+// scatterShare says that a term's postings are scattered if more than one row in so many has it.
+const scatterShare = 64
+
+// order puts the gathered postings in the order of their rows.
+func (m *merger) order() {
+	switch count := len(m.gathered); {
+	case slices.IsSorted(m.gathered):
+	case count < 48:
+		slices.Sort(m.gathered)
+	case count > m.Rows()/scatterShare:
+		m.scatter()
+	default:
+		m.radixSort()
 	}
-	byMove, taken := m.byMove, m.taken
-	m.eachBlock(lists, func(moves []uint32) {
-		for i, move := range moves {
-			byMove[move] = m.cursor.posting(i)
-			taken[move/64] |= 1 << (move % 64)
+}
+
+func (m *merger) scatter() {
+	if m.byRow == nil {
+		m.byRow, m.taken = make([]keyword.Posting, m.Rows()), make([]uint64, groupsOf(m.Rows()))
+	}
+	byRow, taken, ordered := m.byRow, m.taken, m.gathered[:0]
+	for some := range slices.Chunk(m.gathered, 1<<16) {
+		for _, p := range some {
+			byRow[p.row()] = p.posting()
+			taken[p.row()/64] |= 1 << (p.row() % 64)
 		}
-	})
-	taken[0] &^= 1 // the rows that are left out
+		m.pace.step(len(some))
+	}
 	for i, word := range taken {
 		for ; word != 0; word &= word - 1 {
-			move := uint32(64*i + bits.TrailingZeros64(word))
-			m.add(move-1, byMove[move])
-		}
-		if i%64 == 0 {
-			m.pace.step(1024)
+			row := uint32(64*i + bits.TrailingZeros64(word))
+			ordered = append(ordered, pack(row, byRow[row]))
 		}
 	}
 	clear(taken)
 }
 
-func (m *merger) gather(lists []movedList) {
-	all := m.gathered[:0]
-	m.eachBlock(lists, func(moves []uint32) {
-		for i, move := range moves {
-			if move != 0 {
-				all = append(all, rowPosting{move - 1, m.cursor.posting(i)})
-			}
-		}
-	})
-	m.gathered = all
-	m.sort()
-	for _, p := range m.gathered {
-		m.add(p.row, p.Posting)
-	}
-	m.pace.step(len(all))
-}
-
 const maxDigitBits = 11
 
-// sort orders the gathered postings by row.
-func (m *merger) sort() {
-	byRow := func(a, b rowPosting) int { return int(a.row) - int(b.row) }
-	if slices.IsSortedFunc(m.gathered, byRow) {
-		return
-	}
-	if len(m.gathered) < 32 {
-		slices.SortFunc(m.gathered, byRow)
-		return
-	}
-	// A radix sort, whose digits have about as many values as there are postings.
-	rowBits := bits.Len(uint(len(m.lengths)))
+// radixSort uses digits that have about as many values as there are postings.
+func (m *merger) radixSort() {
+	rowBits := bits.Len(uint(m.Rows()))
 	passes := 1 + (rowBits-1)/min(maxDigitBits, bits.Len(uint(len(m.gathered))))
 	digitBits := 1 + (rowBits-1)/passes
 	m.spare = slices.Grow(m.spare[:0], len(m.gathered))[:len(m.gathered)]
@@ -242,36 +238,18 @@ func (m *merger) sort() {
 		shift, mask := uint(pass*digitBits)%32, uint32(len(starts)-1)
 		clear(starts)
 		for _, p := range from {
-			starts[p.row>>shift&mask]++
+			starts[p.row()>>shift&mask]++
 		}
 		var total uint32
 		for digit, count := range starts {
 			starts[digit], total = total, total+count
 		}
 		for _, p := range from {
-			start := &starts[p.row>>shift&mask]
+			start := &starts[p.row()>>shift&mask]
 			to[*start] = p
 			*start++
 		}
 		m.gathered, m.spare = to, from
 		m.pace.step(len(from) / 4)
-	}
-}
-
-// A pacer lets waiting searches run during a long loop, which the scheduler alone would interrupt only every 10 ms.
-type pacer struct {
-	postings int
-	rest     func() // may be nil
-}
-
-func (p *pacer) step(postings int) {
-	p.postings += postings
-	if p.postings < 40_000 {
-		return
-	}
-	p.postings = 0
-	runtime.Gosched()
-	if p.rest != nil {
-		p.rest()
 	}
 }

@@ -3,7 +3,6 @@ package inverted
 import (
 	"math/bits"
 
-	"larkmoor.example/picket/internal/index/nearest"
 	"larkmoor.example/picket/internal/keyword"
 )
 
@@ -14,9 +13,6 @@ const (
 	tierBits = 4
 	topTier  = 4
 )
-
-// present is the posting of a list that only says which rows it has.
-var present = keyword.Posting{Freq: 1}
 
 // TierOf returns the highest tier that has a row with the lot.
 func TierOf(lot keyword.Lot) int { return min(topTier, bits.LeadingZeros64(uint64(lot))/tierBits) }
@@ -30,18 +26,40 @@ func TierFor(wanted, among int) int {
 	return min(topTier, max(0, bits.Len(uint(among/wanted))-1)/tierBits)
 }
 
-// VisitTier calls visit with each row in the runs that is in a tier of a term.
-func (s *Searcher) VisitTier(x *Index, term keyword.Term, tier int, runs []Run, visit func(row uint32)) {
-	c := &s.single
-	c.open(x.list(inTier(term, tier)))
-	defer c.close()
-	for row := uint32(0); len(runs) > 0; {
-		switch row = c.seek(max(row, runs[0].Start)); {
-		case row < runs[0].End:
-			visit(row)
-			row++
-		default:
-			runs = nearest.SkipTo(runs, row)
+// A shortLot is the high bits of a row's lot, above its slice.
+type shortLot uint32
+
+const sliceMask = 1<<6 - 1
+
+func shorten(lot keyword.Lot, slice keyword.Slice) shortLot {
+	return shortLot(lot>>32)&^sliceMask | shortLot(slice)
+}
+
+func (l shortLot) slice() keyword.Slice { return keyword.Slice(l & sliceMask) }
+
+// A Drawn is a row, below a number that its lot is at least. Sorting them sorts by lot, but for near ties.
+type Drawn uint64
+
+// Row returns the row.
+func (d Drawn) Row() uint32 { return uint32(d) }
+
+// LeastLot returns a number that is a little below the row's lot, or equal to it.
+func (d Drawn) LeastLot() keyword.Lot { return keyword.Lot(d >> 32 << 32) }
+
+// AppendTier appends each row of a slice that lies in the runs and is in a tier of a term.
+func (s *Searcher) AppendTier(
+	to []Drawn, x *Index, term keyword.Term, tier int, slice keyword.Slice, runs []Run,
+) []Drawn {
+	l := x.list(inTier(term, tier))
+	s.sampled = s.sampled[:0]
+	for _, r := range runs {
+		l.plain = plainFrom(l.plain, r.Start)
+		s.sampled = l.appendRun(s.sampled, r)
+	}
+	for _, p := range s.sampled {
+		if lot := x.lots[p.row()]; slice.Has(lot.slice()) {
+			to = append(to, Drawn(lot&^sliceMask)<<32|Drawn(p.row()))
 		}
 	}
+	return to
 }

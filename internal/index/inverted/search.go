@@ -1,30 +1,38 @@
 package inverted
 
 import (
-	"math/bits"
+	"math"
 	"slices"
 
-	"larkmoor.example/picket/internal/index/nearest"
+	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/keyword"
 )
 
-// window is how many rows are looked at together.
-const window = 4096
+const (
+	// firstBatch is small, since every row that matches is scored exactly until enough have been collected.
+	firstBatch = 8
+	// unitsOfLeast is the sum that stands for the least points that are wanted. It leaves room for them to rise.
+	unitsOfLeast = 200
+	// mostPending is how many wordings are fetched together.
+	mostPending = 16
+	// optionalShare is the part of the least points that the terms which are left out of the sums may earn between
+	// them. With more, too many rows would have to be looked up.
+	optionalShare = 0.15
+)
 
 // A Collect function is given a row that may match and that has at least the points last asked for. It returns the
 // points that it wants from then on, which never fall.
 type Collect func(row uint32, points keyword.Points) (least keyword.Points)
 
-// A Searcher is the reusable state of one search.
+// A Searcher is the reusable state of one search. It takes the runs a batch at a time, through these steps. The first
+// two read every posting in the runs, at a cost that no query can make worse than its terms' lists. The others see
+// few rows, once the least points that are wanted have risen.
 //
-// It goes through the runs a window at a time, and passes over the rows that can't have the least points that are
-// wanted. As those rise, it has two ways to tell:
-//
-//   - It follows Turtle and Flood's MaxScore. The terms that could not earn enough even together are optional, and
-//     the others lead. The leading terms' lists are added up, but for blocks whose peaks are too low. The optional terms
-//     are looked up only for the rows that could have enough with them.
-//   - A term is needed if it is in a phrase, or if all the others could not earn enough. Once two are, it intersects
-//     their rows as bitmaps, and looks only at what is left.
+//  1. It keeps only the rows that have each word of the phrases, beginning with the rarest.
+//  2. It adds up a byte for each row, which bounds the row's points, and keeps the rows whose bytes are high enough
+//     for their lengths. Terms that earn little are left out of the sums, as in Turtle and Flood's MaxScore.
+//  3. It looks up each of those rows' postings, and scores them exactly.
+//  4. If the query has phrases, or words that earn by standing together, it reads the row's wording.
 type Searcher struct {
 	index   *Index
 	scorer  *keyword.Scorer
@@ -32,29 +40,40 @@ type Searcher struct {
 	effort  *Effort
 	least   keyword.Points
 
-	all      []*searchTerm // in the query's order
-	terms    []*searchTerm // those that the index has: the optional ones first, by rising bound
-	optional int
-	needed   []*searchTerm // the rarest first
-	sortedAt keyword.Points
-	postings []keyword.Posting
+	terms    []searchTerm  // those that the index has, by rising bound
+	required []*searchTerm // those that step 1 uses, the rarest first
 
-	sums           [window]keyword.Points
-	marked, others [window / 64]uint64
-	single         cursor
+	// How step 2 is set up, for the points that were wanted at the time.
+	scaledFor keyword.Points
+	unit      float32 // the points of a sum of 1
+	optional  int     // how many terms it leaves out
+	left      keyword.Points
+	usual     keyword.Length
+	stretch   [len(kernel.NibbleTable{})]float32 // by class of length
+	cuts      kernel.Cuts
+
+	batch
+	postings []keyword.Posting // by number in the query
+	pending  []pendingRow
+	sampled  []rowPosting
 }
 
 type searchTerm struct {
+	list
 	number int // in the query
-	// bound is the most that it earns, upTo adds the terms before it, and others is what all the rest earn.
-	bound, upTo, others keyword.Points
-	// leastFreq is the least that a row must have of it, if it is needed.
-	leastFreq uint8
-	// lead runs ahead through a window, and probe follows.
-	lead, probe cursor
+	bound  keyword.Points
+	// atMost is what each posting earns at the usual length, and table is that in units.
+	atMost [keyword.Postings]keyword.Points
+	table  kernel.NibbleTable
 }
 
-// Search collects each row in the runs that may match and has at least so many points, in order.
+// A pendingRow waits for its wording.
+type pendingRow struct {
+	row uint32
+	sum keyword.Sum
+}
+
+// Search collects each row in the runs that may match and has at least so many points.
 func (s *Searcher) Search(
 	x *Index, scorer *keyword.Scorer, runs []Run, least keyword.Points, effort *Effort, collect Collect,
 ) {
@@ -63,21 +82,14 @@ func (s *Searcher) Search(
 	if !s.openTerms() {
 		return
 	}
-	for from := uint32(0); len(runs) > 0 && !effort.stopped && s.sortOutTerms(); {
-		effort.Spend(16 * len(s.terms))
-		from = s.firstCandidate(max(from, runs[0].Start))
-		if from >= runs[0].End {
-			runs = nearest.SkipTo(runs, from)
-			continue
+	for row, size := uint32(0), firstBatch; len(runs) > 0 && !effort.stopped; size = min(2*size, batchGroups) {
+		if runs, row = s.fill(runs, row, size); len(s.groups) == 0 {
+			return
 		}
-		rows := Run{Start: from, End: min(runs[0].End, from&^63+window)}
-		if len(s.needed) > 1 {
-			s.intersect(rows)
-		} else {
-			s.addUp(rows)
-		}
-		if from = rows.End; from == runs[0].End {
-			runs = runs[1:]
+		s.skipPlainLists()
+		if s.keepRequired() {
+			s.keepPromising()
+			s.scoreRows()
 		}
 	}
 }
@@ -85,216 +97,171 @@ func (s *Searcher) Search(
 // openTerms reports whether any row can match.
 func (s *Searcher) openTerms() bool {
 	query := s.scorer.Terms
-	for len(s.all) < len(query) {
-		s.all = append(s.all, &searchTerm{number: len(s.all)})
-	}
-	s.postings = slices.Grow(s.postings[:0], len(query))[:len(query)]
-	clear(s.postings)
-	s.terms, s.needed, s.optional, s.sortedAt = s.terms[:0], s.needed[:0], 0, -1
-	var rarest *searchTerm // of those in phrases
-	for i, t := range s.all[:len(query)] {
-		list := s.index.list(query[i].Term)
-		if list == nil && query[i].Required {
+	s.postings = append(s.postings[:0], make([]keyword.Posting, len(query))...)
+	s.terms, s.required, s.scaledFor = s.terms[:0], s.required[:0], -1
+	s.usual = s.scorer.MeanLength()
+	for i := range query {
+		t := searchTerm{list: s.index.list(query[i].Term), number: i}
+		if t.count == 0 && query[i].Required {
 			return false
 		}
-		if list == nil {
+		if t.count == 0 {
 			continue
 		}
-		t.lead.open(list)
-		t.probe.open(list)
-		t.bound, t.leastFreq = s.scorer.Bound(i, t.lead.peak), 0
+		t.bound = s.scorer.AtMost(i, keyword.Postings-1, 0)
+		for p := range t.atMost {
+			t.atMost[p] = s.scorer.AtMost(i, keyword.Posting(p), s.usual)
+		}
 		s.terms = append(s.terms, t)
-		if query[i].Required && (rarest == nil || t.lead.count < rarest.lead.count) {
-			rarest = t
+	}
+	slices.SortFunc(s.terms, func(a, b searchTerm) int { return int(a.bound - b.bound) })
+	for i := range s.terms {
+		// A term that nearly every row has would rule out too few.
+		if t := &s.terms[i]; query[t.number].Required && t.count < s.index.Rows()-s.index.Rows()/4 {
+			s.required = append(s.required, t)
 		}
 	}
-	slices.SortFunc(s.terms, func(a, b *searchTerm) int { return int(a.bound - b.bound) })
-	if rarest != nil { // it leads alone
-		s.terms = append(slices.DeleteFunc(s.terms, func(t *searchTerm) bool { return t == rarest }), rarest)
-		s.optional = len(s.terms) - 1
+	slices.SortFunc(s.required, func(a, b *searchTerm) int { return a.count - b.count })
+	for class := range s.stretch {
+		s.stretch[class] = s.scorer.Stretch(s.usual, keyword.Length(max(0, int(s.usual)-2*class)))
 	}
-	var sum keyword.Points
-	for _, t := range s.terms {
-		sum += t.bound
-		t.upTo = sum
-	}
-	for _, t := range s.terms {
-		t.others = sum - t.bound
-	}
-	return true
+	s.stretch[len(s.stretch)-1] = s.scorer.Stretch(s.usual, 0)
+	return len(s.terms) > 0
 }
 
 func (s *Searcher) finish() {
-	for _, t := range s.terms {
-		t.lead.close()
-		t.probe.close()
-	}
+	clear(s.terms)
 	s.index, s.scorer, s.effort, s.collect = nil, nil, nil, nil
 }
 
-// sortOutTerms notes which terms have become optional or needed, and reports whether any is left to lead.
-func (s *Searcher) sortOutTerms() bool {
-	if s.sortedAt == s.least {
-		return true
-	}
-	s.sortedAt = s.least
-	for s.optional < len(s.terms) && s.terms[s.optional].upTo < s.least {
-		s.optional++
-	}
-	for _, t := range s.terms {
-		if t.others >= s.least && !s.scorer.Terms[t.number].Required {
-			continue
-		}
-		if t.leastFreq == 0 {
-			s.needed = append(s.needed, t)
-			slices.SortFunc(s.needed, func(a, b *searchTerm) int { return a.lead.count - b.lead.count })
-		}
-		t.leastFreq = s.scorer.LeastFreq(t.number, t.lead.peak, s.least-t.others)
-	}
-	return s.optional < len(s.terms)
-}
-
-// firstCandidate returns a row, from the given one on, before which none can have enough points.
-func (s *Searcher) firstCandidate(from uint32) uint32 {
-	if len(s.needed) > 1 {
-		return s.advance(s.needed[0], from, false)
-	}
-	first := uint32(noRow)
-	for _, t := range s.terms[s.optional:] {
-		first = min(first, s.advance(t, from, true))
-	}
-	return first
-}
-
-// advance moves a leading term to its first row from one on. If no row of that block can have enough points, it loads
-// none, and returns the row after it. Unless it is to be exact, it returns the given row if the block is dense.
-func (s *Searcher) advance(t *searchTerm, row uint32, exact bool) uint32 {
-	c := &t.lead
-	if row >= c.end && c.end != noRow && t.others < s.least {
-		block := c.blockWith(row)
-		if block < c.blockCount() && s.scorer.Bound(t.number, c.peakOf(block))+t.others < s.least {
-			c.block, c.size = block-1, 0 // the next search for a block starts here
-			return c.lastRowOf(block) + 1
-		}
-	}
-	if !exact && c.reach(row) && c.gapWidth == asBitmap {
-		return row
-	}
-	return c.seek(row)
-}
-
-// intersect completes the rows of a window that have all the needed terms often enough.
-func (s *Searcher) intersect(rows Run) {
-	first := rows.Start &^ 63
-	marked := s.marked[:wordsBetween(rows.Start, rows.End)]
-	s.needed[0].lead.mark(marked, rows)
-	marked[0] &= ^uint64(0) << (rows.Start % 64)
-	marked[len(marked)-1] &= ^uint64(0) >> (63 - (rows.End-1)%64)
-	for _, t := range s.needed[1:] {
-		for len(marked) > 0 && marked[len(marked)-1] == 0 {
-			marked = marked[:len(marked)-1]
-		}
-		if len(marked) == 0 {
-			return
-		}
-		t.lead.mark(s.others[:], Run{Start: rows.Start, End: min(rows.End, first+64*uint32(len(marked)))})
-		for i := range marked {
-			marked[i], s.others[i] = marked[i]&s.others[i], 0
-		}
-	}
-	for i, word := range marked {
-		for ; word != 0; word &= word - 1 {
-			if row := first + uint32(64*i+bits.TrailingZeros64(word)); s.oftenEnough(row) {
-				s.complete(row, 0, s.terms)
-			}
-		}
-		marked[i] = 0
+// skipPlainLists drops the postings before the batch, so that the rest are soon found.
+func (s *Searcher) skipPlainLists() {
+	for i := range s.terms {
+		t := &s.terms[i]
+		t.plain = plainFrom(t.plain, s.stretches[0].Start)
 	}
 }
 
-// oftenEnough tests a row that has all the needed terms, without the cache miss of its length.
-func (s *Searcher) oftenEnough(row uint32) bool {
-	for _, t := range s.needed {
-		if t.leastFreq <= keyword.OnceInText {
-			continue
-		}
-		if at := t.probe.find(row); t.probe.freqs.at(at) < t.leastFreq {
+// These make a sum of 1 of any posting, and keep the rows that have one.
+var (
+	presence = kernel.NibbleTable{0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
+	present  = kernel.Cuts{ByClass: kernel.NibbleTable{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}}
+)
+
+// keepRequired is step 1. It reports whether any row is left.
+func (s *Searcher) keepRequired() bool {
+	for _, t := range s.required {
+		s.addTerm(t, &presence)
+		s.keepReaching(&present)
+		if s.dropEmpty(); len(s.groups) == 0 {
 			return false
 		}
 	}
 	return true
 }
 
-// addUp completes the rows of a window that the leading terms have.
-func (s *Searcher) addUp(rows Run) {
-	for _, t := range s.terms[s.optional:] {
-		s.add(t, rows)
+// keepPromising is step 2.
+func (s *Searcher) keepPromising() {
+	if s.scaledFor != s.least {
+		s.scale()
 	}
-	var optional keyword.Points
-	if s.optional > 0 {
-		optional = s.terms[s.optional-1].upTo
+	for i := range s.terms[s.optional:] {
+		t := &s.terms[s.optional+i]
+		s.addTerm(t, &t.table)
 	}
-	for i, word := range s.marked[:(rows.End-rows.Start+63)/64] {
-		for ; word != 0; word &= word - 1 {
-			offset := uint32(64*i + bits.TrailingZeros64(word))
-			if sum := s.sums[offset]; sum+optional >= s.least {
-				s.complete(rows.Start+offset, sum, s.terms[:s.optional])
-			}
-			s.sums[offset] = 0
+	s.keepReaching(&s.cuts)
+}
+
+func (s *Searcher) addTerm(t *searchTerm, table *kernel.NibbleTable) {
+	s.effort.Spend(s.add(&t.list, table) / postingsPerEffort)
+}
+
+func (s *Searcher) keepReaching(cuts *kernel.Cuts) {
+	kernel.KeepReaching(s.masks, s.sums[:], s.index.groupLengths(), s.groups, cuts)
+	s.effort.Spend(len(s.groups))
+}
+
+// scale chooses the terms that are added up, and the unit of their sums.
+func (s *Searcher) scale() {
+	s.scaledFor, s.optional, s.left = s.least, 0, 0
+	for s.optional < len(s.terms)-1 && float32(s.left+s.terms[s.optional].bound) < optionalShare*float32(s.least) {
+		s.left += s.terms[s.optional].bound
+		s.optional++
+	}
+	s.unit = float32(max(s.least-s.left, s.terms[len(s.terms)-1].bound/2)) / unitsOfLeast
+	for i := range s.terms[s.optional:] {
+		t := &s.terms[s.optional+i]
+		for p := 1; p < len(t.table); p++ {
+			t.table[p] = uint8(min(float32(t.atMost[p])/s.unit+1, math.MaxUint8))
 		}
-		s.marked[i] = 0
+	}
+	s.setCuts()
+}
+
+// setCuts says what sums can have the points that are wanted now. A sum that has saturated can have any.
+func (s *Searcher) setCuts() {
+	s.cuts.Usual = uint8(s.usual)
+	units := float32(s.least-s.left) / s.unit
+	for class, stretch := range s.stretch {
+		s.cuts.ByClass[class] = uint8(min(max(units/stretch, 1), math.MaxUint8))
 	}
 }
 
-// add adds what a leading term may earn to the sums of a window's rows.
-func (s *Searcher) add(t *searchTerm, rows Run) {
-	c, lengths := &t.lead, s.index.lengths
-	for next := rows.Start; next < rows.End; {
-		if next = s.advance(t, next, true); c.size == 0 || next >= rows.End {
+// scoreRows is step 3.
+func (s *Searcher) scoreRows() {
+	for row, bound := range s.rows {
+		length := s.index.lengths[row]
+		if bound < s.cuts.Of(uint8(length)) {
 			continue
 		}
-		at := c.at
-		for ; at < c.size && c.rows[at] < rows.End; at++ {
-			freq, row := c.freqs.at(at), c.rows[at]
-			if freq < t.leastFreq {
-				continue
-			}
-			offset := (row - rows.Start) % window
-			s.sums[offset] += s.scorer.AtMost(t.number, keyword.Posting{Freq: freq, Next: c.nexts.at(at)}, lengths[row])
-			s.marked[offset/64] |= 1 << (offset % 64)
+		for i := range s.terms {
+			s.postings[s.terms[i].number] = s.terms[i].at(row)
 		}
-		s.effort.Spend(at - c.at)
-		c.at = at - 1
-		next = c.rows[at-1] + 1
+		s.effort.Spend(2 * len(s.terms))
+		sum, ok := s.scorer.Add(s.postings, length)
+		switch {
+		case !ok || sum.AtMost() < s.least:
+		case !s.scorer.NeedsWording(sum):
+			s.offer(row, sum.AtMost())
+		default:
+			if s.pending = append(s.pending, pendingRow{row, sum}); len(s.pending) == mostPending {
+				s.readWordings()
+			}
+		}
 	}
+	s.readWordings()
 }
 
-// complete looks up the first few terms, which the sum lacks, while a row may still have enough points. Then it scores
-// the row exactly.
-func (s *Searcher) complete(row uint32, sum keyword.Points, lacking []*searchTerm) {
-	length := s.index.lengths[row]
-	s.effort.Spend(1 + len(lacking)/2)
-	for i := len(lacking) - 1; i >= 0; i-- {
-		t := lacking[i]
-		if sum+t.upTo < s.least {
-			return
-		}
-		if at := t.probe.find(row); at >= 0 {
-			sum += s.scorer.AtMost(t.number, t.probe.posting(at), length)
-		} else if t.leastFreq > 0 {
-			return
+// readWordings is step 4.
+func (s *Searcher) readWordings() {
+	const cacheLine = 64
+	x, touched := s.index, s.touched
+	for _, p := range s.pending { // loops so tight that the cache misses overlap
+		touched += uint32(x.wordingEnds[p.row])
+	}
+	for _, p := range s.pending {
+		wording := x.wording(p.row)
+		for at := 0; at < min(len(wording), 5*cacheLine); at += cacheLine {
+			touched += uint32(wording[at])
 		}
 	}
-	if sum < s.least {
+	s.touched = touched
+	for _, p := range s.pending {
+		wording := x.wording(p.row)
+		s.effort.Spend(10 + len(wording)/32)
+		if points, ok := s.scorer.Finish(p.sum, wording); ok && points >= s.least {
+			s.offer(p.row, points)
+		}
+	}
+	s.pending = s.pending[:0]
+}
+
+func (s *Searcher) offer(row uint32, points keyword.Points) {
+	if s.effort.stopped {
 		return
 	}
-	for _, t := range s.terms {
-		s.postings[t.number] = keyword.Posting{}
-		if at := t.probe.find(row); at >= 0 {
-			s.postings[t.number] = t.probe.posting(at)
-		}
-	}
-	if points, ok := s.scorer.Total(s.postings, length); ok && points >= s.least && !s.effort.stopped {
-		s.least = s.collect(row, points)
+	if least := s.collect(row, points); least != s.least {
+		s.least = least
+		s.setCuts()
 	}
 }

@@ -11,4 +11,7 @@ var (
 	above    = abovePortable
 	multiply = multiplyPortable
 	between  = betweenPortable
+
+	addNibbles   = addNibblesPortable
+	keepReaching = keepReachingPortable
 )

@@ -1,4 +1,4 @@
-// Package kernel holds the inner loops of vector search, and is the only package that imports simd.
+// Package kernel holds the inner loops of search, and is the only package that imports simd.
 //
 // Each loop exists for AVX-512, for AVX2 and in portable Go. All of them work in integers, so all give
 // exactly the same answers.

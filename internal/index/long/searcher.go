@@ -130,8 +130,11 @@ func (s *Searcher) Hits() []nearest.Hit {
 		}
 		slices.SortFunc(hits, bestFirst)
 	}
-	return hits[:min(len(hits), s.top.k)]
+	return s.Estimates()
 }
+
+// Estimates is Hits without reading any original vector.
+func (s *Searcher) Estimates() []nearest.Hit { return s.top.hits[:min(len(s.top.hits), s.top.k)] }
 
 // Work returns what the search has read so far.
 func (s *Searcher) Work() Work { return s.work }

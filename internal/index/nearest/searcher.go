@@ -97,5 +97,8 @@ func (s *Searcher) Hits() []Hit {
 		}
 		s.top.order()
 	}
-	return s.top.pool[:min(len(s.top.pool), s.top.k)]
+	return s.Estimates()
 }
+
+// Estimates is Hits without reading any original vector.
+func (s *Searcher) Estimates() []Hit { return s.top.pool[:min(len(s.top.pool), s.top.k)] }

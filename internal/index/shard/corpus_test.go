@@ -128,20 +128,24 @@ func (c *corpus) requests(kind larkmoor.Kind, n int, limit uint32) (reqs []*wire
 	for i, users := 0, c.UsersOf(kind); i < n; i++ {
 		user, vector := users[i%min(len(users), 1000)], new(larkmoor.Vector)
 		c.Query(uint64(kind), uint64(i), vector)
-		if _, ok := c.names.Load(user); !ok {
-			var names [][]byte
-			for _, name := range c.Principals(user) {
-				names = append(names, []byte(name))
-			}
-			c.names.Store(user, names)
-		}
-		principals, _ := c.names.Load(user)
-		reqs = append(reqs, &wire.ShardSearchRequest{
-			Vector: vector[:], Limit: limit, Floor: -2, Principals: principals.([][]byte),
-			Level: uint32(c.Users[user].Level), Time: 1.8e15,
-		})
+		reqs = append(reqs, c.request(user, vector, limit))
 	}
 	return reqs
+}
+
+func (c *corpus) request(user uint32, vector *larkmoor.Vector, limit uint32) *wire.ShardSearchRequest {
+	if _, ok := c.names.Load(user); !ok {
+		var names [][]byte
+		for _, name := range c.Principals(user) {
+			names = append(names, []byte(name))
+		}
+		c.names.Store(user, names)
+	}
+	principals, _ := c.names.Load(user)
+	return &wire.ShardSearchRequest{
+		Vector: vector[:], Limit: limit, Floor: -2, Principals: principals.([][]byte),
+		Level: uint32(c.Users[user].Level), Time: 1.8e15,
+	}
 }
 
 // recall compares searches with exact ones over the rows that the shard allows.

@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
+
+	"larkmoor.example/picket/internal/index/segfile"
 )
 
 // Erase has the vectors, postings and metadata of dead rows and retracted chunks taken off the disk. That happens in
@@ -36,7 +39,7 @@ func (d *disk) eraseIfDue() {
 
 // Hurry ends the wait of large postings. It returns the count of erasures that leaves nothing of a row that is dead now.
 func (s *Shard) Hurry() int64 {
-	enough := s.erasures.Load() + 1 + purgeSweeps // one may have begun already
+	enough := s.erasures.Load() + 2 // one may have begun already
 	s.hurriedUntil.Store(enough)
 	return enough
 }
@@ -65,20 +68,16 @@ func (d *disk) eraseFrom(seg *segment) {
 	if seg.file != "" {
 		path = filepath.Join(s.dir, seg.file)
 	}
-	var err error
 	unwanted := s.unwantedRows(seg)
-	purging := words.willPurge(unwanted)
-	if purging {
-		err = s.mendWords(seg)
-	}
-	if err == nil {
+	err := seg.erase(unwanted, path)
+	if errors.Is(err, segfile.ErrDamaged) && s.mendWords(seg) == nil {
 		err = seg.erase(unwanted, path)
 	}
 	if err == nil && path != "" {
 		err = seg.eraseMetadata(path + catalogSuffix)
 	}
 	if err == nil {
-		err = words.purgeIfDue(s.wordsFile(seg), purging)
+		err = s.purgeIfDue(seg)
 	}
 
 	s.mu.Lock()

@@ -114,7 +114,7 @@ func (w wordSearch) estimateSimilarities(found matches) {
 		filter := nearest.Filter{Runs: runs, Allow: func(uint32) bool { return true }}
 		w.engine.search(w.part.segment.vectors, filter, part)
 	})
-	for _, h := range w.engine.Hits() {
+	for _, h := range w.engine.Estimates() {
 		found.at(h.Tag, h.Row).Similarity = h.Score
 	}
 }
@@ -127,7 +127,7 @@ func (w wordSearch) appendNeighbours(found matches, count int, minSimilarity flo
 		w.searchPart(uint32(i))
 	}
 	known := found
-	for _, h := range w.engine.Hits() {
+	for _, h := range w.engine.Estimates() {
 		if known.at(h.Tag, h.Row) == nil {
 			m := w.matchAt(h.Tag, h.Row, 0)
 			m.Similarity = h.Score

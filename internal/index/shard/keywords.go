@@ -122,10 +122,10 @@ func (w wordSearch) matchAt(part, row uint32, points keyword.Points) match {
 	return match{Hit: Hit{Key: key, Chunk: chunk, Score: points.Score()}, part: part, row: row, points: points}
 }
 
-// hasPhrases reads a chunk's text, since postings don't say where the words stand. If it can't, it leaves the
-// question to the gateway, which asks it in any case.
+// hasPhrases reads a chunk's text, once the gateway has found that the wordings mislead this search. If it can't, it
+// leaves the question to the gateway, which asks it in any case.
 func (w wordSearch) hasPhrases(m *match) bool {
-	if !w.scorer.HasPhrases() {
+	if !w.scorer.HasPhrases() || !w.req.Keywords.ReadText {
 		return true
 	}
 	title, text, ok := w.shard.textOf(w.view.parts[m.part].segment, m.row)

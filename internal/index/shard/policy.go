@@ -17,12 +17,15 @@ type tuning struct {
 	parallelRows int
 	// From this size the engine clusters a segment, at many times the cost a row.
 	costlyRows int
-	// Postings of this many bytes are merged on disk, and not written again at every sweep.
+	// Postings of this many bytes are merged on disk.
 	largePostings int
-	backlog       int // entries that an index may append before it is made again
-	refusals      int // a search narrows its plan after this many refusals, or more in a large segment
-	documents     int // it asks the whole rule about this many documents at once
-	graftWork     int // grafts may cost this many times what it does to order the folders again
+	// Unwanted postings wait up to so long for each byte of work that purging them takes, beyond the free ones.
+	purgeWaitPerByte time.Duration
+	freePurgeBytes   int
+	backlog          int // entries that an index may append before it is made again
+	refusals         int // a search narrows its plan after this many refusals, or more in a large segment
+	documents        int // it asks the whole rule about this many documents at once
+	graftWork        int // grafts may cost this many times what it does to order the folders again
 
 	// A segment is merged with all smaller ones when it is no more than a ratio
 	// times their sum. Each size of segment then rewrites about ratio times the
@@ -34,6 +37,7 @@ type tuning struct {
 var defaultTuning = tuning{
 	batchRows: 32 << 10, tailRows: 256, saveRows: 32 << 10, minorRows: 128 << 10, costlyRows: 1 << 20,
 	backlog: 1024, refusals: 48, documents: 512, graftWork: 1, largePostings: 32 << 20,
+	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20,
 	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32, parallelRows: leastParallelRows(),
 }
 

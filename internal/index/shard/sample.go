@@ -21,8 +21,8 @@ type drawn struct {
 
 func (d drawn) compare(lot keyword.Lot) int { return cmp.Compare(d.lot, lot) }
 
-// Sample returns, for each of the request's terms, the chunks with the lowest lots among those that have the term
-// and that the hints let the user see. Package keyword says what they are for.
+// Sample returns, for each of the request's terms, the chunks with the lowest lots among those of its slice
+// that have the term and that the hints let the user see. Package keyword says what they are for.
 func (s *Shard) Sample(req *wire.ShardSearchRequest) []*wire.Sample {
 	lowest := make([][]drawn, len(req.SampleTerms))
 	if v := s.acquire(); v != nil {
@@ -60,32 +60,39 @@ func (q *searcher) drawFromPart(lowest [][]drawn) {
 	}
 	x := sectionOf[*words](q.part.segment).acquire()
 	defer x.Release()
-	limit, planned := int(q.req.Limit), nearest.CountRows(runs)
+	limit, slice, planned := int(q.req.Limit), keyword.Slice(q.req.SampleSlice), nearest.CountRows(runs)
 	for i, term := range q.req.SampleTerms {
 		list := slices.Grow(lowest[i], limit+1-len(lowest[i]))
-		visit := func(row uint32) {
-			key, chunk := q.part.chunkAt(row)
-			lot := keyword.LotOf(key.Doc, chunk)
-			if len(list) == limit && lot >= list[limit-1].lot {
-				return
-			}
-			at, known := slices.BinarySearchFunc(list, lot, drawn.compare)
-			if !known && q.allows(row) {
-				list = slices.Insert(list, at, drawn{lot: lot, key: key, chunk: chunk, length: x.Length(row)})
-				list = list[:min(len(list), limit)]
-			}
-		}
 		// A tier has all the lots up to some number. It is enough if the list is then full of such lots.
 		tier := inverted.TierFor(limit, x.Count(keyword.Term(term))*planned/x.Rows())
 		if len(list) == limit {
 			tier = max(tier, inverted.TierOf(list[limit-1].lot))
 		}
 		for ; tier >= 0; tier-- {
-			q.wordSearcher().VisitTier(x, keyword.Term(term), tier, runs, visit)
+			q.drawn = q.wordSearcher().AppendTier(q.drawn[:0], x, keyword.Term(term), tier, slice, runs)
+			list = q.addDrawn(list, x)
 			if len(list) == limit && inverted.TierOf(list[limit-1].lot) >= tier {
 				break
 			}
 		}
 		lowest[i] = list
 	}
+}
+
+// addDrawn puts those of q.drawn in a term's list that belong there.
+func (q *searcher) addDrawn(list []drawn, x *inverted.Index) []drawn {
+	limit := int(q.req.Limit)
+	slices.Sort(q.drawn)
+	for _, d := range q.drawn {
+		if len(list) == limit && d.LeastLot() >= list[limit-1].lot {
+			break
+		}
+		key, chunk := q.part.chunkAt(d.Row())
+		lot := keyword.LotOf(key.Doc, chunk)
+		if at, known := slices.BinarySearchFunc(list, lot, drawn.compare); !known && q.allows(d.Row()) {
+			list = slices.Insert(list, at, drawn{lot: lot, key: key, chunk: chunk, length: x.Length(d.Row())})
+			list = list[:min(len(list), limit)]
+		}
+	}
+	return list
 }

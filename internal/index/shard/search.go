@@ -74,8 +74,9 @@ type searcher struct {
 	shard    *Shard
 	engine   vectorSearcher
 	postings *inverted.Searcher // nil until a search has words
-	filter   nearest.Filter     // with its functions bound once
-	touched  uint64             // keeps alive the loads that only fill the cache
+	drawn    []inverted.Drawn
+	filter   nearest.Filter // with its functions bound once
+	touched  uint64         // keeps alive the loads that only fill the cache
 
 	req  *wire.ShardSearchRequest
 	view *view

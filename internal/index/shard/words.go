@@ -8,11 +8,10 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
-	"time"
 
-	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/segfile"
@@ -23,15 +22,6 @@ const (
 	wordsSuffix = ".postings"
 	// unsavedSuffix is that of the large postings of a segment that has not been saved yet.
 	unsavedSuffix = ".unsaved"
-	// purgeSweeps is how many calls of Erase the unwanted rows of large postings see at least, the one that purges them
-	// included. A row's postings lie all over the file, so the whole of it is written again.
-	purgeSweeps = 3
-	// Each byte past freePurgeBytes adds up to this much to that wait: an hour for a gigabyte. See journal/postings.md.
-	purgeWaitPerByte = 3600 * time.Nanosecond
-	freePurgeBytes   = 32 << 20
-	// While searches arrive, such a purge works a third of the time, until it has to hurry to end within the epoch.
-	purgeRestFactor = 2
-	purgeRestsFor   = 45 * time.Second
 )
 
 var wordsKind = sectionKind{suffix: wordsSuffix, start: startWords, merge: mergeWords, load: loadWords}
@@ -42,14 +32,14 @@ type words struct {
 	index atomic.Pointer[inverted.Index]
 
 	// These belong to whoever has made the segment busy.
-	unsaved  string          // the path of its file until the segment is saved, if it has one
-	unwanted inverted.RowSet // rows that have been erased, but for their postings
-	sweeps   int             // since the first of them was
-	due      time.Time       // no purge comes sooner, unless the shard is hurried
+	unsaved  string            // the path of its file until the segment is saved, if it has one
+	unwanted inverted.Unwanted // rows that have been erased, but for their postings
+	// patience is from a half to one, so that a shard's replicas purge at different times.
+	patience float64
 }
 
 func newWords(s *Shard, x *inverted.Index) *words {
-	w := &words{shard: s}
+	w := &words{shard: s, patience: (1 + mathrand.Float64()) / 2}
 	w.index.Store(x)
 	return w
 }
@@ -83,7 +73,7 @@ func (b *wordsBuilder) Add(blob content.Blob) {
 		}
 		text := blob.Text(i)
 		b.reader.Read(title, text)
-		b.builder.Add(b.reader, keyword.LotOf(doc, uint32(i)))
+		b.builder.Add(b.reader, doc, uint32(i))
 		pace.step(len(text) / 4)
 	}
 }
@@ -96,25 +86,26 @@ func (b *wordsBuilder) Finish() section {
 func mergeWords(
 	ctx context.Context, s *Shard, merged *catalog, segments []*segment, origins []ranked,
 ) (section, error) {
-	inputs, size := make([]inverted.Input, len(segments)), 0
+	inputs, size := make([]*inverted.Index, len(segments)), 0
 	unwanted := make([]inverted.RowSet, len(segments))
 	for i, seg := range segments {
 		if err := s.mendWords(seg); err != nil {
 			return nil, err
 		}
 		w := sectionOf[*words](seg)
-		inputs[i], unwanted[i] = inverted.NewInput(w.index.Load()), w.unwanted
+		inputs[i], unwanted[i] = w.index.Load(), w.unwanted.Rows
 		size += inputs[i].Size()
 	}
 	var pace pacer
-	for slot, o := range origins {
-		inputs[o.input].Keep(segments[o.input].rowsOf(o.slot), merged.rowsOf(uint32(slot)).Start, unwanted[o.input])
-		pace.step(2)
+	merge := inverted.NewMerge(inputs, merged.rows())
+	for _, o := range origins {
+		merge.Append(int(o.input), segments[o.input].rowsOf(o.slot), unwanted[o.input])
+		pace.step(8)
 	}
 	if size >= s.tuning.largePostings && merged.rows() >= s.tuning.saveRows {
 		path := filepath.Join(s.dir, rand.Text()+unsavedSuffix)
 		_ = os.MkdirAll(s.dir, 0o700) // the merge reports it
-		x, err := inverted.Merge(ctx, inputs, merged.rows(), path)
+		x, err := merge.Run(ctx, path)
 		if err == nil {
 			w := newWords(s, x)
 			w.unsaved = path
@@ -126,7 +117,7 @@ func mergeWords(
 		}
 		s.log.Warn("cannot write a segment's postings, so they stay in memory", "error", err)
 	}
-	x, err := inverted.Merge(ctx, inputs, merged.rows(), "")
+	x, err := merge.Run(ctx, "")
 	if err != nil {
 		return nil, err
 	}
@@ -159,88 +150,41 @@ func loadWords(s *Shard, path string, c *catalog) (section, error) {
 		return nil, fmt.Errorf("postings of %d rows for %d", x.Rows(), c.rows())
 	}
 	w := newWords(s, x)
-	w.unwanted, w.sweeps = x.Unwanted(), purgeSweeps // so that restarts put nothing off
+	w.unwanted = x.Unwanted()
 	return w, nil
 }
+
+// fileOr returns the path of a saved segment's postings, or else that of their own file, which may be empty too.
+func (w *words) fileOr(saved string) string { return cmp.Or(saved, w.unsaved) }
 
 // Save leaves the postings mapped from the file.
 func (w *words) Save(path string) error {
 	unsaved := w.unsaved
 	w.unsaved = ""
-	if unsaved == "" || os.Rename(unsaved, path) != nil {
-		_ = os.Remove(unsaved) // what is mapped of it stays readable
-		if err := w.index.Load().Save(path); err != nil {
-			return err
-		}
-		x, err := inverted.Open(path)
-		if err != nil {
-			return err
-		}
-		w.index.Swap(x).Release()
-	}
-	if w.unwanted == nil {
+	if unsaved != "" && os.Rename(unsaved, path) == nil {
 		return nil
 	}
-	return inverted.MarkUnwanted(path, w.unwanted)
+	_ = os.Remove(unsaved) // what is mapped of it stays readable
+	return w.saveAnew(w.index.Load(), path)
 }
 
-// Erase purges small postings at once. In large ones it marks the rows, and leaves them to purgeIfDue.
-func (w *words) Erase(rows []run, path string) error {
-	x := w.index.Load()
-	if w.unwanted == nil {
-		w.sweeps, w.due = 0, time.Now().Add(purgeWait(x.Size()))
+// saveAnew writes an index to a file, takes that for the postings, and erases the unwanted rows from it.
+func (w *words) saveAnew(x *inverted.Index, path string) error {
+	if err := x.Save(path); err != nil {
+		return err
 	}
-	w.unwanted = w.unwanted.With(x, rows)
-	switch {
-	case w.isSmall():
-		return w.purge(path)
-	case path != "":
-		return inverted.MarkUnwanted(path, w.unwanted)
-	}
-	return nil
-}
-
-// purgeWait is random, so that a shard's replicas purge at different times, and searches go to the others.
-func purgeWait(size int) time.Duration {
-	longest := time.Duration(max(size-freePurgeBytes, 0)) * purgeWaitPerByte
-	return longest - mathrand.N(longest/2+1)
-}
-
-func (w *words) isSmall() bool { return w.index.Load().Size() < w.shard.tuning.largePostings }
-
-// willPurge reports whether a sweep that erases these rows will write the postings anew.
-func (w *words) willPurge(rows []run) bool {
-	isDue := w.shard.isHurried() || !time.Now().Before(w.due)
-	return len(rows) > 0 && w.isSmall() || w.unwanted != nil && w.sweeps+1 >= purgeSweeps && isDue
-}
-
-// purgeIfDue counts a sweep. path is that of the saved file, or empty, and due is what willPurge said.
-func (w *words) purgeIfDue(path string, due bool) error {
-	w.sweeps++
-	if w.unwanted == nil || !due {
-		return nil
-	}
-	return w.purge(path)
-}
-
-// purge makes the postings again without the unwanted rows, in place of their file if they have one.
-func (w *words) purge(path string) error {
-	input := inverted.NewInput(w.index.Load())
-	input.Keep(run{End: uint32(input.Rows())}, 0, w.unwanted)
-	s, began := w.shard, time.Now()
-	duty := clock.DutyCycle{RestFactor: purgeRestFactor, LongestRest: 20 * time.Millisecond}
-	rest := func() {
-		if !w.isSmall() && !s.idle() && time.Since(began) < purgeRestsFor {
-			duty.Rest(s.running)
-		}
-	}
-	x, err := inverted.MergeResting(s.running, []inverted.Input{input}, input.Rows(), cmp.Or(path, w.unsaved), rest)
+	x, err := inverted.Open(path)
 	if err != nil {
 		return err
 	}
 	w.index.Swap(x).Release()
-	w.unwanted = nil
-	return nil
+	if w.unwanted.Rows == nil {
+		return nil
+	}
+	if err := x.EraseWordings(path, w.unwanted.Rows.Runs(), w.unwanted); err != nil {
+		return err
+	}
+	return w.purge(context.Background(), path, runtime.Gosched)
 }
 
 func (w *words) Close() {

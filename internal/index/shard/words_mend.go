@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
 	"path/filepath"
 
@@ -11,10 +10,10 @@ import (
 )
 
 // mendWords checks the file of a busy segment's postings, and makes them again from content if it is damaged. It must
-// precede a merge or a purge, whose new checksums would otherwise vouch for the damage.
+// precede a merge, whose new checksums would otherwise vouch for the damage, and a purge, which would trip over it.
 func (s *Shard) mendWords(seg *segment) error {
 	w := sectionOf[*words](seg)
-	path := cmp.Or(s.wordsFile(seg), w.unsaved)
+	path := w.fileOr(s.wordsFile(seg))
 	if path == "" {
 		return nil
 	}
@@ -29,9 +28,7 @@ func (s *Shard) mendWords(seg *segment) error {
 	if x, err = s.rereadWords(seg); err != nil {
 		return err
 	}
-	w.index.Swap(x).Release()
-	w.unwanted, w.sweeps = w.unwanted.With(x, nil), purgeSweeps // the purge replaces the file
-	return nil
+	return w.saveAnew(x, path)
 }
 
 // wordsFile returns the path of a busy segment's postings, or "" if it has not been saved.
@@ -59,7 +56,7 @@ func (s *Shard) rereadWords(seg *segment) (*inverted.Index, error) {
 			continue
 		}
 		reader.Read(title, text)
-		builder.Add(reader, keyword.LotOf(key.Doc, chunk))
+		builder.Add(reader, key.Doc, chunk)
 	}
 	return builder.Finish(), nil
 }

@@ -136,10 +136,7 @@ func TestRetractedWordsLeaveTheDisk(t *testing.T) {
 		struck.TitleCheck = &wire.TitleCheck{RetractedChunks: 1}
 		untitled := &wire.Version{Content: w.versions["d2"].Content, Chunks: 4, TitleCheck: &wire.TitleCheck{Retracted: true}}
 		w.update(Update{"d0", nil}, Update{"d1", struck}, Update{"d2", untitled})
-		for range purgeSweeps {
-			w.shard.Erase()
-			require.Eventually(t, func() bool { return !w.shard.eraseDue.Load() }, time.Minute, time.Millisecond)
-		}
+		w.shard.Erase()
 		require.Eventually(t, gone("title0", "secret0x0", "secret1x1", "title2"), time.Minute, time.Millisecond)
 		require.True(t, w.onDisk("secret1x2") && w.onDisk("title1"))
 
@@ -186,7 +183,7 @@ func TestDamagedPostingsAreMadeAgainBeforeTheyAreRewritten(t *testing.T) {
 
 func TestLargePostingsWaitForTheirTurnUnlessHurried(t *testing.T) {
 	tuning := small
-	tuning.largePostings = 1
+	tuning.largePostings, tuning.purgeWaitPerByte = 1, time.Hour
 	w := newTwin(t, 1, tuning)
 	var updates []Update
 	for i := range 40 {
@@ -206,12 +203,10 @@ func TestLargePostingsWaitForTheirTurnUnlessHurried(t *testing.T) {
 	require.True(t, w.onDisk("secret0"))
 	w.update(Update{"d0", nil})
 	sweep()
-	w.shard.mu.Lock()
-	for _, seg := range w.shard.segments {
-		sectionOf[*words](seg).due = time.Now().Add(purgeWait(1 << 30))
-	}
-	w.shard.mu.Unlock()
-	for range 2 * purgeSweeps {
+	w.awaitSaved("d0")
+	w.restart(func() {}) // which neither forgets the purge nor brings it forward
+	w.shard.Settle()
+	for range 6 {
 		sweep()
 	}
 	require.True(t, w.onDisk("secret0"))

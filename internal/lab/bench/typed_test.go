@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -54,7 +55,7 @@ func (n *naiveWords) search(req *picketv1.SearchRequest) *picketv1.SearchRespons
 	}
 	query, reader := keyword.Parse(req.Text), keyword.NewReader()
 	defer reader.Close()
-	scorer := query.Scorer(query.Weigh(samplesOf(query, visible, reader)))
+	scorer := query.Scorer(weightsOf(query, visible, reader))
 	where, _ := metadata.Parse(req.Filter, req.Where)
 	matches := slices.DeleteFunc(visible, func(r *picketv1.Result) bool {
 		reader.Read(r.Title, r.Text)
@@ -80,24 +81,14 @@ func (n *naiveWords) search(req *picketv1.SearchRequest) *picketv1.SearchRespons
 	return resp
 }
 
-func samplesOf(query *keyword.Query, visible []*picketv1.Result, reader *keyword.Reader) []keyword.Sample {
-	lotOf := func(r *picketv1.Result) keyword.Lot { return keyword.LotOf(r.DocumentId, r.Chunk) }
-	slices.SortFunc(visible, func(a, b *picketv1.Result) int { return cmp.Compare(lotOf(a), lotOf(b)) })
-	terms := query.Sampled()
-	samples := make([]keyword.Sample, len(terms))
-	add := func(term keyword.Term, r *picketv1.Result) {
-		if i := slices.Index(terms, term); i >= 0 && samples[i].Size < keyword.SampleSize {
-			samples[i].Add(lotOf(r), reader.Length())
-		}
-	}
+func weightsOf(query *keyword.Query, visible []*picketv1.Result, reader *keyword.Reader) keyword.Weights {
+	census := keyword.NewCensus(query)
 	for _, r := range visible {
 		reader.Read(r.Title, r.Text)
-		add(keyword.AnyChunk, r)
-		for term := range reader.Terms {
-			add(term, r)
-		}
+		terms := maps.Collect(reader.Terms)
+		census.Add(r.DocumentId, r.Chunk, reader.Length(), func(term keyword.Term) bool { return terms[term] != 0 })
 	}
-	return samples
+	return census.Weights()
 }
 
 // typedRun has loaded and prepared the smallest typed corpus.

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -31,16 +30,10 @@ type wordSurvey struct {
 	near   float32
 	scorer *keyword.Scorer
 
-	mu sync.Mutex
-	// lowest has the chunks with the lowest lots, for each term that the query samples.
-	lowest map[keyword.Term][]drawn
+	mu     sync.Mutex
+	census *keyword.Census
 	// all is of the chunks that the user may see, and owed of those among them that were indexed before the run.
 	all, owed finding
-}
-
-type drawn struct {
-	lot    keyword.Lot
-	length keyword.Length
 }
 
 // compareWords compares samples of the first pages of queries that count whole with exact search.
@@ -81,12 +74,10 @@ func (h *History) newWordSurvey(a *Answer, terms *Terms) *wordSurvey {
 	none := newFindings(1)[0]
 	s := &wordSurvey{
 		answer: a, view: h.view(a.User, a.Snapshot), steady: h.steadyView(a.User, a.Snapshot.Time),
-		asked: terms.Query(h.World, &a.Question), lowest: map[keyword.Term][]drawn{}, all: none, owed: none,
+		asked: terms.Query(h.World, &a.Question), all: none, owed: none,
 	}
 	s.query = keyword.Parse(s.asked.Text)
-	for _, term := range s.query.Sampled() {
-		s.lowest[term] = nil
-	}
+	s.census = keyword.NewCensus(s.query)
 	if terms.By == ByBoth {
 		s.vector = new(larkmoor.Vector)
 		a.Vector(h.World, s.vector)
@@ -97,17 +88,9 @@ func (h *History) newWordSurvey(a *Answer, terms *Terms) *wordSurvey {
 
 // weigh gives each survey its scorer.
 func (h *History) weigh(surveys []*wordSurvey) {
-	h.readVisible(slices.DeleteFunc(slices.Clone(surveys), func(s *wordSurvey) bool { return len(s.lowest) == 0 }), (*passage).draw)
+	h.readVisible(slices.DeleteFunc(slices.Clone(surveys), func(s *wordSurvey) bool { return s.query.Sampled() == nil }), (*passage).draw)
 	for _, s := range surveys {
-		var samples []keyword.Sample
-		for _, term := range s.query.Sampled() {
-			var sample keyword.Sample
-			for _, d := range s.lowest[term] {
-				sample.Add(d.lot, d.length)
-			}
-			samples = append(samples, sample)
-		}
-		s.scorer = s.query.Scorer(s.query.Weigh(samples))
+		s.scorer = s.query.Scorer(s.census.Weights())
 	}
 }
 
@@ -183,23 +166,16 @@ func (p *passage) each(do func(chunk uint32)) {
 
 // has reports whether the chunk in hand has a term of some survey.
 func (p *passage) has(term keyword.Term) bool {
-	return term == keyword.AnyChunk || p.lastSeen[term] == p.read
+	return p.lastSeen[term] == p.read
 }
 
 // draw offers the chunks to the surveys' samples.
 func (p *passage) draw() {
 	id := larkmoor.DocumentID(p.doc.ID)
 	p.each(func(chunk uint32) {
-		d := drawn{keyword.LotOf(id, chunk), p.reader.Length()}
 		for _, s := range p.surveys {
 			s.mu.Lock()
-			for term, lowest := range s.lowest {
-				if len(lowest) == keyword.SampleSize && d.lot > lowest[len(lowest)-1].lot || !p.has(term) {
-					continue
-				}
-				at, _ := slices.BinarySearchFunc(lowest, d, func(a, b drawn) int { return cmp.Compare(a.lot, b.lot) })
-				s.lowest[term] = slices.Insert(lowest, at, d)[:min(len(lowest)+1, keyword.SampleSize)]
-			}
+			s.census.Add(id, chunk, p.reader.Length(), p.has)
 			s.mu.Unlock()
 		}
 	})

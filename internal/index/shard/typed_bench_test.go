@@ -1,0 +1,227 @@
+package shard
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/client"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/embed"
+	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/lab/bench/larkmoor"
+	"larkmoor.example/picket/internal/wire"
+)
+
+var (
+	typedDir     = flag.String("dir", "", "where BenchmarkTyped keeps its segments between runs")
+	typedQueries = flag.Int("queries", 4000, "searches in each case of BenchmarkTyped")
+)
+
+// typedShards is how many shards BenchmarkTyped's is one of.
+const typedShards = 20
+
+// BenchmarkTyped times one shard's part in the typed workload, for each kind of user and of query.
+// Give it -benchtime 1x. With -dir, a later run starts in seconds, and can be given a cap on its memory.
+func BenchmarkTyped(b *testing.B) {
+	c, s := openTyped(b)
+	defer s.Close()
+	usual := func(i uint64) larkmoor.TypedQuery { return c.TypedQuery(1, i) }
+	paste := func(kind larkmoor.QueryKind) func(uint64) larkmoor.TypedQuery {
+		return func(i uint64) larkmoor.TypedQuery {
+			return larkmoor.TypedQuery{Kind: kind, User: usual(i).User, Text: c.Paste(kind, 1, i)}
+		}
+	}
+	for _, each := range []struct {
+		name   string
+		query  func(uint64) larkmoor.TypedQuery
+		share  int // it makes one in so many of the searches
+		adjust func(*typedSearch)
+	}{
+		{"samples", usual, 1, func(t *typedSearch) { t.req = t.samples }},
+		{"words", usual, 1, func(t *typedSearch) { t.req.Vector = nil }},
+		{"both", usual, 1, func(*typedSearch) {}},
+		{"shortPaste", paste(larkmoor.ShortPaste), 10, func(t *typedSearch) { t.req.Vector = nil }},
+		{"longPaste", paste(larkmoor.LongPaste), 40, func(t *typedSearch) { t.req.Vector = nil }},
+		{"longPasteSamples", paste(larkmoor.LongPaste), 40, func(t *typedSearch) { t.req = t.samples }},
+	} {
+		b.Run(each.name, func(b *testing.B) {
+			searches := make([]typedSearch, *typedQueries/each.share)
+			for i := range searches {
+				searches[i] = c.typedSearch(s, each.query(uint64(i)), uint64(i))
+				each.adjust(&searches[i])
+			}
+			for b.Loop() {
+				c.timeTyped(b, s, searches)
+			}
+		})
+	}
+}
+
+// A typedSearch is what a gateway asks of the shard for one query.
+type typedSearch struct {
+	larkmoor.TypedQuery
+	samples, req *wire.ShardSearchRequest
+}
+
+func (c *madeCorpus) typedSearch(s *Shard, q larkmoor.TypedQuery, i uint64) typedSearch {
+	var vector larkmoor.Vector
+	c.Query(1, i, &vector)
+	req := c.request(q.User, &vector, 7)
+	if i%10 == 0 {
+		req.Limit = 16 // its share of 100
+	}
+	where := client.Where{}
+	for _, r := range q.Ranges {
+		where[r.Key] = client.Between(r.First, r.Last)
+	}
+	req.Selection = selecting(q.Filter, where)
+	req.Selection.MaxPerDocument = q.MaxPerDocument
+
+	// The shard has as many documents as three slices, so its samples are of all of them.
+	query := keyword.Parse(q.Text)
+	samples := keyword.NewSamples(len(query.Sampled()))
+	drawn := &wire.ShardSearchRequest{Principals: req.Principals, Level: req.Level, Time: req.Time}
+	for j, term := range query.Sampled() {
+		drawn.SampleTerms, drawn.Limit = append(drawn.SampleTerms, uint64(term)), uint32(samples[j].Full)
+	}
+	for j, list := range s.Sample(drawn) {
+		for k, doc := range list.Documents {
+			samples[j].Add(keyword.LotOf(doc, list.Chunks[k]), keyword.Length(list.Lengths[k]))
+		}
+	}
+	req.Keywords = &wire.Keywords{Text: q.Text, Weights: query.Weigh(samples), MinSimilarity: 0.625}
+	return typedSearch{q, drawn, req}
+}
+
+func (c *madeCorpus) timeTyped(b *testing.B, s *Shard, searches []typedSearch) {
+	times := map[string][]time.Duration{}
+	c.reads.Store(0)
+	for _, t := range searches {
+		began := time.Now()
+		if t.req.Keywords != nil {
+			s.Search(t.req)
+		} else if t.req.Limit > 0 {
+			s.Sample(t.req)
+		}
+		took, user := time.Since(began), c.Users[t.User].Kind.String()
+		for _, row := range []string{"all", user, user + ", " + t.Kind.String()} {
+			times[row] = append(times[row], took)
+		}
+	}
+	for _, row := range slices.Sorted(maps.Keys(times)) {
+		list, sum := slices.Sorted(slices.Values(times[row])), time.Duration(0)
+		for _, took := range list {
+			sum += took
+		}
+		mean := sum.Microseconds() / int64(len(list))
+		fmt.Fprintf(b.Output(), "%-32s %5d searches; µs: mean %6d, median %6d, p99 %6d\n",
+			row, len(list), mean, list[len(list)/2].Microseconds(), list[len(list)*99/100].Microseconds())
+		if row == "all" {
+			b.ReportMetric(float64(mean), "µs/search")
+		}
+	}
+	b.ReportMetric(float64(c.reads.Load())/float64(len(searches)), "reads/search")
+}
+
+// A madeCorpus makes content when it is asked for, so it needs no memory. It counts a search's reads.
+type madeCorpus struct {
+	*corpus
+	ahead sync.Map // document: its blob, until that is read
+	reads atomic.Int64
+}
+
+func (c *madeCorpus) blob(doc uint32) content.Blob {
+	d := c.Doc(doc)
+	return sealer.Encode(uint64(doc), c.Document(&d, 0, d.Expires))
+}
+
+func (c *madeCorpus) Read(key content.Key) (content.Blob, error) {
+	if blob, ok := c.ahead.LoadAndDelete(uint32(key.ID)); ok {
+		return blob.(content.Blob), nil
+	}
+	return c.blob(uint32(key.ID)), nil
+}
+
+func (c *madeCorpus) Vector(key content.Key, chunk uint32, into []float32) bool {
+	c.reads.Add(1)
+	c.World.Vector(uint32(key.ID), 0, chunk, (*larkmoor.Vector)(into))
+	return true
+}
+
+func (c *madeCorpus) Text(key content.Key, chunk uint32) (title, text string, ok bool) {
+	c.reads.Add(1)
+	d := c.Doc(uint32(key.ID))
+	return d.Title(), string(c.AppendText(nil, d.ID, 0, chunk)), true
+}
+
+// makeAhead makes the blobs of some updates on several cores.
+func (c *madeCorpus) makeAhead(updates []Update) {
+	var makers sync.WaitGroup
+	for some := range slices.Chunk(updates, 1+len(updates)/4) {
+		makers.Go(func() {
+			for _, u := range some {
+				c.ahead.Store(uint32(u.Version.Content), c.blob(uint32(u.Version.Content)))
+			}
+		})
+	}
+	makers.Wait()
+}
+
+// openTyped loads a shard, which has the folders of all the shards' claims.
+func openTyped(b *testing.B) (*madeCorpus, *Shard) {
+	claims := larkmoor.DefaultClaims(typedShards * *corpusRows)
+	world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: *corpusRows, Claims: claims, Typed: true})
+	require.NoError(b, err)
+	c, dir, began := &madeCorpus{corpus: &corpus{World: world}}, *typedDir, time.Now()
+	if dir == "" {
+		dir = b.TempDir()
+	}
+	s := open(dir, embed.DefaultSpace, c, slog.New(slog.NewTextHandler(b.Output(), nil)), defaultTuning)
+	saved := s.Stats().Segments > 0
+	if !saved {
+		s.Settle()
+	}
+	numbers := make([]uint32, claims)
+	for i := range numbers {
+		numbers[i] = uint32(i)
+	}
+	parcels := make(chan parcel, 2)
+	go func() {
+		defer close(parcels)
+		c.parcels(2400, usualRules, func(p parcel) {
+			if !saved {
+				c.makeAhead(p.updates)
+			}
+			parcels <- p
+			for some := range slices.Chunk(numbers, 2000) { // once, after the organisation
+				parcels <- parcel{rules: opsOf(world.ClaimRules(some)...)}
+			}
+			numbers = nil
+		})
+	}()
+	for p := range parcels {
+		require.NoError(b, s.ApplyRules(p.rules))
+		require.Empty(b, s.SetVersions(p.updates))
+	}
+	loaded := time.Since(began)
+	s.Settle()
+	for time.Sleep(time.Second); s.Stats().Merging; {
+		time.Sleep(100 * time.Millisecond)
+	}
+	size := 0
+	for _, p := range s.view.Load().parts {
+		size += sectionOf[*words](p.segment).index.Load().Size()
+	}
+	fmt.Fprintf(b.Output(), "loaded in %v, merged in %v; %+v; postings have %d bytes a row\n",
+		loaded, time.Since(began), s.Stats(), size / *corpusRows)
+	return c, s
+}

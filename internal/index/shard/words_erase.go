@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/index/inverted"
+)
+
+// A row's postings lie all over their file. Blanking them takes a pass over it, and writes a page for each of the
+// row's terms. So in a large file they wait, for as long as that work calls for, and are blanked together.
+const (
+	// purgeBytesPerRow is about how much is written for one row, and reading the file counts for a share of its size.
+	purgeBytesPerRow, purgeReadShare = 256 << 10, 16
+	// While searches arrive, a purge works a third of the time, until it has to hurry to end within the epoch.
+	purgeRestFactor = 2
+	purgeRestsFor   = 45 * time.Second
+)
+
+// Erase blanks the rows' wordings in the file, and leaves their postings to purgeIfDue.
+func (w *words) Erase(rows []run, path string) error {
+	x := w.index.Load()
+	w.unwanted = w.unwanted.With(x, rows)
+	if path = w.fileOr(path); path == "" {
+		return nil // Save will erase them
+	}
+	return x.EraseWordings(path, rows, w.unwanted)
+}
+
+// purgeWait returns how long the unwanted rows wait, from when the first of them became so.
+func (w *words) purgeWait() time.Duration {
+	t, size := &w.shard.tuning, w.index.Load().Size()
+	work := min(size, size/purgeReadShare+w.unwanted.Rows.Count()*purgeBytesPerRow)
+	return time.Duration(float64(max(work-t.freePurgeBytes, 0)) * float64(t.purgeWaitPerByte) * w.patience)
+}
+
+func (w *words) isPurgeDue() bool {
+	return w.unwanted.Rows != nil && (w.shard.isHurried() || time.Since(w.unwanted.Since) >= w.purgeWait())
+}
+
+// purgeIfDue blanks the unwanted postings of a busy segment that has a file of them, if they have waited long enough.
+func (s *Shard) purgeIfDue(seg *segment) error {
+	w := sectionOf[*words](seg)
+	if !w.isPurgeDue() {
+		return nil
+	}
+	if err := s.mendWords(seg); err != nil {
+		return err
+	}
+	began, duty := time.Now(), clock.DutyCycle{RestFactor: purgeRestFactor, LongestRest: 20 * time.Millisecond}
+	return w.purge(s.running, w.fileOr(s.wordsFile(seg)), func() {
+		if !s.idle() && time.Since(began) < purgeRestsFor {
+			duty.Rest(s.running)
+		}
+	})
+}
+
+// purge blanks the unwanted postings in the file that they are mapped from, and calls rest now and then.
+func (w *words) purge(ctx context.Context, path string, rest func()) error {
+	if w.unwanted.Rows == nil {
+		return nil
+	}
+	if err := w.index.Load().ErasePostings(ctx, path, w.unwanted.Rows, rest); err != nil {
+		return err
+	}
+	w.unwanted = inverted.Unwanted{}
+	return nil
+}

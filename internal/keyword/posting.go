@@ -1,0 +1,54 @@
+package keyword
+
+import "math/bits"
+
+// A Tally counts one term in one chunk. It is twice the times that the text has the term, plus one if the title has it.
+type Tally uint8
+
+const (
+	inTitle  = 1
+	inText   = 2
+	maxTally = 31*inText + inTitle
+)
+
+// Add counts one more occurrence, as Reader.Terms gave it.
+func (t *Tally) Add(more Tally) {
+	if more == inTitle || *t+inText > maxTally {
+		*t |= more & inTitle
+	} else {
+		*t += inText
+	}
+}
+
+// A Posting is a Tally in four bits, and all that scoring needs to know of one term in one chunk. From five times up,
+// where one more hardly changes a score, the count is rounded. An absent term's posting is zero.
+type Posting uint8
+
+// Postings is the number of different postings.
+const Postings = 16
+
+// These lead from the times in a text to the upper three bits of a posting, and back.
+var (
+	stepOfTimes = [32]Posting{0, 1, 2, 3, 4, 5, 5, 6, 6, 6, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7}
+	timesOfStep = [Postings / 2]float32{0, 1, 2, 3, 4, 5.5, 8, 12}
+)
+
+// Posting rounds the tally.
+func (t Tally) Posting() Posting { return stepOfTimes[t/inText%32]*inText | Posting(t&inTitle) }
+
+// times counts the title as one more occurrence.
+func (p Posting) times() float32 { return timesOfStep[p%Postings/inText] + float32(p&inTitle) }
+
+// A Length is a number of words, exact up to 32, and from there to within a sixteenth.
+type Length uint8
+
+func lengthOf(words int) Length {
+	shift := max(0, bits.Len(uint(words))-5)
+	return Length(min(16*shift+words>>shift, 255))
+}
+
+// Words returns the least number of words that has the length.
+func (l Length) Words() int {
+	shift := max(0, int(l)/16-1)
+	return (int(l) - 16*shift) << shift
+}

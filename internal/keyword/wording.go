@@ -1,0 +1,73 @@
+package keyword
+
+import "bytes"
+
+// A Wording says which word stands at each position of a chunk: first the title's, then a zero, and then the text's.
+// A stop word takes one byte, which is below firstHashByte. Any other word takes two that are not: a hash of its stem,
+// and a hash of its exact form. So a wording has every phrase of its chunk, and very seldom one more.
+type Wording []byte
+
+const firstHashByte = 96
+
+// A code is one word of a Wording. A stop word has no second byte.
+type code struct{ stem, form byte }
+
+func codeOf(term Term, exact uint64) code {
+	const values = 256 - firstHashByte
+	return code{stem: byte(firstHashByte + term>>8%values), form: byte(firstHashByte + exact>>32%values)}
+}
+
+// AppendWording appends the wording of the reader's chunk.
+func (r *Reader) AppendWording(to Wording) Wording {
+	to = appendCodes(to, r.ofTitle.words)
+	to = append(to, 0)
+	return appendCodes(to, r.ofText.words)
+}
+
+func appendCodes(to Wording, ws []word) Wording {
+	for i := range ws {
+		to = append(to, ws[i].code.stem, ws[i].code.form)
+		if ws[i].stop {
+			to = to[:len(to)-1]
+		}
+	}
+	return to
+}
+
+// MayHavePhrases reports false if a chunk with the wording lacks one of the query's phrases.
+func (q *Query) MayHavePhrases(w Wording) bool {
+	for _, p := range q.phrases {
+		if !bytes.Contains(w, p.wording) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasPair reports whether a word with one stem is followed by a word with another, with only stop words between them.
+func (w Wording) hasPair(first, second byte) bool {
+	for at := 0; at < len(w); at++ {
+		skipped := bytes.IndexByte(w[at:], first)
+		if skipped < 0 {
+			return false
+		}
+		at += skipped
+		next := at + 2
+		for next < len(w) && w[next] != 0 && w[next] < firstHashByte {
+			next++
+		}
+		if next < len(w) && w[next] == second && w.startsWord(at) {
+			return true
+		}
+	}
+	return false
+}
+
+// startsWord reports whether a hash is the first of its word's two.
+func (w Wording) startsWord(at int) bool {
+	start := at
+	for start > 0 && w[start-1] >= firstHashByte {
+		start--
+	}
+	return (at-start)%2 == 0
+}
