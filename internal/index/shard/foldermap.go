@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"runtime"
 	"slices"
 	"sort"
 )
@@ -73,21 +74,31 @@ func (m *folderMap) appendRuns(runs []run, positions []span) []run {
 	if few := m.occupied.sparse; m.occupied.dense == nil && len(few) < len(positions) {
 		for rank, position := range few {
 			if covers(positions, position) {
-				runs = m.appendRanks(runs, uint32(rank), uint32(rank+1))
+				runs = m.appendGroups(runs, span{m.first[rank], m.first[rank+1]})
 			}
 		}
 		return runs
 	}
-	for _, s := range positions {
-		if lo, hi := m.occupied.below(s.start), m.occupied.below(s.end); lo < hi {
-			runs = m.appendRanks(runs, lo, hi)
+	// Each of these loops is so tight that its cache misses overlap.
+	var groups [64]span
+	for some := range slices.Chunk(positions, len(groups)) {
+		for i, s := range some {
+			groups[i] = span{m.first[m.occupied.below(s.start)], m.first[m.occupied.below(s.end)]}
+		}
+		var touched uint32
+		for _, g := range groups[:len(some)] {
+			touched |= m.groups[max(g.end, 1)-1].until
+		}
+		runtime.KeepAlive(touched)
+		for _, g := range groups[:len(some)] {
+			runs = m.appendGroups(runs, g)
 		}
 	}
 	return runs
 }
 
-func (m *folderMap) appendRanks(runs []run, lo, hi uint32) []run {
-	for at, end := m.first[lo], m.first[hi]; at < end; {
+func (m *folderMap) appendGroups(runs []run, groups span) []run {
+	for at, end := groups.start, groups.end; at < end; {
 		next := min(end, m.groups[at].until)
 		runs = append(runs, run{Start: m.groups[at].rows.Start, End: m.groups[next-1].rows.End})
 		at = next
