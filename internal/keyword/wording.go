@@ -1,6 +1,9 @@
 package keyword
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // A Wording says which word stands at each position of a chunk: first the title's, then a zero, and then the text's.
 // A stop word takes one byte, which is below firstHashByte. Any other word takes two that are not: a hash of its stem,
@@ -42,6 +45,38 @@ func (q *Query) MayHavePhrases(w Wording) bool {
 		}
 	}
 	return true
+}
+
+// A PairHash stands for two words in turn, as a Wording has them. It is below PairHashes.
+type PairHash uint16
+
+// PairHashes is the number of different ones.
+const PairHashes = 512
+
+// AppendPairs appends the hash of each word with the next.
+func (w Wording) AppendPairs(to []PairHash) []PairHash {
+	var before uint32
+	for at := 0; at < len(w); {
+		// This has no branch that depends on a word's size, which can't be predicted.
+		long := (uint32(w[at]) + 256 - firstHashByte) >> 8
+		word := uint32(w[at])<<8 | uint32(w[min(at+1, len(w)-1)])&-long
+		if at > 0 {
+			to = append(to, PairHash((before<<16|word)*0x9e3779b1>>23))
+		}
+		before, at = word, at+1+int(long)
+	}
+	return to
+}
+
+// PhrasePairs returns the hashes of some pairs that every chunk with the query's phrases has.
+func (q *Query) PhrasePairs() (hashes []PairHash) {
+	const most = 16 // more would rule out next to nothing
+	for _, p := range q.phrases {
+		hashes = p.wording.AppendPairs(hashes)
+	}
+	slices.Sort(hashes)
+	hashes = slices.Compact(hashes)
+	return hashes[:min(len(hashes), most)]
 }
 
 // hasPair reports whether a word with one stem is followed by a word with another, with only stop words between them.

@@ -46,6 +46,9 @@ func (b *batch) fill(runs []Run, row uint32, most int) (left []Run, next uint32)
 			default:
 				groups, masks = append(groups, group), append(masks, mask)
 			}
+			for ; (row/groupRows+2)*groupRows <= end && len(groups) < most; row += groupRows { // whole groups follow
+				groups, masks = append(groups, row/groupRows+1), append(masks, ^uint64(0))
+			}
 		}
 	}
 	b.set(groups, masks)
@@ -56,7 +59,7 @@ func (b *batch) set(groups []uint32, masks []uint64) {
 	b.groups, b.masks, b.stretches = groups, masks, b.stretches[:0]
 	for first := 0; first < len(groups); {
 		end := first + 1
-		for end < len(groups) && groups[end] == groups[end-1]+1 && groups[end]%(windowRows/groupRows) != 0 {
+		for end < len(groups) && groups[end] == groups[end-1]+1 && groups[end]%windowGroups != 0 {
 			end++
 		}
 		rows := Run{Start: groups[first] * groupRows, End: (groups[end-1] + 1) * groupRows}
@@ -97,10 +100,11 @@ type flatSums = [batchGroups * groupRows]uint8
 func (b *batch) flatSums() *flatSums { return (*flatSums)(segfile.Bytes(b.sums[:])) }
 
 func (b *batch) addWindowed(l *list, table *kernel.NibbleTable) (work int) {
+	const margin = 16 // half a cache line, for the guess's error
 	touched := b.touched
 	for _, s := range b.stretches { // a loop so tight that the cache misses overlap
 		at, _, _ := l.guess(s.Start)
-		touched += uint32(l.short[min(int(at), len(l.short)-1)])
+		touched += uint32(l.short[max(0, int(at)-margin)]) + uint32(l.short[min(int(at)+margin, len(l.short)-1)])
 	}
 	b.touched = touched
 	for _, s := range b.stretches {

@@ -153,7 +153,12 @@ func (b *Builder) endPiece() {
 	}
 
 	w, left := newWriter(b.columns, len(b.terms)), b.sorted
-	w.body = append(make([]byte, 0, len(b.wordings)+12*len(b.terms)+2*len(b.records)), b.wordings...)
+	w.body = append(make([]byte, 0, len(b.wordings)+pairsSize(b.Rows())+12*len(b.terms)+2*len(b.records)), b.wordings...)
+	w.addPairs(func(yield func(uint32, keyword.Wording) bool) {
+		for row := uint32(0); int(row) < b.Rows() && yield(row, b.wordings[b.wordingEnds[row]:b.wordingEnds[row+1]]); {
+			row++
+		}
+	})
 	for _, t := range b.terms {
 		w.addList(t.term, left[:t.count])
 		left = left[t.count:]

@@ -1,12 +1,14 @@
 package inverted
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"slices"
 	"time"
 	"unsafe"
 
+	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/index/nearest"
 	"larkmoor.example/picket/internal/index/segfile"
 	"larkmoor.example/picket/internal/keyword"
@@ -20,6 +22,13 @@ type RowSet []byte
 
 // Has reports whether the set holds a row.
 func (s RowSet) Has(row uint32) bool { return s != nil && s[row/8]>>(row%8)&1 != 0 }
+
+// group returns a bit for each row of a group.
+func (s RowSet) group(group uint32) uint64 {
+	var eight [8]byte
+	copy(eight[:], s[8*group:])
+	return le.Uint64(eight[:])
+}
 
 // Count returns how many rows the set holds.
 func (s RowSet) Count() (rows int) {
@@ -99,12 +108,15 @@ func (x *Index) EraseWordings(path string, runs []Run, unwanted Unwanted) error 
 // mostChanges bounds the memory that erasing needs.
 const mostChanges = 1 << 16
 
-// ErasePostings durably blanks some rows' postings in the index's file, which is at path, and the terms that only
+// ErasePostings durably blanks some rows' pairs and postings in the index's file, which is at path, and the terms that only
 // they had. It notes there that nothing is unwanted. It calls rest after every millisecond or so of work.
 func (x *Index) ErasePostings(ctx context.Context, path string, rows RowSet, rest func()) error {
 	x.file.ReadAhead(true)
 	defer x.file.ReadAhead(false)
-	e := eraser{body: x.body, rows: rows, runs: rows.Runs()}
+	e := eraser{path: path, body: x.body, rows: rows, runs: rows.Runs()}
+	if err := e.erasePairs(x); err != nil {
+		return err
+	}
 	var before keyword.Term
 	for entries, work := x.entries(), 0; len(entries) > 0; {
 		term, encoded, after := cutEntry(entries)
@@ -120,25 +132,61 @@ func (x *Index) ErasePostings(ctx context.Context, path string, rows RowSet, res
 			work = 0
 			rest()
 		}
-		if len(e.changes) >= mostChanges || len(entries) == 0 {
-			if err := segfile.Patch(path, e.changes); err != nil {
-				return err
-			}
-			e.changes = e.changes[:0]
-		}
-		if err := ctx.Err(); err != nil {
+		if err := cmp.Or(e.patchFrom(mostChanges), ctx.Err()); err != nil {
 			return err
 		}
+	}
+	if err := e.patchFrom(0); err != nil {
+		return err
 	}
 	return x.EraseWordings(path, nil, Unwanted{})
 }
 
 // An eraser works out the changes to a body.
 type eraser struct {
+	path    string
 	body    []byte
 	rows    RowSet
 	runs    []Run
 	changes []segfile.Change
+}
+
+// patchFrom makes the changes so far, if there are at least so many.
+func (e *eraser) patchFrom(least int) error {
+	if len(e.changes) < least {
+		return nil
+	}
+	changes := e.changes
+	e.changes = e.changes[:0]
+	return segfile.Patch(e.path, changes)
+}
+
+// groups yields each group that has erased rows, with a bit for each of them.
+func (e *eraser) groups(yield func(group uint32, rows uint64) bool) {
+	next := uint32(0)
+	for _, r := range e.runs {
+		for group := max(next, r.Start/groupRows); group*groupRows < r.End; group++ {
+			if !yield(group, e.rows.group(group)) {
+				return
+			}
+			next = group + 1
+		}
+	}
+}
+
+func (e *eraser) erasePairs(x *Index) error {
+	pairs, groups := x.pairs(), uint32(groupsOf(x.Rows()))
+	for group, rows := range e.groups {
+		for hash := range keyword.PairHash(keyword.PairHashes) {
+			if old := pairs[pairsAt(group, hash, groups):][:1]; old[0]&rows != 0 {
+				e.change(segfile.Bytes(old), segfile.Bytes([]uint64{old[0] &^ rows}))
+			}
+		}
+		if err := e.patchFrom(mostChanges); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // change replaces some bytes of the body.
@@ -192,29 +240,24 @@ func blankAmong[P uint16 | rowPosting](e *eraser, postings []P, first uint32) (e
 }
 
 func (e *eraser) eraseNibbles(l *list) (empty bool) {
-	// without returns a group's postings, less those that are erased.
-	without := func(group uint32) []byte {
-		kept := slices.Clone(l.nibbles[group][:])
-		for row := group * groupRows; row < min((group+1)*groupRows, uint32(8*len(e.rows))); row++ {
-			if at, shift := nibbleOf(row % groupRows); e.rows.Has(row) {
-				kept[at] &^= postingMask << shift
-			}
-		}
-		return kept
-	}
-	next := uint32(0)
-	for _, r := range e.runs {
-		for group := max(next, r.Start/groupRows); group*groupRows < r.End; group++ {
-			if kept := without(group); !slices.Equal(kept, l.nibbles[group][:]) {
-				e.change(l.nibbles[group][:], kept)
-			}
-			next = group + 1
+	for group, rows := range e.groups {
+		if kept := without(l.nibbles[group], rows); kept != l.nibbles[group] {
+			e.change(l.nibbles[group][:], kept[:])
 		}
 	}
-	for group := range uint32(len(l.nibbles)) {
-		if slices.Max(without(group)) != 0 {
+	for group, nibbles := range l.nibbles {
+		if without(nibbles, e.rows.group(uint32(group))) != (kernel.Nibbles{}) {
 			return false
 		}
 	}
 	return true
+}
+
+// without returns a group's postings, less those of some of its rows.
+func without(nibbles kernel.Nibbles, rows uint64) kernel.Nibbles {
+	for ; rows != 0; rows &= rows - 1 {
+		at, shift := nibbleOf(uint32(bits.TrailingZeros64(rows)))
+		nibbles[at] &^= postingMask << shift
+	}
+	return nibbles
 }

@@ -17,7 +17,7 @@ const format = "postings 4"
 
 // The arrays of a file.
 const (
-	bodyArray = iota // the wordings, and then the entries
+	bodyArray = iota // the wordings, the pairs and the entries
 	directoryArray
 	lengthsArray
 	lotsArray
@@ -155,7 +155,7 @@ func (x *Index) groupLengths() []kernel.RowBytes {
 	return segfile.Values[kernel.RowBytes](segfile.Bytes(x.lengths))
 }
 
-func (x *Index) entries() []byte { return x.body[x.wordingsSize():] }
+func (x *Index) entries() []byte { return x.body[x.wordingsSize()+pairsSize(x.Rows()):] }
 func (x *Index) terms() int      { return int(x.directory[len(x.directory)-1]) }
 func (x *Index) buckets() int    { return len(x.directory) - 2 }
 

@@ -58,6 +58,18 @@ func (m *Merge) Append(from int, rows Run, unwanted RowSet) {
 	}
 }
 
+// wordings yields each merged row that is kept, with its wording.
+func (m *Merge) wordings(yield func(uint32, keyword.Wording) bool) {
+	for _, p := range m.pieces {
+		in := m.inputs[p.input]
+		for row := p.rows.Start; row < p.rows.End; row++ {
+			if !yield(in.moves[row]-1, in.wording(row)) {
+				return
+			}
+		}
+	}
+}
+
 // Run returns the merged index. Unless path is empty, it is written there as it is made, and mapped. The merge then
 // needs about thirty bytes of memory a row, and two a term, however long the texts are.
 func (m *Merge) Run(ctx context.Context, path string) (*Index, error) {
@@ -140,6 +152,7 @@ func (m *merger) run(ctx context.Context, of *Merge) error {
 		m.put(in.body[in.wordingEnds[p.rows.Start]:in.wordingEnds[p.rows.End]])
 		m.pace.step(16 * int(p.rows.End-p.rows.Start))
 	}
+	m.addPairs(of.wordings)
 	var open sources
 	for _, in := range of.inputs {
 		if s := (&source{input: in, rest: in.entries()}); s.advance() {

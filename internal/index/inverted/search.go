@@ -28,7 +28,7 @@ type Collect func(row uint32, points keyword.Points) (least keyword.Points)
 // two read every posting in the runs, at a cost that no query can make worse than its terms' lists. The others see
 // few rows, once the least points that are wanted have risen.
 //
-//  1. It keeps only the rows that have each word of the phrases, beginning with the rarest.
+//  1. It keeps only the rows that may have each pair of words in the phrases, and have each word, the rarest first.
 //  2. It adds up a byte for each row, which bounds the row's points, and keeps the rows whose bytes are high enough
 //     for their lengths. Terms that earn little are left out of the sums, as in Turtle and Flood's MaxScore.
 //  3. It looks up each of those rows' postings, and scores them exactly.
@@ -42,6 +42,7 @@ type Searcher struct {
 
 	terms    []searchTerm  // those that the index has, by rising bound
 	required []*searchTerm // those that step 1 uses, the rarest first
+	pairs    []keyword.PairHash
 
 	// How step 2 is set up, for the points that were wanted at the time.
 	scaledFor keyword.Points
@@ -99,6 +100,7 @@ func (s *Searcher) openTerms() bool {
 	query := s.scorer.Terms
 	s.postings = append(s.postings[:0], make([]keyword.Posting, len(query))...)
 	s.terms, s.required, s.scaledFor = s.terms[:0], s.required[:0], -1
+	s.pairs = s.scorer.PhrasePairs()
 	s.usual = s.scorer.MeanLength()
 	for i := range query {
 		t := searchTerm{list: s.index.list(query[i].Term), number: i}
@@ -150,6 +152,15 @@ var (
 
 // keepRequired is step 1. It reports whether any row is left.
 func (s *Searcher) keepRequired() bool {
+	for _, hash := range s.pairs {
+		s.effort.Spend(len(s.groups) / 4)
+		if !s.keepPair(s.index, hash) {
+			return false
+		}
+	}
+	if len(s.pairs) > 1 {
+		s.dropEmpty()
+	}
 	for _, t := range s.required {
 		s.addTerm(t, &presence)
 		s.keepReaching(&present)

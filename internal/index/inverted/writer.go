@@ -11,7 +11,8 @@ import (
 // flushBytes is how much a writer gathers before it hands it to its file.
 const flushBytes = 256 << 10
 
-// A writer makes an index. It must be given every row's wording in turn, and then the lists in the order of their terms.
+// A writer makes an index. It must be given every row's wording in turn, then the pairs, and then the lists in the
+// order of their terms.
 type writer struct {
 	columns
 	directory []uint64

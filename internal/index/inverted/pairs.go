@@ -1,0 +1,60 @@
+package inverted
+
+import (
+	"iter"
+
+	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/keyword"
+)
+
+// A phrase of common words may be in no row, though most rows have all of its words. To spare reading their wordings,
+// each row has a bit for each of keyword.PairHashes, which is set if two of its words in turn have that hash. The bits
+// of one hash lie together for each window, so a phrase reads one bit a row for each of its pairs. A pair that a row
+// of 1 KB lacks rules it out three times in four.
+
+const windowGroups = windowRows / groupRows
+
+func pairsSize(rows int) int { return 8 * keyword.PairHashes * groupsOf(rows) }
+
+// pairsAt returns where the bits of a group and a hash are, among the pairs of an index with so many groups.
+func pairsAt(group uint32, hash keyword.PairHash, groups uint32) uint32 {
+	first := group &^ (windowGroups - 1)
+	return first*keyword.PairHashes + uint32(hash)*min(windowGroups, groups-first) + group - first
+}
+
+func (x *Index) pairs() []uint64 {
+	return segfile.Values[uint64](x.body[x.wordingsSize():][:pairsSize(x.Rows())])
+}
+
+// addPairs writes the pairs, from the rows' wordings in order. It follows the wordings themselves.
+func (w *writer) addPairs(wordings iter.Seq2[uint32, keyword.Wording]) {
+	var pace pacer
+	groups, first := uint32(groupsOf(w.Rows())), uint32(0) // the first group of the window in hand
+	bits := make([]uint64, keyword.PairHashes*min(windowGroups, groups))
+	putUpTo := func(group uint32) {
+		for ; first < group; first += windowGroups {
+			w.put(segfile.Bytes(bits[:keyword.PairHashes*min(windowGroups, groups-first)]))
+			clear(bits)
+		}
+	}
+	var hashes []keyword.PairHash
+	for row, wording := range wordings {
+		putUpTo(row / groupRows &^ (windowGroups - 1))
+		hashes = wording.AppendPairs(hashes[:0])
+		for _, hash := range hashes {
+			bits[pairsAt(row/groupRows-first, hash, groups-first)] |= 1 << (row % groupRows)
+		}
+		pace.step(len(hashes) / 2)
+	}
+	putUpTo(groups)
+}
+
+// keepPair keeps the rows of a batch that may have a pair, and reports whether there are any.
+func (b *batch) keepPair(x *Index, hash keyword.PairHash) bool {
+	pairs, groups, left := x.pairs(), uint32(groupsOf(x.Rows())), uint64(0)
+	for i, group := range b.groups {
+		b.masks[i] &= pairs[pairsAt(group, hash, groups)]
+		left |= b.masks[i]
+	}
+	return left != 0
+}
