@@ -145,12 +145,11 @@ func (b *batch) addPlain(postings []rowPosting, table *kernel.NibbleTable) (work
 	return work
 }
 
-// rows yields each row that is still in question, with its sum.
-func (b *batch) rows(yield func(row uint32, sum uint8) bool) {
+// rows yields each row that is still in question.
+func (b *batch) rows(yield func(row uint32) bool) {
 	for i, mask := range b.masks {
 		for ; mask != 0; mask &= mask - 1 {
-			bit := uint32(bits.TrailingZeros64(mask)) % groupRows
-			if !yield(b.groups[i]*groupRows+bit, b.sums[i][bit]) {
+			if !yield(b.groups[i]*groupRows + uint32(bits.TrailingZeros64(mask))) {
 				return
 			}
 		}

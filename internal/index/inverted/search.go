@@ -11,10 +11,11 @@ import (
 const (
 	// firstBatch is small, since every row that matches is scored exactly until enough have been collected.
 	firstBatch = 8
-	// unitsOfLeast is the sum that stands for the least points that are wanted. It leaves room for them to rise.
-	unitsOfLeast = 200
-	// mostPending is how many wordings are fetched together.
-	mostPending = 16
+	// unitsOfLeast is the sum that stands for the least points that are wanted. A sum that has saturated is above it.
+	unitsOfLeast = 250
+	// mostSorted bounds the pending rows that are sorted. There are more only where few of them have a phrase.
+	mostSorted     = 512
+	wordingsAtOnce = 16
 	// optionalShare is the part of the least points that the terms which are left out of the sums may earn between
 	// them. With more, too many rows would have to be looked up.
 	optionalShare = 0.15
@@ -32,7 +33,8 @@ type Collect func(row uint32, points keyword.Points) (least keyword.Points)
 //  2. It adds up a byte for each row, which bounds the row's points, and keeps the rows whose bytes are high enough
 //     for their lengths. Terms that earn little are left out of the sums, as in Turtle and Flood's MaxScore.
 //  3. It looks up each of those rows' postings, and scores them exactly.
-//  4. If the query has phrases, or words that earn by standing together, it reads the row's wording.
+//  4. If the query has phrases, or words that earn by standing together, it reads the row's wording. Then it
+//     offers the row to the caller.
 type Searcher struct {
 	index   *Index
 	scorer  *keyword.Scorer
@@ -68,7 +70,7 @@ type searchTerm struct {
 	table  kernel.NibbleTable
 }
 
-// A pendingRow waits for its wording.
+// A pendingRow has been scored, but for its wording.
 type pendingRow struct {
 	row uint32
 	sum keyword.Sum
@@ -91,6 +93,7 @@ func (s *Searcher) Search(
 		if s.keepRequired() {
 			s.keepPromising()
 			s.scoreRows()
+			s.offerPending()
 		}
 	}
 }
@@ -206,11 +209,6 @@ func (s *Searcher) scale() {
 			t.table[p] = uint8(min(float32(t.atMost[p])/s.unit+1, math.MaxUint8))
 		}
 	}
-	s.setCuts()
-}
-
-// setCuts says what sums can have the points that are wanted now. A sum that has saturated can have any.
-func (s *Searcher) setCuts() {
 	s.cuts.Usual = uint8(s.usual)
 	units := float32(s.least-s.left) / s.unit
 	for class, stretch := range s.stretch {
@@ -218,61 +216,65 @@ func (s *Searcher) setCuts() {
 	}
 }
 
-// scoreRows is step 3.
+// scoreRows is step 3. It leaves the rows that may have enough points pending.
 func (s *Searcher) scoreRows() {
-	for row, bound := range s.rows {
-		length := s.index.lengths[row]
-		if bound < s.cuts.Of(uint8(length)) {
-			continue
-		}
+	s.pending = s.pending[:0]
+	for row := range s.rows {
 		for i := range s.terms {
 			s.postings[s.terms[i].number] = s.terms[i].at(row)
 		}
 		s.effort.Spend(2 * len(s.terms))
-		sum, ok := s.scorer.Add(s.postings, length)
-		switch {
-		case !ok || sum.AtMost() < s.least:
-		case !s.scorer.NeedsWording(sum):
-			s.offer(row, sum.AtMost())
-		default:
-			if s.pending = append(s.pending, pendingRow{row, sum}); len(s.pending) == mostPending {
-				s.readWordings()
+		if sum, ok := s.scorer.Add(s.postings, s.index.lengths[row]); ok && sum.AtMost() >= s.least {
+			s.pending = append(s.pending, pendingRow{row, sum})
+		}
+	}
+}
+
+// offerPending is step 4. The best rows go first, so that the least points rise past the others.
+func (s *Searcher) offerPending() {
+	if len(s.pending) <= mostSorted {
+		slices.SortFunc(s.pending, func(a, b pendingRow) int { return int(b.sum.AtMost() - a.sum.AtMost()) })
+	}
+	for some := range slices.Chunk(s.pending, wordingsAtOnce) {
+		some = slices.DeleteFunc(some, func(p pendingRow) bool { return p.sum.AtMost() < s.least })
+		s.touchWordings(some)
+		for _, p := range some {
+			var wording keyword.Wording
+			if s.scorer.NeedsWording(p.sum) {
+				wording = s.index.wording(p.row)
+				s.effort.Spend(10 + len(wording)/32)
+			}
+			if points, ok := s.scorer.Finish(p.sum, wording); ok && points >= s.least {
+				s.offer(p.row, points)
 			}
 		}
 	}
-	s.readWordings()
 }
 
-// readWordings is step 4.
-func (s *Searcher) readWordings() {
+// touchWordings loads the wordings that some rows need, in loops so tight that the cache misses overlap.
+func (s *Searcher) touchWordings(rows []pendingRow) {
 	const cacheLine = 64
 	x, touched := s.index, s.touched
-	for _, p := range s.pending { // loops so tight that the cache misses overlap
-		touched += uint32(x.wordingEnds[p.row])
+	for _, p := range rows {
+		if s.scorer.NeedsWording(p.sum) {
+			touched += uint32(x.wordingEnds[p.row])
+		}
 	}
-	for _, p := range s.pending {
+	for _, p := range rows {
+		if !s.scorer.NeedsWording(p.sum) {
+			continue
+		}
 		wording := x.wording(p.row)
 		for at := 0; at < min(len(wording), 5*cacheLine); at += cacheLine {
 			touched += uint32(wording[at])
 		}
 	}
 	s.touched = touched
-	for _, p := range s.pending {
-		wording := x.wording(p.row)
-		s.effort.Spend(10 + len(wording)/32)
-		if points, ok := s.scorer.Finish(p.sum, wording); ok && points >= s.least {
-			s.offer(p.row, points)
-		}
-	}
-	s.pending = s.pending[:0]
 }
 
 func (s *Searcher) offer(row uint32, points keyword.Points) {
 	if s.effort.stopped {
 		return
 	}
-	if least := s.collect(row, points); least != s.least {
-		s.least = least
-		s.setCuts()
-	}
+	s.least = s.collect(row, points)
 }

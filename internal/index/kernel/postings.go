@@ -44,8 +44,8 @@ type Cuts struct {
 	ByClass NibbleTable
 }
 
-// Of returns the cut for a length.
-func (c *Cuts) Of(length uint8) uint8 {
+// of returns the cut for a length.
+func (c *Cuts) of(length uint8) uint8 {
 	return c.ByClass[min(15, (max(0, int(c.Usual)-int(length))+1)/2)]
 }
 
@@ -58,7 +58,7 @@ func keepReachingPortable(masks []uint64, sums, lengths []RowBytes, groups []uin
 	for i, group := range groups {
 		var reaching uint64
 		for row, sum := range &sums[i] {
-			if sum >= cuts.ByClass[15] && sum >= cuts.Of(lengths[group][row]) {
+			if sum >= cuts.ByClass[15] && sum >= cuts.of(lengths[group][row]) {
 				reaching |= 1 << row
 			}
 		}
