@@ -17,7 +17,7 @@ const (
 
 	fieldDocument, fieldContent, fieldChunk, fieldScore, fieldPassage, fieldLike = 1, 2, 3, 4, 5, 6
 
-	fieldSimilarity = 20
+	fieldSimilarity, fieldCeiling = 20, 21
 )
 
 var errMalformed = errors.New("the replica's reply is malformed")
@@ -29,6 +29,8 @@ type reply struct {
 	// count is the number of candidates, and last is the score of the worst.
 	count int
 	last  float32
+	// rest bounds the scores of the chunks that it lacks, or is zero if the last candidate does.
+	rest float32
 
 	decoded []*Candidate
 	unread  fields
@@ -46,6 +48,8 @@ func parseReply(encoded, knownCovers []byte) (r reply, err error) {
 			err = r.progress.UnmarshalVT(f.bytes)
 		case fieldSameCovers:
 			sameCovers = f.value != 0
+		case fieldCeiling:
+			r.rest = f.float()
 		}
 	}
 	for f := (fields{rest: last}); f.next(); {

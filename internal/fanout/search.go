@@ -153,7 +153,10 @@ func (s *Search) call(from *source, body []byte, ask int, minScore float32) call
 		if !pairOf(r.progress).Covers(s.need) {
 			return errBehind
 		}
-		if from.reply, from.asked, from.ceiling = r, ask, minScore; r.count >= ask {
+		switch from.reply, from.asked, from.ceiling = r, ask, minScore; {
+		case r.rest > 0:
+			from.ceiling = r.rest
+		case r.count >= ask:
 			from.ceiling = r.last
 		}
 		if from.shard.countOwned(r.progress.Covers) < from.shard.mostCovered() {

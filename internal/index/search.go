@@ -32,7 +32,8 @@ type worker struct {
 
 // findings are what a search found, and all of its request that the reply depends on.
 type findings struct {
-	hits []shard.Hit
+	hits    []shard.Hit
+	ceiling float32
 	// withText is the first of the hits, which bring their passages.
 	withText []shard.Hit
 	samples  []*wire.Sample
@@ -58,7 +59,7 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		if len(req.SampleTerms) > 0 {
 			f.samples = s.Sample(&req)
 		} else {
-			f.hits = s.SearchYielding(&req, w.stay.yield)
+			f.hits, f.ceiling = s.SearchYielding(&req, w.stay.yield)
 		}
 	})
 	if w.stay.err != nil {
@@ -69,18 +70,8 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		reply(nil, refusal.Unavailable(refusal.CatchingUp, "%s is catching up", w.Node.Name))
 		return
 	}
-	f.withText = f.hits[:countWithText(f.hits, int(req.Passages))]
+	f.withText = f.hits[:shard.CountWithKin(f.hits, int(req.Passages))]
 	w.answer(f, reply)
-}
-
-// countWithText returns how many of the hits bring their passages. Further chunks of the documents that the
-// first few are from are cheap to read, and likely to win with them, until another document gets ahead.
-func countWithText(hits []shard.Hit, asked int) int {
-	n := min(asked, len(hits))
-	for n < len(hits) && firstOf(hits[:n], hits[n]) >= 0 {
-		n++
-	}
-	return n
 }
 
 // firstOf returns the position of the first of the hits that has the same content as another, or -1.
@@ -90,7 +81,7 @@ func firstOf(hits []shard.Hit, like shard.Hit) int {
 
 // encode returns a reply that is valid until the worker's next.
 func (w *worker) encode(f *findings) ([]byte, error) {
-	resp := wire.ShardSearchResponse{Candidates: w.describe(f), Samples: f.samples, Progress: f.progress}
+	resp := wire.ShardSearchResponse{Candidates: w.describe(f), Ceiling: f.ceiling, Samples: f.samples, Progress: f.progress}
 	if p := f.progress; f.knownCovers == keys.HashBytes(p.Covers) {
 		resp.SameCovers, resp.Progress = true, &wire.Progress{
 			Permissions: p.Permissions, PermissionsHistory: p.PermissionsHistory,

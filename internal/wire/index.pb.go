@@ -378,7 +378,9 @@ type Keywords struct {
 	// With a vector, a chunk that is this similar needs none of the words.
 	MinSimilarity float32 `protobuf:"fixed32,3,opt,name=min_similarity,json=minSimilarity,proto3" json:"min_similarity,omitempty"`
 	// A wording has led to a chunk that lacks a phrase, so the text must be read to make sure.
-	ReadText      bool `protobuf:"varint,4,opt,name=read_text,json=readText,proto3" json:"read_text,omitempty"`
+	ReadText bool `protobuf:"varint,4,opt,name=read_text,json=readText,proto3" json:"read_text,omitempty"`
+	// How many shards are asked. With a vector, each of many looks less deep than one alone would.
+	Shards        uint32 `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +441,13 @@ func (x *Keywords) GetReadText() bool {
 		return x.ReadText
 	}
 	return false
+}
+
+func (x *Keywords) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
 }
 
 // The visible chunks that have a term, from the lowest keyword.Lot up. The fields run side by side.
@@ -753,6 +762,8 @@ type ShardSearchResponse struct {
 	Progress *Progress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	// progress.covers is left out, since it is the one that known_covers names.
 	SameCovers bool `protobuf:"varint,3,opt,name=same_covers,json=sameCovers,proto3" json:"same_covers,omitempty"`
+	// If above zero, the list may be short, and no chunk that it lacks scores more than this.
+	Ceiling float32 `protobuf:"fixed32,21,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// One for each of the request's sample_terms.
 	Samples       []*Sample `protobuf:"bytes,20,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -808,6 +819,13 @@ func (x *ShardSearchResponse) GetSameCovers() bool {
 		return x.SameCovers
 	}
 	return false
+}
+
+func (x *ShardSearchResponse) GetCeiling() float32 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
 }
 
 func (x *ShardSearchResponse) GetSamples() []*Sample {
@@ -1733,12 +1751,13 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bfield_hi\x18\x01 \x01(\x06R\afieldHi\x12\x19\n" +
 	"\bfield_lo\x18\x02 \x01(\x06R\afieldLo\x12\x1c\n" +
 	"\tintervals\x18\x03 \x03(\x06R\tintervals\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"|\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"\x94\x01\n" +
 	"\bKeywords\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\aweights\x18\x02 \x01(\fR\aweights\x12%\n" +
 	"\x0emin_similarity\x18\x03 \x01(\x02R\rminSimilarity\x12\x1b\n" +
-	"\tread_text\x18\x04 \x01(\bR\breadText\"t\n" +
+	"\tread_text\x18\x04 \x01(\bR\breadText\x12\x16\n" +
+	"\x06shards\x18\x05 \x01(\rR\x06shards\"t\n" +
 	"\x06Sample\x12\x1c\n" +
 	"\tdocuments\x18\x01 \x03(\tR\tdocuments\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x06R\bcontents\x12\x16\n" +
@@ -1763,14 +1782,15 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x16\n" +
 	"\x06covers\x18\x03 \x01(\fR\x06covers\x12/\n" +
 	"\x13permissions_history\x18\x04 \x01(\x06R\x12permissionsHistory\x12)\n" +
-	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\"\xd0\x01\n" +
+	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\"\xea\x01\n" +
 	"\x13ShardSearchResponse\x126\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x16.picket.wire.CandidateR\n" +
 	"candidates\x121\n" +
 	"\bprogress\x18\x02 \x01(\v2\x15.picket.wire.ProgressR\bprogress\x12\x1f\n" +
 	"\vsame_covers\x18\x03 \x01(\bR\n" +
-	"sameCovers\x12-\n" +
+	"sameCovers\x12\x18\n" +
+	"\aceiling\x18\x15 \x01(\x02R\aceiling\x12-\n" +
 	"\asamples\x18\x14 \x03(\v2\x13.picket.wire.SampleR\asamples\"h\n" +
 	"\x0fProgressRequest\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +

@@ -74,10 +74,15 @@ func (b bitmap) word(i uint32) uint64 {
 // appendSpans appends the stretches of bits that are in some words of b, and in neither of two other bitmaps, which
 // may be nil. The last bit of those words must be clear.
 func (b bitmap) appendSpans(spans []span, words span, except, nor bitmap) []span {
+	return appendStretches(spans, words, func(i uint32) uint64 { return b[i] &^ except.word(i) &^ nor.word(i) })
+}
+
+// appendStretches appends the stretches of bits in some words, whose last bit must be clear.
+func appendStretches(spans []span, words span, wordAt func(uint32) uint64) []span {
 	var carry uint64
 	var start uint32
 	for i := words.start; i < words.end; i++ {
-		word := b[i] &^ except.word(i) &^ nor.word(i)
+		word := wordAt(i)
 		if word == -carry {
 			continue // all of it is as the bit before
 		}

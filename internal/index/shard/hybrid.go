@@ -18,52 +18,95 @@ const (
 	engineError = 0.03
 )
 
-// bestFused returns the best by hybrid score among the best matches and the nearest vectors. Each is scored in both
-// ways. Like vector search, it may miss a chunk, but the score of one that it finds is exact.
-func (w wordSearch) bestFused(limit int) []Hit {
-	depth := 2*limit + moreMatches
+// searchFused returns the best by hybrid score among the best matches and the nearest vectors. Each is scored in both
+// ways. Like vector search, it may miss a chunk, but the score of one that it returns is exact.
+//
+// The engine's error depends on the other rows of the segment, so exact similarities are read from content. That is
+// mostly on the disk in a large shard, and few of a shard's hits win. So at first such a shard reads only the hits that
+// will bring their text and one more, and gives a ceiling for the rest.
+func (w wordSearch) searchFused() (hits []Hit, ceiling float32) {
+	likely := int(w.req.Passages) + 1
+	if w.req.Passages == 0 || likely >= int(w.req.Limit) || w.shard.Stats().Rows < w.shard.tuning.costlyRows {
+		return w.capPerDocument(w.bestFused), 0
+	}
+	bounds := w.capPerDocument(func(limit int) []Hit {
+		all := w.boundFused(limit)
+		return all[:min(len(all), limit)]
+	})
+	read := CountWithKin(bounds, likely)
+	if read < len(bounds) || len(bounds) == int(w.req.Limit) {
+		ceiling = bounds[min(read, len(bounds)-1)].Score
+	}
+	return w.bestExact(bounds[:read], read), ceiling
+}
+
+// CountWithKin returns how many of the hits to read, if the first few are wanted. Further chunks of the documents that
+// those are from are cheap to read, and likely to win with them, until another document gets ahead.
+func CountWithKin(hits []Hit, wanted int) int {
+	n := min(wanted, len(hits))
+	for n < len(hits) && slices.ContainsFunc(hits[:n], func(h Hit) bool { return h.Key == hits[n].Key }) {
+		n++
+	}
+	return n
+}
+
+func (w wordSearch) bestFused(limit int) []Hit { return w.bestExact(w.boundFused(limit), limit) }
+
+// deeper returns how many more than twice its limit a hybrid search looks at, given the number for a lone shard.
+func (w wordSearch) deeper(alone int) int {
+	return int(float64(alone) / math.Sqrt(max(1, float64(w.req.Keywords.Shards)/2)))
+}
+
+// nearFrom returns the similarity from which a chunk needs none of the words.
+func (w wordSearch) nearFrom() float32 {
+	if w.scorer.HasPhrases() { // then no vector makes up for the words
+		return float32(math.Inf(1))
+	}
+	return w.req.Keywords.MinSimilarity
+}
+
+// boundFused returns the hits among which to look for so many, in order. Their scores are upper bounds.
+func (w wordSearch) boundFused(limit int) []Hit {
+	depth, neighbours := 2*limit+w.deeper(moreMatches), 2*limit+w.deeper(moreNeighbours)
 	if len(w.req.Skip)+len(w.req.SkipChunks) > 0 {
 		depth += staleMatches
 	}
 	found := w.best(depth, 0)
 	w.estimateSimilarities(found)
-	matched := len(found)
-	nearFrom := w.req.Keywords.MinSimilarity
-	if w.scorer.HasPhrases() { // then no vector makes up for the words
-		nearFrom = float32(math.Inf(1))
-	}
-	switch {
+	switch matched := len(found); {
 	case matched == depth:
-		found = w.appendNeighbours(found, 2*limit+moreNeighbours, 0)
+		found = w.appendNeighbours(found, neighbours, 0)
 		w.scoreWords(found[matched:])
 	case !w.scorer.HasPhrases(): // no other chunk has any of the words
-		found = w.appendNeighbours(found, 2*limit+moreNeighbours, nearFrom-engineError)
+		found = w.appendNeighbours(found, neighbours, w.nearFrom()-engineError)
 	}
-	found = slices.DeleteFunc(found, func(m match) bool { return m.points == 0 && m.Similarity+engineError < nearFrom })
-
-	// The engine's error depends on the other rows of the segment, so exact similarities are read from content.
-	for i := range found {
-		found[i].Score = w.scorer.Fuse(found[i].points, found[i].Similarity+engineError)
-	}
-	found.sort()
-	likely := make([]Hit, min(len(found), limit+limit/2))
-	for i := range likely {
-		likely[i] = found[i].Hit
-	}
-	w.shard.source.Prefetch(likely)
-	best, vector := make([]Hit, 0, limit+1), make([]float32, len(w.req.Vector))
+	hits := make([]Hit, 0, len(found))
 	for _, m := range found {
-		if m.Score < w.req.Floor || len(best) == limit && m.Score < best[limit-1].Score {
+		m.Hit.points, m.Score = m.points, w.scorer.Fuse(m.points, m.Similarity+engineError)
+		if m.Score >= w.req.Floor && (m.points > 0 || m.Similarity+engineError >= w.nearFrom()) {
+			hits = append(hits, m.Hit)
+		}
+	}
+	slices.SortFunc(hits, func(a, b Hit) int { return compareHits(&a, &b) })
+	return hits
+}
+
+// bestExact reads the similarities of hits whose scores are bounds, until so many of the best are certain.
+func (w wordSearch) bestExact(bounds []Hit, limit int) []Hit {
+	w.shard.source.Prefetch(bounds[:min(len(bounds), limit+limit/2)])
+	best, vector := make([]Hit, 0, limit+1), make([]float32, len(w.req.Vector))
+	for _, bound := range bounds {
+		if len(best) == limit && bound.Score < best[limit-1].Score {
 			break
 		}
-		m.Similarity = 0 // it may have no vector
-		if w.shard.source.Vector(m.Key, m.Chunk, vector) {
-			m.Similarity = dot(vector, w.req.Vector)
+		h := Hit{Key: bound.Key, Chunk: bound.Chunk}
+		if w.shard.source.Vector(h.Key, h.Chunk, vector) { // it may have no vector
+			h.Similarity = dot(vector, w.req.Vector)
 		}
-		m.Score = w.scorer.Fuse(m.points, m.Similarity)
-		if m.Score >= w.req.Floor && (m.points > 0 || m.Similarity >= nearFrom) {
-			at, _ := slices.BinarySearchFunc(best, m.Hit, func(a, b Hit) int { return compareHits(&a, &b) })
-			best = slices.Insert(best, at, m.Hit)
+		h.Score = w.scorer.Fuse(bound.points, h.Similarity)
+		if h.Score >= w.req.Floor && (bound.points > 0 || h.Similarity >= w.nearFrom()) {
+			at, _ := slices.BinarySearchFunc(best, h, func(a, b Hit) int { return compareHits(&a, &b) })
+			best = slices.Insert(best, at, h)
 			best = best[:min(len(best), limit)]
 		}
 	}

@@ -57,19 +57,19 @@ type wordSearch struct {
 	effort   *inverted.Effort
 }
 
-// searchWords is Search for a request with keywords, once the searcher has started.
-func (q *searcher) searchWords(keywords *wire.Keywords, yield func() bool) []Hit {
+// searchWords is SearchYielding for a request with keywords, once the searcher has started.
+func (q *searcher) searchWords(keywords *wire.Keywords, yield func() bool) (hits []Hit, ceiling float32) {
 	w := wordSearch{
 		searcher: q, scorer: keyword.Parse(keywords.Text).Scorer(keywords.Weights),
 		postings: q.wordSearcher(), effort: &inverted.Effort{Yield: yield},
 	}
 	switch {
 	case w.scorer == nil:
-		return nil
+		return nil, 0
 	case len(q.req.Vector) > 0:
-		return q.capPerDocument(w.bestFused)
+		return w.searchFused()
 	}
-	return q.capPerDocument(func(limit int) []Hit { return w.best(limit, keyword.PointsFor(q.req.Floor)).hits() })
+	return q.capPerDocument(func(limit int) []Hit { return w.best(limit, keyword.PointsFor(q.req.Floor)).hits() }), 0
 }
 
 func (q *searcher) wordSearcher() *inverted.Searcher {

@@ -1,5 +1,7 @@
 package shard
 
+import "math/bits"
+
 // marks are one search's set of folder positions. They remember which of their words are in use, so that listing and
 // clearing them costs what was marked, however many folders there are.
 type marks struct {
@@ -32,10 +34,17 @@ func (m *marks) usedWords() []span {
 	return m.words
 }
 
-// appendSpans appends the stretches of marks that are in neither of two bitmaps, which may be nil.
-func (m *marks) appendSpans(spans []span, except, nor bitmap) []span {
+// appendSpans appends the stretches of marks that are in neither of two bitmaps, which may be nil. It overlooks those
+// two in a word that is all marks, if they have no more than so many bits there.
+func (m *marks) appendSpans(spans []span, except, nor bitmap, overlooked int) []span {
 	for _, words := range m.usedWords() {
-		spans = m.bitmap.appendSpans(spans, words, except, nor)
+		spans = appendStretches(spans, words, func(i uint32) uint64 {
+			closed := except.word(i) | nor.word(i)
+			if m.bitmap[i] == ^uint64(0) && bits.OnesCount64(closed) <= overlooked {
+				return m.bitmap[i]
+			}
+			return m.bitmap[i] &^ closed
+		})
 	}
 	return spans
 }

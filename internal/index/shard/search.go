@@ -7,6 +7,7 @@ import (
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/nearest"
+	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/metadata"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -18,24 +19,27 @@ type Hit struct {
 	Score float32
 	// Similarity is the cosine that went into a hybrid score.
 	Similarity float32
+	// points are its words', while its hybrid score is only a bound.
+	points keyword.Points
 }
 
 // Search returns the best chunks that the hints let the user see, in order. A request needs a whole vector, keywords
 // or both, and otherwise finds nothing.
 func (s *Shard) Search(req *wire.ShardSearchRequest) []Hit {
-	return s.SearchYielding(req, func() bool { return true })
+	hits, _ := s.SearchYielding(req, func() bool { return true })
+	return hits
 }
 
 // SearchYielding is Search, but a long one by words calls yield after every 10 ms or so of work. If that returns false,
-// it stops, and its hits are of no use.
-func (s *Shard) SearchYielding(req *wire.ShardSearchRequest, yield func() bool) []Hit {
+// it stops, and its hits are of no use. If ceiling is above zero, it has left out hits that score no more than that.
+func (s *Shard) SearchYielding(req *wire.ShardSearchRequest, yield func() bool) (hits []Hit, ceiling float32) {
 	byWordsAlone := req.Keywords != nil && len(req.Vector) == 0
 	if len(req.Vector) != s.space.Dimensions && !byWordsAlone || req.Limit == 0 {
-		return nil
+		return nil, 0
 	}
 	v := s.acquire()
 	if v == nil {
-		return nil
+		return nil, 0
 	}
 	defer v.release()
 	q := s.searchers.Get().(*searcher)
@@ -46,7 +50,7 @@ func (s *Shard) SearchYielding(req *wire.ShardSearchRequest, yield func() bool) 
 	if req.Keywords != nil {
 		return q.searchWords(req.Keywords, yield)
 	}
-	return q.capPerDocument(q.nearest)
+	return q.capPerDocument(q.nearest), 0
 }
 
 // nearest returns so many of the nearest chunks that the search may return.
@@ -89,7 +93,7 @@ type searcher struct {
 	granted marks  // the user is a viewer
 	walled  marks  // a wall keeps the user out
 	tooHigh bitmap // a level keeps the user out; it belongs to the tree
-	open    []span // granted, and neither of the others
+	open    []span // granted, and seldom either of the others
 
 	// What the search wants of that. Conditions and their numbers belong to the part.
 	where      metadata.Where
@@ -149,6 +153,9 @@ func (q *searcher) finish() {
 // chunkKey is as unlikely to be another's as the random content id that it is made from.
 func chunkKey(id uint64, chunk uint32) uint64 { return mix(id) + uint64(chunk) }
 
+// mostOverlooked is how many of 64 granted folders in a row may be closed, for a search by words to take them all.
+const mostOverlooked = 4
+
 // markFolders applies the folders' rules to the user.
 func (q *searcher) markFolders() {
 	t := q.view.tree
@@ -166,7 +173,12 @@ func (q *searcher) markFolders() {
 	}
 	t.inherit(&q.granted, q.granted.usedWords())
 	t.inherit(&q.walled, q.walled.usedWords())
-	q.open = q.granted.appendSpans(q.open[:0], q.walled.bitmap, q.tooHigh)
+	// By words, a gap in the runs costs more than searching the few rows in it, and refusing those that score.
+	overlooked := 0
+	if q.req.Keywords != nil || len(q.req.SampleTerms) > 0 {
+		overlooked = mostOverlooked
+	}
+	q.open = q.granted.appendSpans(q.open[:0], q.walled.bitmap, q.tooHigh, overlooked)
 }
 
 func (q *searcher) applyRule(rule folderRule) {

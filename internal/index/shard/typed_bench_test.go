@@ -76,8 +76,9 @@ func (c *madeCorpus) typedSearch(s *Shard, q larkmoor.TypedQuery, i uint64) type
 	var vector larkmoor.Vector
 	c.Query(1, i, &vector)
 	req := c.request(q.User, &vector, 7)
+	req.Passages = 2
 	if i%10 == 0 {
-		req.Limit = 16 // its share of 100
+		req.Limit, req.Passages = 16, 10 // its share of 100
 	}
 	where := client.Where{}
 	for _, r := range q.Ranges {
@@ -98,7 +99,7 @@ func (c *madeCorpus) typedSearch(s *Shard, q larkmoor.TypedQuery, i uint64) type
 			samples[j].Add(keyword.LotOf(doc, list.Chunks[k]), keyword.Length(list.Lengths[k]))
 		}
 	}
-	req.Keywords = &wire.Keywords{Text: q.Text, Weights: query.Weigh(samples), MinSimilarity: 0.625}
+	req.Keywords = &wire.Keywords{Text: q.Text, Weights: query.Weigh(samples), MinSimilarity: 0.625, Shards: typedShards}
 	return typedSearch{q, drawn, req}
 }
 

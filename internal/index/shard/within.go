@@ -29,7 +29,7 @@ func (q *searcher) markWithin() {
 		t.mark(&w.folders, id)
 	}
 	t.inherit(&w.folders, w.folders.usedWords())
-	w.spans = w.folders.appendSpans(w.spans[:0], nil, nil)
+	w.spans = w.folders.appendSpans(w.spans[:0], nil, nil, 0)
 }
 
 // withKeys yields the folders that have some keys. A number that has been freed may be among them, but holds nothing.
