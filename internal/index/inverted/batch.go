@@ -7,8 +7,7 @@ import (
 	"larkmoor.example/picket/internal/index/segfile"
 )
 
-// batchGroups keeps a batch's sums in the fastest cache.
-const batchGroups = 256
+const batchGroups = kernel.MostGroups
 
 // A batch is the groups of rows that a search looks at together. They may lie far apart. Each step goes through all of
 // them for one term, so that its cache misses overlap.
@@ -117,15 +116,22 @@ func (b *batch) addWindowed(l *list, table *kernel.NibbleTable) (work int) {
 func addShort(sums *flatSums, postings []uint16, s stretch, table *kernel.NibbleTable) int {
 	first := s.Start % windowRows
 	end, shift := (first+s.End-s.Start)<<postingBits, s.at-first
-	_, _ = sums[0], table[0]
-	for i, p := range postings {
-		if uint32(p) >= end {
-			return i
-		}
+	add := func(p uint16) {
 		sum := &sums[(uint32(p>>postingBits)+shift)%uint32(len(sums))]
 		*sum = kernel.AddSaturated(*sum, table[p&postingMask])
 	}
-	return len(postings)
+	_, _ = sums[0], table[0]
+	rest := postings
+	for ; len(rest) >= 4 && uint32(rest[3]) < end; rest = rest[4:] {
+		add(rest[0])
+		add(rest[1])
+		add(rest[2])
+		add(rest[3])
+	}
+	for ; len(rest) > 0 && uint32(rest[0]) < end; rest = rest[1:] {
+		add(rest[0])
+	}
+	return len(postings) - len(rest)
 }
 
 func (b *batch) addPlain(postings []rowPosting, table *kernel.NibbleTable) (work int) {
@@ -145,11 +151,12 @@ func (b *batch) addPlain(postings []rowPosting, table *kernel.NibbleTable) (work
 	return work
 }
 
-// rows yields each row that is still in question.
-func (b *batch) rows(yield func(row uint32) bool) {
+// rows yields each row that is still in question, with its sum.
+func (b *batch) rows(yield func(row uint32, sum uint8) bool) {
 	for i, mask := range b.masks {
 		for ; mask != 0; mask &= mask - 1 {
-			if !yield(b.groups[i]*groupRows + uint32(bits.TrailingZeros64(mask))) {
+			bit := uint32(bits.TrailingZeros64(mask)) % groupRows
+			if !yield(b.groups[i]*groupRows+bit, b.sums[i][bit]) {
 				return
 			}
 		}

@@ -123,13 +123,21 @@ func (l *list) guess(row uint32) (at, start, end uint32) {
 func (l *list) from(row uint32) []uint16 {
 	at, start, end := l.guess(row)
 	short, first := l.short[:end], uint16(row<<postingBits)
+	if row%windowRows == 0 {
+		return short[start:]
+	}
+	// Terms come in bursts, so the guess may be far out. It is mended eight postings at a time.
 	for at > start && short[at-1] >= first {
-		at--
+		at = max(at, start+8) - 8
 	}
-	for at < end && short[at] < first {
-		at++
+	for at+8 < end && short[at+7] < first {
+		at += 8
 	}
-	return short[at:]
+	before := uint32(0)
+	for _, p := range short[at:min(at+8, end)] {
+		before += (uint32(p) - uint32(first)) >> 31
+	}
+	return short[at+before:]
 }
 
 // plainFrom returns the postings from a row on.

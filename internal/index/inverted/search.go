@@ -11,14 +11,13 @@ import (
 const (
 	// firstBatch is small, since every row that matches is scored exactly until enough have been collected.
 	firstBatch = 8
-	// unitsOfLeast is the sum that stands for the least points that are wanted. A sum that has saturated is above it.
-	unitsOfLeast = 250
-	// mostSorted bounds the pending rows that are sorted. There are more only where few of them have a phrase.
-	mostSorted     = 512
-	wordingsAtOnce = 16
-	// optionalShare is the part of the least points that the terms which are left out of the sums may earn between
-	// them. With more, too many rows would have to be looked up.
-	optionalShare = 0.15
+	// unitsOfTop is the sum that stands for the least points that are wanted, or for the most that one term earns if
+	// that is more. It leaves room to tell the better rows apart.
+	unitsOfTop = 160
+	// mostSorted bounds the promising rows that are sorted. There are more only where few of them have a phrase.
+	mostSorted = 512
+	// rowsAtOnce is how many rows go through steps 3 and 4 together, so that their cache misses overlap.
+	rowsAtOnce = 16
 )
 
 // A Collect function is given a row that may match and that has at least the points last asked for. It returns the
@@ -31,8 +30,8 @@ type Collect func(row uint32, points keyword.Points) (least keyword.Points)
 //
 //  1. It keeps only the rows that may have each pair of words in the phrases, and have each word, the rarest first.
 //  2. It adds up a byte for each row, which bounds the row's points, and keeps the rows whose bytes are high enough
-//     for their lengths. Terms that earn little are left out of the sums, as in Turtle and Flood's MaxScore.
-//  3. It looks up each of those rows' postings, and scores them exactly.
+//     for their lengths.
+//  3. It takes those rows from the highest bound down, looks up their postings, and scores them exactly.
 //  4. If the query has phrases, or words that earn by standing together, it reads the row's wording. Then it
 //     offers the row to the caller.
 type Searcher struct {
@@ -42,29 +41,27 @@ type Searcher struct {
 	effort  *Effort
 	least   keyword.Points
 
-	terms    []searchTerm  // those that the index has, by rising bound
+	terms    []searchTerm  // those that the index has
 	required []*searchTerm // those that step 1 uses, the rarest first
 	pairs    []keyword.PairHash
 
 	// How step 2 is set up, for the points that were wanted at the time.
 	scaledFor keyword.Points
 	unit      float32 // the points of a sum of 1
-	optional  int     // how many terms it leaves out
-	left      keyword.Points
 	usual     keyword.Length
 	stretch   [len(kernel.NibbleTable{})]float32 // by class of length
 	cuts      kernel.Cuts
 
 	batch
-	postings []keyword.Posting // by number in the query
-	pending  []pendingRow
-	sampled  []rowPosting
+	postings  []keyword.Posting // by number in the query
+	promising []promisingRow
+	pending   []pendingRow
+	sampled   []rowPosting
 }
 
 type searchTerm struct {
 	list
 	number int // in the query
-	bound  keyword.Points
 	// atMost is what each posting earns at the usual length, and table is that in units.
 	atMost [keyword.Postings]keyword.Points
 	table  kernel.NibbleTable
@@ -92,8 +89,7 @@ func (s *Searcher) Search(
 		s.skipPlainLists()
 		if s.keepRequired() {
 			s.keepPromising()
-			s.scoreRows()
-			s.offerPending()
+			s.offerPromising()
 		}
 	}
 }
@@ -113,13 +109,11 @@ func (s *Searcher) openTerms() bool {
 		if t.count == 0 {
 			continue
 		}
-		t.bound = s.scorer.AtMost(i, keyword.Postings-1, 0)
 		for p := range t.atMost {
 			t.atMost[p] = s.scorer.AtMost(i, keyword.Posting(p), s.usual)
 		}
 		s.terms = append(s.terms, t)
 	}
-	slices.SortFunc(s.terms, func(a, b searchTerm) int { return int(a.bound - b.bound) })
 	for i := range s.terms {
 		// A term that nearly every row has would rule out too few.
 		if t := &s.terms[i]; query[t.number].Required && t.count < s.index.Rows()-s.index.Rows()/4 {
@@ -179,9 +173,8 @@ func (s *Searcher) keepPromising() {
 	if s.scaledFor != s.least {
 		s.scale()
 	}
-	for i := range s.terms[s.optional:] {
-		t := &s.terms[s.optional+i]
-		s.addTerm(t, &t.table)
+	for i := range s.terms {
+		s.addTerm(&s.terms[i], &s.terms[i].table)
 	}
 	s.keepReaching(&s.cuts)
 }
@@ -195,60 +188,86 @@ func (s *Searcher) keepReaching(cuts *kernel.Cuts) {
 	s.effort.Spend(len(s.groups))
 }
 
-// scale chooses the terms that are added up, and the unit of their sums.
+// scale chooses the unit of the sums, and says which sums can have the points that are wanted.
 func (s *Searcher) scale() {
-	s.scaledFor, s.optional, s.left = s.least, 0, 0
-	for s.optional < len(s.terms)-1 && float32(s.left+s.terms[s.optional].bound) < optionalShare*float32(s.least) {
-		s.left += s.terms[s.optional].bound
-		s.optional++
+	s.scaledFor = s.least
+	top := s.least
+	for i := range s.terms {
+		top = max(top, s.terms[i].atMost[keyword.Postings-1])
 	}
-	s.unit = float32(max(s.least-s.left, s.terms[len(s.terms)-1].bound/2)) / unitsOfLeast
-	for i := range s.terms[s.optional:] {
-		t := &s.terms[s.optional+i]
+	s.unit = float32(top) / unitsOfTop
+	for i := range s.terms {
+		t := &s.terms[i]
 		for p := 1; p < len(t.table); p++ {
-			t.table[p] = uint8(min(float32(t.atMost[p])/s.unit+1, math.MaxUint8))
+			t.table[p] = uint8(float32(t.atMost[p])/s.unit + 1)
 		}
 	}
 	s.cuts.Usual = uint8(s.usual)
-	units := float32(s.least-s.left) / s.unit
 	for class, stretch := range s.stretch {
-		s.cuts.ByClass[class] = uint8(min(max(units/stretch, 1), math.MaxUint8))
+		s.cuts.ByClass[class] = uint8(max(float32(s.least)/s.unit/stretch, 1))
 	}
 }
 
-// scoreRows is step 3. It leaves the rows that may have enough points pending.
-func (s *Searcher) scoreRows() {
+// A promisingRow is a row below a bound on its points, so that sorting them sorts by the bounds.
+type promisingRow uint64
+
+func (p promisingRow) row() uint32           { return uint32(p) }
+func (p promisingRow) bound() keyword.Points { return keyword.Points(p >> 32) }
+
+// offerPromising is steps 3 and 4. The best rows go first, so that the least points rise past the others.
+func (s *Searcher) offerPromising() {
+	s.promising = s.promising[:0]
+	for row, sum := range s.rows {
+		bound := keyword.Points(math.MaxInt32) // a sum that has saturated bounds nothing
+		if sum < math.MaxUint8 {
+			bound = 1 + keyword.Points(float32(sum)*s.unit*s.stretch[s.cuts.Class(uint8(s.index.lengths[row]))])
+		}
+		s.promising = append(s.promising, promisingRow(bound)<<32|promisingRow(row))
+	}
+	if len(s.promising) > rowsAtOnce && len(s.promising) <= mostSorted {
+		slices.Sort(s.promising)
+	}
 	s.pending = s.pending[:0]
-	for row := range s.rows {
-		for i := range s.terms {
-			s.postings[s.terms[i].number] = s.terms[i].at(row)
+	for _, p := range slices.Backward(s.promising) {
+		if p.bound() >= s.least {
+			s.score(p.row())
 		}
-		s.effort.Spend(2 * len(s.terms))
-		if sum, ok := s.scorer.Add(s.postings, s.index.lengths[row]); ok && sum.AtMost() >= s.least {
-			s.pending = append(s.pending, pendingRow{row, sum})
+		if len(s.pending) == rowsAtOnce {
+			s.offerPending()
 		}
+	}
+	s.offerPending()
+}
+
+// score leaves a row pending if it may have enough points.
+func (s *Searcher) score(row uint32) {
+	for i := range s.terms {
+		s.postings[s.terms[i].number] = s.terms[i].at(row)
+	}
+	s.effort.Spend(4 * len(s.terms))
+	if sum, ok := s.scorer.Add(s.postings, s.index.lengths[row]); ok && sum.AtMost() >= s.least {
+		s.pending = append(s.pending, pendingRow{row, sum})
 	}
 }
 
-// offerPending is step 4. The best rows go first, so that the least points rise past the others.
+// offerPending finishes the pending rows, the best first.
 func (s *Searcher) offerPending() {
-	if len(s.pending) <= mostSorted {
-		slices.SortFunc(s.pending, func(a, b pendingRow) int { return int(b.sum.AtMost() - a.sum.AtMost()) })
-	}
-	for some := range slices.Chunk(s.pending, wordingsAtOnce) {
-		some = slices.DeleteFunc(some, func(p pendingRow) bool { return p.sum.AtMost() < s.least })
-		s.touchWordings(some)
-		for _, p := range some {
-			var wording keyword.Wording
-			if s.scorer.NeedsWording(p.sum) {
-				wording = s.index.wording(p.row)
-				s.effort.Spend(10 + len(wording)/32)
-			}
-			if points, ok := s.scorer.Finish(p.sum, wording); ok && points >= s.least {
-				s.offer(p.row, points)
-			}
+	s.touchWordings(s.pending)
+	slices.SortFunc(s.pending, func(a, b pendingRow) int { return int(b.sum.AtMost() - a.sum.AtMost()) })
+	for _, p := range s.pending {
+		if p.sum.AtMost() < s.least || s.effort.stopped {
+			break
+		}
+		var wording keyword.Wording
+		if s.scorer.NeedsWording(p.sum) {
+			wording = s.index.wording(p.row)
+			s.effort.Spend(20 + len(wording)/16)
+		}
+		if points, ok := s.scorer.Finish(p.sum, wording); ok && points >= s.least {
+			s.least = s.collect(p.row, points)
 		}
 	}
+	s.pending = s.pending[:0]
 }
 
 // touchWordings loads the wordings that some rows need, in loops so tight that the cache misses overlap.
@@ -270,11 +289,4 @@ func (s *Searcher) touchWordings(rows []pendingRow) {
 		}
 	}
 	s.touched = touched
-}
-
-func (s *Searcher) offer(row uint32, points keyword.Points) {
-	if s.effort.stopped {
-		return
-	}
-	s.least = s.collect(row, points)
 }

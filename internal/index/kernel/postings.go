@@ -3,8 +3,12 @@ package kernel
 // These are the inner loops of keyword search. They work on groups of rows that may lie anywhere in a segment, and
 // keep a byte for each row, which saturates.
 
-// WordGroupRows is the number of rows in a group.
-const WordGroupRows = 64
+const (
+	// WordGroupRows is the number of rows in a group.
+	WordGroupRows = 64
+	// MostGroups keeps the sums in the fastest cache.
+	MostGroups = 256
+)
 
 type (
 	// RowBytes has a byte for each row of a group.
@@ -44,12 +48,11 @@ type Cuts struct {
 	ByClass NibbleTable
 }
 
-// of returns the cut for a length.
-func (c *Cuts) of(length uint8) uint8 {
-	return c.ByClass[min(15, (max(0, int(c.Usual)-int(length))+1)/2)]
-}
+// Class returns the class of a length.
+func (c *Cuts) Class(length uint8) int { return min(15, (max(0, int(c.Usual)-int(length))+1)/2) }
 
 // KeepReaching clears the bits of masks[i] whose rows' sums in sums[i] are below the cuts for lengths[groups[i]].
+// There are MostGroups groups at most.
 func KeepReaching(masks []uint64, sums, lengths []RowBytes, groups []uint32, cuts *Cuts) {
 	keepReaching(masks[:len(groups)], sums[:len(groups)], lengths, groups, cuts)
 }
@@ -58,7 +61,7 @@ func keepReachingPortable(masks []uint64, sums, lengths []RowBytes, groups []uin
 	for i, group := range groups {
 		var reaching uint64
 		for row, sum := range &sums[i] {
-			if sum >= cuts.ByClass[15] && sum >= cuts.of(lengths[group][row]) {
+			if sum >= cuts.ByClass[15] && sum >= cuts.ByClass[cuts.Class(lengths[group][row])] {
 				reaching |= 1 << row
 			}
 		}

@@ -41,13 +41,18 @@ func keepReaching(masks []uint64, sums, lengths []RowBytes, groups []uint32, cut
 	byClass, lowest := inBothLanes(&cuts.ByClass), archsimd.BroadcastUint8x32(cuts.ByClass[15])
 	usual, last, zero := archsimd.BroadcastUint8x32(cuts.Usual), archsimd.BroadcastUint8x32(15), archsimd.BroadcastUint8x32(0)
 	masks, sums = masks[:len(groups)], sums[:len(groups)]
-	for i, group := range groups {
+	// Neither loop has a branch that depends on the sums, so the cache misses of the second overlap.
+	var open [MostGroups]uint8 // the groups whose lengths must be read
+	n := 0
+	for i := range sums {
 		first, second := archsimd.LoadUint8x32Slice(sums[i][:32]), archsimd.LoadUint8x32Slice(sums[i][32:])
-		if reaching(first.Max(second), lowest) == 0 { // so the lengths needn't be read
-			masks[i] = 0
-			continue
-		}
-		length := &lengths[group]
+		mask := masks[i] & (reaching(first, lowest) | reaching(second, lowest)<<32)
+		masks[i], open[n%MostGroups] = mask, uint8(i)
+		n += int((mask | -mask) >> 63)
+	}
+	for _, i := range open[:n] {
+		first, second := archsimd.LoadUint8x32Slice(sums[i][:32]), archsimd.LoadUint8x32Slice(sums[i][32:])
+		length := &lengths[groups[i]]
 		firstClass := usual.SubSaturated(archsimd.LoadUint8x32Slice(length[:32])).Average(zero).Min(last)
 		secondClass := usual.SubSaturated(archsimd.LoadUint8x32Slice(length[32:])).Average(zero).Min(last)
 		masks[i] &= reaching(first, byClass.PermuteOrZeroGrouped(firstClass.AsInt8x32())) |
