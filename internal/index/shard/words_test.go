@@ -147,7 +147,9 @@ func TestRetractedWordsLeaveTheDisk(t *testing.T) {
 		w.restart(func() {})
 		w.shard.Settle()
 		require.Eventually(t, gone("title1", "secret1x2"), time.Minute, time.Millisecond)
-		require.True(t, w.onDisk("secret2x0"))
+		w.awaitMerges() // the rows that are left may be on their way to a new file
+		require.True(t, w.onDisk("secret3x0"))
+		require.Eventually(t, gone("title1", "secret1x2"), time.Minute, time.Millisecond)
 	}
 }
 
