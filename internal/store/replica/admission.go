@@ -15,6 +15,10 @@ import (
 // A reader needs a moment with none arriving to close a pair of revisions.
 const unstampedEvery = 5
 
+// quietBulkShare is the share of a page that bulk writes may fill in the log while no small writes come:
+// about 6,000 changes. A load's next write is then replicated while the last one is applied.
+const quietBulkShare = 4
+
 // ErrNotLeader means that a write should be tried at the leader. If the replica
 // led when the write arrived, it may yet take effect.
 var ErrNotLeader = refusal.Unavailable(refusal.NoMajority, "the replica is not the store's leader")
@@ -44,12 +48,13 @@ func NewWrite(encoded []byte, reply func(*wire.Outcome, error)) (*Write, error) 
 // Bulk reports whether the write gives way to others.
 func (w *Write) Bulk() bool { return w.bulk }
 
-// admission is a leader's writes. Bulk ones enter the log one at a time, so a
+// admission is a leader's writes. Bulk ones enter the log one at a time while there are small ones, so a
 // revocation is behind one of them at most. The host bounds how many there are.
 type admission struct {
 	small, bulk []*Write
 	unstamped   []*Write   // small ones, awaiting their batch
 	proposed    []*Write   // in log order
+	unapplied   []*Write   // the bulk ones that are in the log
 	held        *heldWrite // one of bulk, or nil
 	bulkIndex   uint64     // of the last bulk write proposed
 	forkIndex   uint64     // of the last wire.Fork proposed
@@ -105,7 +110,7 @@ func (r *Replica) admit() {
 	}
 	r.proposed = append(r.proposed, writes...)
 	if last := writes[len(writes)-1]; last.bulk {
-		r.bulkIndex = last.index
+		r.bulkIndex, r.unapplied = last.index, append(r.unapplied, last)
 	}
 	if !r.propose(entries...) {
 		r.dropWrites()
@@ -121,17 +126,25 @@ func (r *Replica) takeTurns() []*Write {
 	if len(writes) > 0 {
 		r.quietAt = r.ticks + smallWriteTicks
 	}
-	if r.applied >= r.bulkIndex {
-		isNext := func(w *Write) bool { return (w.stamped || batchDue) && (r.held == nil || r.held.write == w) }
-		if i := slices.IndexFunc(r.bulk, isNext); i >= 0 && r.rehearsed(r.bulk[i]) {
-			writes = append(writes, r.bulk[i])
-			r.bulk, r.held = slices.Delete(r.bulk, i, i+1), nil
-		}
+	isNext := func(w *Write) bool { return (w.stamped || batchDue) && (r.held == nil || r.held.write == w) }
+	if i := slices.IndexFunc(r.bulk, isNext); i >= 0 && r.hasRoomFor(r.bulk[i]) && r.rehearsed(r.bulk[i]) {
+		writes = append(writes, r.bulk[i])
+		r.bulk, r.held = slices.Delete(r.bulk, i, i+1), nil
 	}
 	if slices.ContainsFunc(writes, func(w *Write) bool { return !w.stamped }) {
 		r.nextBatchAt = r.ticks + unstampedEvery
 	}
 	return writes
+}
+
+// hasRoomFor reports whether a bulk write may join those that are in the log and not yet applied.
+func (r *Replica) hasRoomFor(next *Write) bool {
+	r.unapplied = slices.DeleteFunc(r.unapplied, func(w *Write) bool { return w.index <= r.applied })
+	size := len(next.encoded)
+	for _, w := range r.unapplied {
+		size += len(w.encoded)
+	}
+	return len(r.unapplied) == 0 || r.ticks >= r.quietAt && size <= r.cfg.PageBytes/quietBulkShare
 }
 
 // propose appends entries to a leader's log, and reports whether Raft took them.
