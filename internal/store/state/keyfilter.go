@@ -26,7 +26,7 @@ const (
 	leastKeyWords, mostKeyWords = 1 << 10, 1 << 22
 )
 
-func isOfDocument(key []byte) bool { return keys.BucketOf(key) < keys.Partitions }
+func isOfDocument(key []byte) bool { return len(key) >= 2 && keys.BucketOf(key) < keys.Partitions }
 
 // startIfEmpty turns the filter on, unless the database has a key of a document.
 func (f *keyFilter) startIfEmpty(db *pebble.DB) error {
