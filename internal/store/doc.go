@@ -17,9 +17,10 @@
 // Request ids and history expire by the time that the store's leaders have led, counted in ticks. No wall clock can
 // shorten either, and time without a leader doesn't count.
 //
-// Bulk writes enter the log one at a time, so a revocation waits behind one at most. The permission store's replicas
-// evaluate a bulk write before it enters the log, and again only if what it read has changed. Each kind of write has
-// 128 MiB of queue, and past that gets resource_exhausted.
+// Bulk writes enter the log one at a time, so a revocation waits behind one at most. After 10 s without a small write,
+// up to 256 KiB of them may be in the log together, so that one is replicated while another is applied. The permission
+// store's replicas evaluate a bulk write before it enters the log, and again only if what it read has changed. Each
+// kind of write has 128 MiB of queue, and past that gets resource_exhausted.
 //
 // # The start-up rule
 //

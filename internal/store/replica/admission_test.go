@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,18 +47,36 @@ func TestUnstampedWritesGoInBatches(t *testing.T) {
 	require.Equal(t, []int{0, 5, 10, 15, 20, 25, 30, 35}, batches, "readers need the gaps, and revocations can't wait longer")
 }
 
-func TestASmallWriteIsBehindOneBulkWriteAtMost(t *testing.T) {
-	s := newScript(t, 1)
-	s.settle()
+// bulkAheadOfSmall offers five bulk writes of a size and then a small one, and counts those that get in before it.
+func (s *script) bulkAheadOfSmall(size int) int {
 	var bulk []*result
 	for range 5 {
-		bulk = append(bulk, s.write(&wire.Command{Stamp: &wire.Point{}, Bulk: true}))
+		bulk = append(bulk, s.write(&wire.Command{Stamp: &wire.Point{}, Bulk: true, Source: strings.Repeat("s", size)}))
 		s.Settle()
 	}
 	small := s.write(&wire.Command{Stamp: &wire.Point{}})
 	s.settle()
-	require.Equal(t, bulk[0].revision+1, small.revision)
-	require.Equal(t, small.revision+4, bulk[4].revision)
+	require.Equal(s.t, bulk[0].revision+5, max(small.revision, bulk[4].revision), "all are applied")
+	return int(small.revision - bulk[0].revision)
+}
+
+func TestASmallWriteIsBehindOneBulkWriteAtMost(t *testing.T) {
+	s := newScript(t, 1)
+	s.settle()
+	s.write(&wire.Command{Stamp: &wire.Point{}})
+	s.settle()
+	require.Equal(t, 1, s.bulkAheadOfSmall(0))
+	s.tick(smallWriteTicks - 1)
+	require.Equal(t, 1, s.bulkAheadOfSmall(0))
+}
+
+func TestALoadOverlapsItsWritesWhileNoSmallOnesCome(t *testing.T) {
+	s := newScript(t, 1)
+	s.settle()
+	room := s.cfg.PageBytes / quietBulkShare
+	require.Equal(t, 2, s.bulkAheadOfSmall(room*2/5))
+	s.tick(smallWriteTicks)
+	require.Equal(t, 1, s.bulkAheadOfSmall(room*3/5))
 }
 
 func TestADeposedLeaderDoesNotAnswerWithAnothersEntry(t *testing.T) {
