@@ -128,7 +128,7 @@ func (b *balancer) policyOf(procedure string) policy {
 }
 
 // pick returns the eligible gateway that should answer soonest, or -1. One
-// that is being avoided is the last resort.
+// that is being avoided is the last resort, and of those the longest silent.
 func (b *balancer) pick(eligible func(i int) bool) int {
 	best, least := -1, time.Duration(0)
 	first := rand.IntN(len(b.gateways))
@@ -138,9 +138,9 @@ func (b *balancer) pick(eligible func(i int) bool) int {
 			continue
 		}
 		load := b.gateways[i].cost()
-		if b.gateways[i].avoided.Load() {
+		if b.gateways[i].avoided() {
 			b.gateways[i].probe()
-			load += 1000 * time.Hour
+			load = 1000*time.Hour + b.gateways[i].silence(0)
 		}
 		if best < 0 || load < least {
 			best, least = i, load

@@ -108,7 +108,8 @@ func (c *call) final(got outcome) bool {
 		// Left to itself, Connect takes a reset connection for a cancelled call.
 		got.err = connect.NewError(code, got.err)
 	}
-	c.gateways[got.gateway].avoided.Store(code == connect.CodeUnavailable)
+	c.gateways[got.gateway].failing.Store(code == connect.CodeUnavailable)
+	c.gateways[got.gateway].silent.Store(false)
 	switch {
 	case c.isWrite && c.unsure && code == connect.CodeResourceExhausted: // "nothing was done" holds for that attempt only
 	case c.isWrite && !c.unsure, got.err == nil, c.failure.resp == nil: // a gateway's own refusal says more than a broken connection
@@ -180,7 +181,7 @@ func (c *call) watch() time.Duration {
 		}
 		silence := c.gateways[i].silence(attempt.sent)
 		if silence >= c.patience {
-			c.gateways[i].avoided.Store(true)
+			c.gateways[i].silent.Store(true)
 		}
 		if silence >= c.patience/4 {
 			c.gateways[i].probe()

@@ -29,9 +29,10 @@ type gateway struct {
 	inFlight atomic.Int64
 	// heard is when it last answered anything, as a time since start.
 	heard atomic.Int64
-	// avoided is set when it fails a call, until it serves one or a health check.
-	avoided atomic.Bool
-	probing atomic.Bool
+	// failing is set when it fails a call, and silent when it has answered nothing for too long.
+	// Either lasts until it serves a call or a health check.
+	failing, silent atomic.Bool
+	probing         atomic.Bool
 	// usual is a moving mean of the time that its searches take.
 	usual clock.Mean
 }
@@ -47,6 +48,8 @@ func (g *gateway) origin() string { return g.url.Scheme + "://" + g.url.Host }
 func (g *gateway) silence(since time.Duration) time.Duration {
 	return now() - max(since, time.Duration(g.heard.Load()))
 }
+
+func (g *gateway) avoided() bool { return g.failing.Load() || g.silent.Load() }
 
 // cost is how long a call may expect to wait there. A gateway that has not been
 // heard from lately counts as quick, so that it gets another chance.
@@ -106,12 +109,17 @@ func (g *gateway) probe() {
 	}
 	go func() {
 		defer g.probing.Store(false)
+		began := now()
 		ready := g.ready()
-		if !ready || g.avoided.Load() {
+		switch {
+		case !ready || g.failing.Load():
 			time.Sleep(probeRest)
+		case g.silent.Load(): // it has as much to catch up on as it missed, and meanwhile the others bear its load
+			time.Sleep(min(now()-began, probeRest))
 		}
 		if ready {
-			g.avoided.Store(false)
+			g.failing.Store(false)
+			g.silent.Store(false)
 		}
 	}()
 }
