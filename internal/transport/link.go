@@ -123,6 +123,8 @@ type link struct {
 	// corked is set while the reader works through frames that came together. It flushes after the last, so
 	// what they cause to be sent leaves together too.
 	corked atomic.Bool
+	// reads counts the times that it has done so. Only the reader uses it.
+	reads uint64
 
 	mu      sync.Mutex
 	backlog []byte
@@ -170,7 +172,7 @@ func (l *link) writeBacklog(mayWait bool) (more bool) {
 	var err error
 	for rest := out; err == nil; {
 		piece := rest[:min(len(rest), quickWrite)]
-		if _, err = l.conn.Write(piece); err == nil && mayWait {
+		if err = l.socket.writeThrough(l.conn, piece); err == nil && mayWait {
 			err = l.socket.drain()
 		}
 		if rest = rest[len(piece):]; len(rest) == 0 {
@@ -232,6 +234,7 @@ func (l *link) run(under *socket, conn io.ReadWriter, receive func(frame)) error
 			receive(f)
 		}
 		if !more && l.corked.Swap(false) {
+			l.reads++
 			l.flush()
 		}
 	}

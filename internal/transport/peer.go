@@ -33,6 +33,10 @@ type Peer struct {
 	lastID   uint64
 	downErr  error
 	redialAt time.Time
+	// expiry runs expire at expiresAt, which no call's deadline is before. That is zero while it isn't set.
+	// Most calls are answered in time, and this way they cost no timer.
+	expiry    *time.Timer
+	expiresAt time.Time
 }
 
 // A dialled is a link at the caller's end. Its own fields need Peer.mu.
@@ -58,11 +62,13 @@ type Call interface {
 }
 
 type call struct {
-	peer  *Peer
-	id    uint64
-	link  *dialled // nil if the call failed at once
-	done  func([]byte, error)
-	timer *time.Timer
+	peer *Peer
+	id   uint64
+	link *dialled // nil if the call failed at once
+	done func([]byte, error)
+	// timeout is 0 if the call has no deadline.
+	timeout  time.Duration
+	deadline time.Time
 }
 
 func (c *call) Flush() {
@@ -153,12 +159,11 @@ func (p *Peer) queue(m Method, req []byte, timeout time.Duration, done func([]by
 	}
 	p.lastID++
 	id := p.lastID
-	c := &call{peer: p, id: id, link: l, done: done}
+	c := &call{peer: p, id: id, link: l, done: done, timeout: timeout}
 	l.pending++
 	if timeout > 0 {
-		c.timer = time.AfterFunc(timeout, func() {
-			p.finish(id, nil, refusal.Unavailable(refusal.Unreachable, "%s did not answer in %v", p.name, timeout))
-		})
+		c.deadline = time.Now().Add(timeout)
+		p.expireBy(c.deadline)
 	}
 	p.calls[id] = c
 	p.mu.Unlock()
@@ -178,15 +183,42 @@ func (p *Peer) finish(id uint64, resp []byte, err error) {
 	}
 	p.mu.Unlock()
 	if ok {
-		c.finish(resp, err)
+		c.done(resp, err)
 	}
 }
 
-func (c *call) finish(resp []byte, err error) {
-	if c.timer != nil {
-		c.timer.Stop()
+// expireBy needs p.mu.
+func (p *Peer) expireBy(deadline time.Time) {
+	if !p.expiresAt.IsZero() && !deadline.Before(p.expiresAt) {
+		return
 	}
-	c.done(resp, err)
+	p.expiresAt = deadline
+	if p.expiry == nil {
+		p.expiry = time.AfterFunc(time.Until(deadline), p.expire)
+	} else {
+		p.expiry.Reset(time.Until(deadline))
+	}
+}
+
+// expire fails the calls that are past their deadlines.
+func (p *Peer) expire() {
+	var late []*call
+	now := time.Now()
+	p.mu.Lock()
+	p.expiresAt = time.Time{}
+	for _, c := range p.calls {
+		switch {
+		case c.timeout <= 0:
+		case c.deadline.After(now):
+			p.expireBy(c.deadline)
+		default:
+			late = append(late, c)
+		}
+	}
+	p.mu.Unlock()
+	for _, c := range late {
+		p.finish(c.id, nil, refusal.Unavailable(refusal.Unreachable, "%s did not answer in %v", p.name, c.timeout))
+	}
 }
 
 // connect needs p.mu.
@@ -274,7 +306,7 @@ func (p *Peer) run(ctx context.Context, l *dialled) {
 	}
 	p.mu.Unlock()
 	for _, c := range failed {
-		c.finish(nil, err)
+		c.done(nil, err)
 	}
 }
 

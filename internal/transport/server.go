@@ -186,10 +186,8 @@ type session struct {
 	// told is the Gossiper's list that the caller was last sent.
 	told atomic.Pointer[[]byte]
 
-	// batched counts the unanswered calls of the Cancellable method that came in one read with others.
-	batched atomic.Int32
-	// flushDue says that a timer will flush the replies that wait for those.
-	flushDue atomic.Bool
+	// batch is the latest, or nil. Only the reader uses this field.
+	batch *batch
 
 	cancelsMu sync.Mutex
 	// cancels has the unanswered calls of the Cancellable method, by id.
@@ -293,9 +291,9 @@ func (c *session) checkRoom(m Method, size int) error {
 
 // replyTo hangs up rather than lose a reply, so that no caller waits for ever.
 func (c *session) replyTo(m Method, id uint64) Reply {
-	batched := m == c.server.Cancellable && c.corked.Load()
-	if batched {
-		c.batched.Add(1)
+	var with *batch
+	if m == c.server.Cancellable {
+		with = c.joinBatch()
 	}
 	return func(resp []byte, err error) {
 		if m == c.server.Cancellable {
@@ -316,23 +314,8 @@ func (c *session) replyTo(m Method, id uint64) Reply {
 		if c.queueRevocations() != nil || c.queue(f) != nil {
 			c.hangUp()
 		}
-		if batched && c.batched.Add(-1) > 0 {
-			c.flushSoon()
-		} else {
+		if with == nil || with.answered() {
 			c.flush()
 		}
-	}
-}
-
-// longestHold bounds how long a reply waits for those of the calls that it came with.
-const longestHold = 2 * time.Millisecond
-
-// flushSoon is for a caller that is so busy that its calls shared a write. Their replies then share one too.
-func (c *session) flushSoon() {
-	if !c.flushDue.Swap(true) {
-		time.AfterFunc(longestHold, func() {
-			c.flushDue.Store(false)
-			c.flush()
-		})
 	}
 }

@@ -21,6 +21,32 @@ type socket struct {
 	// While backedUp, every write goes behind unsent, and only drain touches the kernel.
 	backedUp bool
 	unsent   []byte
+	// records is set while writeThrough collects what TLS writes.
+	records *[]byte
+}
+
+// recordSize is the most that TLS puts in one record. It writes each record by itself.
+const recordSize = 16 << 10
+
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// writeThrough writes to the TLS connection above the socket, and gives the kernel all of the records in one call.
+func (s *socket) writeThrough(secured io.Writer, b []byte) error {
+	if len(b) <= recordSize {
+		_, err := secured.Write(b)
+		return err
+	}
+	records := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(records)
+	*records = (*records)[:0]
+	s.mu.Lock()
+	s.records = records
+	s.mu.Unlock()
+	_, err := secured.Write(b)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.records = nil
+	return errors.Join(err, s.writeOrKeep(*records))
 }
 
 // secure shakes hands as one end of a TCP connection, and closes it on failure.
@@ -56,19 +82,29 @@ func (s *socket) Read(b []byte) (n int, err error) {
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.records != nil {
+		*s.records = append(*s.records, b...)
+	} else if err := s.writeOrKeep(b); err != nil {
+		return 0, err
+	}
+	return len(b), nil
+}
+
+// writeOrKeep needs s.mu.
+func (s *socket) writeOrKeep(b []byte) error {
 	sent := 0
 	if !s.backedUp {
 		if err := s.raw.Write(func(fd uintptr) bool {
 			sent, _ = writeNow(fd, b)
 			return true
 		}); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	if sent < len(b) {
 		s.backedUp, s.unsent = true, append(s.unsent, b[max(sent, 0):]...)
 	}
-	return len(b), nil
+	return nil
 }
 
 func (s *socket) needsDrain() bool {

@@ -30,17 +30,21 @@ func keys(t *testing.T) *cluster.Config {
 func serve(t *testing.T, config *cluster.Config, addr string) (*transport.Server, string) {
 	tlsConfig, err := config.NodeTLS("versions-0")
 	require.NoError(t, err)
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", addr)
-	require.NoError(t, err)
 	server := transport.NewServer(tlsConfig)
 	server.Allow = func(caller transport.Identity, m transport.Method) bool {
 		return m != forbidden && caller.Role == "gateway"
 	}
 	server.Handle(echo, transport.Handler(func(_ context.Context, op *wire.Op) (*wire.Op, error) { return op, nil }))
 	server.HandleInline(silent, func(context.Context, []byte, transport.Reply) {})
+	return server, listen(t, server, addr)
+}
+
+func listen(t *testing.T, server *transport.Server, addr string) string {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", addr)
+	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Close)
-	return server, listener.Addr().String()
+	return listener.Addr().String()
 }
 
 func dial(t *testing.T, config *cluster.Config, name string, addr *string) *transport.Peer {
