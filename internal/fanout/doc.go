@@ -10,8 +10,9 @@
 // the calls that it holds. Voters and serving copies count alike. The heaviest callers' searches, large content and
 // puts each have a route of their own (route.go), so that they hold up nobody else.
 //
-// Calls leave at once. Messages cost more than their bytes, so those that are made while a write is under way share
-// the next, and sends are spaced out while many calls are unanswered (outbox.go).
+// Messages cost more than their bytes, so searches that overlap share their writes to a replica, and the replica
+// answers them in one write too. Sends are up to 4 ms apart, by the load (outbox.go). A lone caller's calls leave at
+// once, and so do hedges and a search's later rounds.
 // A call that its gateway no longer waits for is cancelled, and the replica skips it.
 //
 // # Hedging
@@ -19,8 +20,8 @@
 // A call is hedged, or sent to a second replica, after a second in any case, and earlier if all of these hold
 // (gather.go):
 //
-//   - It has taken twice as long as half of the search's other calls, and at least 10 ms longer. Until half have
-//     answered, the wait is 40 ms.
+//   - It has taken twice as long as half of the search's other calls, and at least 10 ms longer. So a search that
+//     is slow at every shard, because it is costly, is made only once. A call that has no others waits 10 ms.
 //   - The second replica usually takes under half of that time.
 //   - Fewer than one in ten of that shard's calls have been hedged lately.
 //

@@ -144,7 +144,9 @@ func (s *Search) fetchPassages(wanted []*Candidate) call {
 		s.index.SearchBytes.Add(uint64(len(item)))
 		return s.open(wanted[i], item)
 	}
-	return fetchCall(from.shard, via, req, take, func(int) { from.largeText = true })
+	c := fetchCall(from.shard, via, req, take, func(int) { from.largeText = true })
+	c.urgent = true
+	return c
 }
 
 // fetchCall is accepted once take has been content with every item of a reply.

@@ -14,11 +14,9 @@ import (
 
 const (
 	// A call is hedged once it has taken twice as long as half of its siblings,
-	// and at least leastHedge longer. One that has none is after leastHedge.
+	// and at least leastHedge longer. One that has none is after leastHedge. While most
+	// have not answered, none is hedged: the search is a costly one, and the dearest to make twice.
 	leastHedge = 10 * time.Millisecond
-	// crowdHedge is when calls are hedged though half have not answered. When most
-	// are slow the search is usually a wide one, and the dearest to make twice.
-	crowdHedge = 40 * time.Millisecond
 	// freeHedge is when a call is hedged whatever the budget says. It is well past the
 	// queue that an index node allows, or overload would have every call sent twice.
 	freeHedge = time.Second
@@ -32,6 +30,9 @@ type call struct {
 	method wire.Method
 	body   []byte
 	via    routeID
+	// urgent says that it leaves at once, and not with the outbox's next send. It is for a search's later rounds:
+	// few searches need one, and those are the slowest already.
+	urgent bool
 	// need is the pair that the replica should have reached.
 	need token.Pair
 	// accept takes a reply, or returns why another replica must be asked.
@@ -98,15 +99,17 @@ func (x *Index) gather(ctx context.Context, caller Caller, calls []call) {
 		Index: x, caller: caller, began: time.Now(), answers: newInbox(len(calls)), open: len(calls),
 		sent: make([]sentCall, 0, len(calls)),
 	}
+	x.outbox.begin(len(calls))
+	defer x.outbox.end(len(calls))
 	defer g.finish()
 	for i := range calls {
 		g.start(&calls[i])
 	}
-	hedgeAfter := leastHedge
-	if len(calls) > 2 {
-		hedgeAfter = crowdHedge
+	hedgeAfter, firstReview := leastHedge, leastHedge
+	if len(calls) > 1 { // until half have answered, a call is moved only from a silent replica
+		hedgeAfter, firstReview = freeHedge, silentTicks*tick
 	}
-	timer := time.NewTimer(hedgeAfter)
+	timer := time.NewTimer(firstReview)
 	defer timer.Stop()
 	for halfway := false; g.open > 0; {
 		x.outbox.send()
@@ -163,7 +166,7 @@ func (g *gathering) start(c *call) {
 
 func (g *gathering) givesUpOn(s *shard) bool { return !g.caller.Patient && s.stalled() }
 
-// askNext puts the call in the outbox, for the best replica that it hasn't tried.
+// askNext gives the call to the best replica that it hasn't tried. Only its first try waits in the outbox.
 func (g *gathering) askNext(c *call, now time.Duration) {
 	i := c.shard.choose(c.via, c.tried, c.need)
 	if i < 0 {
@@ -172,21 +175,23 @@ func (g *gathering) askNext(c *call, now time.Duration) {
 		}
 		return
 	}
+	urgent := c.urgent || c.tried != 0
 	c.tried, c.pending, c.lastSent = c.tried|1<<i, c.pending|1<<i, now
 	r, answers, sent := c.shard.replicas[i], g.answers, g.began.Add(now)
 	route := &r.routes[c.via]
 	route.inFlight.Add(1)
-	outbox := &g.outbox
-	outbox.unanswered.Add(1)
 	queued := r.queue(c.via, c.method, c.body, callTimeout, func(resp []byte, err error) {
 		route.inFlight.Add(-1)
-		outbox.unanswered.Add(-1)
 		if err == nil && c.method == wire.MethodSearch {
 			route.usual.Add(time.Since(sent), slowest)
 		}
 		answers.put(answer{c, i, resp, err})
 	})
-	outbox.add(route, queued)
+	if urgent {
+		queued.Flush()
+	} else {
+		g.outbox.add(route, queued)
+	}
 	g.sent = append(g.sent, sentCall{queued, c, i})
 }
 

@@ -5,23 +5,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/transport"
 )
 
-// Past crowdedCalls unanswered calls, each further one puts gapPerCall between sends, up to longestGap. At six
-// shards that takes about twice the peak load, and at twenty a third of it: journal/no-clocks.md has the figures.
+// Sends are a gap apart. It is gapPerCall for each call that a search usually finds under way when it begins, up to
+// longestGap. A lone caller finds none, and so waits for nothing. journal/shared-writes.md has the figures.
 const (
-	crowdedCalls = 48
-	gapPerCall   = 50 * time.Microsecond
-	longestGap   = 4 * time.Millisecond
+	gapPerCall = 150 * time.Microsecond
+	longestGap = 4 * time.Millisecond
 )
 
-// An outbox sends the calls of searches. A write costs both ends far more than its bytes do, so calls share writes
-// when there is a queue. One goroutine sends at a time, and the calls that are made meanwhile leave together after
-// it. The queue may also be in the network, where only the number of unanswered calls shows it.
+// An outbox sends the calls of searches. A write costs both ends far more than its bytes do, so searches that
+// overlap share their writes. One goroutine sends at a time, and the calls that are made meanwhile leave together.
 type outbox struct {
-	// unanswered counts the calls that have been added and have not ended.
-	unanswered atomic.Int32
+	// underWay counts the calls of the gatherings that have begun and not ended.
+	underWay atomic.Int32
+	gap      clock.Mean
 
 	mu      sync.Mutex
 	waiting []unsent
@@ -36,9 +36,17 @@ type unsent struct {
 	call  transport.Call
 }
 
-// add keeps a call until the next send. The caller counts it in unanswered.
+// begin counts a gathering's calls, until end is called with the same number.
+func (o *outbox) begin(calls int) {
+	others := o.underWay.Add(int32(calls)) - int32(calls)
+	o.gap.Add(time.Duration(others)*gapPerCall, 2*longestGap)
+}
+
+func (o *outbox) end(calls int) { o.underWay.Add(-int32(calls)) }
+
+// add keeps a call until the next send.
 func (o *outbox) add(r *route, c transport.Call) {
-	r.hasUnsent.Store(true)
+	r.unsent.Add(1)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.waiting = append(o.waiting, unsent{r, c})
@@ -63,7 +71,7 @@ func (o *outbox) keepSending() {
 
 // sendWaiting is for the sender, who stays so if it reports that more calls have come.
 func (o *outbox) sendWaiting() (more bool) {
-	gap := min(longestGap, time.Duration(max(0, o.unanswered.Load()-crowdedCalls))*gapPerCall)
+	gap := min(o.gap.Get(), longestGap)
 	o.mu.Lock()
 	batch := o.waiting
 	if len(batch) > 0 {
@@ -76,7 +84,7 @@ func (o *outbox) sendWaiting() (more bool) {
 	}
 	o.mu.Unlock()
 	for _, u := range batch {
-		u.route.hasUnsent.Store(false)
+		u.route.unsent.Add(-1)
 		u.call.Flush()
 	}
 	o.mu.Lock()

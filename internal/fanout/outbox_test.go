@@ -59,10 +59,12 @@ func TestCallsAreCancelledWhenTheirSearchEnds(t *testing.T) {
 	})
 }
 
-func TestManyUnansweredCallsSpaceTheSendsOut(t *testing.T) {
+func TestOverlappingSearchesSpaceTheSendsOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var o outbox
-		o.unanswered.Store(1000)
+		for range 100 {
+			o.begin(6)
+		}
 		began, sent := time.Now(), make(chan time.Duration, 3)
 		for range 3 {
 			o.add(&route{}, flushFunc(func() { sent <- time.Since(began) }))

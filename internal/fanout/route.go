@@ -30,6 +30,9 @@ const (
 	slowest = 50 * time.Millisecond
 	// doubling is how many calls in flight make a replica count as twice as slow.
 	doubling = 6
+	// mostSharers bounds the calls that go to one replica in order to share a write. More would save
+	// little, and would queue there while other replicas idle.
+	mostSharers = 8
 )
 
 // A Peer is a *transport.Peer, except in tests.
@@ -42,15 +45,15 @@ type Peer interface {
 type route struct {
 	peer     Peer
 	inFlight atomic.Int32
-	// hasUnsent says that a write is about to be made on it, which another call could share.
-	hasUnsent atomic.Bool
+	// unsent counts its calls in the outbox, whose write another call could share.
+	unsent atomic.Int32
 	// usual is the time that its searches take.
 	usual clock.Mean
 }
 
 // wait stands for how long a call would take there. It is under 1<<32.
 func (r *route) wait() int64 {
-	if r.hasUnsent.Load() {
+	if unsent := r.unsent.Load(); unsent > 0 && unsent < mostSharers {
 		return 0
 	}
 	usual := max(r.usual.Get(), time.Millisecond)
