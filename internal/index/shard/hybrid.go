@@ -25,8 +25,8 @@ const (
 // mostly on the disk in a large shard, and few of a shard's hits win. So at first such a shard reads only the hits that
 // will bring their text and one more, and gives a ceiling for the rest.
 func (w wordSearch) searchFused() (hits []Hit, ceiling float32) {
-	likely := int(w.req.Passages) + 1
-	if w.req.Passages == 0 || likely >= int(w.req.Limit) || w.shard.Stats().Rows < w.shard.tuning.costlyRows {
+	likely, first := int(w.req.Passages)+1, w.req.Floor <= 0 && !w.isStale() && w.req.Passages > 0
+	if !first || likely >= int(w.req.Limit) || w.shard.Stats().Rows < w.shard.tuning.costlyRows {
 		return w.capPerDocument(w.bestFused), 0
 	}
 	bounds := w.capPerDocument(func(limit int) []Hit {
@@ -52,6 +52,9 @@ func CountWithKin(hits []Hit, wanted int) int {
 
 func (w wordSearch) bestFused(limit int) []Hit { return w.bestExact(w.boundFused(limit), limit) }
 
+// isStale reports whether the gateway has refused one of this shard's hits.
+func (w wordSearch) isStale() bool { return len(w.req.Skip)+len(w.req.SkipChunks) > 0 }
+
 // deeper returns how many more than twice its limit a hybrid search looks at, given the number for a lone shard.
 func (w wordSearch) deeper(alone int) int {
 	return int(float64(alone) / math.Sqrt(max(1, float64(w.req.Keywords.Shards)/2)))
@@ -68,7 +71,7 @@ func (w wordSearch) nearFrom() float32 {
 // boundFused returns the hits among which to look for so many, in order. Their scores are upper bounds.
 func (w wordSearch) boundFused(limit int) []Hit {
 	depth, neighbours := 2*limit+w.deeper(moreMatches), 2*limit+w.deeper(moreNeighbours)
-	if len(w.req.Skip)+len(w.req.SkipChunks) > 0 {
+	if w.isStale() {
 		depth += staleMatches
 	}
 	found := w.best(depth, 0)

@@ -18,6 +18,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -79,6 +80,7 @@ func (w *twin) checkWords(q *query) {
 		require.GreaterOrEqual(w.t, len(got), len(first(byWords)), text) // the engine may miss a wordless chunk
 		require.Subset(w.t, fused, got, text)
 	}
+	w.checkCeiling(req, got)
 	req.Vector = nil
 	require.Equal(w.t, first(byWords), append([]Hit{}, w.shard.Search(req)...), text)
 
@@ -93,6 +95,20 @@ func (w *twin) checkWords(q *query) {
 	require.Len(w.t, sample.Documents, min(len(holders), int(q.Limit)))
 	for i, h := range holders[:len(sample.Documents)] {
 		require.Equal(w.t, []any{h.Key.ID, h.Chunk}, []any{sample.Contents[i], sample.Chunks[i]})
+	}
+}
+
+// checkCeiling asks a hybrid search as a gateway does at first. It may leave out only hits that its ceiling covers.
+func (w *twin) checkCeiling(req *wire.ShardSearchRequest, all []Hit) {
+	w.t.Helper()
+	if req.Selection.GetMaxPerDocument() > 0 { // then estimates choose among a document's chunks
+		return
+	}
+	lazy := proto.CloneOf(req)
+	lazy.Passages = 1
+	hits, ceiling := w.shard.SearchYielding(lazy, func() bool { return true })
+	for _, h := range all {
+		require.True(w.t, h.Score <= ceiling || slices.Contains(hits, h), "%v is above the ceiling %v", h, ceiling)
 	}
 }
 
@@ -216,4 +232,39 @@ func TestLargePostingsWaitForTheirTurnUnlessHurried(t *testing.T) {
 		sweep()
 	}
 	require.False(t, w.onDisk("secret0"))
+}
+
+func TestALargeShardReadsFewVectorsForAHybridSearch(t *testing.T) {
+	w := newTwin(t, 1, small)
+	w.grant("folder:f", "user:ana")
+	w.fill("d", 100, in("f"))
+	w.awaitMerges()
+	req := w.query(30, "user:ana").ShardSearchRequest
+	req.Keywords, req.Floor = &wire.Keywords{Text: "w1", Weights: keyword.Parse("w1").Weigh(nil), MinSimilarity: 0.9}, -2
+	all := w.shard.Search(req)
+	require.Len(t, all, 30)
+	w.checkCeiling(req, all)
+
+	req.Passages = 2
+	hits, ceiling := w.shard.SearchYielding(req, func() bool { return true })
+	require.Subset(t, all, hits)
+	require.Less(t, len(hits), 10)
+	require.Greater(t, ceiling, all[len(hits)].Score)
+}
+
+func TestASearchByWordsRefusesTheClosedFoldersThatItsPlanOverlooks(t *testing.T) {
+	w := newTwin(t, 1, small)
+	w.grant("folder:top", "user:ana")
+	for i := range 300 {
+		folder := fmt.Sprint("f", i)
+		w.set("folder:"+folder, keys.Parent, "top", true)
+		if i%40 == 0 {
+			w.set("folder:"+folder, keys.Blocked, "user:ana", true)
+		}
+		w.fill(folder+"-", 1, in(folder))
+	}
+	w.awaitMerges()
+	for range 50 {
+		w.checkWords(w.query(1000, "user:ana"))
+	}
 }
