@@ -8,8 +8,9 @@ import (
 
 // A Caller is the request on whose behalf the index is asked. Every field may be left out.
 type Caller struct {
-	// Name is its credential's. The index is shared fairly between names.
-	Name string
+	// Name is its credential's, and User is whom it asks for. The index is shared fairly between names, and each
+	// name's part between its users.
+	Name, User string
 	// Patient says that it has no use for a partial answer, so a stalled shard is waited for until it is down.
 	Patient bool
 	// OnWait is called when the request has nothing to do but wait, for a silent shard or for its turn.

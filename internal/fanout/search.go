@@ -129,7 +129,7 @@ func (s *Search) request(ask, passages int, minScore float32) *wire.ShardSearchR
 
 // encode puts the caller first, where a replica looks for it. Joined encodings are the encoding of both messages.
 func (s *Search) encode(req *wire.ShardSearchRequest) []byte {
-	return append(encode(&wire.ShardSearchRequest{Caller: s.caller.Name}), encode(req)...)
+	return append(encode(&wire.ShardSearchRequest{Caller: s.caller.Name, User: s.caller.User}), encode(req)...)
 }
 
 func encode(req transport.Message) []byte {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// backlog is how many calls must wait before a reserve joins in.
+	// backlog is how many calls must wait before more searches run than there are cores.
 	backlog = 8
 
 	// LeastThreads is what GOMAXPROCS should be at least. Go looks at the network
@@ -27,124 +28,193 @@ const (
 	spareThreads = 2
 )
 
-// A pool runs searches on a fixed number of goroutines, whose stacks and buffers stay warm.
+// A pool runs searches in turns, in the order of its fair queue.
 //
-// Searches that share a core only slow each other, so workers beyond the number of cores are
-// reserves. They clear a backlog, such as forms while the others wait for the disk.
+// Searches that share a core only slow each other, so it runs one for each core. It runs more only to clear a backlog,
+// such as forms while searches wait for the disk. A search keeps its goroutine while it is paused.
 type pool struct {
-	*node
-	queue *fairQueue
-	// ready holds a token for each call in the queue.
-	ready    chan struct{}
-	alarm    chan struct{} // calls up a reserve
+	// newSearch makes the function that one goroutine answers its calls with. That must call yield often, and stop if it fails.
+	newSearch func(yield func() error) func(c *call)
+	// most bounds the running searches during a backlog, and the idle goroutines.
+	most     int
 	overload error
-	slow     *slowLane
-}
 
-func newPool(n *node, workers int) *pool {
-	return &pool{
-		node: n, queue: newFairQueue(workers), ready: make(chan struct{}, 2*queueSize), alarm: make(chan struct{}, 1),
-		overload: refusal.Overloaded("%s has too many searches waiting", n.Node.Name),
-	}
+	// idle hands a call to a goroutine that has none, whose stack and buffers are warm. It is closed when the pool stops.
+	idle       chan *call
+	idleCount  atomic.Int32
+	goroutines sync.WaitGroup
+
+	mu      sync.Mutex
+	queue   fairQueue
+	running int
+	stopped bool
 }
 
 func (n *node) serveSearches(ctx context.Context, tasks *sync.WaitGroup) {
-	p := newPool(n, max(LeastThreads, runtime.GOMAXPROCS(0))-spareThreads)
-	p.slow = newSlowLane(func(until context.Context) { tasks.Go(func() { p.work(until) }) }, p.overload)
-	for i := range p.queue.workers {
-		if i < max(2, runtime.NumCPU()) { // one wide search never holds up the rest
-			tasks.Go(func() { p.work(ctx) })
-		} else {
-			tasks.Go(func() { p.standBy(ctx) })
-		}
-	}
+	most := max(LeastThreads, runtime.GOMAXPROCS(0)) - spareThreads
+	cores := min(most, max(2, runtime.NumCPU())) // one wide search never holds up the rest
+	p := newPool(cores, most, n.newSearch, refusal.Overloaded("%s has too many searches waiting", n.Node.Name))
+	tasks.Go(func() {
+		<-ctx.Done()
+		p.stop()
+	})
 	n.Server.HandleInline(wire.MethodSearch, func(ctx context.Context, body []byte, reply transport.Reply) {
 		if len(body) == 0 { // a dry run
 			reply(nil, nil)
-		} else {
-			p.admit(ctx, body, reply)
+		} else if !p.admit(ctx, body, reply) {
+			n.metrics.shed.Inc()
 		}
 	})
 }
 
-func (p *pool) admit(ctx context.Context, body []byte, reply transport.Reply) {
-	if len(p.ready) >= backlog {
+func (n *node) newSearch(yield func() error) func(*call) {
+	w := &worker{node: n, yield: yield}
+	return func(c *call) {
+		w.search(c.body, c.reply)
+		n.metrics.searches.Observe(time.Since(c.arrived).Seconds())
+	}
+}
+
+func newPool(cores, most int, newSearch func(yield func() error) func(*call), overload error) *pool {
+	return &pool{newSearch: newSearch, most: most, overload: overload, idle: make(chan *call), queue: fairQueue{cores: cores}}
+}
+
+// admit sees that a search gets a reply, and reports false if that is a refusal for overload. It never blocks.
+func (p *pool) admit(ctx context.Context, body []byte, reply transport.Reply) bool {
+	c := &call{abandoned: ctx.Done(), body: body, reply: reply, arrived: time.Now()}
+	credential, rest := cutField(body, fieldCaller)
+	user, _ := cutField(rest, fieldUser)
+	p.mu.Lock()
+	stopped := p.stopped
+	admitted := !stopped && p.queue.push(credential, user, c)
+	p.start(p.next())
+	p.mu.Unlock()
+	switch {
+	case stopped:
+		reply(nil, errStopping)
+	case !admitted:
+		reply(nil, p.overload)
+	}
+	return admitted || stopped
+}
+
+// The numbers of wire.ShardSearchRequest.Caller and User, which come first. The rest is left for a worker to decode.
+const fieldCaller, fieldUser = 18, 19
+
+// cutField returns a message's first field and what follows, if that is a string with the given number.
+func cutField(body []byte, wanted protowire.Number) (value, rest []byte) {
+	number, kind, tagSize := protowire.ConsumeTag(body)
+	if number != wanted || kind != protowire.BytesType {
+		return nil, body
+	}
+	value, size := protowire.ConsumeBytes(body[tagSize:])
+	if size < 0 {
+		return nil, nil
+	}
+	return value, body[tagSize+size:]
+}
+
+// next returns the call that gets a turn now, or nil. It needs the mutex.
+func (p *pool) next() *call {
+	allowed, waiting := p.queue.cores, p.queue.all.waiting
+	if waiting > backlog {
+		allowed = p.most
+	}
+	if waiting == 0 || p.running >= allowed {
+		return nil
+	}
+	p.running++
+	return p.queue.pop()
+}
+
+// start has another goroutine run what next returned. It needs the mutex.
+func (p *pool) start(c *call) {
+	if c == nil {
+		return
+	}
+	if c.isPaused() {
+		c.resume <- struct{}{}
+		return
+	}
+	if !p.stopped {
 		select {
-		case p.alarm <- struct{}{}:
+		case p.idle <- c:
+			return
 		default:
 		}
 	}
-	if !p.queue.push(callerOf(body), call{abandoned: ctx.Done(), body: body, reply: reply, arrived: time.Now()}) {
-		p.metrics.shed.Inc()
-		reply(nil, p.overload)
-		return
-	}
-	p.ready <- struct{}{}
+	p.goroutines.Go(func() { p.work(c) })
 }
 
-// fieldCaller is the number of wire.ShardSearchRequest.Caller.
-const fieldCaller = 18
+// stop returns once every call has been answered.
+func (p *pool) stop() {
+	p.mu.Lock()
+	p.stopped = true
+	close(p.idle)
+	p.mu.Unlock()
+	p.goroutines.Wait()
+}
 
-// callerOf reads a search's caller, if that is its first field. The rest is left for a worker to decode.
-func callerOf(body []byte) []byte {
-	number, kind, size := protowire.ConsumeTag(body)
-	if number != fieldCaller || kind != protowire.BytesType {
+var (
+	errAbandoned = connect.NewError(connect.CodeCanceled, context.Canceled)
+	errStopping  = refusal.Unavailable(refusal.Unreachable, "the index node is stopping")
+)
+
+// work answers a call, and then others for as long as it is needed.
+func (p *pool) work(c *call) {
+	var turnBegan time.Time
+	search := p.newSearch(func() error {
+		if took := time.Since(turnBegan); took >= turnLength {
+			p.pause(c, took)
+			turnBegan = time.Now()
+		}
+		if c.isAbandoned() {
+			return errAbandoned
+		}
+		return nil
+	})
+	for c != nil {
+		turnBegan = time.Now()
+		if c.isAbandoned() {
+			c.reply(nil, errAbandoned)
+		} else {
+			search(c)
+		}
+		if c = p.finish(c, time.Since(turnBegan)); c == nil {
+			c = p.awaitCall()
+		}
+	}
+}
+
+// pause ends a search's turn, and returns when it has another.
+func (p *pool) pause(c *call, took time.Duration) {
+	p.mu.Lock()
+	p.running--
+	p.queue.pause(c, took)
+	p.start(p.next())
+	p.mu.Unlock()
+	<-c.resume
+}
+
+// finish ends a search's last turn, and returns the call that its goroutine should answer next, or nil.
+func (p *pool) finish(c *call, took time.Duration) *call {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.running--
+	p.queue.finish(c, took)
+	next := p.next()
+	if next != nil && next.isPaused() {
+		p.start(next)
 		return nil
 	}
-	name, _ := protowire.ConsumeBytes(body[size:])
-	return name
+	return next
 }
 
-func (p *pool) work(ctx context.Context) {
-	w := worker{node: p.node}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-p.ready:
-			p.runNext(&w)
-		}
+// awaitCall returns nil if the goroutine is not needed.
+func (p *pool) awaitCall() *call {
+	defer p.idleCount.Add(-1)
+	if int(p.idleCount.Add(1)) > 2*p.most {
+		return nil
 	}
-}
-
-// standBy works from an alarm until the queue is empty.
-func (p *pool) standBy(ctx context.Context) {
-	w := worker{node: p.node}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-p.alarm:
-		}
-		for more := true; more && ctx.Err() == nil; {
-			select {
-			case <-p.ready:
-				p.runNext(&w)
-			default:
-				more = false
-			}
-		}
-	}
-}
-
-var errAbandoned = connect.NewError(connect.CodeCanceled, context.Canceled)
-
-func (p *pool) runNext(w *worker) {
-	c := p.queue.pop()
-	select {
-	case <-c.abandoned:
-		c.reply(nil, errAbandoned)
-		p.queue.skip(c)
-		return
-	default:
-	}
-	began := time.Now()
-	w.call = c
-	w.stay = stay{lane: p.slow, call: &w.call}
-	w.search(c.body, c.reply)
-	w.stay.end()
-	w.call = call{}
-	ended := time.Now()
-	p.queue.finish(c, ended.Sub(began))
-	p.metrics.searches.Observe(ended.Sub(c.arrived).Seconds())
+	return <-p.idle
 }

@@ -2,62 +2,126 @@ package index
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/embed"
+	"larkmoor.example/picket/internal/wire"
 )
 
-func TestSearchesAreShedOnceTheyWouldWaitTooLong(t *testing.T) {
-	for cost, admitted := range map[time.Duration]int{0: queueSize, longestWait / 10: 41} {
-		n := &node{}
-		n.metrics = newMetrics(n)
-		p := newPool(n, 4) // whose workers never start
-		p.queue.caller(nil).cost.Set(cost)
-		shed := 0
-		for range 2 * queueSize {
-			p.admit(t.Context(), nil, func(_ []byte, err error) {
-				require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
-				shed++
-			})
+// sleepingPool has two cores, and searches that sleep for as many microseconds as their Time says.
+func sleepingPool(t *testing.T) *pool {
+	const step = 200 * time.Microsecond
+	p := newPool(2, 4, func(yield func() error) func(*call) {
+		return func(c *call) {
+			var req wire.ShardSearchRequest
+			err := req.UnmarshalVT(c.body)
+			for left := time.Duration(req.Time) * time.Microsecond; left > 0 && err == nil; left -= step {
+				time.Sleep(min(left, step))
+				if left > step && req.Keywords != nil {
+					err = yield()
+				}
+			}
+			c.reply(nil, err)
 		}
-		require.Len(t, p.ready, admitted)
-		require.Equal(t, 2*queueSize-admitted, shed)
+	}, errors.New("overload"))
+	t.Cleanup(p.stop)
+	return p
+}
+
+// timeSearch returns how long a search by words took from its arrival.
+func timeSearch(ctx context.Context, p *pool, user string, cost time.Duration) (time.Duration, error) {
+	return timeCall(ctx, p, &wire.ShardSearchRequest{Time: cost.Microseconds(), Keywords: &wire.Keywords{}}, user)
+}
+
+func timeCall(ctx context.Context, p *pool, req *wire.ShardSearchRequest, user string) (time.Duration, error) {
+	head, _ := (&wire.ShardSearchRequest{Caller: "portal", User: user}).MarshalVT()
+	rest, _ := req.MarshalVT()
+	began, answered := time.Now(), make(chan error, 1)
+	p.admit(ctx, append(head, rest...), func(_ []byte, err error) { answered <- err })
+	err := <-answered
+	return time.Since(began), err
+}
+
+func TestAShortSearchWaitsForOneTurnAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := sleepingPool(t)
+		for i := range 6 {
+			go func() { _, _ = timeSearch(t.Context(), p, fmt.Sprint("auditor", i), time.Second) }()
+		}
+		for range 50 {
+			time.Sleep(7300 * time.Microsecond)
+			took, err := timeSearch(t.Context(), p, "ana", turnLength/2)
+			require.NoError(t, err)
+			require.LessOrEqual(t, took, 2*turnLength)
+		}
+	})
+}
+
+// The costs are those of typed searches on a large shard, which keep two cores half busy.
+func TestEveryKindOfSearchIsQuickBesideAFloodOfCostlyOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, random := sleepingPool(t), rand.New(rand.NewPCG(1, 2))
+		var searches sync.WaitGroup
+		var mu sync.Mutex
+		times := map[time.Duration][]time.Duration{}
+		for i := range 5000 {
+			time.Sleep(time.Duration(random.ExpFloat64() * float64(time.Millisecond)))
+			cost := 500 * time.Microsecond
+			if random.IntN(20) == 0 {
+				cost = 10 * time.Millisecond
+			}
+			searches.Go(func() {
+				took, err := timeSearch(t.Context(), p, fmt.Sprint(i), cost)
+				mu.Lock()
+				defer mu.Unlock()
+				if err == nil {
+					times[cost] = append(times[cost], took)
+				}
+			})
+			if i%100 == 0 {
+				go func() { _, _ = timeSearch(t.Context(), p, "paster", 200*time.Millisecond) }()
+			}
+		}
+		searches.Wait()
+		short, long := times[500*time.Microsecond], times[10*time.Millisecond]
+		require.Len(t, slices.Concat(short, long), 5000)
+		require.Less(t, slices.Max(short), 6*time.Millisecond)
+		require.Less(t, slices.Max(long), 50*time.Millisecond)
+	})
+}
+
+func TestMoreSearchesRunToClearABacklog(t *testing.T) {
+	for calls, want := range map[int]int{2 + backlog: 2, 2 + backlog + 1: 3, 100: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			p := sleepingPool(t)
+			for range calls {
+				go func() { _, _ = timeCall(t.Context(), p, &wire.ShardSearchRequest{Time: 10_000}, "ana") }()
+			}
+			synctest.Wait()
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			require.Equal(t, want, p.running)
+		})
 	}
 }
 
-func TestAReserveClearsABacklog(t *testing.T) {
-	n := &node{space: embed.DefaultSpace}
-	n.metrics = newMetrics(n)
-	p := newPool(n, 4) // whose other workers never start
-	go p.standBy(t.Context())
-	answered := make(chan error, 2*backlog)
-	admit := func() { p.admit(t.Context(), nil, func(_ []byte, err error) { answered <- err }) }
-	for range backlog {
-		admit()
-	}
-	require.Empty(t, p.alarm)
-	require.Len(t, p.ready, backlog)
-	admit()
-	for range backlog {
-		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(<-answered))
-	}
-}
-
-func TestASearchThatNobodyWaitsForIsNotRun(t *testing.T) {
-	n := &node{space: embed.DefaultSpace}
-	n.metrics = newMetrics(n)
-	p := newPool(n, 4)
-	gone, leave := context.WithCancel(t.Context())
-	answered := make(chan error, 2)
-	for _, ctx := range []context.Context{gone, t.Context()} {
-		p.admit(ctx, nil, func(_ []byte, err error) { answered <- err })
-	}
-	leave()
-	go p.work(t.Context())
-	require.Equal(t, connect.CodeCanceled, connect.CodeOf(<-answered))
-	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(<-answered), "the other is run")
+func TestASearchThatNobodyWaitsForStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := sleepingPool(t)
+		for _, patience := range []time.Duration{0, 5 * time.Millisecond} {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			took, err := timeSearch(ctx, p, "ana", time.Second)
+			cancel()
+			require.Equal(t, errAbandoned, err)
+			require.InDelta(t, patience, took, float64(patience/10))
+		}
+	})
 }

@@ -1,9 +1,7 @@
 package index
 
 import (
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"larkmoor.example/picket/internal/clock"
@@ -11,12 +9,14 @@ import (
 )
 
 const (
-	// queueSize bounds the waiting calls. Callers with less than an equal part of it may go on to twice that.
-	queueSize = 2048
+	// turnLength is how long a search runs before it lets others have a turn.
+	turnLength = time.Millisecond
+	// queueSize bounds the waiting calls.
+	queueSize = 4096
 	// longestWait is the wait beyond which another replica will answer sooner.
 	longestWait = 250 * time.Millisecond
-	// keptCallers is how many callers are remembered before the idle ones are forgotten.
-	keptCallers = 4 * queueSize
+	// A paused search keeps its buffers. So a user or a credential with this many must go on with one of those.
+	pausedPerUser, pausedPerCredential = 4, 64
 )
 
 // A call is one search, from its arrival to its reply.
@@ -27,123 +27,171 @@ type call struct {
 	reply     transport.Reply
 	arrived   time.Time
 
-	caller *caller
-	// charged is what its caller was charged when it began.
-	charged time.Duration
+	user *flow
+	// resume gives a paused search its next turn. It is nil until the search first pauses.
+	resume chan struct{}
+	// worked is the time of its turns that have ended.
+	worked time.Duration
 }
 
-// A caller is one credential's part of the queue.
-type caller struct {
-	waiting []call
-	running int
-	// served is the workers' time that it has had, on the scale of fairQueue.now.
+func (c *call) isPaused() bool { return c.resume != nil }
+
+func (c *call) isAbandoned() bool {
+	select {
+	case <-c.abandoned:
+		return true
+	default:
+		return false
+	}
+}
+
+// A flow is the calls of the whole node, of one credential, or of one user of a credential. It is forgotten with its last call.
+type flow struct {
+	name     string
+	parent   *flow
+	children map[string]*flow
+	// ready lists the children that have a call waiting.
+	ready []*flow
+	// calls counts those that are waiting or running. Some of the waiting are paused, and the rest have not begun.
+	calls, waiting, paused int
+	// served is the time that it has had, on the scale of its parent's now.
 	served time.Duration
-	// cost is the usual time of its searches.
+	// now is how much the child whose turn it is has had. One that was idle starts from there, so it can't save up.
+	now time.Duration
+
+	// Only a user's flow has these: its waiting calls in order, and their usual time.
+	line []*call
 	cost clock.Mean
 }
 
-func (c *caller) waitingWork() time.Duration { return time.Duration(len(c.waiting)) * c.cost.Get() }
-
-// A fairQueue gives each caller that has searches waiting an equal part of the workers' time, and
-// leaves no worker idle. It is start-time fair queueing: the caller that has been served least goes
-// next. So one that asks for little waits only for a search that is already running.
-type fairQueue struct {
-	workers int
-
-	mu      sync.Mutex
-	callers map[string]*caller
-	// active lists the callers that have a search waiting, and size counts those searches.
-	active []*caller
-	size   int
-	// now is how much the last caller to get a turn had been served. One that was idle starts
-	// from there, so it can't save up.
-	now time.Duration
-}
-
-func newFairQueue(workers int) *fairQueue {
-	return &fairQueue{workers: workers, callers: map[string]*caller{}}
-}
-
-// push reports false, and queues nothing, if the call would wait too long.
-func (q *fairQueue) push(name []byte, c call) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	from := q.caller(name)
-	if !q.hasRoom(from) {
-		return false
-	}
-	if len(from.waiting) == 0 {
-		from.served = max(from.served, q.now)
-		q.active = append(q.active, from)
-	}
-	c.caller = from
-	from.waiting = append(from.waiting, c)
-	q.size++
-	return true
-}
-
-func (q *fairQueue) caller(name []byte) *caller {
-	if known := q.callers[string(name)]; known != nil {
+func (f *flow) child(name []byte) *flow {
+	if known := f.children[string(name)]; known != nil {
 		return known
 	}
-	if len(q.callers) >= keptCallers {
-		maps.DeleteFunc(q.callers, func(_ string, c *caller) bool { return len(c.waiting) == 0 && c.running == 0 })
+	if f.children == nil {
+		f.children = map[string]*flow{}
 	}
-	added := &caller{}
-	q.callers[string(name)] = added
+	added := &flow{name: string(name), parent: f}
+	f.children[added.name] = added
 	return added
 }
 
-// hasRoom estimates the wait of a caller's next search: until then, no other caller gets more time than it does.
-func (q *fairQueue) hasRoom(from *caller) bool {
-	if q.size >= 2*queueSize || q.size >= queueSize && len(from.waiting) > q.size/(len(q.active)+1) {
-		return false
-	}
-	var ahead time.Duration
-	for _, other := range q.active {
-		ahead += min(other.waitingWork(), from.waitingWork())
-	}
-	return ahead/time.Duration(q.workers) <= longestWait
-}
-
-// pop takes the next call, of which there must be one. Call finish when it has been answered.
-func (q *fairQueue) pop() call {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	next := 0
-	for i, c := range q.active {
-		if c.served <= q.active[next].served { // a tie goes to the newcomer
-			next = i
+// leastServed returns the child whose turn it is.
+func (f *flow) leastServed(onlyPaused bool) *flow {
+	var least *flow
+	for _, child := range f.ready {
+		if onlyPaused && child.paused == 0 {
+			continue
+		}
+		if least == nil || child.served <= least.served { // a tie goes to the newcomer
+			least = child
 		}
 	}
-	from := q.active[next]
-	c := from.waiting[0]
-	from.waiting[0], from.waiting = call{}, from.waiting[1:]
-	if len(from.waiting) == 0 {
-		q.active = slices.Delete(q.active, next, next+1)
+	f.now = max(f.now, least.served)
+	return least
+}
+
+// A fairQueue gives each credential an equal part of the node's time, and each user an equal part of their credential's.
+// It is start-time fair queueing: whoever has been served least goes next. A long search comes back to the queue after
+// each turn, so a short one waits only for a turn that is under way. It is not safe for concurrent use.
+type fairQueue struct {
+	all flow
+	// cores is how many searches usually run at once.
+	cores int
+}
+
+// push reports false, and queues nothing, if the call would wait too long.
+func (q *fairQueue) push(credential, user []byte, c *call) bool {
+	c.user = q.all.child(credential).child(user)
+	for f := c.user; f != nil; f = f.parent {
+		f.calls++
 	}
-	q.size--
-	q.now = max(q.now, from.served)
-	// The charge is an estimate, so that one caller doesn't get every worker before its first search ends.
-	c.charged = max(from.cost.Get(), time.Microsecond)
-	from.served += c.charged
-	from.running++
+	if !q.hasRoom(c.user) {
+		q.forget(c)
+		return false
+	}
+	q.enqueue(c)
+	return true
+}
+
+// hasRoom lets a credential have only as many places as are still free, and a user a quarter of that. So a flood
+// always leaves room for others.
+func (q *fairQueue) hasRoom(user *flow) bool {
+	free := queueSize - q.all.waiting
+	wait := time.Duration(user.waiting) * user.cost.Get() / time.Duration(q.cores)
+	return user.parent.waiting < free && 4*user.waiting < free && wait <= longestWait
+}
+
+func (q *fairQueue) enqueue(c *call) {
+	c.user.line = append(c.user.line, c)
+	for f := c.user; f != nil; f = f.parent {
+		if f.waiting == 0 && f.parent != nil {
+			f.served = max(f.served, f.parent.now)
+			f.parent.ready = append(f.parent.ready, f)
+		}
+		f.waiting++
+		if c.isPaused() {
+			f.paused++
+		}
+	}
+}
+
+// pop takes the next call, of which there must be one. Its turn must end with pause or finish.
+func (q *fairQueue) pop() *call {
+	credential := q.all.leastServed(false)
+	onlyPaused := credential.paused >= pausedPerCredential
+	user := credential.leastServed(onlyPaused)
+	next := 0
+	if onlyPaused || user.paused >= pausedPerUser {
+		next = slices.IndexFunc(user.line, (*call).isPaused)
+	}
+	c := user.line[next]
+	user.line = slices.Delete(user.line, next, next+1)
+	for f := user; f != nil; f = f.parent {
+		f.waiting--
+		if c.isPaused() {
+			f.paused--
+		}
+		if f.waiting == 0 && f.parent != nil {
+			i := slices.Index(f.parent.ready, f)
+			f.parent.ready = slices.Delete(f.parent.ready, i, i+1)
+		}
+		f.served += turnLength // in advance, so that one caller doesn't get every core before its first turn ends
+	}
 	return c
 }
 
-// finish charges the call's caller for the time that it really took.
-func (q *fairQueue) finish(c call, took time.Duration) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	c.caller.served += min(took, longestWait) - c.charged
-	c.caller.cost.Add(took, longestWait)
-	c.caller.running--
+// pause ends a call's turn, and queues it for another.
+func (q *fairQueue) pause(c *call, took time.Duration) {
+	q.charge(c, took)
+	if c.resume == nil {
+		c.resume = make(chan struct{}, 1)
+	}
+	q.enqueue(c)
 }
 
-// skip is finish for a call that was never run.
-func (q *fairQueue) skip(c call) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	c.caller.served -= c.charged
-	c.caller.running--
+// finish ends a call's last turn.
+func (q *fairQueue) finish(c *call, took time.Duration) {
+	q.charge(c, took)
+	c.user.cost.Add(c.worked, longestWait)
+	q.forget(c)
+}
+
+// charge counts the time that a turn really took.
+func (q *fairQueue) charge(c *call, took time.Duration) {
+	took = min(took, longestWait)
+	c.worked += took
+	for f := c.user; f.parent != nil; f = f.parent {
+		f.served += took - turnLength
+	}
+}
+
+func (q *fairQueue) forget(c *call) {
+	for f := c.user; f != nil; f = f.parent {
+		if f.calls--; f.calls == 0 && f.parent != nil {
+			// Time moves on by its equal part, or a steady stream of newcomers would always be ahead of a long search.
+			f.parent.now += min(c.worked, turnLength) / time.Duration(len(f.parent.children))
+			delete(f.parent.children, f.name)
+		}
+	}
 }

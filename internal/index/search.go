@@ -25,9 +25,8 @@ type worker struct {
 	candidates      []wire.Candidate
 	pointers        []*wire.Candidate
 	passages, reply []byte
-	// The call in hand, and its stay in the slow lane.
-	call call
-	stay stay
+	// yield lets other searches run, and fails if this one should stop.
+	yield func() error
 }
 
 // findings are what a search found, and all of its request that the reply depends on.
@@ -55,15 +54,19 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		return
 	}
 	f := &findings{brief: req.Brief, knownCovers: req.KnownCovers}
+	goOn := func() bool {
+		err = w.yield()
+		return err == nil
+	}
 	f.progress = w.inShard(func(s *shard.Shard) {
 		if len(req.SampleTerms) > 0 {
 			f.samples = s.Sample(&req)
 		} else {
-			f.hits, f.ceiling = s.SearchYielding(&req, w.stay.yield)
+			f.hits, f.ceiling = s.SearchYielding(&req, goOn)
 		}
 	})
-	if w.stay.err != nil {
-		reply(nil, w.stay.err)
+	if err != nil {
+		reply(nil, err)
 		return
 	}
 	if f.progress == nil {

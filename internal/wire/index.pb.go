@@ -47,9 +47,10 @@ type ShardSearchRequest struct {
 	Brief bool `protobuf:"varint,13,opt,name=brief,proto3" json:"brief,omitempty"`
 	// record.HashBytes of a Progress.covers that the caller has, and needn't be sent.
 	KnownCovers uint64 `protobuf:"fixed64,14,opt,name=known_covers,json=knownCovers,proto3" json:"known_covers,omitempty"`
-	// The name of the credential that asks. A replica shares its time fairly between callers.
-	// Gateways encode it first, so that it is found without reading the rest.
+	// The credential that asks, and the user whom it asks for. A replica shares its time fairly between both.
+	// Gateways encode them first, so that they are found without reading the rest.
 	Caller string `protobuf:"bytes,18,opt,name=caller,proto3" json:"caller,omitempty"`
+	User   string `protobuf:"bytes,19,opt,name=user,proto3" json:"user,omitempty"`
 	// Nil if every chunk that the user may see is wanted.
 	Selection *Selection `protobuf:"bytes,30,opt,name=selection,proto3" json:"selection,omitempty"`
 	// If set, chunks are scored by these words, and by the vector too if there is one.
@@ -180,6 +181,13 @@ func (x *ShardSearchRequest) GetKnownCovers() uint64 {
 func (x *ShardSearchRequest) GetCaller() string {
 	if x != nil {
 		return x.Caller
+	}
+	return ""
+}
+
+func (x *ShardSearchRequest) GetUser() string {
+	if x != nil {
+		return x.User
 	}
 	return ""
 }
@@ -1717,7 +1725,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xcf\x04\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xe3\x04\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -1735,7 +1743,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x0eclosed_folders\x18\x11 \x03(\fR\rclosedFolders\x12\x14\n" +
 	"\x05brief\x18\r \x01(\bR\x05brief\x12!\n" +
 	"\fknown_covers\x18\x0e \x01(\x06R\vknownCovers\x12\x16\n" +
-	"\x06caller\x18\x12 \x01(\tR\x06caller\x124\n" +
+	"\x06caller\x18\x12 \x01(\tR\x06caller\x12\x12\n" +
+	"\x04user\x18\x13 \x01(\tR\x04user\x124\n" +
 	"\tselection\x18\x1e \x01(\v2\x16.picket.wire.SelectionR\tselection\x121\n" +
 	"\bkeywords\x18\x14 \x01(\v2\x15.picket.wire.KeywordsR\bkeywords\x12!\n" +
 	"\fsample_terms\x18\x15 \x03(\x06R\vsampleTerms\x12!\n" +

@@ -47,6 +47,7 @@ func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv
 	if err != nil {
 		return nil, err
 	}
+	caller.User = s.user
 	caller.Patient = s.requireComplete || req.WaitForIndex
 	ctx = fanout.WithCaller(ctx, caller)
 	if req.DryRun {

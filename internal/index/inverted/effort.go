@@ -1,8 +1,8 @@
 package inverted
 
 const (
-	// effortPerYield is about 10 ms of work.
-	effortPerYield = 2 << 20
+	// effortPerYield is about 0.2 ms of work, which is well under a turn at an index node.
+	effortPerYield = 40_000
 	// postingsPerEffort is how many postings are added up in one unit.
 	postingsPerEffort = 4
 )

@@ -173,12 +173,12 @@ func TestALongSearchYieldsAndCanBeStopped(t *testing.T) {
 	}}
 	collect := func(uint32, keyword.Points) keyword.Points {
 		collected++
-		effort.Spend(effortPerYield / 100)
+		effort.Spend(effortPerYield)
 		return 0
 	}
 	new(Searcher).Search(x, query.Scorer(query.Weigh(nil)), []Run{{End: 10_000}}, 0, effort, collect)
 	require.Equal(t, 3, yields)
-	require.InDelta(t, 300, collected, 3)
+	require.Equal(t, 3, collected)
 }
 
 func TestTiersHoldTheLowestLots(t *testing.T) {

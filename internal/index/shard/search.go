@@ -30,7 +30,7 @@ func (s *Shard) Search(req *wire.ShardSearchRequest) []Hit {
 	return hits
 }
 
-// SearchYielding is Search, but a long one by words calls yield after every 10 ms or so of work. If that returns false,
+// SearchYielding is Search, but a long one by words calls yield after every 0.2 ms or so of work. If that returns false,
 // it stops, and its hits are of no use. If ceiling is above zero, it has left out hits that score no more than that.
 func (s *Shard) SearchYielding(req *wire.ShardSearchRequest, yield func() bool) (hits []Hit, ceiling float32) {
 	byWordsAlone := req.Keywords != nil && len(req.Vector) == 0
