@@ -17,12 +17,14 @@ import (
 // Terms are stored, so any change to them needs a new version of the postings' format.
 type Term uint64
 
-// A word is a run of letters and digits, or one character of a script that is written without spaces.
+// A word is a run of letters and digits, an amount, or one character of a script that is written without spaces.
 type word struct {
 	meaning
 	start, end int32 // in bytes
 	// joiner is the punctuation that alone stands between it and the word before, or 0.
 	joiner byte
+	// amount says that it was written with thousands or a fraction of zero, and rejoined that only a second reading has it.
+	amount, rejoined bool
 }
 
 // A meaning is what follows from a word's folded form.
@@ -42,9 +44,9 @@ type occurrence struct {
 
 // An analyzed text aliases nothing, and its slices are reused.
 type analyzed struct {
-	words []word
-	// occurrences has one for each word, in order, and then those of identifiers and of pairs of characters.
-	occurrences []occurrence
+	reading
+	// second is the other way to read the text, and is nearly always empty.
+	second reading
 }
 
 // An analyzer splits texts into terms. It is large, and worth reusing.
@@ -52,6 +54,8 @@ type analyzer struct {
 	// These remember recent words, since stemming one takes as long as the rest of the work on fifty.
 	known   [1 << 13][4]knownWord
 	unusual map[string]meaning
+	// ambiguous says that the current text may have a second reading.
+	ambiguous bool
 }
 
 // maxUnusual bounds the words other than short ones that an analyzer remembers.
@@ -60,9 +64,22 @@ const maxUnusual = 1 << 14
 // maxStemmed is more bytes than any English word has.
 const maxStemmed = 40
 
+const softHyphen = '\u00ad'
+
 func (a *analyzer) analyze(text string, into *analyzed) {
-	ws := a.appendWords(into.words[:0], text)
-	occurrences := slices.Grow(into.occurrences[:0], len(ws))[:len(ws)]
+	a.ambiguous = false
+	into.words = a.appendWords(into.words[:0], text)
+	into.findOccurrences()
+	into.second = reading{into.second.words[:0], into.second.occurrences[:0]}
+	if a.ambiguous {
+		into.readAgain(text)
+	}
+}
+
+// findOccurrences lists one for each word, in order, and then those of identifiers and of pairs of characters.
+func (r *reading) findOccurrences() {
+	ws := r.words
+	occurrences := slices.Grow(r.occurrences[:0], len(ws))[:len(ws)]
 	for i := range ws {
 		occurrences[i] = occurrence{term: ws[i].term, first: int32(i), last: int32(i)}
 	}
@@ -74,7 +91,7 @@ func (a *analyzer) analyze(text string, into *analyzed) {
 			occurrences = appendIdentifiers(occurrences, ws, i-1, chainEnd(ws, i))
 		}
 	}
-	into.words, into.occurrences = ws, occurrences
+	r.occurrences = occurrences
 }
 
 func (a *analyzer) appendWords(ws []word, text string) []word {
@@ -86,7 +103,7 @@ func (a *analyzer) appendWords(ws []word, text string) []word {
 		spelling, length := readShort(text[at:])
 		ws = slices.Grow(ws, 1)[:len(ws)+1] // appending a word would copy it before it is written
 		w := &ws[len(ws)-1]
-		w.start, w.joiner = int32(at), 0
+		w.start, w.joiner, w.amount, w.rejoined = int32(at), 0, false, false
 		if length > 0 {
 			w.meaning = *a.recall(spelling, text[at:at+length])
 		} else {
@@ -94,13 +111,29 @@ func (a *analyzer) appendWords(ws []word, text string) []word {
 		}
 		at += length
 		w.end = int32(at)
-		if w.letters|w.digits == 0 {
-			ws = ws[:len(ws)-1]
-		} else if len(ws) > 1 && text[w.start-1] != ' ' {
-			w.joiner = joinerOf(text, &ws[len(ws)-2], w)
+		// Nearly every word has letters, and follows a space that follows a word or a stop.
+		if w.letters == 0 || w.spaceless || len(ws) > 1 && (text[w.start-1] != ' ' || text[w.start-2] <= ' ') {
+			ws, at = a.settleLast(text, ws)
 		}
 	}
 	return ws
+}
+
+// settleLast drops the last word if it has no meaning, or else joins it to its neighbors. It returns where to read on.
+func (a *analyzer) settleLast(text string, ws []word) (settled []word, end int) {
+	last := len(ws) - 1
+	w := &ws[last]
+	if w.letters|w.digits == 0 {
+		return ws[:last], int(w.end)
+	}
+	if last > 0 {
+		w.joiner = joinerOf(text, &ws[last-1], w)
+		a.ambiguous = a.ambiguous || text[w.start-1] <= ' ' && isBroken(text, &ws[last-1], w)
+	}
+	if w.letters == 0 {
+		extendAmount(text, ws)
+	}
+	return ws, int(w.end)
 }
 
 var mayStartWord = func() (table [256]bool) {
@@ -112,7 +145,6 @@ var mayStartWord = func() (table [256]bool) {
 
 // readUnusual reads the word that a text starts with. If there is none, it reads a character, which has no meaning.
 func (a *analyzer) readUnusual(text string) (m meaning, length int) {
-	const softHyphen = '\u00ad'
 	first, firstSize := utf8.DecodeRuneInString(text)
 	spaceless := words.IsSpaceless(first)
 	if spaceless {
@@ -120,17 +152,18 @@ func (a *analyzer) readUnusual(text string) (m meaning, length int) {
 	}
 	for !spaceless && length < len(text) {
 		r, size := utf8.DecodeRuneInString(text[length:])
-		if !words.InWord(r) && r != softHyphen {
+		if !words.InWord(r) && r != softHyphen || isSuperscript(r) {
 			break
 		}
 		length += size
 	}
 	if length == 0 {
+		a.ambiguous = a.ambiguous || isSuperscript(first)
 		return meaning{}, firstSize
 	}
 	m, known := a.unusual[text[:length]]
 	if !known {
-		m = meaningOf(words.Fold(text[:length]), spaceless)
+		m = meaningOf(fold(text[:length]), spaceless)
 	}
 	if !known && length <= maxStemmed {
 		if a.unusual == nil || len(a.unusual) == maxUnusual {

@@ -2,8 +2,7 @@ package keyword
 
 import (
 	"math/bits"
-
-	"larkmoor.example/picket/internal/words"
+	"strings"
 )
 
 // Most words are short and ASCII. Those are read eight bytes at a time, without a branch that depends on their length,
@@ -69,7 +68,7 @@ func (a *analyzer) recall(spelling shortWord, text string) *meaning {
 			return &set[i].meaning
 		}
 	}
-	known, last := knownWord{spelling, meaningOf(words.Fold(text), false)}, len(set)-1
+	known, last := knownWord{spelling, meaningOf(strings.ToLower(text), false)}, len(set)-1
 	if known.digits > 0 && set[0].spelling != (shortWord{}) { // cheap to work out, and unlikely to come again
 		set[last] = known
 		return &set[last].meaning

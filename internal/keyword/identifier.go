@@ -1,6 +1,11 @@
 package keyword
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+	"strings"
+	"unicode"
+)
 
 // An identifier is a chain of words with only punctuation between them, and with a digit or an @ in it, such as
 // CLM-2026-004417, 512(f) or ana@larkmoor.example. A query's identifier matches only as a whole. A text's also matches
@@ -14,26 +19,47 @@ const (
 )
 
 func joinerOf(text string, before, w *word) byte {
-	gap := text[before.end:w.start]
+	gap, wrapped := text[before.end:w.start], false
+	if len(gap) > 1 || gap == "\n" {
+		gap, wrapped = cutLineEnd(strings.TrimFunc(gap, isInvisible))
+	}
 	if before.spaceless || w.spaceless {
-		if before.spaceless && w.spaceless && gap == "" {
+		// Whatever reflows a text turns a line's end into a space.
+		if before.spaceless && w.spaceless && (gap == "" || gap == " ") {
 			return adjoining
 		}
 		return 0
 	}
 	switch gap {
-	case "-", ".", "/", ":", "_", "(", "@":
+	case "-", "/", "_":
 		return gap[0]
-	case ")(":
-		return '('
 	case "\u2010", "\u2011", "\u2012", "\u2013", "\u2212", "\uff0d": // hyphens, short dashes and the minus sign
 		return '-'
-	case ",":
-		if before.letters == 0 && w.letters == 0 && w.digits == 3 { // thousands
-			return ','
-		}
+	}
+	switch {
+	case wrapped:
+	case gap == "." || gap == ":" || gap == "(" || gap == "@":
+		return gap[0]
+	case gap == ")(":
+		return '('
+	case gap == "," && before.amount && w.letters == 0 && w.digits == 2: // a decimal comma
+		return '.'
 	}
 	return 0
+}
+
+func isInvisible(r rune) bool {
+	return r > unicode.MaxASCII && unicode.In(r, unicode.Cf, unicode.Variation_Selector)
+}
+
+// cutLineEnd returns the gap between two words without the line's end that it ends in, and whether there is one.
+// An empty line is more than a line's end.
+func cutLineEnd(gap string) (mark string, wrapped bool) {
+	mark, indent, wrapped := strings.Cut(gap, "\n")
+	if !wrapped || strings.Trim(indent, " \t") != "" {
+		return gap, false
+	}
+	return strings.TrimRight(mark, " \t\r"), true
 }
 
 // chainEnd returns the last word of the chain that word i is in.
@@ -47,9 +73,22 @@ func chainEnd(ws []word, i int) int {
 // isPlain reports whether a word reads as one of the language, and not as part of a code.
 func (w *word) isPlain() bool { return w.digits == 0 && w.letters >= 3 }
 
-// startsPiece reports whether a chain may be cut before the word.
-func (w *word) startsPiece() bool {
-	return w.joiner != '-' && w.joiner != '.' && w.joiner != ',' || w.isPlain()
+// runsOn reports whether the mark between two words makes a piece next to it part of something longer, as 4.2 is of
+// 1.4.2. Only a hyphen or a dot does, and only if the piece has the same mark in it.
+func runsOn(piece []word, before, after *word) bool {
+	switch after.joiner {
+	case '-':
+		if after.isPlain() || before.isPlain() && after.letters > 0 && after == &piece[0] {
+			return false
+		}
+	case '.':
+		if before.digits == 0 || after.digits == 0 {
+			return false
+		}
+	default:
+		return false
+	}
+	return slices.ContainsFunc(piece[1:], func(w word) bool { return w.joiner == after.joiner })
 }
 
 func isIdentifier(chain []word) bool {
@@ -68,9 +107,13 @@ func appendIdentifiers(occurrences []occurrence, ws []word, first, last int) []o
 	}
 	occurrences = append(occurrences, compound(ws, first, last))
 	for from := first; from < last; from++ {
-		for to := from + 1; to <= min(last, from+maxPiece-1) && ws[from].startsPiece(); to++ {
+		for to := from + 1; to <= min(last, from+maxPiece-1); to++ {
+			piece := ws[from : to+1]
+			if from > first && runsOn(piece, &ws[from-1], &ws[from]) {
+				break
+			}
 			whole := from == first && to == last
-			if !whole && (to == last || ws[to+1].startsPiece()) && isIdentifier(ws[from:to+1]) {
+			if !whole && (to == last || !runsOn(piece, &ws[to], &ws[to+1])) && isIdentifier(piece) {
 				occurrences = append(occurrences, compound(ws, from, to))
 			}
 		}

@@ -106,13 +106,14 @@ func TestALongQueryKeepsItsPhrasesAndIdentifiers(t *testing.T) {
 func TestTermsNeverChange(t *testing.T) {
 	r := NewReader()
 	defer r.Close()
-	r.Read("Generously", "The skies, dying news and communities of CLM-2026-004417.pdf, 512(f)(1), Straße, 洪水による")
+	r.Read("Generously", "The skies, dying news and communities of CLM-2026-004417.pdf, 512(f)(1), Straße, 洪水による "+
+		"Łódź, œuvre, كِتَاب, $1,250.00, No.HP-\n778812², insur-\nance of 50 m², 損\n害")
 	sum := uint64(LotOf("doc", 1))
 	for term, one := range r.Terms {
 		sum = mix(sum^uint64(term)) + uint64(one.Posting())
 	}
 	sum += xxh3.Hash(r.AppendWording(nil))
-	require.Equal(t, "4d00c0b2ffd1ebdd", fmt.Sprintf("%x", sum))
+	require.Equal(t, "2e9481c79454829d", fmt.Sprintf("%x", sum))
 }
 
 func TestSamplesEstimateCounts(t *testing.T) {

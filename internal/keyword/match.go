@@ -16,11 +16,15 @@ type Match struct{ Start, End int }
 // PhrasesIn reports whether the reader's chunk has each of the query's phrases, in its text or in its title.
 func (q *Query) PhrasesIn(r *Reader) bool {
 	for _, phrase := range q.phrases {
-		if indexOfPhrase(r.ofText.words, phrase.exact, 0) < 0 && indexOfPhrase(r.ofTitle.words, phrase.exact, 0) < 0 {
+		if !r.ofText.hasPhrase(phrase.exact) && !r.ofTitle.hasPhrase(phrase.exact) {
 			return false
 		}
 	}
 	return true
+}
+
+func (t *analyzed) hasPhrase(phrase []uint64) bool {
+	return indexOfPhrase(t.words, phrase, 0) >= 0 || indexOfPhrase(t.second.words, phrase, 0) >= 0
 }
 
 // indexOfPhrase returns the first word, not before from, at which the phrase stands, or -1.
@@ -39,8 +43,8 @@ func (q *Query) Matches(r *Reader) (inTitle, inText []Match) {
 	return q.matches(r.title, &r.ofTitle), q.matches(r.text, &r.ofText)
 }
 
-func (q *Query) matches(text string, a *analyzed) []Match {
-	var found []Match // in bytes, at first
+// appendPlaces appends the matches in one reading of a text, counted in bytes.
+func (q *Query) appendPlaces(found []Match, text string, a *reading) []Match {
 	add := func(first, last int) {
 		end := int(a.words[last].end)
 		if last > first && a.words[last].joiner == '(' && strings.HasPrefix(text[end:], ")") {
@@ -59,7 +63,12 @@ func (q *Query) matches(text string, a *analyzed) []Match {
 			add(at, at+len(phrase)-1)
 		}
 	}
-	found = joinOverlaps(found)
+	return found
+}
+
+func (q *Query) matches(text string, a *analyzed) []Match {
+	found := q.appendPlaces(nil, text, &a.reading)
+	found = joinOverlaps(q.appendPlaces(found, text, &a.second))
 	found = found[:min(len(found), maxMatches)]
 	var bytes, points int
 	count := func(to int) int {

@@ -52,9 +52,10 @@ func Parse(text string) *Query {
 	var terms []QueryTerm
 	for part, quoted := range splitQuotes(text) {
 		r.Read("", part)
-		terms = appendQueryTerms(terms, part, &r.ofText, quoted)
-		if quoted && len(r.ofText.words) > 0 {
-			q.addPhrase(r.ofText.words)
+		ws := queryWords(&r.ofText)
+		terms = appendQueryTerms(terms, part, ws, quoted)
+		if quoted && len(ws) > 0 {
+			q.addPhrase(ws)
 		}
 	}
 	if slices.ContainsFunc(terms, func(t QueryTerm) bool { return !t.stop || t.Required }) {
@@ -63,6 +64,20 @@ func Parse(text string) *Query {
 	slices.SortStableFunc(terms, func(a, b QueryTerm) int { return a.priority() - b.priority() })
 	q.addTerms(terms)
 	return q
+}
+
+// queryWords returns the words of a stretch of a query. A space there is meant, whatever the script.
+func queryWords(t *analyzed) []word {
+	ws := t.words
+	if len(t.second.words) > 0 {
+		ws = t.second.words
+	}
+	for i := range ws {
+		if ws[i].joiner == adjoining && ws[i].start > ws[i-1].end {
+			ws[i].joiner = 0
+		}
+	}
+	return ws
 }
 
 func (t *QueryTerm) priority() int {
@@ -149,23 +164,19 @@ func splitQuotes(text string) func(yield func(string, bool) bool) {
 }
 
 // appendQueryTerms appends the terms of one stretch of a query, in order.
-func appendQueryTerms(terms []QueryTerm, text string, a *analyzed, quoted bool) []QueryTerm {
-	shouted := text == strings.ToUpper(text)
+func appendQueryTerms(terms []QueryTerm, text string, all []word, quoted bool) []QueryTerm {
+	written := newSpelling(text, all)
 	previous := -1 // the last term that is not a stop word
-	for _, o := range queryOccurrences(a) {
-		ws := a.words[o.first : o.last+1]
+	for _, o := range queryOccurrences(all) {
+		ws := all[o.first : o.last+1]
 		t := QueryTerm{Term: o.term, Required: quoted, loose: !quoted, identifier: isCode(ws)}
-		if len(ws) == 1 && ws[0].stop {
-			written := text[ws[0].start:ws[0].end]
-			acronym := !shouted && len(written) > 1 && written == strings.ToUpper(written) // IT, US, WHO
-			t.stop = !acronym || written == "AND" || written == "OR" || written == "NOT"
-		}
+		t.stop = len(ws) == 1 && ws[0].stop && !written.namesSomething(int(o.first))
 		if !t.stop {
 			if previous >= 0 {
 				terms[previous].follower = t.Term
 			}
 			previous = len(terms)
-			t.lastStem, t.nextStem = stemsFrom(a.words[o.last:])
+			t.lastStem, t.nextStem = stemsFrom(all[o.last:])
 		}
 		terms = append(terms, t)
 	}
@@ -183,18 +194,20 @@ func stemsFrom(ws []word) (first, next byte) {
 }
 
 // queryOccurrences returns what to search for: identifiers whole, pairs of characters, and the other words.
-func queryOccurrences(a *analyzed) (list []occurrence) {
-	for first := 0; first < len(a.words); {
-		last := chainEnd(a.words, first)
-		switch chain := a.words[first : last+1]; {
+func queryOccurrences(ws []word) (list []occurrence) {
+	for first := 0; first < len(ws); {
+		last := chainEnd(ws, first)
+		switch chain := ws[first : last+1]; {
 		case chain[0].spaceless && len(chain) > 1:
 			for i := first; i < last; i++ {
-				list = append(list, compound(a.words, i, i+1))
+				list = append(list, compound(ws, i, i+1))
 			}
 		case isIdentifier(chain) && !isMeasure(chain):
-			list = append(list, compound(a.words, first, last))
+			list = append(list, compound(ws, first, last))
 		default:
-			list = append(list, a.occurrences[first:last+1]...)
+			for i := first; i <= last; i++ {
+				list = append(list, occurrence{term: ws[i].term, first: int32(i), last: int32(i)})
+			}
 		}
 		first = last + 1
 	}
@@ -212,7 +225,7 @@ func isCode(ws []word) bool {
 	digits, letters := 0, 0
 	for _, w := range ws {
 		digits, letters = digits+int(w.digits), letters+int(w.letters)
-		if w.joiner == ',' {
+		if w.amount {
 			return false
 		}
 	}

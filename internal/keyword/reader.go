@@ -44,14 +44,14 @@ func (r *Reader) Length() Length { return lengthOf(len(r.ofText.words)) }
 
 // Terms yields each occurrence of a term in the chunk and its title.
 func (r *Reader) Terms(yield func(Term, Tally) bool) {
-	for _, o := range r.ofTitle.occurrences {
-		if !yield(o.term, inTitle) {
-			return
-		}
-	}
-	for _, o := range r.ofText.occurrences {
-		if !yield(o.term, inText) {
-			return
+	for _, part := range [...]struct {
+		*reading
+		one Tally
+	}{{&r.ofTitle.reading, inTitle}, {&r.ofTitle.second, inTitle}, {&r.ofText.reading, inText}, {&r.ofText.second, inText}} {
+		for _, o := range part.occurrences {
+			if !yield(o.term, part.one) {
+				return
+			}
 		}
 	}
 }

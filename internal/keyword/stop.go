@@ -1,6 +1,11 @@
 package keyword
 
-import "strings"
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
 
 // stopWords are left out of a query that has other words, except in its phrases. They are those that only make a
 // question a sentence. Words such as "before", "without" and "not" are kept, since clauses turn on them.
@@ -15,3 +20,62 @@ var stopWords = func() map[string]uint8 {
 	}
 	return codes
 }()
+
+var (
+	// subjects are the stop words that follow the verb of a question, as in "May I" and "Will the".
+	subjects = strings.Fields("i we you he she it they there a an the this that these those my our your his her its their")
+	// beforeNouns are the stop words that no verb like "may" follows.
+	beforeNouns = strings.Fields("a the my our your his her their in of by for from to")
+)
+
+// A spelling is how a query's words are written, which tells a stop word from a name that has the same letters.
+type spelling struct {
+	text  string
+	words []word
+	// shouted says that all letters are capitals, and titled that all words start with one.
+	shouted, titled bool
+}
+
+func newSpelling(text string, ws []word) spelling {
+	startsSmall := func(w word) bool { return unicode.IsLower(firstRune(text[w.start:])) }
+	return spelling{text: text, words: ws, shouted: text == strings.ToUpper(text), titled: !slices.ContainsFunc(ws, startsSmall)}
+}
+
+// namesSomething reports whether the stop word at a position is a noun, as in "IT policy", "due in May" or "Schedule A".
+func (s spelling) namesSomething(i int) bool {
+	written := s.word(i)
+	capital := unicode.IsUpper(firstRune(written))
+	switch folded := strings.ToLower(written); {
+	case written == "AND" || written == "OR" || written == "NOT":
+		return false
+	case len(written) > 1 && written == strings.ToUpper(written) && !s.shouted:
+		return true
+	case folded == "may" || folded == "will":
+		if s.startsSentence(i) {
+			return capital && !slices.Contains(subjects, strings.ToLower(s.word(i+1))) || leadingDigits(s.word(i+1)) > 0
+		}
+		return capital || slices.Contains(beforeNouns, strings.ToLower(s.word(i-1))) || leadingDigits(s.word(i+1)) > 0
+	case !capital || s.startsSentence(i):
+		return false
+	case written == "I" || len(written) == 1 && s.titled:
+		return !s.words[i-1].stop && unicode.IsUpper(firstRune(s.word(i-1))) && s.text[s.words[i-1].end:s.words[i].start] == " "
+	}
+	return !s.titled
+}
+
+// word returns the word at a position as it is written, or nothing if the query ends before it.
+func (s spelling) word(i int) string {
+	if i >= len(s.words) {
+		return ""
+	}
+	return s.text[s.words[i].start:s.words[i].end]
+}
+
+func (s spelling) startsSentence(i int) bool {
+	return i == 0 || strings.ContainsAny(s.text[s.words[i-1].end:s.words[i].start], ".?!:\n")
+}
+
+func firstRune(text string) rune {
+	r, _ := utf8.DecodeRuneInString(text)
+	return r
+}

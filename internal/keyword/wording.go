@@ -6,6 +6,7 @@ import (
 )
 
 // A Wording says which word stands at each position of a chunk: first the title's, then a zero, and then the text's.
+// A second reading of either follows, after another zero.
 // A stop word takes one byte, which is below firstHashByte. Any other word takes two that are not: a hash of its stem,
 // and a hash of its exact form. So a wording has every phrase of its chunk, and very seldom one more.
 type Wording []byte
@@ -24,7 +25,13 @@ func codeOf(term Term, exact uint64) code {
 func (r *Reader) AppendWording(to Wording) Wording {
 	to = appendCodes(to, r.ofTitle.words)
 	to = append(to, 0)
-	return appendCodes(to, r.ofText.words)
+	to = appendCodes(to, r.ofText.words)
+	for _, second := range [...][]word{r.ofTitle.second.words, r.ofText.second.words} {
+		if len(second) > 0 {
+			to = appendCodes(append(to, 0), second)
+		}
+	}
+	return to
 }
 
 func appendCodes(to Wording, ws []word) Wording {

@@ -1,11 +1,13 @@
 package metadata
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/structpb"
@@ -137,10 +139,12 @@ func parseChoices(name string, choices ...*structpb.Value) ([]Interval, error) {
 		intervals[i] = sameText(text)
 		if _, isNumber := choice.GetKind().(*structpb.Value_NumberValue); isNumber {
 			intervals[i] = anySpelling(intervals[i].First)
+		} else if at, wholeDay, ok := parseTime([]byte(strings.TrimSpace(text))); ok {
+			intervals[i] = instants(at, wholeDay)
 		}
 	}
-	// Two intervals that overlap are the same, or are a number and one of its spellings, which sorts after it.
-	slices.SortFunc(intervals, func(a, b Interval) int { return a.First.Compare(b.First) })
+	// Of two intervals that overlap, one lies within the other: a spelling in its number, or a time in its day.
+	slices.SortFunc(intervals, func(a, b Interval) int { return cmp.Or(a.First.Compare(b.First), b.Last.Compare(a.Last)) })
 	distinct := intervals[:1]
 	for _, in := range intervals[1:] {
 		if in.First.Compare(distinct[len(distinct)-1].Last) > 0 {
@@ -200,9 +204,14 @@ func parseBound(operand *structpb.Value) (bound, kind Interval, err error) {
 		return bound, kind, fmt.Errorf("%.80q is not a number (of up to %d digits) or a date "+
 			"(such as 2026-03-01 or 2026-03-01T17:00:00+01:00)", text, MaxDigits)
 	}
-	bound = anySpelling(dateValue(at))
+	return instants(at, wholeDay), allDates, nil
+}
+
+// instants returns all the spellings of a time, or of every time in the day that it starts.
+func instants(at time.Time, wholeDay bool) Interval {
+	in := anySpelling(dateValue(at))
 	if wholeDay {
-		bound.Last = dateValue(at.Add(24*time.Hour - 1)).spelt(lastSpelling)
+		in.Last = dateValue(at.Add(24*time.Hour - 1)).spelt(lastSpelling)
 	}
-	return bound, allDates, nil
+	return in
 }

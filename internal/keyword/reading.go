@@ -1,0 +1,81 @@
+package keyword
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Some text can be read in two ways. A hyphen at a line's end may join two words or break one, and a superscript may be
+// a footnote's mark or a power. The first reading takes the words apart and leaves superscripts out: "third party",
+// "subsidence". The second puts them together: "insurance", "m2". A chunk matches by either, and a query is read in
+// the second way.
+
+// A reading is a text's words, and the terms in them.
+type reading struct {
+	words       []word
+	occurrences []occurrence
+}
+
+// superscripts has the raised digits, signs and letters. They are part of no word.
+var superscripts = &unicode.RangeTable{LatinOffset: 3, R16: []unicode.Range16{
+	{Lo: 'ª', Hi: 'ª', Stride: 1}, {Lo: '²', Hi: '³', Stride: 1}, {Lo: '¹', Hi: 'º', Stride: 1},
+	{Lo: 'ʰ', Hi: 'ʸ', Stride: 1}, {Lo: 'ˡ', Hi: 'ˣ', Stride: 1}, {Lo: 'ᴬ', Hi: 'ᵡ', Stride: 1},
+	{Lo: 'ᶛ', Hi: 'ᶿ', Stride: 1}, {Lo: '⁰', Hi: 'ⁿ', Stride: 1},
+}}
+
+func isSuperscript(r rune) bool { return unicode.Is(superscripts, r) }
+
+// readAgain makes the second reading of a text. It has no words if it would be the same as the first, and it has only
+// the occurrences that the first lacks.
+func (t *analyzed) readAgain(text string) {
+	ws, differs := t.second.words[:0], false
+	for i := 0; i < len(t.words); i++ {
+		w := t.words[i]
+		if i+1 < len(t.words) && isBroken(text, &w, &t.words[i+1]) {
+			i++
+			w.meaning = meaningOf(fold(text[w.start:w.end]+text[t.words[i].start:t.words[i].end]), false)
+			w.end, w.rejoined = t.words[i].end, true
+		} else if power := powerOf(text, &w); power != "" {
+			w.meaning = meaningOf(raise(fold(text[w.start:w.end]), fold(power)), false)
+			w.end, w.rejoined = w.end+int32(len(power)), true
+		}
+		if len(ws) > 0 && ws[len(ws)-1].rejoined {
+			w.joiner = joinerOf(text, &ws[len(ws)-1], &w)
+		}
+		ws, differs = append(ws, w), differs || w.rejoined
+	}
+	if !differs {
+		return
+	}
+	t.second.words = ws
+	t.second.findOccurrences()
+	t.second.occurrences = slices.DeleteFunc(t.second.occurrences, func(o occurrence) bool {
+		return !slices.ContainsFunc(ws[o.first:o.last+1], func(w word) bool { return w.rejoined })
+	})
+}
+
+// isBroken reports whether two words may be the halves of one, with a hyphen and a line's end between them.
+func isBroken(text string, w, next *word) bool {
+	mark, wrapped := cutLineEnd(text[w.end:next.start])
+	hyphenated := next.joiner == '-' || mark == "" && strings.HasSuffix(text[:w.end], string(softHyphen))
+	return wrapped && hyphenated && w.digits == 0 && next.digits == 0 && !next.spaceless
+}
+
+// powerOf returns the superscript that follows a word, if the word is as short as a unit, a variable or a base.
+func powerOf(text string, w *word) string {
+	if w.spaceless || w.letters > 2 || w.letters == 0 && w.digits > 2 {
+		return ""
+	}
+	rest := text[w.end:]
+	return strings.TrimSuffix(rest, strings.TrimLeftFunc(rest, isSuperscript))
+}
+
+// raise spells a power as it would be typed: m² as m2, and 1ˢᵗ as 1st. But 10² is not 102.
+func raise(base, power string) string {
+	if last, _ := utf8.DecodeLastRuneInString(base); unicode.IsDigit(last) && leadingDigits(power) > 0 {
+		return base + "^" + power
+	}
+	return base + power
+}
