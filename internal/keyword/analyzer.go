@@ -23,17 +23,17 @@ type word struct {
 	start, end int32 // in bytes
 	// joiner is the punctuation that alone stands between it and the word before, or 0.
 	joiner byte
-	// amount says that it was written with thousands or a fraction of zero, and rejoined that only a second reading has it.
-	amount, rejoined bool
 }
 
-// A meaning is what follows from a word's folded form.
+// A meaning is what follows from a word's spelling.
 type meaning struct {
 	exact           uint64 // the hash of that form
 	term            Term
 	digits, letters uint8 // how many bytes, up to 255
 	code            code
 	stop, spaceless bool
+	// amount says that it was written with thousands or a fraction of zero, and rejoined that only a second reading has it.
+	amount, rejoined bool
 }
 
 // An occurrence is a term at one place in a text. It covers the words from first to last.
@@ -103,17 +103,22 @@ func (a *analyzer) appendWords(ws []word, text string) []word {
 		spelling, length := readShort(text[at:])
 		ws = slices.Grow(ws, 1)[:len(ws)+1] // appending a word would copy it before it is written
 		w := &ws[len(ws)-1]
-		w.start, w.joiner, w.amount, w.rejoined = int32(at), 0, false, false
-		if length > 0 {
-			w.meaning = *a.recall(spelling, text[at:at+length])
-		} else {
+		w.start, w.joiner = int32(at), 0
+		if length == 0 {
 			w.meaning, length = a.readUnusual(text[at:])
+			w.end = int32(at + length)
+			ws, at = a.settleLast(text, ws)
+			continue
 		}
+		// Nearly every word has letters, and follows a space that follows a word or a stop.
+		standsAlone := at >= 2 && text[at-1] == ' ' && text[at-2] > ' '
+		w.meaning = *a.recall(spelling, text[at:at+length])
 		at += length
 		w.end = int32(at)
-		// Nearly every word has letters, and follows a space that follows a word or a stop.
-		if w.letters == 0 || w.spaceless || len(ws) > 1 && (text[w.start-1] != ' ' || text[w.start-2] <= ' ') {
+		if !standsAlone || w.letters == 0 {
 			ws, at = a.settleLast(text, ws)
+		} else {
+			at++ // what ends a short word starts none
 		}
 	}
 	return ws
