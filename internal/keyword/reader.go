@@ -55,3 +55,13 @@ func (r *Reader) Terms(yield func(Term, Tally) bool) {
 		}
 	}
 }
+
+// Has reports whether the chunk or its title has a term.
+func (r *Reader) Has(term Term) bool {
+	for own := range r.Terms {
+		if own == term {
+			return true
+		}
+	}
+	return false
+}
