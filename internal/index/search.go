@@ -58,18 +58,23 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		err = w.yield()
 		return err == nil
 	}
+	complete := true
 	f.progress = w.inShard(func(s *shard.Shard) {
+		search := func() { f.hits, f.ceiling = s.SearchYielding(&req, goOn) }
 		if len(req.SampleTerms) > 0 {
-			f.samples = s.Sample(&req)
+			search = func() { f.samples = s.Sample(&req) }
+		}
+		if req.Keywords != nil || len(req.SampleTerms) > 0 {
+			complete = s.WithWords(search)
 		} else {
-			f.hits, f.ceiling = s.SearchYielding(&req, goOn)
+			search()
 		}
 	})
 	if err != nil {
 		reply(nil, err)
 		return
 	}
-	if f.progress == nil {
+	if f.progress == nil || !complete {
 		reply(nil, refusal.Unavailable(refusal.CatchingUp, "%s is catching up", w.Node.Name))
 		return
 	}

@@ -133,7 +133,7 @@ func (n *node) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
 	v := n.view.Load()
 	stats := v.stats()
 	return &wire.NodeStatus{
-		Ready: v.whole, Problem: n.problem(v), Faults: n.faults(), Clock: time.Now().UnixMicro(),
+		Ready: v.whole, Problem: n.problem(v), Faults: n.faults(stats), Warnings: warnings(stats), Clock: time.Now().UnixMicro(),
 		Permissions: v.progress.GetPermissions(), Versions: v.progress.GetVersions(),
 		Documents: uint64(stats.Documents), Chunks: uint64(stats.Rows), Merging: stats.Merging,
 		Digest: v.digest, MissingContent: uint64(v.missing), LagMicros: v.lag().Microseconds(),
@@ -147,7 +147,23 @@ func (v *view) stats() (stats shard.Stats) {
 	return stats
 }
 
-func (n *node) faults() (faults []string) {
+func warnings(stats shard.Stats) (warnings []string) {
+	if stats.PutOff != "" {
+		warnings = append(warnings, fmt.Sprintf("has put off a merge (%s), so searches are slower: "+
+			"free some space, or add shards with picket shard reshape", stats.PutOff))
+	}
+	if stats.WordlessRows > 0 && stats.WordsFailure == "" {
+		warnings = append(warnings, fmt.Sprintf("is preparing the postings of %d chunks: searches by words go to "+
+			"another replica meanwhile, or are partial if none is ready", stats.WordlessRows))
+	}
+	return warnings
+}
+
+func (n *node) faults(stats shard.Stats) (faults []string) {
+	if stats.WordsFailure != "" {
+		faults = append(faults, fmt.Sprintf("can't search by words, for it can't write the postings of %d chunks (%s): "+
+			"free some space or replace the disk; it tries again within a minute", stats.WordlessRows, stats.WordsFailure))
+	}
 	if err := n.eraseFailure.Load(); err != nil && *err != nil {
 		faults = append(faults, fmt.Sprintf("can't erase retracted or superseded text (%v): "+
 			"free some space or replace the disk; it tries again within a staging epoch", *err))

@@ -1,6 +1,7 @@
 package inverted
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -95,9 +96,29 @@ func newIndex(body []byte, directory []uint64, c columns) *Index {
 	return x
 }
 
+// Empty returns an index whose rows have no terms. It can be searched, but not merged, erased or saved.
+func Empty(rows int) *Index {
+	c := columns{
+		lengths: make([]keyword.Length, groupsOf(rows)*groupRows), lots: make([]shortLot, rows),
+		wordingEnds: make([]uint64, rows+1),
+	}
+	return newIndex(nil, []uint64{0, 0, 0}, c)
+}
+
+// Check reads the whole of a saved index. Its error may wrap segfile.ErrFormat or segfile.ErrDamaged.
+func Check(ctx context.Context, path string) error { return segfile.Check(ctx, path, format) }
+
 // Open checks a saved index and maps it.
 func Open(path string) (*Index, error) {
-	file, err := segfile.Open(path, format)
+	if err := Check(context.Background(), path); err != nil {
+		return nil, err
+	}
+	return Map(path)
+}
+
+// Map maps a saved index that has just been written or checked.
+func Map(path string) (*Index, error) {
+	file, err := segfile.Map(path, format)
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +139,17 @@ func Open(path string) (*Index, error) {
 func (x *Index) Save(path string) error {
 	return segfile.Save(path, format, append([][]byte{x.body}, x.laterArrays(x.directory)...)...)
 }
+
+// SaveAndMap saves the index, and returns the one in the file.
+func (x *Index) SaveAndMap(path string) (*Index, error) {
+	if err := x.Save(path); err != nil {
+		return nil, err
+	}
+	return Map(path)
+}
+
+// InHeap reports whether the index has no file.
+func (x *Index) InHeap() bool { return x.file == nil }
 
 // Acquire keeps the index open until a Release, unless it reports that it has been closed.
 func (x *Index) Acquire() bool {

@@ -104,7 +104,7 @@ func (m *Merge) Run(ctx context.Context, path string) (*Index, error) {
 	if err := w.commit(); err != nil {
 		return nil, err
 	}
-	return Open(path)
+	return Map(path)
 }
 
 type merger struct {
@@ -148,6 +148,9 @@ func (h *sources) Pop() any {
 
 func (m *merger) run(ctx context.Context, of *Merge) error {
 	for _, p := range of.pieces {
+		if err := m.failure(ctx); err != nil {
+			return err
+		}
 		in := of.inputs[p.input]
 		m.put(in.body[in.wordingEnds[p.rows.Start]:in.wordingEnds[p.rows.End]])
 		m.pace.step(16 * int(p.rows.End-p.rows.Start))
@@ -172,11 +175,19 @@ func (m *merger) run(ctx context.Context, of *Merge) error {
 		m.order()
 		m.addList(term, m.gathered)
 		m.pace.step(16 + len(m.gathered))
-		if err := ctx.Err(); err != nil {
+		if err := m.failure(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// failure says why the merge should end at once, if it should.
+func (m *merger) failure(ctx context.Context) error {
+	if m.file != nil && m.file.Err() != nil {
+		return m.file.Err()
+	}
+	return ctx.Err()
 }
 
 // gather appends the postings of a source's list that are kept, with their new rows.

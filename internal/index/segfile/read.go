@@ -1,6 +1,7 @@
 package segfile
 
 import (
+	"context"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -19,22 +20,57 @@ type File struct {
 
 // Open checks the whole of a file, and maps it.
 func Open(path, format string) (*File, error) {
-	file, err := os.Open(path)
+	if err := Check(context.Background(), path, format); err != nil {
+		return nil, err
+	}
+	return Map(path, format)
+}
+
+// Map maps a file that has just been written or checked.
+func Map(path, format string) (*File, error) {
+	file, h, err := openAs(path, format)
 	if err != nil {
 		return nil, err
+	}
+	return mapFile(file, h)
+}
+
+// Check reads the whole of a file, so that a bad disk gives an error where a mapping would give a signal. That also
+// brings it into the page cache.
+func Check(ctx context.Context, path, format string) error {
+	file, h, err := openAs(path, format)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffer := make([]byte, pieceBytes)
+	for piece := range h.pieces() {
+		if _, err := readPiece(file, &h, piece, buffer); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		runtime.Gosched() // lets waiting searches run
+	}
+	return nil
+}
+
+// openAs opens a file that has the format.
+func openAs(path, format string) (*os.File, header, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, header{}, err
 	}
 	h, err := readHeader(file)
 	if err == nil && h.Format != newHeader(format, nil).Format {
 		err = fmt.Errorf("%w than %q", ErrFormat, format)
 	}
-	if err == nil {
-		err = verify(file, &h)
-	}
 	if err != nil {
 		_ = file.Close()
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, h, fmt.Errorf("%s: %w", path, err)
 	}
-	return mapFile(file, h)
+	return file, h, nil
 }
 
 // mapFile takes charge of an open file.
@@ -112,18 +148,6 @@ func readHeader(file *os.File) (header, error) {
 		return *h, fmt.Errorf("%w: its header doesn't fit its %d bytes", ErrDamaged, info.Size())
 	}
 	return *h, nil
-}
-
-// verify reads the file, so that a bad disk gives an error where a mapping would give a signal.
-func verify(file *os.File, h *header) error {
-	buffer := make([]byte, pieceBytes)
-	for piece := range h.pieces() {
-		if _, err := readPiece(file, h, piece, buffer); err != nil {
-			return err
-		}
-		runtime.Gosched() // lets waiting searches run
-	}
-	return nil
 }
 
 // readPiece reads one piece into the buffer, and checks it.

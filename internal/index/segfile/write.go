@@ -67,6 +67,9 @@ func (w *Writer) Append(b []byte) {
 	w.endArrays()
 }
 
+// Err returns the first failure to write, after which it is no use going on.
+func (w *Writer) Err() error { return w.err }
+
 // Add appends further whole arrays, once those given to Create are full.
 func (w *Writer) Add(arrays ...[]byte) {
 	for _, array := range arrays {

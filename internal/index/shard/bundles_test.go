@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -80,9 +79,4 @@ func TestLargeMergeGoesThroughTheDisk(t *testing.T) {
 	require.NoError(t, err)
 	defer saved.Close()
 	require.Equal(t, 800, saved.Rows())
-
-	w.shard.dir = filepath.Join(t.TempDir(), "a file")
-	require.NoError(t, os.WriteFile(w.shard.dir, nil, 0o600))
-	require.Empty(t, mergeByHand(w).file)
-	require.Equal(t, 160, w.count("user:ana"), "with no disk, it should merge in memory")
 }

@@ -38,7 +38,7 @@ func (s *Shard) load() {
 			s.log.Warn("dropping a damaged segment, to be recomputed", "segment", name, "error", err)
 			continue
 		}
-		seg.file, seg.loaded = name, true
+		seg.file, seg.loaded, seg.busy = name, true, true // until openWords has had it
 		s.adopt(seg)
 		s.reindex(seg)
 	}

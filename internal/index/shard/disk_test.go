@@ -72,8 +72,8 @@ func TestDamagedFilesAreRecomputed(t *testing.T) {
 				})
 				w.shard.Settle()
 				require.Equal(t, 40, w.count("user:ana"))
+				w.awaitWords()
 				require.EqualValues(t, 10, w.source.reads.Load())
-				w.awaitMerges()
 				require.Eventually(t, func() bool { return len(w.files("")) == len(suffixes()) }, time.Minute, time.Millisecond)
 			})
 		}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"iter"
 
 	"larkmoor.example/picket/internal/content"
@@ -15,9 +14,6 @@ type longEngine struct {
 	*long.Engine
 	dimensions int
 }
-
-// maxCodesInMemory keeps a full disk from filling the memory too. The segments then stay as they are.
-const maxCodesInMemory = 512 << 20
 
 // forLongVectors adapts the sizes that steer merges to rows that cost more to merge and to keep in memory.
 func (t tuning) forLongVectors() tuning {
@@ -33,13 +29,9 @@ func (e longEngine) newBuilder(int, bool) vectorBuilder {
 func (e longEngine) merge(
 	ctx context.Context, origins iter.Seq2[vectorSet, run], path string, _ func() bool,
 ) (vectorSet, error) {
-	b, size := e.NewBuilder(), 0
+	b := e.NewBuilder()
 	for from, rows := range origins {
 		b.AddFrom(from.(longSet).Segment, rows)
-		size += int(rows.End-rows.Start) * e.dimensions
-	}
-	if path == "" && size > maxCodesInMemory {
-		return nil, errors.New("the merged vectors are too many for memory, and can't be written to the disk")
 	}
 	seg, err := b.Finish(ctx, path)
 	return longSet{seg}, err

@@ -52,12 +52,12 @@ func (s *Shard) Erasures() int64 { return s.erasures.Load() }
 func (d *disk) eraseFrom(seg *segment) {
 	s := d.shard
 	s.mu.Lock()
-	words, current := sectionOf[*words](seg), s.byNumber[seg.number] == seg && !seg.loaded
-	taken := current && !seg.busy && (seg.file != "" || words.unsaved != "")
+	current := s.byNumber[seg.number] == seg && !seg.loaded
+	taken := current && !seg.busy && (seg.file != "" || seg.words().unsaved != "")
 	if taken {
 		seg.busy = true
 	} else if current && seg.file != "" {
-		s.eraseDue.Store(true) // the other worker is merging it
+		s.eraseDue.Store(true) // another worker has it
 	}
 	s.mu.Unlock()
 	if !taken {
@@ -70,7 +70,7 @@ func (d *disk) eraseFrom(seg *segment) {
 	}
 	unwanted := s.unwantedRows(seg)
 	err := seg.erase(unwanted, path)
-	if errors.Is(err, segfile.ErrDamaged) && s.mendWords(seg) == nil {
+	if errors.Is(err, segfile.ErrDamaged) && errors.Is(s.checkWords(s.running, seg), errWordsLost) {
 		err = seg.erase(unwanted, path)
 	}
 	if err == nil && path != "" {

@@ -3,10 +3,12 @@ package shard
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
 	"time"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/metadata"
 )
 
@@ -17,6 +19,7 @@ func (s *Shard) merge(ctx context.Context, limit int) bool {
 	for _, seg := range inputs {
 		seg.busy = true
 	}
+	onDisk := s.roomToMerge(bulkOf(inputs...)) > 0
 	s.mu.Unlock()
 	if len(inputs) == 0 {
 		return false
@@ -24,29 +27,33 @@ func (s *Shard) merge(ctx context.Context, limit int) bool {
 	start := time.Now()
 	origins := s.survivors(inputs)
 	merged, err := s.build(ctx, inputs, origins)
-	if err != nil && ctx.Err() == nil {
-		s.log.Error("cannot merge segments", "error", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(5 * time.Second):
-		}
+	if !errors.Is(err, errWordsLost) && ctx.Err() == nil {
+		s.noteMerge(ctx, onDisk, err)
 	}
-	if merged != nil && merged.rows() >= s.tuning.minorRows {
-		s.log.Info("merged segments", "segments", len(inputs), "rows", merged.rows(), "took", time.Since(start))
-	}
-
-	if merged != nil {
-		h := handover{shard: s, merged: merged, inputs: inputs, origins: origins}
-		h.run()
+	if merged == nil {
+		s.release(inputs)
 		return true
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, seg := range inputs {
-		seg.busy = false
+	if merged.rows() >= s.tuning.minorRows {
+		s.log.Info("merged segments", "segments", len(inputs), "rows", merged.rows(), "took", time.Since(start))
 	}
-	s.publish()
+	h := handover{shard: s, merged: merged, inputs: inputs, origins: origins}
+	h.run()
 	return true
+}
+
+// noteMerge takes a merge's outcome, and sees that one which failed is not tried again at once.
+func (s *Shard) noteMerge(ctx context.Context, onDisk bool, err error) {
+	if err != nil {
+		s.log.Error("cannot merge segments, so the merge is put off", "error", err)
+	}
+	if onDisk {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.room.note(err, s.tuning.retryPause)
+	} else if err != nil {
+		clock.Sleep(ctx, s.tuning.retryPause)
+	}
 }
 
 // survivors lists the live slots of the inputs in access order. It takes no
@@ -82,6 +89,11 @@ func (s *Shard) survivors(inputs []*segment) []ranked {
 func (s *Shard) build(ctx context.Context, inputs []*segment, origins []ranked) (*segment, error) {
 	if len(origins) == 0 {
 		return nil, nil
+	}
+	for _, seg := range inputs {
+		if err := s.checkWords(ctx, seg); err != nil {
+			return nil, err
+		}
 	}
 	var pace pacer
 	builder := newCatalogBuilder(len(origins))
@@ -128,24 +140,17 @@ func (s *Shard) mergeVectors(
 			}
 		}
 	}
-	var vectors vectorSet
-	if c.rows() >= max(s.tuning.minorRows, s.tuning.costlyRows/2) {
+	var path string
+	if c.rows() >= s.tuning.onDiskRows() {
 		name = rand.Text()
-		if err = os.MkdirAll(s.dir, 0o700); err == nil {
-			vectors, err = s.engine.merge(ctx, rows, filepath.Join(s.dir, name)+vectorsSuffix, s.idle)
-		}
-		if err == nil {
-			return newSegment(c, vectors), name, nil
-		}
-		if ctx.Err() != nil {
-			return nil, "", err
-		}
-		s.log.Warn("cannot merge segments on disk, so they will be merged in memory", "error", err)
+		path = filepath.Join(s.dir, name) + vectorsSuffix
+		_ = os.MkdirAll(s.dir, 0o700) // the merge reports it
 	}
-	if vectors, err = s.engine.merge(ctx, rows, "", s.idle); err != nil {
+	vectors, err := s.engine.merge(ctx, rows, path, s.idle)
+	if err != nil {
 		return nil, "", err
 	}
-	return newSegment(c, vectors), "", nil
+	return newSegment(c, vectors), name, nil
 }
 
 // idle reports whether searches have stopped arriving.

@@ -9,16 +9,21 @@ import (
 
 // tuning holds the sizes that steer merges. Tests shrink them.
 type tuning struct {
-	batchRows int // SetVersions makes segments of about this many rows at most
-	tailRows  int // segments below this are always merged with each other
-	saveRows  int // segments below this are recomputed at a start, not saved
-	minorRows int // merges below this never wait for a larger one
+	batchRows  int // SetVersions makes segments of about this many rows at most
+	batchBytes int // and of about so much content
+	tailRows   int // segments below this are always merged with each other
+	saveRows   int // segments below this are recomputed at a start, not saved
+	minorRows  int // merges below this never wait for a larger one
 	// From this size a new segment is built on three cores: two for its vectors, and one for its sections.
 	parallelRows int
 	// From this size the engine clusters a segment, at many times the cost a row.
 	costlyRows int
-	// Postings of this many bytes are merged on disk.
-	largePostings int
+	// Postings of largePostings bytes are never in the heap, and smaller ones take heapPostings there at most.
+	largePostings, heapPostings int
+	// retryPause is the first pause after a merge has failed.
+	retryPause time.Duration
+	// freeBytes says how much of a directory's disk segments may take.
+	freeBytes func(dir string) int
 	// Unwanted postings wait up to so long for each byte of work that purging them takes, beyond the free ones.
 	purgeWaitPerByte time.Duration
 	freePurgeBytes   int
@@ -36,10 +41,17 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	batchRows: 32 << 10, tailRows: 256, saveRows: 32 << 10, minorRows: 128 << 10, costlyRows: 1 << 20,
-	backlog: 1024, refusals: 48, documents: 512, graftWork: 1, largePostings: 32 << 20,
+	backlog: 1024, refusals: 48, documents: 512, graftWork: 1, largePostings: 32 << 20, heapPostings: 256 << 20,
+	batchBytes: 32 << 20, retryPause: 2 * time.Second, freeBytes: freeBytes,
 	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20,
 	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32, parallelRows: leastParallelRows(),
 }
+
+// unlimited is the limit that no merge reaches.
+const unlimited = math.MaxInt
+
+// onDiskRows is the size from which a merge writes its vectors straight to their file.
+func (t *tuning) onDiskRows() int { return max(t.minorRows, t.costlyRows/2) }
 
 // leastParallelRows leaves a small machine's other cores to searches and merges.
 func leastParallelRows() int {
@@ -69,12 +81,12 @@ const mostWaiting = 96
 // rows. It needs s.mu.
 func (s *Shard) mergeLimit() int {
 	if s.replacing() {
-		return math.MaxInt
+		return unlimited
 	}
 	if s.loading() && (len(s.segments) <= mostWaiting || s.segments[mostWaiting].liveRows < s.tuning.costlyRows/4) {
 		return s.tuning.costlyRows
 	}
-	return math.MaxInt
+	return unlimited
 }
 
 // replacing reports whether a third of a costly segment is dead. It needs s.mu.
@@ -84,23 +96,36 @@ func (s *Shard) replacing() bool {
 	})
 }
 
-// dueMerge picks idle segments to merge, of fewer than limit live rows in all.
+// dueMerge picks idle segments to merge, of fewer than limit live rows in all, for which the disk has room.
 // It needs s.mu, and s.segments in order.
 func (s *Shard) dueMerge(ratio float64, limit int) []*segment {
-	idle := slices.DeleteFunc(slices.Clone(s.segments), func(seg *segment) bool { return seg.busy || seg.loaded })
-	var due []*segment
-	smaller, loading := 0, s.loading()
-	for i, seg := range slices.Backward(idle) {
-		if smaller+seg.liveRows >= limit {
+	return s.dueMergeWithin(ratio, limit, s.room.bytes())
+}
+
+// dueMergeWithin keeps the segments that lack postings apart, since the others would lose theirs in a merge with them.
+func (s *Shard) dueMergeWithin(ratio float64, limit, room int) (due []*segment) {
+	loading := s.loading()
+	for _, lacking := range []bool{false, true} {
+		idle := slices.DeleteFunc(slices.Clone(s.segments), func(seg *segment) bool {
+			return seg.busy || seg.loaded || seg.words().lacking.Load() != lacking
+		})
+		var smaller bulk
+		for i, seg := range slices.Backward(idle) {
+			all := smaller.with(seg)
+			if all.rows >= limit || s.roomToMerge(all) > room {
+				break
+			}
+			switch {
+			case smaller.rows > 0 && (seg.liveRows < s.tuning.tailRows || float64(seg.liveRows) <= ratio*float64(smaller.rows)),
+				5*seg.liveRows < 4*seg.rows(),
+				!loading && seg.scattered():
+				due = idle[i:]
+			}
+			smaller = all
+		}
+		if due != nil {
 			break
 		}
-		switch {
-		case smaller > 0 && (seg.liveRows < s.tuning.tailRows || float64(seg.liveRows) <= ratio*float64(smaller)),
-			5*seg.liveRows < 4*seg.rows(),
-			!loading && seg.scattered():
-			due = idle[i:]
-		}
-		smaller += seg.liveRows
 	}
 	return due
 }
@@ -113,11 +138,18 @@ func (s *Shard) dueSave() *segment {
 	return s.unsaved(s.tuning.saveRows)
 }
 
-// unsaved returns a segment of at least so many rows that has no file, and has
-// not failed to get one in the last minute.
+// unsaved returns a segment of at least so many rows that has no file, has room for
+// one, and has not failed to get one in the last minute.
 func (s *Shard) unsaved(rows int) *segment {
 	for _, seg := range s.segments {
-		if seg.file == "" && !seg.busy && seg.liveRows >= rows && time.Since(seg.saveFailed) > time.Minute {
+		if seg.file != "" || seg.busy || seg.liveRows < rows || time.Since(seg.saveFailed) < time.Minute {
+			continue
+		}
+		needed := bulk{rows: seg.rows()}
+		if seg.words().unsaved == "" {
+			needed.postings = seg.words().size()
+		}
+		if s.fileBytes(needed) <= s.room.free {
 			return seg
 		}
 	}
@@ -133,10 +165,10 @@ func (s *Shard) merging() bool {
 			rows += seg.liveRows
 		}
 	}
-	for _, seg := range s.dueMerge(s.tuning.quietRatio, math.MaxInt) {
+	for _, seg := range s.dueMerge(s.tuning.quietRatio, unlimited) {
 		rows += seg.liveRows
 	}
-	return rows >= s.tuning.saveRows || s.unsaved(s.tuning.saveRows) != nil
+	return rows >= s.tuning.saveRows || s.unsaved(s.tuning.saveRows) != nil || s.dueRemake() != nil
 }
 
 // A meter estimates events a second. Its sums decay over a half and two seconds.

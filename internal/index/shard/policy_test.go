@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/index/inverted"
 )
 
 // A model runs the merge policy on sizes alone.
@@ -16,7 +18,9 @@ type model struct {
 }
 
 func (m *model) add(rows int) {
+	m.room.free = unlimited
 	m.segments = append(m.segments, &segment{
+		sections: []section{newWords(&m.Shard, inverted.Empty(0))},
 		catalog: &catalog{entries: []entry{{}, {rows: uint32(rows)}}}, liveRows: rows,
 		index: index{byFolder: &folderMap{first: []uint32{0}}},
 	})

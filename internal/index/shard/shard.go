@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/embed"
@@ -25,6 +26,11 @@ type Source interface {
 	Text(key content.Key, chunk uint32) (title, text string, ok bool)
 }
 
+// A placedSource can also say where content lies, so that much of it can be read in the disk's order.
+type placedSource interface {
+	Position(content.Key) uint64
+}
+
 // Stats describes a shard.
 type Stats struct {
 	// Documents and Rows count live versions and their chunks.
@@ -33,6 +39,16 @@ type Stats struct {
 	DeadRows int
 	// Merging is true while a substantial merge or save is running or due.
 	Merging bool
+	// PutOff says why a merge that is due can't be made, if there is one.
+	PutOff string
+	// WordlessRows counts the live rows that can't be searched by words yet, and WordsFailure says why the last try
+	// at that failed, if it did.
+	WordlessRows int
+	WordsFailure string
+	// PostingsBytes and VectorBytes are about what the segments take of the disk, and of memory to be searched quickly.
+	PostingsBytes, VectorBytes int
+
+	heapPostings int
 }
 
 // A Shard is safe for concurrent use.
@@ -50,6 +66,7 @@ type Shard struct {
 	searched     atomic.Int64 // when the latest search began, in nanoseconds since 1970
 	eraseDue     atomic.Bool
 	erasures     atomic.Int64
+	wordLosses   atomic.Int64                     // how often a segment has dropped its postings
 	hurriedUntil atomic.Int64                     // a count of erasures
 	exchange     atomic.Pointer[segcopy.Exchange] // nil unless shared
 
@@ -75,6 +92,10 @@ type Shard struct {
 	numbered  uint32           // the last segment number given out
 	dormant   map[uint64]place // by content id; nil once settled
 	inflow    meter
+	room      room
+	// remakeFailure says why postings could not be made again, and nextRemake is when that is tried next.
+	remakeFailure string
+	nextRemake    time.Time
 
 	running context.Context // until stop
 	stop    context.CancelFunc
@@ -117,6 +138,7 @@ func open(dir string, space embed.Space, source Source, log *slog.Logger, tuning
 	}
 	s.searchers.New = func() any { return newSearcher(s) }
 	s.load()
+	s.room.free = tuning.freeBytes(dir)
 	s.publish()
 	s.startWorkers()
 	return s

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -36,7 +35,7 @@ func (d *disk) mergeLarge(ctx context.Context) bool {
 	s := d.shard
 	exchange := s.exchange.Load()
 	if exchange == nil {
-		return s.merge(ctx, math.MaxInt)
+		return s.merge(ctx, unlimited)
 	}
 	exchange.Offer(s.savedRows())
 	due := s.dueSize()
@@ -55,7 +54,7 @@ func (d *disk) mergeLarge(ctx context.Context) bool {
 		}
 		d.swept = false
 	case mergeHere:
-		s.merge(ctx, math.MaxInt)
+		s.merge(ctx, unlimited)
 		d.swept = false
 		d.tidy() // it saves the largest first
 	default:
@@ -88,7 +87,7 @@ func (s *Shard) savedRows() map[string]int {
 	defer s.mu.Unlock()
 	rows := map[string]int{}
 	for _, seg := range s.segments {
-		if seg.file != "" && !seg.loaded {
+		if seg.file != "" && !seg.loaded && !seg.words().lacking.Load() {
 			rows[seg.file] = seg.liveRows
 		}
 	}
@@ -120,7 +119,10 @@ func (s *Shard) adoptCopied(ctx context.Context, name string) error {
 		return err
 	}
 	copied.file = name
-	h, err := s.planAdoption(ctx, copied)
+	var h *handover
+	if err = copied.words().open(ctx, s.wordsFile(copied), copied.rows()); err == nil {
+		h, err = s.planAdoption(ctx, copied)
+	}
 	if err != nil {
 		copied.close()
 		return err

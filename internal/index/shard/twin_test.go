@@ -34,7 +34,8 @@ var (
 	// small makes a few hundred rows go through every kind of merge.
 	small = tuning{
 		batchRows: 40, tailRows: 8, saveRows: 16, costlyRows: 128, minorRows: 64, backlog: 6,
-		refusals: 1, documents: 4, graftWork: 30, largePostings: 2000,
+		refusals: 1, documents: 4, graftWork: 30, largePostings: 24_000, heapPostings: 1 << 20,
+		batchBytes: 64 << 10, retryPause: 5 * time.Millisecond, freeBytes: freeBytes,
 		rewriteRate: 1e9, loadRatio: 0.25, quietRatio: 2, parallelRows: 20,
 	}
 )
@@ -160,6 +161,7 @@ func (w *twin) restart(between func()) {
 	between()
 	w.shard = open(w.dir, w.space, w.source, quiet, w.tuning)
 	require.Zero(w.t, w.shard.Stats().Rows)
+	w.awaitOpened()
 	for _, key := range slices.Sorted(maps.Keys(w.facts)) {
 		w.pending = append(w.pending, w.facts[key])
 	}
@@ -172,6 +174,15 @@ func (w *twin) restart(between func()) {
 	}
 	w.update(updates...)
 	w.flush()
+}
+
+// awaitOpened waits until the saved postings have been checked.
+func (w *twin) awaitOpened() {
+	require.Eventually(w.t, func() bool {
+		w.shard.mu.Lock()
+		defer w.shard.mu.Unlock()
+		return !slices.ContainsFunc(w.shard.segments, func(seg *segment) bool { return seg.busy })
+	}, time.Minute, time.Millisecond)
 }
 
 func (w *twin) awaitMerges() {

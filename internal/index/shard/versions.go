@@ -43,9 +43,9 @@ func (s *Shard) SetVersions(updates []Update) (unreadable []content.Key) {
 		for ; n < len(arrivals) && rows < s.tuning.batchRows; n++ {
 			rows += int(updates[arrivals[n].input].Version.Chunks)
 		}
-		s.inflow.add(rows)
-		unreadable = append(unreadable, s.add(updates, arrivals[:n], rows)...)
-		if arrivals = arrivals[n:]; len(arrivals) > 0 {
+		taken, unread := s.add(updates, arrivals[:n], rows)
+		unreadable = append(unreadable, unread...)
+		if arrivals = arrivals[taken:]; len(arrivals) > 0 {
 			s.publish()
 		}
 	}
@@ -118,15 +118,17 @@ func (s *Shard) revive(key docKey, u Update, at place) {
 	s.addToBacklog(seg, at.slot)
 }
 
-// add makes a segment of arrivals, which have about so many rows.
-func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (unreadable []content.Key) {
+// add makes a segment of arrivals, which have about so many rows. It returns how many it has taken, which is fewer
+// if their content is large.
+func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (taken int, unreadable []content.Key) {
 	parallel := rows >= s.tuning.parallelRows
 	catalog, vectors := newCatalogBuilder(len(arrivals)), s.engine.newBuilder(rows, parallel)
 	sections := s.startSections(rows)
 	addToSections, awaitSections := sections.feed(parallel)
 	added := make([]ranked, 0, len(arrivals))
 	var pace pacer
-	for _, a := range arrivals {
+	for size := 0; taken < len(arrivals) && size < s.tuning.batchBytes; taken++ {
+		a := arrivals[taken]
 		u := updates[a.input]
 		pace.step(64 * int(u.Version.Chunks))
 		blob, terms, err := s.readIndexed(u)
@@ -137,6 +139,7 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (unreadable [
 			s.forget(a.key)
 			continue
 		}
+		size += len(blob)
 		addToSections(blob)
 		catalog.add(u.content(), uint32(blob.Chunks()), terms)
 		vectors.add(blob)
@@ -144,7 +147,7 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (unreadable [
 	}
 	awaitSections()
 	if len(added) == 0 {
-		return unreadable
+		return taken, unreadable
 	}
 	built, err := vectors.finish(context.Background())
 	if err != nil {
@@ -153,14 +156,15 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (unreadable [
 			s.forget(a.key)
 			unreadable = append(unreadable, updates[a.input].content())
 		}
-		return unreadable
+		return taken, unreadable
 	}
 	seg := newSegment(catalog.finish(), built)
 	seg.sections = sections.finish()
+	s.inflow.add(seg.rows())
 	s.adopt(seg)
 	for i, a := range added {
 		s.assign(a.key, updates[a.input], seg, uint32(i))
 	}
 	s.reindex(seg)
-	return unreadable
+	return taken, unreadable
 }

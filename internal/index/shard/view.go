@@ -33,22 +33,37 @@ func (s *Shard) publish() {
 
 	v := &view{tree: s.folders.tree(), parts: make([]part, len(s.segments))}
 	v.refs.Store(1)
-	stats := &Stats{Segments: len(s.segments), Merging: s.merging()}
+	stats := &Stats{Segments: len(s.segments), Merging: s.merging(), PutOff: s.putOff()}
 	for i, seg := range s.segments {
 		if seg.index.byFolder.order != v.tree.order {
 			seg.index.byFolder = newFolderMap(seg.index.groups, v.tree.order)
 		}
 		seg.refs.Add(1)
 		v.parts[i] = part{seg.catalog, seg.index, seg}
-		stats.Documents += seg.liveDocs
-		stats.Rows += seg.liveRows
-		stats.DeadRows += seg.rows() - seg.liveRows
+		s.count(seg, stats)
 	}
 	s.stats.Store(stats)
 	if old := s.view.Swap(v); old != nil {
 		old.release()
 	}
 	s.wake()
+}
+
+// count adds a segment to the stats. It needs s.mu.
+func (s *Shard) count(seg *segment, stats *Stats) {
+	stats.Documents += seg.liveDocs
+	stats.Rows += seg.liveRows
+	stats.DeadRows += seg.rows() - seg.liveRows
+	stats.VectorBytes += s.fileBytes(bulk{rows: seg.rows()})
+	w := seg.words()
+	stats.PostingsBytes += w.size()
+	if w.index.Load().InHeap() {
+		stats.heapPostings += w.size()
+	}
+	if w.lacking.Load() {
+		stats.WordlessRows += seg.liveRows
+		stats.WordsFailure = s.remakeFailure
+	}
 }
 
 // acquire returns the current view, to be released, or nil if s is closed.

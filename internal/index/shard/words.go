@@ -14,7 +14,6 @@ import (
 
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/inverted"
-	"larkmoor.example/picket/internal/index/segfile"
 	"larkmoor.example/picket/internal/keyword"
 )
 
@@ -30,6 +29,8 @@ var wordsKind = sectionKind{suffix: wordsSuffix, start: startWords, merge: merge
 type words struct {
 	shard *Shard
 	index atomic.Pointer[inverted.Index]
+	// lacking says that the index is an empty one, in place of the real one (words_mend.go).
+	lacking atomic.Bool
 
 	// These belong to whoever has made the segment busy.
 	unsaved  string            // the path of its file until the segment is saved, if it has one
@@ -42,6 +43,40 @@ func newWords(s *Shard, x *inverted.Index) *words {
 	w := &words{shard: s, patience: (1 + mathrand.Float64()) / 2}
 	w.index.Store(x)
 	return w
+}
+
+// lackingWords returns the section of a segment that has no postings yet.
+func lackingWords(s *Shard, rows int) *words {
+	w := newWords(s, inverted.Empty(rows))
+	w.lacking.Store(true)
+	return w
+}
+
+func (seg *segment) words() *words { return sectionOf[*words](seg) }
+
+// size returns about how many bytes the postings take.
+func (w *words) size() int {
+	if w.lacking.Load() {
+		return 0
+	}
+	return w.index.Load().Size()
+}
+
+// take makes an index the postings.
+func (w *words) take(x *inverted.Index) {
+	w.index.Swap(x).Release()
+	w.lacking.Store(false)
+}
+
+// drop gives up the postings, and removes their file.
+func (w *words) drop(path string) {
+	w.lacking.Store(true)
+	w.shard.wordLosses.Add(1)
+	w.index.Swap(inverted.Empty(w.index.Load().Rows())).Release()
+	w.unsaved, w.unwanted = "", inverted.Unwanted{}
+	if err := os.Remove(path); err != nil && !os.IsNotExist(err) {
+		w.shard.log.Warn("cannot remove a segment's postings", "error", err)
+	}
 }
 
 // acquire returns the postings, which must be released. It needs a view that has the segment.
@@ -57,71 +92,116 @@ type wordsBuilder struct {
 	shard   *Shard
 	builder *inverted.Builder
 	reader  *keyword.Reader
+	pace    pacer
 }
 
-func startWords(s *Shard, _ int) sectionBuilder {
+func startWords(s *Shard, _ int) sectionBuilder { return newWordsBuilder(s) }
+
+func newWordsBuilder(s *Shard) *wordsBuilder {
 	return &wordsBuilder{shard: s, builder: inverted.NewBuilder(), reader: keyword.NewReader()}
 }
 
 func (b *wordsBuilder) Add(blob content.Blob) {
 	doc, title := blob.Key().Doc, blob.Title()
-	var pace pacer
 	for i := range blob.Chunks() {
 		if blob.IsBlank(i) {
 			b.builder.Skip()
-			continue
+		} else {
+			b.addChunk(doc, uint32(i), title, blob.Text(i))
 		}
-		text := blob.Text(i)
-		b.reader.Read(title, text)
-		b.builder.Add(b.reader, doc, uint32(i))
-		pace.step(len(text) / 4)
 	}
 }
 
-func (b *wordsBuilder) Finish() section {
-	b.reader.Close()
-	return newWords(b.shard, b.builder.Finish())
+func (b *wordsBuilder) addChunk(doc string, chunk uint32, title, text string) {
+	b.reader.Read(title, text)
+	b.builder.Add(b.reader, doc, chunk)
+	b.pace.step(len(text) / 4)
 }
 
+func (b *wordsBuilder) finish() *inverted.Index {
+	b.reader.Close()
+	return b.builder.Finish()
+}
+
+// Finish puts the postings in a file if the heap has too many already, which also slows a load that outruns the
+// merges. If there is no room for that, they are made again when there is.
+func (b *wordsBuilder) Finish() section {
+	s, x := b.shard, b.finish()
+	if s.fitsHeap(x.Size()) {
+		return newWords(s, x)
+	}
+	w, path := lackingWords(s, x.Rows()), s.unsavedPath()
+	if s.checkRoom(x.Size()) != nil {
+		return w
+	}
+	if x, err := x.SaveAndMap(path); err == nil { // if not, the next try reports it
+		w.unsaved = path
+		w.take(x)
+	}
+	return w
+}
+
+// fitsHeap reports whether new postings of a size may stay in the heap. The smallest always may, since merges soon
+// gather them.
+func (s *Shard) fitsHeap(size int) bool {
+	t := &s.tuning
+	return size < t.largePostings/32 || size < t.largePostings && s.Stats().heapPostings+size <= t.heapPostings
+}
+
+// unsavedPath returns a new path for the postings of a segment that has no files.
+func (s *Shard) unsavedPath() string {
+	_ = os.MkdirAll(s.dir, 0o700) // the write reports it
+	return filepath.Join(s.dir, rand.Text()+unsavedSuffix)
+}
+
+// mergeWords needs its inputs to have been checked.
 func mergeWords(
 	ctx context.Context, s *Shard, merged *catalog, segments []*segment, origins []ranked,
 ) (section, error) {
-	inputs, size := make([]*inverted.Index, len(segments)), 0
-	unwanted := make([]inverted.RowSet, len(segments))
+	w := lackingWords(s, merged.rows())
+	inputs, size, rows := make([]*inverted.Index, len(segments)), 0, 0
 	for i, seg := range segments {
-		if err := s.mendWords(seg); err != nil {
-			return nil, err
+		if seg.words().lacking.Load() {
+			return w, nil
 		}
-		w := sectionOf[*words](seg)
-		inputs[i], unwanted[i] = w.index.Load(), w.unwanted.Rows
-		size += inputs[i].Size()
+		inputs[i] = seg.words().index.Load()
+		size, rows = size+inputs[i].Size(), rows+seg.rows()
 	}
 	var pace pacer
 	merge := inverted.NewMerge(inputs, merged.rows())
 	for _, o := range origins {
-		merge.Append(int(o.input), segments[o.input].rowsOf(o.slot), unwanted[o.input])
+		from := segments[o.input]
+		merge.Append(int(o.input), from.rowsOf(o.slot), from.words().unwanted.Rows)
 		pace.step(8)
 	}
-	if size >= s.tuning.largePostings && merged.rows() >= s.tuning.saveRows {
-		path := filepath.Join(s.dir, rand.Text()+unsavedSuffix)
-		_ = os.MkdirAll(s.dir, 0o700) // the merge reports it
-		x, err := merge.Run(ctx, path)
-		if err == nil {
-			w := newWords(s, x)
-			w.unsaved = path
-			return w, nil
-		}
-		_ = os.Remove(path) // it is there only if it couldn't be read back
-		if ctx.Err() != nil {
-			return nil, err
-		}
-		s.log.Warn("cannot write a segment's postings, so they stay in memory", "error", err)
+	size = int(float64(size) * float64(merged.rows()) / float64(rows))
+	err := w.takeMerged(ctx, merge, size, "")
+	if err != nil && ctx.Err() == nil && size < s.tuning.largePostings {
+		return w, nil // the small segments must stay few, even if their postings have nowhere to go
 	}
-	x, err := merge.Run(ctx, "")
+	return w, err
+}
+
+// takeMerged runs a merge of about a size, and makes its result the postings. They go to the file at path. If that
+// is empty, they stay in the heap if they fit.
+func (w *words) takeMerged(ctx context.Context, merge *inverted.Merge, size int, path string) error {
+	var unsaved string
+	if path == "" && !w.shard.fitsHeap(size) {
+		unsaved = w.shard.unsavedPath()
+	}
+	if path = cmp.Or(path, unsaved); path != "" {
+		if err := w.shard.checkRoom(size); err != nil {
+			return err
+		}
+	}
+	x, err := merge.Run(ctx, path)
 	if err != nil {
-		return nil, err
+		_ = os.Remove(unsaved) // it is there only if it couldn't be mapped
+		return err
 	}
-	return newWords(s, x), nil
+	w.unsaved = unsaved
+	w.take(x)
+	return nil
 }
 
 // removeUnsavedWords removes what an earlier process left behind.
@@ -137,21 +217,27 @@ func (s *Shard) removeUnsavedWords() {
 	}
 }
 
-func loadWords(s *Shard, path string, c *catalog) (section, error) {
-	x, err := inverted.Open(path)
-	if os.IsNotExist(err) { // saved before there were postings
-		return nil, fmt.Errorf("%w: %w", segfile.ErrFormat, err)
+// loadWords leaves the file to open.
+func loadWords(s *Shard, _ string, c *catalog) (section, error) {
+	return lackingWords(s, c.rows()), nil
+}
+
+// open checks a file of postings, and takes them.
+func (w *words) open(ctx context.Context, path string, rows int) error {
+	if err := inverted.Check(ctx, path); err != nil {
+		return err
 	}
+	x, err := inverted.Map(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if x.Rows() != c.rows() {
+	if x.Rows() != rows {
 		defer x.Release()
-		return nil, fmt.Errorf("postings of %d rows for %d", x.Rows(), c.rows())
+		return fmt.Errorf("postings of %d rows for %d", x.Rows(), rows)
 	}
-	w := newWords(s, x)
 	w.unwanted = x.Unwanted()
-	return w, nil
+	w.take(x)
+	return nil
 }
 
 // fileOr returns the path of a saved segment's postings, or else that of their own file, which may be empty too.
@@ -159,25 +245,20 @@ func (w *words) fileOr(saved string) string { return cmp.Or(saved, w.unsaved) }
 
 // Save leaves the postings mapped from the file.
 func (w *words) Save(path string) error {
+	if w.lacking.Load() {
+		return nil
+	}
 	unsaved := w.unsaved
 	w.unsaved = ""
 	if unsaved != "" && os.Rename(unsaved, path) == nil {
 		return nil
 	}
 	_ = os.Remove(unsaved) // what is mapped of it stays readable
-	return w.saveAnew(w.index.Load(), path)
-}
-
-// saveAnew writes an index to a file, takes that for the postings, and erases the unwanted rows from it.
-func (w *words) saveAnew(x *inverted.Index, path string) error {
-	if err := x.Save(path); err != nil {
-		return err
-	}
-	x, err := inverted.Open(path)
+	x, err := w.index.Load().SaveAndMap(path)
 	if err != nil {
 		return err
 	}
-	w.index.Swap(x).Release()
+	w.take(x)
 	if w.unwanted.Rows == nil {
 		return nil
 	}

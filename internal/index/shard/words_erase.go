@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"larkmoor.example/picket/internal/clock"
@@ -20,6 +21,9 @@ const (
 
 // Erase blanks the rows' wordings in the file, and leaves their postings to purgeIfDue.
 func (w *words) Erase(rows []run, path string) error {
+	if w.lacking.Load() {
+		return nil // they will be made without these rows
+	}
 	x := w.index.Load()
 	w.unwanted = w.unwanted.With(x, rows)
 	if path = w.fileOr(path); path == "" {
@@ -41,11 +45,13 @@ func (w *words) isPurgeDue() bool {
 
 // purgeIfDue blanks the unwanted postings of a busy segment that has a file of them, if they have waited long enough.
 func (s *Shard) purgeIfDue(seg *segment) error {
-	w := sectionOf[*words](seg)
+	w := seg.words()
 	if !w.isPurgeDue() {
 		return nil
 	}
-	if err := s.mendWords(seg); err != nil {
+	if err := s.checkWords(s.running, seg); errors.Is(err, errWordsLost) {
+		return nil // their file has gone
+	} else if err != nil {
 		return err
 	}
 	began, duty := time.Now(), clock.DutyCycle{RestFactor: purgeRestFactor, LongestRest: 20 * time.Millisecond}

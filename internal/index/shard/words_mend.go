@@ -1,34 +1,66 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keyword"
 )
 
-// mendWords checks the file of a busy segment's postings, and makes them again from content if it is damaged. It must
-// precede a merge, whose new checksums would otherwise vouch for the damage, and a purge, which would trip over it.
-func (s *Shard) mendWords(seg *segment) error {
-	w := sectionOf[*words](seg)
+// A segment may lack its postings: their file is yet to be checked after a start, or was damaged or of another format,
+// or there was no room for it. It is searched by vector meanwhile, and the shard says that it can't be searched by
+// words. The postings are made again from content, a piece at a time.
+
+// errWordsLost ends the work that has found a segment's postings damaged.
+var errWordsLost = errors.New("a segment's postings are damaged")
+
+// WithWords runs a search by words or for samples, and reports whether every segment had its postings throughout.
+// If not, what it found is incomplete.
+func (s *Shard) WithWords(search func()) (complete bool) {
+	losses := s.wordLosses.Load()
+	if !s.hasWords() {
+		return false
+	}
+	search()
+	return s.hasWords() && s.wordLosses.Load() == losses
+}
+
+func (s *Shard) hasWords() bool {
+	v := s.view.Load()
+	return v != nil && !slices.ContainsFunc(v.parts, func(p part) bool { return p.segment.words().lacking.Load() })
+}
+
+// openWords gives the loaded segments, which are busy, their saved postings. That takes a pass over the files, which
+// also brings them into the page cache, so it runs while the node loads its rules and versions.
+func (s *Shard) openWords(segments []*segment) {
+	for _, seg := range segments {
+		if err := seg.words().open(s.running, s.wordsFile(seg), seg.rows()); err != nil && s.running.Err() == nil {
+			s.log.Warn("a segment's postings will be made again from content", "rows", seg.rows(), "cause", err)
+			seg.words().drop(s.wordsFile(seg))
+		}
+		s.release([]*segment{seg})
+	}
+}
+
+// checkWords checks the file of a busy segment's postings, and drops them if it is damaged. It must precede a merge,
+// whose new checksums would otherwise vouch for the damage, and a purge, which would trip over it.
+func (s *Shard) checkWords(ctx context.Context, seg *segment) error {
+	w := seg.words()
 	path := w.fileOr(s.wordsFile(seg))
-	if path == "" {
+	if path == "" || w.lacking.Load() {
 		return nil
 	}
-	x, err := inverted.Open(path)
-	if err == nil {
-		x.Release()
-	}
+	err := inverted.Check(ctx, path)
 	if !errors.Is(err, segfile.ErrDamaged) && !errors.Is(err, segfile.ErrFormat) {
-		return nil // a file that has gone is still mapped
+		return ctx.Err() // a file that has gone is still mapped
 	}
-	s.log.Warn("making a segment's damaged postings again", "error", err)
-	if x, err = s.rereadWords(seg); err != nil {
-		return err
-	}
-	return w.saveAnew(x, path)
+	s.log.Warn("a segment's postings will be made again from content", "rows", seg.rows(), "cause", err)
+	w.drop(path)
+	return errWordsLost
 }
 
 // wordsFile returns the path of a busy segment's postings, or "" if it has not been saved.
@@ -39,24 +71,43 @@ func (s *Shard) wordsFile(seg *segment) string {
 	return filepath.Join(s.dir, seg.file) + wordsSuffix
 }
 
-func (s *Shard) rereadWords(seg *segment) (*inverted.Index, error) {
-	builder, reader := inverted.NewBuilder(), keyword.NewReader()
-	defer reader.Close()
-	for row := range uint32(seg.rows()) {
-		if err := s.running.Err(); err != nil {
-			return nil, err
+// dueRemake picks a segment whose postings should be made again now. It needs s.mu.
+func (s *Shard) dueRemake() *segment {
+	for _, seg := range s.segments {
+		if seg.words().lacking.Load() && !seg.busy && !seg.loaded && time.Now().After(s.nextRemake) {
+			return seg
 		}
-		key, chunk := seg.chunkAt(row)
-		title, text, ok := s.textOf(seg, row)
-		if !ok && seg.slots[seg.slotOf(row)].state().is(live) {
-			s.log.Error("a chunk can't be read either, so this replica won't find it by words", "document", key.Doc)
-		}
-		if !ok || seg.vectors.IsErased(row) {
-			builder.Skip()
-			continue
-		}
-		reader.Read(title, text)
-		builder.Add(reader, key.Doc, chunk)
 	}
-	return builder.Finish(), nil
+	return nil
+}
+
+// remakeIfDue makes one segment's postings again, and reports whether it tried.
+func (d *disk) remakeIfDue(ctx context.Context) bool {
+	s := d.shard
+	s.mu.Lock()
+	seg := s.dueRemake()
+	if seg != nil {
+		seg.busy = true
+	}
+	s.mu.Unlock()
+	if seg == nil {
+		return false
+	}
+	began, w := time.Now(), seg.words()
+	wanted := func(row uint32) bool {
+		return seg.slots[seg.slotOf(row)].state().is(live) && !seg.vectors.IsErased(row)
+	}
+	err := (&remake{shard: s, catalog: seg.catalog, wanted: wanted}).run(ctx, w, s.wordsFile(seg))
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg.busy, s.remakeFailure = false, ""
+	if err == nil {
+		s.log.Info("made a segment's postings again", "rows", seg.rows(), "took", time.Since(began))
+	} else if ctx.Err() == nil {
+		s.log.Warn("cannot make a segment's postings again", "rows", seg.rows(), "error", err)
+		s.remakeFailure, s.nextRemake = err.Error(), time.Now().Add(longestPause/2*s.tuning.retryPause)
+	}
+	s.publish()
+	return true
 }

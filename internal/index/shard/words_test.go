@@ -192,6 +192,7 @@ func TestDamagedPostingsAreMadeAgainBeforeTheyAreRewritten(t *testing.T) {
 			rewrite(w)
 			w.awaitMerges()
 			require.Eventually(t, func() bool { return !w.onDisk("absent") }, time.Minute, time.Millisecond)
+			w.awaitWords()
 			for range 50 {
 				w.checkWords(w.query(100, "user:ana"))
 			}

@@ -13,15 +13,21 @@ func (s *Shard) startWorkers() {
 	ctx, stop := context.WithCancel(context.Background())
 	s.running, s.stop = ctx, stop
 	s.wakes = []chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)}
+	loaded := slices.Clone(s.segments)
+	s.workers.Go(func() { s.openWords(loaded) })
 	s.workers.Go(func() {
-		work(ctx, s.wakes[0], func() bool { return s.merge(ctx, s.tuning.minorRows) })
+		work(ctx, s.wakes[0], func() bool {
+			s.measureRoom()
+			return s.merge(ctx, s.tuning.minorRows)
+		})
 	})
 	s.workers.Go(func() {
 		disk := disk{shard: s}
 		work(ctx, s.wakes[1], func() bool {
 			s.warm()
 			disk.eraseIfDue()
-			return disk.mergeLarge(ctx) || disk.tidy()
+			s.measureRoom()
+			return disk.remakeIfDue(ctx) || disk.mergeLarge(ctx) || disk.tidy()
 		})
 	})
 	s.workers.Go(func() {

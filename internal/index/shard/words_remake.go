@@ -1,0 +1,165 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"slices"
+
+	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/index/inverted"
+)
+
+// A remake makes the postings of a catalog's rows from content. It reads the documents in the order in which they lie
+// on the disk, indexes them in pieces, and merges those. Each piece has its documents in the catalog's order, so the
+// merge reads it from start to end.
+type remake struct {
+	shard   *Shard
+	catalog *catalog
+	// wanted says whether a row needs postings.
+	wanted func(row uint32) bool
+
+	pieces     []*inverted.Index
+	rows, size int            // of the pieces
+	places     []placeInPiece // by slot
+	waits      int            // for damaged content
+}
+
+// A remake waits so many times for one chunk to be repaired, and so many in all.
+const repairTries, mostRepairWaits = 4, 60
+
+type placeInPiece struct{ piece, row uint32 }
+
+// A readSlot is a slot with its content, which is nil if it is not wanted or can't be read whole.
+type readSlot struct {
+	slot uint32
+	blob content.Blob
+}
+
+// run gives the postings to w, in the file at path unless that is empty.
+func (r *remake) run(ctx context.Context, w *words, path string) error {
+	defer func() {
+		for _, piece := range r.pieces {
+			piece.Release()
+		}
+	}()
+	r.places = make([]placeInPiece, r.catalog.size())
+	for slots := r.slotsInDiskOrder(); len(slots) > 0; {
+		read := r.readSome(slots)
+		slots = slots[len(read):]
+		if err := r.addPiece(ctx, read); err != nil {
+			return err
+		}
+	}
+	merge := inverted.NewMerge(r.pieces, r.catalog.rows())
+	for slot, at := range r.places {
+		rows := r.catalog.rowsOf(uint32(slot))
+		merge.Append(int(at.piece), run{Start: at.row, End: at.row + rows.End - rows.Start}, nil)
+	}
+	return w.takeMerged(ctx, merge, r.size, path)
+}
+
+func (r *remake) slotsInDiskOrder() []uint32 {
+	slots, positions := make([]uint32, r.catalog.size()), make([]uint64, r.catalog.size())
+	var pace pacer
+	for slot := range r.catalog.size() {
+		slots[slot] = slot
+		if source, ok := r.shard.source.(placedSource); ok {
+			positions[slot] = source.Position(r.catalog.key(slot))
+		}
+		pace.step(8)
+	}
+	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Or(cmp.Compare(positions[a], positions[b]), cmp.Compare(a, b)) })
+	return slots
+}
+
+// readSome reads as many of the first slots as make a piece.
+func (r *remake) readSome(slots []uint32) (read []readSlot) {
+	for size := 0; len(read) < len(slots) && size < r.shard.tuning.batchBytes; {
+		next := readSlot{slot: slots[len(read)]}
+		if r.wantsAny(r.catalog.rowsOf(next.slot)) {
+			next.blob, _ = r.shard.source.Read(r.catalog.key(next.slot)) // textOf tries again
+		}
+		read, size = append(read, next), size+len(next.blob)
+	}
+	return read
+}
+
+func (r *remake) wantsAny(rows run) bool {
+	for row := rows.Start; row < rows.End; row++ {
+		if r.wanted(row) {
+			return true
+		}
+	}
+	return false
+}
+
+// addPiece indexes some documents. Once the pieces are large, they go to files.
+func (r *remake) addPiece(ctx context.Context, read []readSlot) error {
+	slices.SortFunc(read, func(a, b readSlot) int { return cmp.Compare(a.slot, b.slot) })
+	b, rows := newWordsBuilder(r.shard), uint32(0)
+	for _, doc := range read {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		r.places[doc.slot] = placeInPiece{uint32(len(r.pieces)), rows}
+		rows += r.addDocument(b, doc)
+	}
+	piece := b.finish()
+	if r.rows, r.size = r.rows+piece.Rows(), r.size+piece.Size(); r.size >= r.shard.tuning.largePostings {
+		// The pieces so far stand for all. Those to come need room, and so does the result.
+		all := int(float64(r.size) * float64(r.catalog.rows()) / float64(r.rows))
+		if err := r.shard.checkRoom(2*all - r.size); err != nil {
+			return err
+		}
+		path := r.shard.unsavedPath()
+		defer os.Remove(path) // what is mapped of it stays readable
+		var err error
+		if piece, err = piece.SaveAndMap(path); err != nil {
+			return err
+		}
+	}
+	r.pieces = append(r.pieces, piece)
+	return nil
+}
+
+// addDocument returns the number of rows that it has added.
+func (r *remake) addDocument(b *wordsBuilder, doc readSlot) uint32 {
+	key, rows, untitled := r.catalog.key(doc.slot), r.catalog.rowsOf(doc.slot), r.catalog.untitled(doc.slot)
+	for chunk := range rows.End - rows.Start {
+		title, text, ok := r.textOf(doc, rows.Start+chunk)
+		if !ok {
+			b.builder.Skip()
+			continue
+		}
+		if untitled {
+			title = ""
+		}
+		b.addChunk(key.Doc, chunk, title, text)
+	}
+	return rows.End - rows.Start
+}
+
+// textOf reports whether a row of a document needs postings, and returns its text if so.
+func (r *remake) textOf(doc readSlot, row uint32) (title, text string, ok bool) {
+	if !r.wanted(row) {
+		return "", "", false
+	}
+	key, chunk := r.catalog.chunkAt(row)
+	if doc.blob != nil {
+		return doc.blob.Title(), doc.blob.Text(int(chunk)), !doc.blob.IsBlank(int(chunk))
+	}
+	// The failed read has asked for a sound copy.
+	for range repairTries {
+		if title, text, ok = r.shard.source.Text(key, chunk); ok || !r.wanted(row) || r.waits == mostRepairWaits {
+			break
+		}
+		r.waits++
+		clock.Sleep(r.shard.running, r.shard.tuning.retryPause/2)
+	}
+	if !ok && r.wanted(row) {
+		r.shard.log.Error("a chunk can't be read, so this replica won't find it by words", "document", key.Doc)
+	}
+	return title, text, ok
+}
