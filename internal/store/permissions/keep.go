@@ -108,6 +108,10 @@ func (w *writer) dropKeptWalls(member string) {
 
 func (w *writer) move(before, after *slot, source string) {
 	object := after.fact.Name()
+	if !before.present && isDocument(object) { // it leaves nothing, and no folder's height changes
+		w.store(before, after)
+		return
+	}
 	from, to := w.tree.folder(before.target), w.tree.folder(after.target)
 	misspelt := from != nil && to != nil && !w.req.AllowUnknown && !w.known(to.name)
 	w.tree.move(object, from, to)

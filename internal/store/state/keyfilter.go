@@ -10,10 +10,10 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// A keyFilter is a Bloom filter of the documents' keys. Nearly every key of a first load is new, and the filter
+// A keyFilter is a Bloom filter of the machine's keys. Nearly every key of a first load is new, and the filter
 // says so without a read of each level of the database. It may hold more keys than the database, but never fewer.
 //
-// Filling it from the database would slow a start, so it is on only in a state that was opened without documents,
+// Filling it from a large database would slow a start, so it is on only in a state that was opened with few keys,
 // and only until that takes a transfer or has some 27M keys, which take 43 MiB. It is safe for concurrent use.
 type keyFilter struct {
 	mu    sync.RWMutex
@@ -24,18 +24,24 @@ type keyFilter struct {
 const (
 	keysPerWord                 = 5
 	leastKeyWords, mostKeyWords = 1 << 10, 1 << 22
+	// mostKeysAtStart take a few tens of milliseconds to read.
+	mostKeysAtStart = 100_000
 )
 
-func isOfDocument(key []byte) bool { return len(key) >= 2 && keys.BucketOf(key) < keys.Partitions }
-
-// startIfEmpty turns the filter on, unless the database has a key of a document.
-func (f *keyFilter) startIfEmpty(db *pebble.DB) error {
-	end := userKey(keys.Bucket(keys.Partitions).Key(""))
-	iter, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{spaceKeys}, UpperBound: end})
+// startIfSmall fills the filter from the database and turns it on, unless that has many keys.
+func (f *keyFilter) startIfSmall(db *pebble.DB) error {
+	iter, err := db.NewIter(prefixBounds(nil))
 	if err != nil {
 		return err
 	}
-	f.on = !iter.First() && iter.Error() == nil
+	count := 0
+	for iter.First(); iter.Valid() && count < mostKeysAtStart; iter.Next() {
+		f.partWithRoom().put(keys.HashBytes(iter.Key()[1:]))
+		count++
+	}
+	if f.on = !iter.Valid() && iter.Error() == nil; !f.on {
+		f.parts = nil
+	}
 	return iter.Close()
 }
 
@@ -51,7 +57,7 @@ func (f *keyFilter) add(ops []*wire.Op) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, op := range ops {
-		if !f.on || op.Existed || !isOfDocument(op.Key) {
+		if !f.on || op.Existed {
 			continue
 		}
 		part := f.partWithRoom()
@@ -84,7 +90,7 @@ func (f *keyFilter) partWithRoom() *filterPart {
 func (f *keyFilter) lacks(key []byte) bool {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if !f.on || !isOfDocument(key) {
+	if !f.on {
 		return false
 	}
 	hash := keys.HashBytes(key)

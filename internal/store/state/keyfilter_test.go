@@ -35,7 +35,7 @@ func TestTheKeyFilterHidesNoKey(t *testing.T) {
 	require.Equal(t, filteredKeys, f.putAll())
 	spared := 0
 	for n := range filteredKeys {
-		if f.documents.lacks(documentKey(filteredKeys + n)) {
+		if f.stored.lacks(documentKey(filteredKeys + n)) {
 			spared++
 		}
 	}
@@ -63,4 +63,22 @@ func TestTheKeyFilterHidesNoKey(t *testing.T) {
 		require.Equal(t, filteredKeys, fixture{reopened, t}.putAll())
 		require.NoError(t, reopened.Close())
 	})
+}
+
+func TestTheKeyFilterIsOffInAStateThatIsOpenedWithManyKeys(t *testing.T) {
+	f := newFixture(t)
+	f.apply(machineFunc(func(tx Txn, _ []byte) ([]byte, error) {
+		for n := range mostKeysAtStart + 1 {
+			require.NoError(t, tx.Set(documentKey(n), nil))
+		}
+		return nil, nil
+	}), &wire.LogEntry{}, &wire.Command{Author: "x"})
+	require.NoError(t, f.Flush())
+	require.NoError(t, f.Close())
+	reopened, err := Open(f.disk, 0)
+	require.NoError(t, err)
+	for n := range mostKeysAtStart + 1 {
+		require.False(t, reopened.stored.lacks(documentKey(n)))
+	}
+	require.NoError(t, reopened.Close())
 }

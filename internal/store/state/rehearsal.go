@@ -67,7 +67,7 @@ func (s *State) Rehearse(machine Machine, encoded []byte) error {
 // noteChange tells what is kept in memory, and the rehearsal if there is one, what an entry is about to write.
 func (s *State) noteChange(change *wire.Change) {
 	s.names.forget(change.GetOps())
-	s.documents.add(change.GetOps())
+	s.stored.add(change.GetOps())
 	r := s.rehearsal
 	if r == nil {
 		return

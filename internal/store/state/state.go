@@ -63,9 +63,9 @@ type State struct {
 	ageMs atomic.Uint64
 	ids   idFilter
 	gaps  atomic.Pointer[Gaps]
-	// names and documents spare commands some of their reads.
-	names     knownNames
-	documents keyFilter
+	// names and stored spare commands some of their reads.
+	names  knownNames
+	stored keyFilter
 	// writing keeps Apply apart from Fill and from the start of a rehearsal.
 	writing   sync.Mutex
 	rehearsal *rehearsal
@@ -106,7 +106,7 @@ func Open(d disk.Disk, generation uint64) (*State, error) {
 		return nil, err
 	}
 	s.db = db
-	if err := errors.Join(s.readSummary(), s.ids.addAll(db), s.documents.startIfEmpty(db)); err != nil {
+	if err := errors.Join(s.readSummary(), s.ids.addAll(db), s.stored.startIfSmall(db)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	s.running.Store(db)

@@ -105,7 +105,7 @@ func (v *View) copyChangeOfReceipt(p *page, key, value []byte) error {
 // but for its Gaps. history is the range that the transfer asked for.
 func (s *State) Load(page *wire.TransferPage, history *wire.Revisions) error {
 	return s.use(func() (err error) {
-		s.documents.stop()
+		s.stored.stop()
 		batch := s.db.NewBatch()
 		for _, pair := range page.Pairs {
 			s.ids.add(pair.Key)

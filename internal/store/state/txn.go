@@ -134,15 +134,14 @@ func (t *txn) recall(key []byte, s *slot) bool {
 	if t.state == nil {
 		return false
 	}
-	if !isName(key) {
-		return t.state.documents.lacks(key)
-	}
-	if s.exists = t.state.names.has(key); s.exists {
-		s.value = []byte{}
-	} else {
+	if isName(key) {
+		if t.state.names.has(key) {
+			s.exists, s.value = true, []byte{}
+			return true
+		}
 		t.readNames = append(t.readNames, s)
 	}
-	return s.exists
+	return t.state.stored.lacks(key)
 }
 
 func (t *txn) Get(key []byte) ([]byte, bool, error) {

@@ -143,7 +143,7 @@ func (v *View) Get(keys, prefixes [][]byte) ([]*wire.Op, error) {
 	var p page
 	err := v.iterate(&pebble.IterOptions{UseL6Filters: true}, func(iter *pebble.Iterator) error {
 		for _, key := range keys {
-			if p.size <= maxGetBytes && !v.state.documents.lacks(key) && iter.SeekPrefixGE(userKey(key)) {
+			if p.size <= maxGetBytes && !v.state.stored.lacks(key) && iter.SeekPrefixGE(userKey(key)) {
 				p.add(key, iter.Value())
 			}
 			if err := iter.Error(); err != nil { // reading a value can fail too, and the next seek would forget it
