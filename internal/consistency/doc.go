@@ -45,15 +45,22 @@
 // fence covers the write. No leader, lease or clock is involved, so no pause makes it wrong.
 // Rounds may overlap, since each stands alone: no reply to one round counts in another.
 //
+// Searches and writes share rounds. A caller joins only a round that has yet to begin, so the gap between
+// rounds costs time and nothing else. Any majority will do, so a round polls one at first, and the other
+// replicas only if that is late, fails or disagrees. A write's own questions travel in the rounds' packets,
+// but are separate calls, made after it arrived. The replies that acknowledge it make no fence.
+//
 //	gateway/write.go              the steps of every write
 //	store/client_write.go         proposing, and then waiting for the majority
 //	store/quorum.go               the rule for acknowledging
 //	store/ahead.go                its polls, sent beside the write
+//	store/client_link.go          when those are sent
 //	store/client.go               polling one replica
 //	store/feed/feed.go            a replica's answer, and its recent changes
 //	store/feed/waiters.go         answers that wait for a revision
 //	store/feed/request.go         answers that wait for a request
-//	consistency/fence/rounds.go   rounds
+//	consistency/fence/rounds.go   who shares a round, and when it begins
+//	consistency/fence/round.go    counting its replies
 //	consistency/fence/fence.go    a fence of both stores
 //	gateway/fence.go              a query's bound: its fence and its tokens
 //
@@ -94,7 +101,8 @@
 //
 // Each reply to a fence has the replica's clock, which is widened by the round trip. A snapshot's
 // time is the upper end of the narrowest interval that holds the gateway's clock and a majority
-// of each store's, so content expires early and never late. Past 500 ms, the query is refused.
+// of each store's, so content expires early and never late. Past 500 ms, the query is refused,
+// once every replica has been asked for its clock.
 //
 //	consistency/fence/interval.go   the interval
 //	clock/clock.go                  the wall clock
@@ -272,6 +280,7 @@
 //
 // The other files under consistency/ are these.
 //
+//	consistency/fence/ranking.go            chooses the majority that is polled first
 //	consistency/mirror/warm.go              loads memory ahead of its use
 //	consistency/mirror/scratch.go           lends memory while changes are applied
 //	consistency/mirror/similar.go           suggests the name that was meant

@@ -29,6 +29,7 @@ func (g *gateway) askOtherStore(ctx context.Context, call calls.Call, req any) c
 		ctx = context.WithValue(ctx, idCheckKey{}, g.Stores[other].CheckID(credential.Of(ctx).Name, id))
 	}
 	g.beginStamp(ctx, other)
+	g.beginStamp(ctx, other.Other()) // for the credential, or for the records that the write is planned from
 	return ctx
 }
 

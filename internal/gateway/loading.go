@@ -17,6 +17,31 @@ import (
 
 func (g *gateway) loading() loading.Service { return loading.Service{Backend: loadBackend{g}} }
 
+// loadingSinceArrival is loading for a write's first plan, which need only see what was acknowledged before the
+// request arrived. Its reads share the request's fence. ctx must be that request's.
+func (g *gateway) loadingSinceArrival() loading.Service {
+	return loading.Service{Backend: &arrivalBackend{loadBackend: loadBackend{g}}}
+}
+
+// An arrivalBackend's reads never go back: each is at least as new as those that have ended.
+type arrivalBackend struct {
+	loadBackend
+	newest floor
+}
+
+func (b *arrivalBackend) Read(ctx context.Context, req *wire.GetRequest) (*wire.GetResponse, error) {
+	fence, err := b.stamp(ctx, token.Versions)
+	if err != nil {
+		return nil, err
+	}
+	b.newest.raise(fence)
+	resp, err := b.readAt(ctx, req, *b.newest.point.Load())
+	if err == nil {
+		b.newest.raise(token.PointOf(resp.Position.GetPoint()))
+	}
+	return resp, err
+}
+
 // loadBackend implements loading.Backend.
 type loadBackend struct{ *gateway }
 
@@ -25,7 +50,11 @@ func (b loadBackend) Read(ctx context.Context, req *wire.GetRequest) (*wire.GetR
 	if err != nil {
 		return nil, err
 	}
-	req.AtLeast, req.Author = fence.Revision, credential.Of(ctx).Name
+	return b.readAt(ctx, req, fence)
+}
+
+func (b loadBackend) readAt(ctx context.Context, req *wire.GetRequest, atLeast token.Point) (*wire.GetResponse, error) {
+	req.AtLeast, req.Author = atLeast.Revision, credential.Of(ctx).Name
 	return b.Stores[token.Versions].Get(ctx, req)
 }
 

@@ -65,7 +65,11 @@ func restage[Resp any](ctx context.Context, g *gateway, try func(replanned bool)
 func (g *gateway) tryPut(
 	ctx context.Context, w *write, embedder *putEmbedder, req *picketv1.PutDocumentsRequest, replanned bool,
 ) (*picketv1.PutDocumentsResponse, error) {
-	plan, err := g.loading().Plan(ctx, req, replanned)
+	planner := g.loadingSinceArrival()
+	if replanned {
+		planner = g.loading()
+	}
+	plan, err := planner.Plan(ctx, req, replanned)
 	if err != nil {
 		return nil, err
 	}
@@ -150,7 +154,7 @@ func (g *gateway) RetractDocuments(ctx context.Context, req *picketv1.RetractDoc
 	brief, cancel := context.WithTimeout(ctx, markPatience)
 	defer cancel()
 	notes := make(chan []*wire.VersionCommand_Note, 1)
-	go func() { notes <- g.loading().MarkRetracted(brief, ids, req.Retractions) }()
+	go func() { notes <- g.loadingSinceArrival().MarkRetracted(brief, ids, req.Retractions) }()
 	w, err := g.newWrite(ctx, token.Versions, req)
 	if err != nil {
 		return nil, err

@@ -59,23 +59,27 @@ func (g *gateway) newWrite(ctx context.Context, s token.Store, req writeRequest)
 	defer cancel()
 	if cmd.RequestId == "" {
 		cmd.RequestId = rand.Text() // the gateway's own retries need one
-	} else if err := w.claimRequestID(brief, req); err != nil {
+		w.takeStamp(brief)
+		return w, nil
+	}
+	check := w.idCheck(ctx)
+	cmd.Signer = w.tokens.Signer()
+	var err error
+	if cmd.Fingerprint, err = fingerprint(req); err != nil {
 		return nil, err
 	}
-	if stamp, err := g.stamp(brief, s.Other()); err == nil {
-		cmd.Stamp = stamp.Wire()
+	w.takeStamp(brief)
+	if err := check.Refusal(brief); err != nil {
+		return nil, err
 	}
 	return w, nil
 }
 
-// claimRequestID ties the caller's request id to this request, unless the other store has served it.
-func (w *write) claimRequestID(ctx context.Context, req writeRequest) (err error) {
-	check := w.idCheck(ctx)
-	w.command.Signer = w.tokens.Signer()
-	if w.command.Fingerprint, err = fingerprint(req); err != nil {
-		return err
+// takeStamp leaves the command unstamped if the other store doesn't answer before ctx ends.
+func (w *write) takeStamp(ctx context.Context) {
+	if stamp, err := w.stamp(ctx, w.store.Other()); err == nil {
+		w.command.Stamp = stamp.Wire()
 	}
-	return check.Refusal(ctx)
 }
 
 func fingerprint(req writeRequest) ([]byte, error) {

@@ -5,30 +5,43 @@ import (
 	"sync"
 	"time"
 
+	"larkmoor.example/picket/internal/store/replica"
 	"larkmoor.example/picket/internal/wire"
 )
 
 // PollAhead asks every replica to answer once it has applied a request, so that
-// the polls travel beside the write and not after its outcome. The Poller that
-// it returns gives each answer once, to a poll whose revision it has reached
-// in the same term, and otherwise asks again.
-//
-// To Majority, such an answer is one that the network has delayed. It shows
-// that a write is applied, but not what is newest, so it can't make a fence.
-func PollAhead(p Poller, requestID string, timeout time.Duration) Poller {
-	a := &ahead{Poller: p, polls: make([]earlyPoll, p.Replicas())}
-	for replica := range a.polls {
-		p.Poll(replica, &wire.PollRequest{AwaitRequest: requestID}, timeout, a.polls[replica].end)
+// the polls travel beside the write and not after its outcome.
+func PollAhead(p Poller, requestID string, timeout time.Duration) *Ahead {
+	a := &Ahead{Poller: p, polls: make([]earlyPoll, p.Replicas())}
+	for i := range a.polls {
+		p.Poll(i, &wire.PollRequest{AwaitRequest: requestID}, timeout, a.polls[i].end)
 	}
 	return a
 }
 
-type ahead struct {
+// Ahead is a Poller that gives each early answer once, to a poll whose revision it has
+// reached in the same term, and otherwise asks again.
+//
+// To Majority, such an answer is one that the network has delayed. It shows
+// that a write is applied, but not what is newest, so it can't make a fence.
+type Ahead struct {
 	Poller
 	polls []earlyPoll
 }
 
-func (a *ahead) Poll(replica int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
+// AnswerWrite is the leader's reply to a write that it has applied. poll came with the write.
+func AnswerWrite(leader *replica.Replica, outcome *wire.Outcome, poll *wire.PollRequest) *wire.WriteResponse {
+	resp := &wire.WriteResponse{Outcome: outcome}
+	awaitsNothing := &wire.PollRequest{Witnessed: poll.GetWitnessed()}
+	leader.Poll(awaitsNothing, func(applied *wire.PollResponse, _ error) { resp.Applied = applied })
+	return resp
+}
+
+// Hear takes the leader's early answer from its reply to the write. If that has none, the leader will be asked again.
+func (a *Ahead) Hear(leader int, applied *wire.PollResponse) { a.polls[leader].end(applied, nil) }
+
+// Poll implements Poller.
+func (a *Ahead) Poll(replica int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
 	a.polls[replica].take(func(resp *wire.PollResponse) {
 		otherLeader := func(write *wire.Point) bool { return write.Term != resp.GetPointTerm() }
 		if req.Await > 0 && resp.GetPoint().GetRevision() >= req.Await && !slices.ContainsFunc(req.Witnessed, otherLeader) {
@@ -39,7 +52,7 @@ func (a *ahead) Poll(replica int, req *wire.PollRequest, timeout time.Duration, 
 	})
 }
 
-// An earlyPoll hands its answer, nil after an error, to the first taker, whichever of them comes first.
+// An earlyPoll hands its first answer, nil after an error, to the first taker, whichever of them comes first.
 type earlyPoll struct {
 	mu    sync.Mutex
 	ended bool
@@ -49,10 +62,12 @@ type earlyPoll struct {
 
 func (e *earlyPoll) end(resp *wire.PollResponse, _ error) {
 	e.mu.Lock()
-	e.ended, e.resp = true, resp
-	taker := e.taker
+	first, taker := !e.ended, e.taker
+	if first {
+		e.ended, e.resp = true, resp
+	}
 	e.mu.Unlock()
-	if taker != nil {
+	if first && taker != nil {
 		taker(resp)
 	}
 }

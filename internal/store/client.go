@@ -23,6 +23,8 @@ type Client struct {
 	// reader is the replica that last answered a read first.
 	reader  atomic.Int32
 	witness Witness
+	// beginRound has the replicas polled soon: see ShareRounds.
+	beginRound func()
 
 	mu sync.Mutex
 	// What polls have shown: the newest point, and who leads the newest term.
@@ -40,6 +42,7 @@ func NewClient(voters []string, dial func(name string) *transport.Peer) *Client 
 	for _, name := range voters {
 		c.quick, c.bulk = append(c.quick, &quickLink{Peer: dial(name)}), append(c.bulk, dial(name))
 	}
+	c.beginRound = c.sendRiders
 	c.reader.Store(rand.Int32N(int32(len(voters))))
 	return c
 }
@@ -57,13 +60,17 @@ func (c *Client) Replicas() int { return len(c.quick) }
 
 // Poll asks one replica how far it has applied. done runs exactly once, and must not block.
 func (c *Client) Poll(replica int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
+	c.quick[replica].board()
+	c.queuePoll(replica, req, timeout, done).Flush()
+}
+
+// queuePoll is Poll, except that the poll need not leave until its Flush.
+func (c *Client) queuePoll(
+	replica int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error),
+) transport.Call {
 	attested, witness := c.witness.Attest(req)
-	encoded, err := attested.MarshalVT()
-	if err != nil {
-		done(nil, err)
-		return
-	}
-	hear := func(reply []byte, err error) {
+	encoded, _ := attested.MarshalVT() // only a short buffer fails
+	return c.quick[replica].Queue(wire.MethodPoll, encoded, timeout, func(reply []byte, err error) {
 		resp := new(wire.PollResponse)
 		if err == nil {
 			err = resp.UnmarshalVT(reply)
@@ -76,25 +83,19 @@ func (c *Client) Poll(replica int, req *wire.PollRequest, timeout time.Duration,
 			c.Poll(replica, req, timeout, done)
 			return
 		}
-		if resp.Point.GetHistory() == c.Seen().GetHistory() {
-			c.learn(resp)
-		}
+		c.learn(resp)
 		done(resp, nil)
-	}
-	switch link := c.quick[replica]; {
-	case req.AwaitRequest != "": // the write has two round trips to make first
-		link.sendSoon(wire.MethodPoll, encoded, timeout, hear)
-	case req.Await != 0:
-		link.Go(wire.MethodPoll, encoded, timeout, hear)
-	default:
-		link.sendNow(encoded, timeout, hear)
-	}
+	})
 }
 
 // Seen returns the newest point that the store has shown, with its term, or nil.
 func (c *Client) Seen() *wire.Point { return c.witness.Seen() }
 
+// learn takes a reply that the witness has let count.
 func (c *Client) learn(resp *wire.PollResponse) {
+	if resp.Point.GetHistory() != c.Seen().GetHistory() {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if resp.Point.GetHistory() != c.newest.GetHistory() {

@@ -2,48 +2,62 @@ package store
 
 import (
 	"context"
+	"sync/atomic"
 
 	"larkmoor.example/picket/internal/store/state"
+	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// An IDCheck finds out whether a store has served the request id of a command that is meant for the
-// other store. One goroutine uses it at a time.
+// An IDCheck finds out whether a store has served the request id of a command that is meant for the other store.
 type IDCheck struct {
+	client    *Client
 	requestID string
-	answers   chan answer[[]byte]
 	// lacking is how many more replicas must say no.
-	lacking int
+	lacking atomic.Int32
+	// settled is set by the answer that decides. That then sets used, and closes decided.
+	settled atomic.Bool
 	used    bool
+	decided chan struct{}
 }
 
-// CheckID asks the replicas, and doesn't wait for their answers.
+// CheckID asks each replica along with its next poll, and doesn't wait for their answers.
+// Call it before the write's stamp is begun, so that the stamp's round takes the question.
 func (c *Client) CheckID(author, requestID string) *IDCheck {
-	k := &IDCheck{requestID: requestID, answers: make(chan answer[[]byte], c.Replicas()), lacking: c.Replicas()/2 + 1}
+	k := &IDCheck{client: c, requestID: requestID, decided: make(chan struct{})}
+	k.lacking.Store(int32(c.Replicas()/2 + 1))
 	req, _ := (&wire.GetRequest{RequestId: requestID, Author: author}).MarshalVT() // only a short buffer fails
 	for _, link := range c.quick {
-		link.sendSoon(wire.MethodCheckID, req, pollTimeout, func(reply []byte, err error) {
-			k.answers <- answer[[]byte]{reply, err}
-		})
+		link.add(rider{&k.settled, func() transport.Call { return link.Queue(wire.MethodCheckID, req, pollTimeout, k.hear) }})
 	}
 	return k
 }
 
-// Refusal returns an error if the store has served the id.
-// It returns nil once a majority has said no, or ctx has ended.
+func (k *IDCheck) hear(reply []byte, err error) {
+	var resp wire.GetResponse
+	if err != nil || resp.UnmarshalVT(reply) != nil {
+		return
+	}
+	if (resp.RequestIdUsed || k.lacking.Add(-1) == 0) && !k.settled.Swap(true) {
+		k.used = resp.RequestIdUsed
+		close(k.decided)
+	}
+}
+
+// Refusal returns an error if the store has served the id. It returns nil once a majority has said no, or
+// ctx has ended. After the stamp the answers are nearly always in. If they aren't, the other replicas are asked too.
 func (k *IDCheck) Refusal(ctx context.Context) error {
-	for !k.used && k.lacking > 0 && (ctx.Err() == nil || len(k.answers) > 0) {
+	if !k.settled.Load() {
+		k.client.sendRiders()
 		select {
+		case <-k.decided:
 		case <-ctx.Done():
-		case a := <-k.answers:
-			var resp wire.GetResponse
-			if a.err == nil && resp.UnmarshalVT(a.value) == nil {
-				k.used = resp.RequestIdUsed
-				k.lacking--
-			}
 		}
 	}
-	if k.used {
+	if !k.settled.Load() {
+		return nil
+	}
+	if <-k.decided; k.used {
 		return state.ErrRequestIDUsed(k.requestID)
 	}
 	return nil

@@ -2,54 +2,72 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// A quickLink is the connection to one replica for small messages. On a busy gateway, fences write to it about
-// once a millisecond. A write costs both ends far more than its bytes, so calls that are in no hurry go with those.
+// A quickLink is the connection to one replica for small messages. A packet costs both ends far more
+// than its bytes, so a write's questions ride in the same packet as the next poll of a fence.
 type quickLink struct {
 	*transport.Peer
 
-	mu sync.Mutex
-	// polling counts the unanswered polls that the replica will answer at once.
-	polling int
-	// unsent is the latest call that may not have left yet, or nil.
-	unsent transport.Call
+	mu     sync.Mutex
+	riders []rider
 }
 
-// sendNow sends a poll that the replica will answer at once.
-func (l *quickLink) sendNow(req []byte, timeout time.Duration, done func([]byte, error)) {
+// A rider is a call that waits for a poll to be sent to its replica.
+type rider struct {
+	// settled is set once other replicas have said enough. The call is then never made.
+	settled *atomic.Bool
+	queue   func() transport.Call
+}
+
+func (l *quickLink) add(r rider) {
 	l.mu.Lock()
-	l.polling++
-	l.unsent = nil
+	defer l.mu.Unlock()
+	l.riders = append(l.riders, r)
+}
+
+// board queues the riders for the connection's next write. It returns the last of their calls, or nil.
+func (l *quickLink) board() (last transport.Call) {
+	l.mu.Lock()
+	riders := l.riders
+	l.riders = nil
 	l.mu.Unlock()
-	l.Go(wire.MethodPoll, req, timeout, func(reply []byte, err error) {
-		l.mu.Lock()
-		l.polling--
-		unsent := l.unsent
-		l.unsent = nil
-		l.mu.Unlock()
-		done(reply, err)
-		if unsent != nil {
-			unsent.Flush()
+	for _, r := range riders {
+		if !r.settled.Load() {
+			last = r.queue()
 		}
-	})
+	}
+	return last
 }
 
-// sendSoon sends a call with the next write. If a poll is unanswered, that is at the latest when it ends.
-// Otherwise it is now.
-func (l *quickLink) sendSoon(m wire.Method, req []byte, timeout time.Duration, done func([]byte, error)) {
-	call := l.Queue(m, req, timeout, done)
-	l.mu.Lock()
-	waits := l.polling > 0
-	if waits {
-		l.unsent = call
+// ShareRounds has a write's questions ride on the rounds of a fence. begin must see to it that one begins
+// soon. Call it before the first write. Without it, each question goes to every replica at once.
+func (c *Client) ShareRounds(begin func()) { c.beginRound = begin }
+
+// sendRiders sends every replica's riders without waiting for a poll.
+func (c *Client) sendRiders() {
+	for _, link := range c.quick {
+		if call := link.board(); call != nil {
+			call.Flush()
+		}
 	}
-	l.mu.Unlock()
-	if !waits {
-		call.Flush()
+}
+
+// riding is a Poller whose polls for a request are riders. Those that are never sent never end.
+type riding struct {
+	*Client
+	settled atomic.Bool
+}
+
+func (r *riding) Poll(replica int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
+	if req.AwaitRequest == "" {
+		r.Client.Poll(replica, req, timeout, done)
+		return
 	}
+	r.quick[replica].add(rider{&r.settled, func() transport.Call { return r.queuePoll(replica, req, timeout, done) }})
 }

@@ -17,6 +17,8 @@ const (
 	// enough for several elections.
 	writePatience = 10 * time.Second
 	retryPause    = 20 * time.Millisecond
+	// appliedLate is how long after the leader two followers have nearly always applied a write.
+	appliedLate = 10 * time.Millisecond
 	// watchEvery is how often a slow write asks who leads. A paused leader says nothing.
 	watchEvery = 100 * time.Millisecond
 	// attemptLimit ends the wait for a leader that doesn't answer and isn't replaced.
@@ -41,16 +43,18 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 		id, _ := (&wire.Command{RequestId: requestID}).MarshalVT()
 		encoded = append(encoded, id...)
 	}
-	replicas := PollAhead(c, requestID, pollTimeout)
+	riders := &riding{Client: c}
+	defer riders.settled.Store(true)
+	replicas := PollAhead(riders, requestID, pollTimeout)
 	var outcome *wire.Outcome
 	var giveUp <-chan time.Time
 	for attempts := 0; ; {
 		if err = c.findLeader(ctx); err == nil && outcome == nil {
-			outcome, err = c.offer(ctx, encoded)
+			outcome, err = c.offer(ctx, encoded, replicas)
 			attempts++
 		}
 		if outcome != nil {
-			if _, err = awaitMajority(ctx, replicas, PointOf(outcome)); err == nil {
+			if err = c.awaitApplied(ctx, replicas, outcome); err == nil {
 				return outcome, nil
 			}
 		}
@@ -71,6 +75,15 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 		}
 		return nil, inDoubt(err)
 	}
+}
+
+// awaitApplied waits until a majority has applied a write. The leader and the replicas that fences poll
+// have been asked already. The others are asked only if those are late.
+func (c *Client) awaitApplied(ctx context.Context, replicas Poller, outcome *wire.Outcome) error {
+	late := time.AfterFunc(appliedLate, c.sendRiders)
+	defer late.Stop()
+	_, err := awaitMajority(ctx, replicas, PointOf(outcome))
+	return err
 }
 
 func inDoubt(cause error) error {
@@ -109,14 +122,19 @@ func (c *Client) doubt(term uint64) {
 }
 
 // offer sends a command to the leader once, and waits for as long as it leads.
-func (c *Client) offer(ctx context.Context, encoded []byte) (*wire.Outcome, error) {
+func (c *Client) offer(ctx context.Context, command []byte, ahead *Ahead) (*wire.Outcome, error) {
 	leader, term, moved := c.knownLeader()
-	peer := c.quick[leader].Peer
-	if len(encoded) > quickBytes {
-		peer = c.bulk[leader]
-	}
+	poll, witness := c.witness.Attest(&wire.PollRequest{})
+	encoded, _ := (&wire.WriteRequest{Command: command, Poll: poll}).MarshalVT() // only a short buffer fails
 	answered := make(chan answer[[]byte], 1)
-	peer.Go(wire.MethodWrite, encoded, attemptLimit, func(reply []byte, err error) { answered <- answer[[]byte]{reply, err} })
+	hear := func(reply []byte, err error) { answered <- answer[[]byte]{reply, err} }
+	if len(encoded) > quickBytes {
+		c.bulk[leader].Go(wire.MethodWrite, encoded, attemptLimit, hear)
+		c.sendRiders()
+	} else {
+		c.quick[leader].Go(wire.MethodWrite, encoded, attemptLimit, hear)
+		c.beginRound()
+	}
 	watch := time.NewTicker(watchEvery)
 	defer watch.Stop()
 	for {
@@ -125,7 +143,17 @@ func (c *Client) offer(ctx context.Context, encoded []byte) (*wire.Outcome, erro
 			if transient(a.err) {
 				c.doubt(term)
 			}
-			return outcomeOf(a)
+			resp, err := decodeWriteResponse(a)
+			if err != nil {
+				return nil, err
+			}
+			if resp.Applied != nil && witness(resp.Applied) {
+				c.learn(resp.Applied)
+			} else {
+				resp.Applied = nil
+			}
+			ahead.Hear(leader, resp.Applied)
+			return resp.Outcome, nil
 		case <-moved:
 			return nil, errLeaderLost
 		case <-ctx.Done():
@@ -136,15 +164,15 @@ func (c *Client) offer(ctx context.Context, encoded []byte) (*wire.Outcome, erro
 	}
 }
 
-func outcomeOf(a answer[[]byte]) (*wire.Outcome, error) {
+func decodeWriteResponse(a answer[[]byte]) (*wire.WriteResponse, error) {
 	if a.err != nil {
 		return nil, a.err
 	}
-	outcome := new(wire.Outcome)
-	if err := outcome.UnmarshalVT(a.value); err != nil || outcome.Point == nil {
+	resp := new(wire.WriteResponse)
+	if err := resp.UnmarshalVT(a.value); err != nil || resp.GetOutcome().GetPoint() == nil {
 		return nil, errors.Join(errors.New("malformed outcome"), err)
 	}
-	return outcome, nil
+	return resp, nil
 }
 
 // askWhoLeads polls every replica, for learn to hear. Writes that wait together share the polls.

@@ -55,6 +55,7 @@ type server struct {
 	incarnation atomic.Pointer[incarnation] // nil while the files are being opened
 	budgets     struct{ small, bulk, envelopes budget }
 	cursors     cursors
+	pacer       pacer
 	metrics     *metrics
 	// damage is what has been found wrong with the files, until they are set aside.
 	damage atomic.Pointer[error]

@@ -56,15 +56,24 @@ func (s *server) envelope(ctx context.Context, req []byte, reply transport.Reply
 	}
 }
 
-func (s *server) write(_ context.Context, req []byte, reply transport.Reply) {
-	began, release := time.Now(), func() {}
+func (s *server) write(_ context.Context, encoded []byte, reply transport.Reply) {
+	req := new(wire.WriteRequest)
+	if err := req.UnmarshalVT(encoded); err != nil {
+		reply(nil, refusal.Invalid("malformed write: %v", err))
+		return
+	}
+	began, release, l := time.Now(), func() {}, s.incarnation.Load()
 	done := func(outcome *wire.Outcome, err error) {
 		release()
 		s.metrics.wrote(began, err)
-		replyWith(reply, outcome, err)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		replyWith(reply, AnswerWrite(l.replica, outcome, req.Poll), nil)
 	}
-	w, err := replica.NewWrite(req, done)
-	if unknown := state.CheckCommand(s.cfg.Machine, req); unknown != nil {
+	w, err := replica.NewWrite(req.Command, done)
+	if unknown := state.CheckCommand(s.cfg.Machine, req.Command); unknown != nil {
 		err = refusal.Invalid("%s doesn't understand the command: %v", s.cfg.Name, unknown)
 	}
 	if problem := s.diskProblem(); problem != "" {
@@ -78,13 +87,13 @@ func (s *server) write(_ context.Context, req []byte, reply transport.Reply) {
 	if w.Bulk() {
 		budget = &s.budgets.bulk
 	}
-	taken, ok := budget.take(len(req))
+	taken, ok := budget.take(len(req.Command))
 	if !ok {
 		done(nil, replica.ErrOverload)
 		return
 	}
 	release = taken
-	if l := s.incarnation.Load(); l == nil || !l.post(func() { l.replica.Write(w) }) {
+	if l == nil || !l.post(func() { l.replica.Write(w) }) {
 		done(nil, replica.ErrNotLeader)
 	}
 }
@@ -99,7 +108,16 @@ func (s *server) poll(ctx context.Context, encoded []byte, reply transport.Reply
 		if isReplica(transport.Caller(ctx)) {
 			req.Witnessed = l.ofThisCluster(req.Witnessed...)
 		}
-		l.replica.Poll(req, func(resp *wire.PollResponse, err error) { replyWith(reply, resp, err) })
+		var pace time.Duration
+		if req.BringAfter != nil { // only a gateway's rounds ask for changes
+			pace = s.pacer.count(transport.Caller(ctx).Name, time.Now())
+		}
+		l.replica.Poll(req, func(resp *wire.PollResponse, err error) {
+			if err == nil {
+				resp.PaceUs = uint32(pace.Microseconds())
+			}
+			replyWith(reply, resp, err)
+		})
 	}
 }
 

@@ -6,7 +6,7 @@ type Method uint8
 
 // Calls to a store. Numbers up to 39 are the store's own.
 const (
-	MethodWrite    Method = 1 // Command, Outcome
+	MethodWrite    Method = 1 // WriteRequest, WriteResponse
 	MethodPoll     Method = 2 // PollRequest, PollResponse
 	MethodFollow   Method = 3 // FollowRequest, Batch
 	MethodScan     Method = 4 // ScanRequest, ScanResponse

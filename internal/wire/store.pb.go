@@ -353,6 +353,113 @@ func (x *Outcome) GetSigner() uint64 {
 	return 0
 }
 
+// A command, with a poll that the leader answers once it has applied that. One packet then brings both answers.
+type WriteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded Command, which goes into the log as it is.
+	Command       []byte       `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	Poll          *PollRequest `protobuf:"bytes,2,opt,name=poll,proto3" json:"poll,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteRequest) Reset() {
+	*x = WriteRequest{}
+	mi := &file_picket_wire_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteRequest) ProtoMessage() {}
+
+func (x *WriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
+func (*WriteRequest) Descriptor() ([]byte, []int) {
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WriteRequest) GetCommand() []byte {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetPoll() *PollRequest {
+	if x != nil {
+		return x.Poll
+	}
+	return nil
+}
+
+type WriteResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outcome *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// It is absent if the poll was refused.
+	Applied       *PollResponse `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteResponse) Reset() {
+	*x = WriteResponse{}
+	mi := &file_picket_wire_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteResponse) ProtoMessage() {}
+
+func (x *WriteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
+func (*WriteResponse) Descriptor() ([]byte, []int) {
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WriteResponse) GetOutcome() *Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetApplied() *PollResponse {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
 type Op struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -367,7 +474,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_picket_wire_store_proto_msgTypes[4]
+	mi := &file_picket_wire_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +486,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[4]
+	mi := &file_picket_wire_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +499,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Op) GetKey() []byte {
@@ -450,7 +557,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_picket_wire_store_proto_msgTypes[5]
+	mi := &file_picket_wire_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +569,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[5]
+	mi := &file_picket_wire_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +582,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetRevision() uint64 {
@@ -537,7 +644,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_picket_wire_store_proto_msgTypes[6]
+	mi := &file_picket_wire_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +656,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[6]
+	mi := &file_picket_wire_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +669,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Batch) GetHistory() uint64 {
@@ -626,7 +733,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[7]
+	mi := &file_picket_wire_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +745,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[7]
+	mi := &file_picket_wire_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +758,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PollRequest) GetBringAfter() *Point {
@@ -698,14 +805,16 @@ type PollResponse struct {
 	// The replica is too far behind to tell whether the store has all the witnessed points.
 	Unsure bool `protobuf:"varint,8,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// The replica's own place in the roster.
-	Replica       uint32 `protobuf:"varint,9,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica uint32 `protobuf:"varint,9,opt,name=replica,proto3" json:"replica,omitempty"`
+	// How far apart it asks a gateway's rounds to be, in microseconds. It only times them.
+	PaceUs        uint32 `protobuf:"varint,10,opt,name=pace_us,json=paceUs,proto3" json:"pace_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_picket_wire_store_proto_msgTypes[8]
+	mi := &file_picket_wire_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +826,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[8]
+	mi := &file_picket_wire_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +839,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PollResponse) GetPoint() *Point {
@@ -796,6 +905,13 @@ func (x *PollResponse) GetReplica() uint32 {
 	return 0
 }
 
+func (x *PollResponse) GetPaceUs() uint32 {
+	if x != nil {
+		return x.PaceUs
+	}
+	return 0
+}
+
 // What a witness tells a store that may have gone back.
 type Testimony struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -809,7 +925,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_picket_wire_store_proto_msgTypes[9]
+	mi := &file_picket_wire_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +937,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[9]
+	mi := &file_picket_wire_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +950,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Testimony) GetSeen() *Point {
@@ -868,7 +984,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[10]
+	mi := &file_picket_wire_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +996,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[10]
+	mi := &file_picket_wire_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1009,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FollowRequest) GetAfter() *Point {
@@ -951,7 +1067,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_picket_wire_store_proto_msgTypes[11]
+	mi := &file_picket_wire_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1079,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[11]
+	mi := &file_picket_wire_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1092,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Position) GetPoint() *Point {
@@ -1046,7 +1162,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[12]
+	mi := &file_picket_wire_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1174,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[12]
+	mi := &file_picket_wire_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1187,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanRequest) GetBuckets() []byte {
@@ -1129,7 +1245,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_picket_wire_store_proto_msgTypes[13]
+	mi := &file_picket_wire_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1257,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[13]
+	mi := &file_picket_wire_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1270,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanResponse) GetPosition() *Position {
@@ -1203,7 +1319,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[14]
+	mi := &file_picket_wire_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1331,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[14]
+	mi := &file_picket_wire_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1344,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRequest) GetKeys() [][]byte {
@@ -1284,7 +1400,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_picket_wire_store_proto_msgTypes[15]
+	mi := &file_picket_wire_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1412,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[15]
+	mi := &file_picket_wire_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1425,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetResponse) GetPosition() *Position {
@@ -1362,7 +1478,13 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06signer\x18< \x01(\x06R\x06signer\"r\n" +
+	"\x06signer\x18< \x01(\x06R\x06signer\"V\n" +
+	"\fWriteRequest\x12\x18\n" +
+	"\acommand\x18\x01 \x01(\fR\acommand\x12,\n" +
+	"\x04poll\x18\x02 \x01(\v2\x18.picket.wire.PollRequestR\x04poll\"t\n" +
+	"\rWriteResponse\x12.\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x14.picket.wire.OutcomeR\aoutcome\x123\n" +
+	"\aapplied\x18\x02 \x01(\v2\x19.picket.wire.PollResponseR\aapplied\"r\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1388,7 +1510,7 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"bringAfter\x12\x14\n" +
 	"\x05await\x18\x02 \x01(\x04R\x05await\x12#\n" +
 	"\rawait_request\x18\x03 \x01(\tR\fawaitRequest\x120\n" +
-	"\twitnessed\x18\x04 \x03(\v2\x12.picket.wire.PointR\twitnessed\"\xa2\x02\n" +
+	"\twitnessed\x18\x04 \x03(\v2\x12.picket.wire.PointR\twitnessed\"\xbb\x02\n" +
 	"\fPollResponse\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12(\n" +
@@ -1399,7 +1521,9 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"point_term\x18\x06 \x01(\x04R\tpointTerm\x12+\n" +
 	"\x06roster\x18\a \x01(\v2\x13.picket.wire.RosterR\x06roster\x12\x16\n" +
 	"\x06unsure\x18\b \x01(\bR\x06unsure\x12\x18\n" +
-	"\areplica\x18\t \x01(\rR\areplica\"O\n" +
+	"\areplica\x18\t \x01(\rR\areplica\x12\x17\n" +
+	"\apace_us\x18\n" +
+	" \x01(\rR\x06paceUs\"O\n" +
 	"\tTestimony\x12&\n" +
 	"\x04seen\x18\x01 \x01(\v2\x12.picket.wire.PointR\x04seen\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\"\xa4\x01\n" +
@@ -1457,51 +1581,56 @@ func file_picket_wire_store_proto_rawDescGZIP() []byte {
 	return file_picket_wire_store_proto_rawDescData
 }
 
-var file_picket_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_picket_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_picket_wire_store_proto_goTypes = []any{
 	(*Point)(nil),         // 0: picket.wire.Point
 	(*Roster)(nil),        // 1: picket.wire.Roster
 	(*Command)(nil),       // 2: picket.wire.Command
 	(*Outcome)(nil),       // 3: picket.wire.Outcome
-	(*Op)(nil),            // 4: picket.wire.Op
-	(*Change)(nil),        // 5: picket.wire.Change
-	(*Batch)(nil),         // 6: picket.wire.Batch
-	(*PollRequest)(nil),   // 7: picket.wire.PollRequest
-	(*PollResponse)(nil),  // 8: picket.wire.PollResponse
-	(*Testimony)(nil),     // 9: picket.wire.Testimony
-	(*FollowRequest)(nil), // 10: picket.wire.FollowRequest
-	(*Position)(nil),      // 11: picket.wire.Position
-	(*ScanRequest)(nil),   // 12: picket.wire.ScanRequest
-	(*ScanResponse)(nil),  // 13: picket.wire.ScanResponse
-	(*GetRequest)(nil),    // 14: picket.wire.GetRequest
-	(*GetResponse)(nil),   // 15: picket.wire.GetResponse
+	(*WriteRequest)(nil),  // 4: picket.wire.WriteRequest
+	(*WriteResponse)(nil), // 5: picket.wire.WriteResponse
+	(*Op)(nil),            // 6: picket.wire.Op
+	(*Change)(nil),        // 7: picket.wire.Change
+	(*Batch)(nil),         // 8: picket.wire.Batch
+	(*PollRequest)(nil),   // 9: picket.wire.PollRequest
+	(*PollResponse)(nil),  // 10: picket.wire.PollResponse
+	(*Testimony)(nil),     // 11: picket.wire.Testimony
+	(*FollowRequest)(nil), // 12: picket.wire.FollowRequest
+	(*Position)(nil),      // 13: picket.wire.Position
+	(*ScanRequest)(nil),   // 14: picket.wire.ScanRequest
+	(*ScanResponse)(nil),  // 15: picket.wire.ScanResponse
+	(*GetRequest)(nil),    // 16: picket.wire.GetRequest
+	(*GetResponse)(nil),   // 17: picket.wire.GetResponse
 }
 var file_picket_wire_store_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Command.stamp:type_name -> picket.wire.Point
 	0,  // 1: picket.wire.Command.basis:type_name -> picket.wire.Point
 	0,  // 2: picket.wire.Outcome.point:type_name -> picket.wire.Point
-	0,  // 3: picket.wire.Change.stamp:type_name -> picket.wire.Point
-	4,  // 4: picket.wire.Change.ops:type_name -> picket.wire.Op
-	5,  // 5: picket.wire.Batch.changes:type_name -> picket.wire.Change
-	0,  // 6: picket.wire.PollRequest.bring_after:type_name -> picket.wire.Point
-	0,  // 7: picket.wire.PollRequest.witnessed:type_name -> picket.wire.Point
-	0,  // 8: picket.wire.PollResponse.point:type_name -> picket.wire.Point
-	6,  // 9: picket.wire.PollResponse.batch:type_name -> picket.wire.Batch
-	1,  // 10: picket.wire.PollResponse.roster:type_name -> picket.wire.Roster
-	0,  // 11: picket.wire.Testimony.seen:type_name -> picket.wire.Point
-	0,  // 12: picket.wire.FollowRequest.after:type_name -> picket.wire.Point
-	0,  // 13: picket.wire.Position.point:type_name -> picket.wire.Point
-	0,  // 14: picket.wire.Position.highest_stamp:type_name -> picket.wire.Point
-	0,  // 15: picket.wire.Position.announced:type_name -> picket.wire.Point
-	11, // 16: picket.wire.ScanResponse.position:type_name -> picket.wire.Position
-	4,  // 17: picket.wire.ScanResponse.ops:type_name -> picket.wire.Op
-	11, // 18: picket.wire.GetResponse.position:type_name -> picket.wire.Position
-	4,  // 19: picket.wire.GetResponse.ops:type_name -> picket.wire.Op
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	9,  // 3: picket.wire.WriteRequest.poll:type_name -> picket.wire.PollRequest
+	3,  // 4: picket.wire.WriteResponse.outcome:type_name -> picket.wire.Outcome
+	10, // 5: picket.wire.WriteResponse.applied:type_name -> picket.wire.PollResponse
+	0,  // 6: picket.wire.Change.stamp:type_name -> picket.wire.Point
+	6,  // 7: picket.wire.Change.ops:type_name -> picket.wire.Op
+	7,  // 8: picket.wire.Batch.changes:type_name -> picket.wire.Change
+	0,  // 9: picket.wire.PollRequest.bring_after:type_name -> picket.wire.Point
+	0,  // 10: picket.wire.PollRequest.witnessed:type_name -> picket.wire.Point
+	0,  // 11: picket.wire.PollResponse.point:type_name -> picket.wire.Point
+	8,  // 12: picket.wire.PollResponse.batch:type_name -> picket.wire.Batch
+	1,  // 13: picket.wire.PollResponse.roster:type_name -> picket.wire.Roster
+	0,  // 14: picket.wire.Testimony.seen:type_name -> picket.wire.Point
+	0,  // 15: picket.wire.FollowRequest.after:type_name -> picket.wire.Point
+	0,  // 16: picket.wire.Position.point:type_name -> picket.wire.Point
+	0,  // 17: picket.wire.Position.highest_stamp:type_name -> picket.wire.Point
+	0,  // 18: picket.wire.Position.announced:type_name -> picket.wire.Point
+	13, // 19: picket.wire.ScanResponse.position:type_name -> picket.wire.Position
+	6,  // 20: picket.wire.ScanResponse.ops:type_name -> picket.wire.Op
+	13, // 21: picket.wire.GetResponse.position:type_name -> picket.wire.Position
+	6,  // 22: picket.wire.GetResponse.ops:type_name -> picket.wire.Op
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_store_proto_init() }
@@ -1515,7 +1644,7 @@ func file_picket_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_store_proto_rawDesc), len(file_picket_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,7 +18,7 @@ import (
 // MaxUncertainty is the widest clock interval at which queries are served.
 const MaxUncertainty = 500 * time.Millisecond
 
-// repeats is how often a query tries again when only slow replies made the interval too wide.
+// repeats is how often a query tries again when slow replies, or too few, may have made the interval too wide.
 const repeats = 2
 
 // An Instant is one reading of the gateway's two clocks.
@@ -61,6 +61,7 @@ func New(cfg Config) *Fencer {
 	f := &Fencer{cfg: cfg}
 	for _, s := range token.Stores {
 		f.rounds[s].store, f.rounds[s].cfg = s, &f.cfg
+		f.rounds[s].ranking.replicas = make([]standing, cfg.Replicas[s])
 	}
 	return f
 }
@@ -70,16 +71,20 @@ func (f *Fencer) Stamp(s token.Store, done func(token.Point, error)) {
 	f.rounds[s].join(func(t tally) bool {
 		done(t.point, t.err)
 		return true
-	}, true)
+	}, hurried)
 }
 
 // Query calls done once, with a fence of both stores and the time, or with a
-// refusal. The first attempt is 0. If again is set, slow replies may have
-// caused the refusal, and the caller should call Query with the next attempt.
+// refusal. The first attempt is 0. If again is set, another round may
+// succeed, and the caller should call Query with the next attempt.
 func (f *Fencer) Query(attempt int, done func(fence Fence, again bool, err error)) {
 	q := &query{cfg: &f.cfg, mayRepeat: attempt < repeats, done: done}
+	needs := patient
+	if attempt > 0 {
+		needs = everyClock
+	}
 	for _, s := range token.Stores {
-		f.rounds[s].join(func(t tally) bool { return q.hear(s, t) }, false)
+		f.rounds[s].join(func(t tally) bool { return q.hear(s, t) }, needs)
 	}
 }
 
@@ -126,7 +131,8 @@ func (q *query) hear(s token.Store, t tally) (satisfied bool) {
 	case !q.tallies[0].final || !q.tallies[1].final:
 		return false // the clocks yet to be heard may outvote a bad one
 	}
-	again := q.mayRepeat && q.narrowest(now, reading.shrunk).width() <= MaxUncertainty
+	unasked := q.tallies[0].partial || q.tallies[1].partial
+	again := q.mayRepeat && (unasked || q.narrowest(now, reading.shrunk).width() <= MaxUncertainty)
 	return q.finish(Fence{Uncertainty: fence.Uncertainty}, again, refusal.Unavailable(refusal.ClockUncertainty,
 		"the clocks of this gateway and the stores are up to %v apart, over the limit of %v",
 		fence.Uncertainty.Round(time.Millisecond), MaxUncertainty))

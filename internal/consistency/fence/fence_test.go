@@ -63,10 +63,10 @@ func TestAQueryWaitsForARoundThatBeganAfterIt(t *testing.T) {
 	s.answer(2, 5, 0)
 	require.False(t, second.done, "a late reply belongs to the old round")
 	s.answer(3, 6, 0)
-	s.answer(5, 7, 0)
+	s.answer(4, 7, 0)
 	require.Equal(t, uint64(7), second.Pair[0].Revision)
 	require.Equal(t, second.Fence, third.Fence)
-	require.Len(t, s.polls[0], 6)
+	require.Len(t, s.polls[0], 3+2, "the first round is a survey")
 }
 
 func TestRoundsOverlap(t *testing.T) {
@@ -74,7 +74,7 @@ func TestRoundsOverlap(t *testing.T) {
 	first := s.query()
 	s.elapsed += leastGap
 	second := s.query()
-	require.Len(t, s.polls[0], 6, "the second round doesn't wait for the first")
+	require.Len(t, s.polls[0], 3+2, "the second round doesn't wait for the first")
 	s.answer(0, 5, 0)
 	s.answer(1, 5, 0)
 	s.answer(2, 5, 0)
@@ -93,7 +93,7 @@ func TestOnlyACallerWithNothingElseToDoCutsTheGapShort(t *testing.T) {
 	s.query()
 	require.Len(t, s.polls[0], 3)
 	s.Hurry()
-	require.Len(t, s.polls[0], 6)
+	require.Len(t, s.polls[0], 3+2)
 }
 
 func TestNoMajorityRefuses(t *testing.T) {
@@ -107,7 +107,6 @@ func TestNoMajorityRefuses(t *testing.T) {
 }
 
 func TestClockInterval(t *testing.T) {
-	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		gateway, roundTrip time.Duration
 		replicas           [3]time.Duration

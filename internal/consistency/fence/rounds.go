@@ -6,36 +6,44 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/lab/planted"
-	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// The gap between rounds follows the store's usual round trip: see rounds.
+// These only time the rounds, so no value of them makes a fence wrong. journal/sharing-rounds.md has what they gain.
 const (
 	// overlap is about how many rounds may be under way at once.
 	overlap = 2
 	// leastGap is about what a shard's search takes, so a query that runs its fence beside one loses nothing by it.
 	leastGap = time.Millisecond
-	// slowestTrip is the most that one round adds to the usual round trip.
+	// longestPace is the widest gap that a store can ask for.
+	longestPace = 10 * time.Millisecond
+	// A round is late after latePercent of the usual round trip, and leastGap more.
+	latePercent = 150
+	// slowestTrip is the most that one reply adds to a mean.
 	slowestTrip = 50 * time.Millisecond
+	// surveyInterval is how often a round polls every replica, which keeps their ranking up to date.
+	surveyInterval = 100 * time.Millisecond
+	// clockSurvey is how long all rounds do so after a majority's clocks have disagreed.
+	clockSurvey = 5 * time.Second
 )
-
-// A tally is what one round has heard from one store.
-type tally struct {
-	// point is the highest that the first majority reported.
-	point    token.Point
-	readings []reading
-	err      error
-	// final says that no more readings will come.
-	final bool
-}
 
 // A waiter is told the tally when a majority has answered, and again after each
 // further reply, until it returns true. It runs under the lock of its rounds.
 type waiter func(tally) (satisfied bool)
+
+// A need is what a caller asks of its round.
+type need int
+
+const (
+	// patient is for a caller that has other work to do meanwhile.
+	patient need = iota
+	// hurried is for one that has none.
+	hurried
+	// everyClock is for a query that a majority's clocks did not satisfy.
+	everyClock
+)
 
 // rounds polls one store. Callers share a round, but only one that begins after
 // they join: that is what makes a fence cover every earlier acknowledgment.
@@ -44,9 +52,8 @@ type waiter func(tally) (satisfied bool)
 //
 //  1. join puts a caller among the waiting. It never adds one to a round that has begun.
 //  2. begin makes a round of all the waiting. It doesn't wait for earlier rounds to end. But a round costs
-//     the same however many share it, so rounds are a gap apart, unless a caller has nothing else
-//     to do and no round is under way.
-//  3. advance polls every replica, so that a slow one holds up nobody.
+//     the same however many share it, so rounds are a gap apart, unless waiting would gain nothing.
+//  3. The round polls the majority that ranks first. If those are late, fail or disagree, widen polls the others.
 //  4. hear counts each reply. The first replies that make a majority fix the round's point, and
 //     the waiters are told. If no majority is possible any more, they are told why.
 //  5. A query whose clock interval is too wide stays, and is told again as each further clock comes.
@@ -60,138 +67,138 @@ type rounds struct {
 	waiting []waiter
 	// hurried says that one of the waiting has nothing else to do.
 	hurried bool
-	// undecided counts the rounds that have neither a majority nor a refusal, and trip is how long a majority takes.
-	undecided int
-	trip      clock.Mean
-	// notBefore ends the gap after the newest round. alarmed says that a timer is set for then.
+	// undecided has the rounds with neither a majority nor a refusal, oldest first.
+	undecided []*round
+	// trip is how long a majority takes, and pace is the gap that the newest one asked for.
+	trip clock.Mean
+	pace time.Duration
+	// notBefore ends the gap after the newest round, and shared says that it had several callers.
 	notBefore time.Duration
-	alarmed   bool
-	last      tally // kept only for a planted bug
+	shared    bool
+	// A round polls every replica if it begins before surveyUntil, or is the first after nextSurvey.
+	surveyUntil, nextSurvey time.Duration
+	ranking                 ranking
+	// These say that a timer is set for the end of the gap, and for when a round will be late.
+	gapAlarm, lateAlarm bool
+	last                tally // kept only for a planted bug
 }
 
-type round struct {
-	tally
-	began      time.Duration
-	unanswered int
-	replies    quorum.Replies
-	heard      []reading // one for each reply
-	members    []int     // the first majority, or nil
-	decided    bool      // it has a majority, or can get none
-	cause      error     // why there is no majority, if there is none
-	waiters    []waiter
+// A poll is one question of a round.
+type poll struct {
+	round   *round
+	replica int
+	sent    time.Duration
 }
 
-func (r *rounds) join(w waiter, hurried bool) {
-	r.advance(func() {
-		if planted.Built && planted.On(planted.ReusedFence) && r.reuseLast(w) {
+func (r *rounds) join(w waiter, needs need) {
+	r.advance(func(now time.Duration) {
+		if planted.Built && planted.On(planted.ReusedFence) && r.reuseLast(w, now) {
 			return
 		}
-		r.waiting, r.hurried = append(r.waiting, w), r.hurried || hurried
+		r.waiting = append(r.waiting, w)
+		r.hurried = r.hurried || needs == hurried
+		if needs == everyClock {
+			r.surveyUntil = now + clockSurvey
+		}
 	})
 }
 
-func (r *rounds) hurry() { r.advance(func() { r.hurried = len(r.waiting) > 0 }) }
+func (r *rounds) hurry() { r.advance(func(time.Duration) { r.hurried = len(r.waiting) > 0 }) }
 
 // reuseLast is a planted bug: it answers from a round that began before the waiter joined.
-func (r *rounds) reuseLast(w waiter) bool {
+func (r *rounds) reuseLast(w waiter, now time.Duration) bool {
 	const recent = 20 * time.Millisecond
-	return len(r.last.readings) > 0 && r.cfg.Now().Elapsed-r.last.readings[0].sent < recent && w(r.last)
+	return len(r.last.readings) > 0 && now-r.last.readings[0].sent < recent && w(r.last)
 }
 
-// advance makes a change under the lock, and then sends a round if one is wanted and due.
-func (r *rounds) advance(change func()) {
+// advance makes a change under the lock, and then sends the polls that are due.
+func (r *rounds) advance(change func(now time.Duration)) {
 	r.mu.Lock()
-	change()
-	next := r.begin()
+	now := r.cfg.Now().Elapsed
+	change(now)
+	due := r.begin(now)
+	due = append(due, r.widen(now)...)
 	r.mu.Unlock()
-	if next == nil {
-		return
-	}
-	for replica := range r.cfg.Replicas[r.store] {
-		r.cfg.Poll(r.store, replica, func(reply *wire.PollResponse, err error) {
-			r.advance(func() { r.hear(next, replica, reply, err) })
+	for _, p := range due {
+		r.cfg.Poll(r.store, p.replica, func(reply *wire.PollResponse, err error) {
+			r.advance(func(now time.Duration) { r.hear(p, reply, err, now) })
 		})
 	}
 }
 
-// begin needs r.mu. It returns a round to send, or nil.
-func (r *rounds) begin() *round {
+// setAlarm has advance run after a wait, unless that alarm is set already. It needs r.mu.
+func (r *rounds) setAlarm(isSet *bool, wait time.Duration) {
+	if !*isSet {
+		*isSet = true
+		r.cfg.After(wait, func() { r.advance(func(time.Duration) { *isSet = false }) })
+	}
+}
+
+// begin returns the polls of a new round, if one is wanted and due. It needs r.mu.
+func (r *rounds) begin(now time.Duration) []poll {
 	if len(r.waiting) == 0 {
 		return nil
 	}
-	now := r.cfg.Now().Elapsed
-	if now < r.notBefore && (!r.hurried || r.undecided > 0) {
-		if !r.alarmed {
-			r.alarmed = true
-			r.cfg.After(r.notBefore-now, func() { r.advance(func() { r.alarmed = false }) })
-		}
+	if now < r.notBefore && !r.waitsInVain() {
+		r.setAlarm(&r.gapAlarm, r.notBefore-now)
 		return nil
 	}
-	replicas := r.cfg.Replicas[r.store]
-	next := &round{
-		began: now, unanswered: replicas, waiters: r.waiting, cause: quorum.ErrDisagreement,
-		replies: make(quorum.Replies, replicas), heard: make([]reading, 0, replicas),
-		tally: tally{readings: make([]reading, 0, replicas)},
-	}
+	next := newRound(r.ranking.order(), r.waiting, now)
+	next.lateAt = now + r.trip.Get()*latePercent/100 + leastGap
+	r.undecided = append(r.undecided, next)
+	r.notBefore = now + max(leastGap, r.trip.Get()/overlap, r.pace)
+	r.shared = len(r.waiting) > 1
 	r.waiting, r.hurried = nil, false
-	r.undecided++
-	r.notBefore = now + max(leastGap, r.trip.Get()/overlap)
-	return next
+	if now < r.surveyUntil || now >= r.nextSurvey {
+		r.nextSurvey = now + surveyInterval
+		return next.ask(len(next.unasked), now)
+	}
+	return next.ask(r.cfg.majority(r.store), now)
+}
+
+// waitsInVain reports whether the gap would delay a caller and save the store nothing that it needs:
+// either the store has asked for no gap, or no other caller is about. It needs r.mu.
+func (r *rounds) waitsInVain() bool {
+	alone := len(r.waiting) == 1 && !r.shared
+	return r.hurried && len(r.undecided) == 0 && (r.pace == 0 || alone)
+}
+
+// widen returns the remaining polls of the rounds that are late, or whose replicas can't make a majority. It needs r.mu.
+func (r *rounds) widen(now time.Duration) (due []poll) {
+	for _, this := range r.undecided {
+		switch {
+		case len(this.unasked) == 0:
+			continue
+		case now >= this.lateAt:
+			r.ranking.suspect(this.unanswered)
+		case len(this.heard)+len(this.unanswered) >= this.replies.Size() && len(this.unanswered) > 0:
+			r.setAlarm(&r.lateAlarm, this.lateAt-now)
+			continue
+		}
+		due = append(due, this.ask(len(this.unasked), now)...)
+	}
+	return due
 }
 
 // hear needs r.mu.
-func (r *rounds) hear(this *round, replica int, reply *wire.PollResponse, err error) {
-	now := r.cfg.Now().Elapsed
-	this.count(replica, reply, err, now)
-	if this.members == nil {
-		if !this.final && len(this.heard)+this.unanswered >= this.replies.Size() {
+func (r *rounds) hear(p poll, reply *wire.PollResponse, err error, now time.Duration) {
+	this := p.round
+	r.ranking.hear(p.replica, reply, err, now-p.sent)
+	this.count(p, reply, err, now)
+	if i := slices.Index(r.undecided, this); i >= 0 {
+		switch {
+		case this.members != nil:
+			r.trip.Add(now-this.began, slowestTrip)
+			r.pace = min(this.pace(), longestPace)
+		case this.mayGetMajority():
 			return
+		default:
+			this.err = this.refusal(r.store)
 		}
-		this.err = this.refusal(r.store)
-	} else if !this.decided {
-		r.trip.Add(now-this.began, slowestTrip)
-	}
-	if !this.decided {
-		this.decided = true
-		r.undecided--
+		r.undecided = slices.Delete(r.undecided, i, i+1)
 	}
 	if planted.Built && this.err == nil {
 		r.last = this.tally
 	}
 	this.waiters = slices.DeleteFunc(this.waiters, func(w waiter) bool { return w(this.tally) })
-}
-
-// count takes a reply. The first majority fixes the point, and any replica that agrees with it adds its clock.
-func (r *round) count(replica int, reply *wire.PollResponse, err error, now time.Duration) {
-	r.unanswered--
-	r.final = r.unanswered == 0
-	if err != nil {
-		if refusal.ReasonOf(r.cause) != refusal.Held {
-			r.cause = err
-		}
-		return
-	}
-	r.replies[replica] = reply
-	fresh := len(r.heard)
-	r.heard = append(r.heard, reading{replica: replica, clock: reply.Clock, sent: r.began, received: now})
-	if r.members == nil {
-		if r.members, fresh = r.replies.Majority(), 0; r.members == nil {
-			return
-		}
-		r.point = token.PointOf(r.replies.Highest(r.members))
-	}
-	for _, reading := range r.heard[fresh:] {
-		if r.replies.Agrees(reading.replica, r.members) {
-			r.readings = append(r.readings, reading)
-		}
-	}
-}
-
-// refusal says why the round has no majority.
-func (r *round) refusal(store token.Store) error {
-	if refusal.ReasonOf(r.cause) == refusal.Held {
-		return refusal.Unavailable(refusal.Held, "the %s says: %s", store, refusal.Message(r.cause))
-	}
-	return refusal.Unavailable(refusal.NoMajority, "no majority of the %s answered: %s",
-		store, refusal.Message(r.cause))
 }

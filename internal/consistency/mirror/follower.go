@@ -64,6 +64,9 @@ func NewFollower(stores [2]*store.Client, wall clock.Clock, log *slog.Logger) *F
 			return fence.Instant{Wall: wall.Now().UnixMicro(), Elapsed: time.Since(origin)}
 		},
 	})
+	for _, s := range token.Stores {
+		stores[s].ShareRounds(func() { f.Fencer.Stamp(s, func(token.Point, error) {}) })
+	}
 	return f
 }
 

@@ -88,6 +88,9 @@ func (g *gateway) pollForFence(s token.Store, index int, done func(*wire.PollRes
 		req.BringAfter = m.Progress().Received[s].Wire()
 	}
 	poller{g, s}.Poll(index, req, callTimeout, func(resp *wire.PollResponse, err error) {
+		if err == nil { // as if other gateways were busy, or idle
+			resp.PaceUs = pick[uint32](g.w.rand, 0, 0, 3_000, 50_000)
+		}
 		done(resp, err)
 		if m == nil || err != nil || resp.Point.History != m.Progress().Received[s].History {
 			return
@@ -233,6 +236,7 @@ func (g *gateway) fence(q *query, attempt int) {
 			}
 		})
 	})
+	g.after(g.w.about(time.Millisecond), g.fencer.Hurry) // the shards have answered
 }
 
 func (g *gateway) serveWaiting() {

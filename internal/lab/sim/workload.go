@@ -150,23 +150,34 @@ func (w *world) submit(g *gateway, wr *write) *write {
 }
 
 // offerWrite tries a write until it is settled, each time from the start, as a client's retry would.
-func (g *gateway) offerWrite(wr *write, encoded []byte, replicas store.Poller, pause time.Duration) {
+func (g *gateway) offerWrite(wr *write, encoded []byte, replicas *store.Ahead, pause time.Duration) {
 	w, to, setback := g.w, g.leaderOf(wr.store), g.w.model.setback
 	retry := func() {
 		g.after(pause, func() { g.offerWrite(wr, encoded, replicas, min(2*pause, time.Second)) })
 	}
-	call(&g.process, to, callTimeout, func(r *replica.Replica, reply func(*wire.Outcome, error)) {
-		queued, err := replica.NewWrite(encoded, reply)
+	poll, witness := g.witnesses[wr.store].Attest(&wire.PollRequest{})
+	call(&g.process, to, callTimeout, func(r *replica.Replica, reply func(*wire.WriteResponse, error)) {
+		queued, err := replica.NewWrite(encoded, func(outcome *wire.Outcome, err error) {
+			if err != nil {
+				reply(nil, err)
+			} else {
+				reply(store.AnswerWrite(r, outcome, poll), nil)
+			}
+		})
 		w.must(err)
 		r.Write(queued)
 		to.settleSoon()
-	}, func(outcome *wire.Outcome, err error) {
+	}, func(resp *wire.WriteResponse, err error) {
 		switch {
 		case connect.CodeOf(err) == connect.CodeNotFound || connect.CodeOf(err) == connect.CodeFailedPrecondition:
 			w.checkRejection(wr)
 		case err != nil:
 			retry()
 		default:
+			outcome := resp.Outcome
+			if resp.Applied != nil && witness(resp.Applied) {
+				replicas.Hear(to.index, resp.Applied)
+			}
 			store.Majority(replicas, store.PointOf(outcome), callTimeout, func(_ *wire.Point, err error) {
 				g.after(0, func() {
 					if err != nil || setback != w.model.setback {
