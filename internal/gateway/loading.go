@@ -73,10 +73,12 @@ func (b loadBackend) Content(ctx context.Context, id string, v *wire.Version) (*
 }
 
 func (b loadBackend) Write(ctx context.Context, req loading.Request, cmd *wire.VersionCommand) (string, error) {
-	if !slices.ContainsFunc(cmd.Withdrawals, func(file *wire.VersionCommand_Withdraw) bool { return file.MovedTo != "" }) {
+	moves := slices.ContainsFunc(cmd.Withdrawals, func(file *wire.VersionCommand_Withdraw) bool { return file.MovedTo != "" })
+	transfers := slices.ContainsFunc(cmd.Notes, func(note *wire.VersionCommand_Note) bool { return note.Transfer != nil })
+	if !moves && !transfers {
 		return b.writeVersions(ctx, req, cmd)
 	}
-	saved, _, err := b.writeWithCopies(ctx, req, cmd) // a hold follows its file
+	saved, _, err := b.writeWithCopies(ctx, req, cmd) // a hold follows its text
 	return saved, err
 }
 
