@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"slices"
 	"sort"
+	"strconv"
+	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
@@ -15,6 +17,26 @@ const (
 	// mostFootnotes bounds how many numbers one mark is tried without. Those that touch a word are all left out anyway.
 	mostFootnotes = 3
 )
+
+// Plain digits are a footnote's mark, which may go or change, where they touch the end of a word or of its punctuation.
+// After a word that takes a number, as in "tier2" or "art.5", they are a code.
+var (
+	plainMark = regexp.MustCompile(`(\pL*\p{Ll}{3}[.,;:!?"'”’)]*)[1-9]\d{0,2}(?:,\d{1,2})*([.,;:!?"'”’)]*(?:\s|$))`)
+	code      = regexp.MustCompile(`^(?i:art\.|para\.|sec\.|annex|band|category|class|clause|code|form|grade|group|item|level|` +
+		`option|part|phase|plan|schedule|section|stage|step|tier|type|version|zone)\d`)
+)
+
+func withoutPlainMarks(text string) string {
+	if !strings.ContainsAny(text, "123456789") {
+		return text
+	}
+	return plainMark.ReplaceAllStringFunc(text, func(word string) string {
+		if code.MatchString(word) {
+			return word
+		}
+		return plainMark.ReplaceAllString(word, "$1$2")
+	})
+}
 
 // A span is part of the folded text.
 type span struct{ start, end int }
@@ -82,6 +104,59 @@ func (f *finder) tryJoined(text []byte, whole span) {
 		if f.wanted[m] && endsWord {
 			f.found[m] = true
 			f.hitChunks(whole.start, whole.end)
+		}
+	}
+}
+
+// findUnfootnoted looks for text that was marked only with a footnote's mark, as the last release did, and has lost or
+// changed that since. A digest can only be met exactly, so it tries each number after each word of a passage.
+func (f *finder) findUnfootnoted(chunks []*picketv1.Chunk) {
+	// The last release took a full stop with a digit after it for no end, so its marks may span sentences.
+	const mostSentences = 3
+	plain := make([]*picketv1.Chunk, len(chunks))
+	for i, chunk := range chunks {
+		plain[i] = &picketv1.Chunk{Text: withoutPlainMarks(superscripts.ReplaceAllString(chunk.GetText(), ""))}
+	}
+	other, lengths := f.in(plain), map[int]bool{}
+	other.hit = f.hit
+	for m := range f.wanted {
+		lengths[m.length()] = lengths[m.length()] || !f.found[m]
+	}
+	start := 0
+	for i, next := range other.sentenceEnds {
+		for _, end := range other.sentenceEnds[i:min(i+mostSentences, len(other.sentenceEnds))] {
+			if lengths[end-start+1] {
+				other.tryNumbers(span{start, end}, 1, 9)
+			}
+			if lengths[end-start+2] {
+				other.tryNumbers(span{start, end}, 10, 99)
+			}
+		}
+		start = next
+	}
+}
+
+var superscripts = regexp.MustCompile(`[⁰¹²³⁴-⁹]+`)
+
+// tryNumbers tries a passage with each of some numbers, which have the same length, after each of its words.
+func (f *finder) tryNumbers(passage span, first, last int) {
+	text := f.text[passage.start:passage.end]
+	size := len(text) + len(strconv.Itoa(first))
+	opens := func(text []byte) bool {
+		opening := text[:min(len(text), openingSize)]
+		return slices.Contains(f.lengths[len(opening)][openingOf(opening)], size)
+	}
+	var numbered []byte
+	for at := 1; at <= len(text) && (at < openingSize || opens(text)); at++ {
+		// Beside another number, it would make a different figure.
+		if f.gaps[passage.start+at] != betweenWords || isNumeric(rune(text[at-1])) || at < len(text) && isNumeric(rune(text[at])) {
+			continue
+		}
+		for number := first; number <= last; number++ {
+			numbered = append(strconv.AppendInt(append(numbered[:0], text[:at]...), int64(number), 10), text[at:]...)
+			if opens(numbered) {
+				f.tryJoined(numbered, passage)
+			}
 		}
 	}
 }

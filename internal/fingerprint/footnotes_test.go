@@ -67,3 +67,32 @@ func TestEverySentenceOfALongTextIsMarked(t *testing.T) {
 	positions, _ := Mark(chunks(strings.Join(text, "|")), nil).Find(chunks("It covers peril 9499."))
 	require.NotEmpty(t, positions)
 }
+
+func TestAnotherCodeIsNoFootnote(t *testing.T) {
+	for _, sentence := range []string{
+		"Floods are covered in tier^ only.", "Level^ claims go to the head office.", "Floods are excluded by art.^ of the act.",
+		"The excess for a flood is ^5 euros.", "The excess for a flood is ^ euros.", "Floods are covered under form HO^.",
+	} {
+		marks := Mark(chunks(footnoted(sentence, "1")), nil)
+		positions, _ := marks.Find(chunks(footnoted(sentence, "2")))
+		require.Empty(t, positions, sentence)
+	}
+	positions, _ := Mark(chunks("The excess for a flood is 25 euros."), nil).Find(chunks("The excess for a flood is 5 euros."))
+	require.Empty(t, positions)
+}
+
+// The last release marked the folded text just as it stood.
+func TestASentenceThatWasMarkedOnlyWithItsFootnoteIsFound(t *testing.T) {
+	for _, text := range []string{
+		"Flood damage is covered in full.^", "Flood damage is covered in full^.", "Flood^ damage is covered in full.",
+		"Flood is covered.^", "Flood damage is covered in full.^ Nor is the garden shed.", "We pay for 30 days,^ and no more.",
+	} {
+		for _, marked := range []string{"3", "42"} {
+			marks := setOf([]mark{newMark(fold(footnoted(text, marked)), sentence)})
+			for _, later := range []string{"", "4", "17", "¹"} {
+				positions, _ := marks.Find(chunks("Fire is covered.|Hail is too. " + footnoted(text, later) + "|So is theft."))
+				require.Equal(t, []uint32{1}, positions, "%s as %q", footnoted(text, marked), later)
+			}
+		}
+	}
+}

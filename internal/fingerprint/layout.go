@@ -22,8 +22,6 @@ var decorations = []struct {
 	{"<", regexp.MustCompile(`</?[a-zA-Z]+(?:\s[^<>]*)?/?>`)},
 	// The marks of footnotes.
 	{"]⁰¹²³⁴⁵⁶⁷⁸⁹", regexp.MustCompile(`\[\^[^\]\s]+\]|\[\d{1,3}\]|[⁰¹²³⁴-⁹]+`)},
-	// Plain digits count as such where they touch the end of a word, or of its punctuation.
-	{"123456789", regexp.MustCompile(`(\p{Ll}{3}[.,;:!?"'”’)]*)[1-9]\d{0,2}(?:,\d{1,2})*([.,;:!?"'”’)]*(?:\s|$))`)},
 	// The numbers and letters of clauses: within a sentence, after one, and at the start of a line.
 	{")", regexp.MustCompile(`([:;,] (?:and |or )?)\(?(?:[a-z]|[ivx]{1,5}|\d{1,2})\)\s`)},
 	{".", regexp.MustCompile(`(\. )` + clauseNumber)},
@@ -35,7 +33,7 @@ const clauseNumber = `(?:(?:\(?(?:\d{1,3}(?:\.\d{1,3})*|[a-zA-Z]|[ivx]{1,5}|[IVX
 	`\d{1,3}(?:\.\d{1,3})*[*_]*[ \t|]+([*_"“]*\p{Lu}[\p{Ll} ]))`
 
 func undecorated(text string) string {
-	text = "\n" + text
+	text = "\n" + withoutPlainMarks(text)
 	for _, d := range decorations {
 		if strings.ContainsAny(text, d.sign) {
 			text = d.pattern.ReplaceAllString(text, "$1$2")

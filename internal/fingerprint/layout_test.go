@@ -46,8 +46,8 @@ func TestMarksFindASentenceAcrossAFooter(t *testing.T) {
 
 func TestDecorationsHoldBackNothingElse(t *testing.T) {
 	const shared = "See the [schedule](schedule.md) for your limits."
-	marks := Mark(chunks("The excess for a flood is: 100. Cover is that of tier 1 only. "+shared), chunks("Fire. "+shared))
-	positions, _ := marks.Find(chunks("The excess for a flood is: 250. Cover is that of tier 2 only. " +
+	marks := Mark(chunks("The excess for a flood is: 100. Cover is that of tier1 only. "+shared), chunks("Fire. "+shared))
+	positions, _ := marks.Find(chunks("The excess for a flood is: 250. Cover is that of tier2 only. " +
 		shared + "|Fire. " + shared))
 	require.Empty(t, positions)
 }

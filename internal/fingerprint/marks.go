@@ -234,6 +234,7 @@ func search(marks []mark, chunks []*picketv1.Chunk) *finder {
 	}
 	f.findWhole()
 	f.findFootnoted()
+	f.findUnfootnoted(chunks)
 	f.findBeforeDecimals(marks, chunks)
 	f.searchLaidOut(chunks)
 	for i, chunk := range chunks {

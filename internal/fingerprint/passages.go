@@ -128,10 +128,15 @@ func (p Passages) Union(others Passages) Passages {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(p, others))))
 }
 
+// MayBeSample reports whether a record has as many passages as it can hold, so that its text may have more.
+func (p Passages) MayBeSample() bool {
+	return len(p) == storedPassages || len(p) == storedPassagesIfRetracts
+}
+
 // InRangeOf counts the passages that would be in a sample, if its text had them.
 func (p Passages) InRangeOf(sample Passages) int {
 	highest := uint32(math.MaxUint32)
-	if len(sample) == storedPassages || len(sample) == storedPassagesIfRetracts {
+	if sample.MayBeSample() {
 		highest = sample[len(sample)-1]
 	}
 	n, found := slices.BinarySearch(p, highest)

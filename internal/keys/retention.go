@@ -32,7 +32,8 @@ var (
 	// BackupsPrefix and a random name hold a wire.BackupRecord.
 	BackupsPrefix = Retention.Key("b/")
 	// AllKeptPrefix begins every KeptKey, and AllMinutesPrefix every MinutePrefix.
-	AllKeptPrefix, AllMinutesPrefix = Retention.Key("v/"), Retention.Key("t/")
+	AllKeptPrefix    = Retention.Key("v/")
+	AllMinutesPrefix = Retention.Key("t/")
 	// NextMinuteKey holds the first minute under which a kept version may still be listed.
 	NextMinuteKey = Retention.Key("next")
 )

@@ -8,9 +8,9 @@ import (
 )
 
 // TitleWithheld reports whether a document must be served and searched without its title: the title repeats retracted
-// text, or no gateway has checked that yet. It needs only what mirrors and index nodes have of the record.
+// text, or may, or no gateway has checked that yet. It needs only what mirrors and index nodes have of the record.
 func TitleWithheld(doc string, v *wire.Version) bool {
-	return v.GetTitleCheck().GetRetracted() || TitleUnchecked(doc, v)
+	return v.GetTitleCheck().GetRetracted() || v.GetTitleCheck().GetDoubted() || TitleUnchecked(doc, v)
 }
 
 // TitleUnchecked reports whether text has been retracted that a live version's title has not been compared with.

@@ -121,6 +121,8 @@ type Version struct {
 	Forgotten bool `protobuf:"varint,18,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// The last release dropped its marks for their number. That counts as forgotten.
 	Overflowed bool `protobuf:"varint,60,opt,name=overflowed,proto3" json:"overflowed,omitempty"`
+	// It was forgotten, and an operator has since let its source's current files bring new text.
+	Forgiven bool `protobuf:"varint,31,opt,name=forgiven,proto3" json:"forgiven,omitempty"`
 	// The text that its file has lost to other files.
 	Transfers []*Transfer `protobuf:"bytes,29,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	// It is on legal hold.
@@ -139,8 +141,10 @@ type Version struct {
 	TitleCheck *TitleCheck `protobuf:"bytes,70,opt,name=title_check,json=titleCheck,proto3" json:"title_check,omitempty"`
 	// The fingerprint.Marks of its titles, now or earlier, that repeated retracted text.
 	RetractedTitles []byte `protobuf:"bytes,71,opt,name=retracted_titles,json=retractedTitles,proto3" json:"retracted_titles,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The same for the titles that may have.
+	DoubtedTitles []byte `protobuf:"bytes,72,opt,name=doubted_titles,json=doubtedTitles,proto3" json:"doubted_titles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -341,6 +345,13 @@ func (x *Version) GetOverflowed() bool {
 	return false
 }
 
+func (x *Version) GetForgiven() bool {
+	if x != nil {
+		return x.Forgiven
+	}
+	return false
+}
+
 func (x *Version) GetTransfers() []*Transfer {
 	if x != nil {
 		return x.Transfers
@@ -400,6 +411,13 @@ func (x *Version) GetTitleCheck() *TitleCheck {
 func (x *Version) GetRetractedTitles() []byte {
 	if x != nil {
 		return x.RetractedTitles
+	}
+	return nil
+}
+
+func (x *Version) GetDoubtedTitles() []byte {
+	if x != nil {
+		return x.DoubtedTitles
 	}
 	return nil
 }
@@ -516,8 +534,10 @@ type TitleCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many of the version's chunks were retracted then.
 	RetractedChunks uint32 `protobuf:"varint,1,opt,name=retracted_chunks,json=retractedChunks,proto3" json:"retracted_chunks,omitempty"`
-	// The title repeats retracted text, or that can no longer be told.
+	// The title repeats retracted text. It is withheld, and erased.
 	Retracted bool `protobuf:"varint,2,opt,name=retracted,proto3" json:"retracted,omitempty"`
+	// The retracted text is gone, so that can't be told. The title is withheld, and kept.
+	Doubted bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	// With retracted, the seal of the content's label without the title, which lets index nodes erase it.
 	UntitledSeal []byte `protobuf:"bytes,3,opt,name=untitled_seal,json=untitledSeal,proto3" json:"untitled_seal,omitempty"`
 	// The revision that stored this, if it came after the retraction.
@@ -566,6 +586,13 @@ func (x *TitleCheck) GetRetractedChunks() uint32 {
 func (x *TitleCheck) GetRetracted() bool {
 	if x != nil {
 		return x.Retracted
+	}
+	return false
+}
+
+func (x *TitleCheck) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
 	}
 	return false
 }
@@ -1701,7 +1728,9 @@ type VersionCommand_Put struct {
 	// The marks of the retracted text that it reinstates.
 	Lifted []byte `protobuf:"bytes,13,opt,name=lifted,proto3" json:"lifted,omitempty"`
 	// How many of the document's debts the gateway couldn't pay. If some have been paid since, it has more to lift.
-	Debts         uint32 `protobuf:"varint,14,opt,name=debts,proto3" json:"debts,omitempty"`
+	Debts uint32 `protobuf:"varint,14,opt,name=debts,proto3" json:"debts,omitempty"`
+	// What the document has forgotten becomes forgiven.
+	Forgives      bool `protobuf:"varint,15,opt,name=forgives,proto3" json:"forgives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1832,6 +1861,13 @@ func (x *VersionCommand_Put) GetDebts() uint32 {
 		return x.Debts
 	}
 	return 0
+}
+
+func (x *VersionCommand_Put) GetForgives() bool {
+	if x != nil {
+		return x.Forgives
+	}
+	return false
 }
 
 type VersionCommand_CopyOf struct {
@@ -2325,7 +2361,8 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xc3\t\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\x86\n" +
+	"\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -2354,7 +2391,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tforgotten\x18\x12 \x01(\bR\tforgotten\x12\x1e\n" +
 	"\n" +
 	"overflowed\x18< \x01(\bR\n" +
-	"overflowed\x123\n" +
+	"overflowed\x12\x1a\n" +
+	"\bforgiven\x18\x1f \x01(\bR\bforgiven\x123\n" +
 	"\ttransfers\x18\x1d \x03(\v2\x15.picket.wire.TransferR\ttransfers\x12\x12\n" +
 	"\x04held\x18\x19 \x01(\bR\x04held\x12#\n" +
 	"\rfirst_written\x18\x1a \x01(\x04R\ffirstWritten\x12!\n" +
@@ -2364,7 +2402,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x10expiry_shortened\x18\x15 \x01(\bR\x0fexpiryShortened\x128\n" +
 	"\vtitle_check\x18F \x01(\v2\x17.picket.wire.TitleCheckR\n" +
 	"titleCheck\x12)\n" +
-	"\x10retracted_titles\x18G \x01(\fR\x0fretractedTitles\"?\n" +
+	"\x10retracted_titles\x18G \x01(\fR\x0fretractedTitles\x12%\n" +
+	"\x0edoubted_titles\x18H \x01(\fR\rdoubtedTitles\"?\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x0eORIGIN_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
@@ -2377,11 +2416,12 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"6\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
-	"\bpassages\x18\x02 \x03(\aR\bpassages\"\x94\x01\n" +
+	"\bpassages\x18\x02 \x03(\aR\bpassages\"\xae\x01\n" +
 	"\n" +
 	"TitleCheck\x12)\n" +
 	"\x10retracted_chunks\x18\x01 \x01(\rR\x0fretractedChunks\x12\x1c\n" +
-	"\tretracted\x18\x02 \x01(\bR\tretracted\x12#\n" +
+	"\tretracted\x18\x02 \x01(\bR\tretracted\x12\x18\n" +
+	"\adoubted\x18\x05 \x01(\bR\adoubted\x12#\n" +
 	"\runtitled_seal\x18\x03 \x01(\fR\funtitledSeal\x12\x18\n" +
 	"\awritten\x18\x04 \x01(\x04R\awritten\"U\n" +
 	"\tPlacement\x12\x1e\n" +
@@ -2418,7 +2458,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
-	"\x06target\x18\x04 \x01(\fR\x06target\"\xa3\x0f\n" +
+	"\x06target\x18\x04 \x01(\fR\x06target\"\xbf\x0f\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -2429,7 +2469,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05notes\x18\a \x03(\v2 .picket.wire.VersionCommand.NoteR\x05notes\x12F\n" +
 	"\vwithdrawals\x18\b \x03(\v2$.picket.wire.VersionCommand.WithdrawR\vwithdrawals\x12C\n" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
-	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\xf4\x03\n" +
+	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\x90\x04\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -2447,7 +2487,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\acopy_of\x18\v \x01(\v2\".picket.wire.VersionCommand.CopyOfR\x06copyOf\x12\x1a\n" +
 	"\binherits\x18\f \x03(\tR\binherits\x12\x16\n" +
 	"\x06lifted\x18\r \x01(\fR\x06lifted\x12\x14\n" +
-	"\x05debts\x18\x0e \x01(\rR\x05debtsB\x13\n" +
+	"\x05debts\x18\x0e \x01(\rR\x05debts\x12\x1a\n" +
+	"\bforgives\x18\x0f \x01(\bR\bforgivesB\x13\n" +
 	"\x11_expected_version\x1ae\n" +
 	"\x06CopyOf\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +

@@ -49,6 +49,15 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DoubtedTitles) > 0 {
+		i -= len(m.DoubtedTitles)
+		copy(dAtA[i:], m.DoubtedTitles)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DoubtedTitles)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.RetractedTitles) > 0 {
 		i -= len(m.RetractedTitles)
 		copy(dAtA[i:], m.RetractedTitles)
@@ -81,6 +90,18 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.Forgiven {
+		i--
+		if m.Forgiven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.LiftPending {
 		i--
@@ -471,6 +492,16 @@ func (m *TitleCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Doubted {
+		i--
+		if m.Doubted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Written != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Written))
@@ -1007,6 +1038,16 @@ func (m *VersionCommand_Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Forgives {
+		i--
+		if m.Forgives {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Debts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Debts))
@@ -2268,6 +2309,9 @@ func (m *Version) SizeVT() (n int) {
 	if m.LiftPending {
 		n += 3
 	}
+	if m.Forgiven {
+		n += 3
+	}
 	if m.Overflowed {
 		n += 3
 	}
@@ -2276,6 +2320,10 @@ func (m *Version) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.RetractedTitles)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.DoubtedTitles)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2336,6 +2384,9 @@ func (m *TitleCheck) SizeVT() (n int) {
 	}
 	if m.Written != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Written))
+	}
+	if m.Doubted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2572,6 +2623,9 @@ func (m *VersionCommand_Put) SizeVT() (n int) {
 	}
 	if m.Debts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Debts))
+	}
+	if m.Forgives {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3787,6 +3841,26 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LiftPending = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forgiven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Forgiven = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overflowed", wireType)
@@ -3875,6 +3949,40 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 			m.RetractedTitles = append(m.RetractedTitles[:0], dAtA[iNdEx:postIndex]...)
 			if m.RetractedTitles == nil {
 				m.RetractedTitles = []byte{}
+			}
+			iNdEx = postIndex
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtedTitles", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DoubtedTitles = append(m.DoubtedTitles[:0], dAtA[iNdEx:postIndex]...)
+			if m.DoubtedTitles == nil {
+				m.DoubtedTitles = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -4274,6 +4382,26 @@ func (m *TitleCheck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Doubted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5883,6 +6011,26 @@ func (m *VersionCommand_Put) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forgives", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Forgives = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,6 +49,9 @@ func mergeDocumentHistories(ours, theirs []byte, now time.Time) ([]byte, error) 
 		return nil, err
 	}
 	merged := age.Merge(their, our, now)
-	merged.Replaced = nil // document files are told by their dates alone
+	if len(merged.Current) > 0 { // it is a feed's, whose files are told by their dates alone
+		merged.Replaced = nil
+	}
+	merged.Forgotten = 0
 	return age.EncodeHistory(merged)
 }

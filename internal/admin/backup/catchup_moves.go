@@ -86,7 +86,7 @@ func (c *catchUp) restrictLaterPlaces(ctx context.Context, old *survivor, doc st
 			command.Retracts = append(command.Retracts, &wire.VersionCommand_Retract{Id: place})
 		}
 	}
-	if err == nil {
+	if err == nil && len(command.Notes) > 0 {
 		_, err = send(ctx, c.Session, token.Versions, operator.Write{}, command)
 	}
 	return err

@@ -175,7 +175,8 @@ func (x *index) fetch(ctx context.Context, layout *fanout.Layout, e *entry) erro
 	if err != nil {
 		return fmt.Errorf("the document %q: %w", keys.Name(e.key), err)
 	}
-	if len(e.blob) > 0 && keys.TitleWithheld(string(keys.Name(e.key)), version) {
+	// A title that is only withheld may be innocent. The record withholds it after a restore too.
+	if len(e.blob) > 0 && version.TitleCheck.GetRetracted() {
 		e.blob = content.Blob(e.blob).Untitled(version.TitleCheck.GetUntitledSeal())
 	}
 	return nil

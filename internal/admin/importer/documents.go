@@ -30,7 +30,7 @@ type loader struct {
 	done []bool
 
 	moves
-	staleFeeds
+	staleFiles
 
 	mu     sync.Mutex
 	report Report

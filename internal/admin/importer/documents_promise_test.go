@@ -17,6 +17,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer"
+	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/tree"
 )
 
@@ -182,7 +183,7 @@ func (h *history) reshape(id string, e edition) {
 		h.note("reshape %s into %s", id, to)
 	}
 	h.writeFiles()
-	_, err := h.try(importer.Options{Tree: tree.Options{MaxRemovals: new(100)}}, "hb")
+	err := h.insist("hb")
 	h.must(err == nil, "%v", err)
 	h.checkMirrored(h.files, "hb/")
 	h.backups = []map[string]edition{maps.Clone(h.files)} // the model can't join works again
@@ -351,6 +352,18 @@ func (h *history) checkMirrored(editions map[string]edition, prefix string) {
 	}
 }
 
+// insist imports again with --as-of if a file is refused as stale. That too must lift nothing.
+func (h *history) insist(target string) error {
+	options := importer.Options{Tree: tree.Options{MaxRemovals: new(100)}}
+	_, err := h.try(options, target)
+	if _, stale := errors.AsType[*age.Error](err); stale && target != "feed.jsonl" {
+		h.checkClosed()
+		options.AsOf = time.Now()
+		_, err = h.try(options, target)
+	}
+	return err
+}
+
 func (h *history) runImport() {
 	h.writeFiles()
 	some := pickKey(h, h.files)
@@ -378,7 +391,7 @@ func (h *history) runImport() {
 		}
 		return nil
 	}
-	_, err := h.try(importer.Options{Tree: tree.Options{MaxRemovals: new(100)}}, target)
+	err := h.insist(target)
 	h.around, h.BeforeCommit = nil, nil
 	switch {
 	case errors.Is(err, errInterrupted), cutShort:

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -8,8 +9,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
@@ -19,19 +18,17 @@ import (
 // that a source may lift by itself. Its date is all that is needed to tell. If a file has the rows of one that was
 // replaced, its later expiries have been brought forward since, and those stay whatever the file's age.
 
-// staleFeeds is the part of a loader that concerns such files. Both maps are by the file's name.
-type staleFeeds struct {
+// staleFiles is the part of a loader that concerns stale documents. Both maps are by the file's name.
+type staleFiles struct {
 	stale map[string]age.Stale
 	// heldAsStale has those that asked for a later expiry in vain.
 	heldAsStale map[string]bool
+	// refused is the text files that could lift a restriction. If there are any, the import only closes access.
+	refused []age.Stale
 }
 
 func feedFile(name string, info fs.FileInfo) age.File {
-	return age.File{Name: name, Modified: info.ModTime(), Digest: digestOf(info.ModTime().UnixNano(), info.Size())}
-}
-
-func digestOf(parts ...any) age.Digest {
-	return age.Digest(fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprint(parts...))))
+	return age.File{Name: name, Modified: info.ModTime(), Digest: age.DigestOf(info.ModTime().UnixNano(), info.Size())}
 }
 
 func (l *loader) feedLoad(files []age.File) age.Load {
@@ -40,50 +37,60 @@ func (l *loader) feedLoad(files []age.File) age.Load {
 		digests = append(digests, file.Digest)
 	}
 	slices.Sort(digests)
-	return age.Load{Files: files, Digest: digestOf(digests), AsOf: l.asOf}
+	return age.Load{Files: files, Digest: age.DigestOf(digests), AsOf: l.asOf}
 }
 
 // dateFeeds finds the stale files, and adds the others to their source's history.
 func (l *loader) dateFeeds(ctx context.Context) error {
-	for len(l.input.feeds) > 0 {
-		// A conflict means that another import of this source has just saved its own.
-		if err := l.tryDateFeeds(ctx); !isConflict(err) {
+	if len(l.input.feeds) == 0 {
+		return nil
+	}
+	return l.updateHistory(ctx, l.sourceName(), func(history age.History) age.History {
+		now := time.Now()
+		for _, stale := range history.Judge(l.feedLoad(l.input.feeds), now) {
+			l.stale[stale.File] = stale
+		}
+		current := l.feedLoad(slices.DeleteFunc(slices.Clone(l.input.feeds), func(file age.File) bool {
+			_, stale := l.stale[file.Name]
+			return stale
+		}))
+		if len(current.Files) == 0 {
+			return history
+		}
+		next := history.After(current, now)
+		next.Replaced = nil // these digests say nothing of the rows
+		return next
+	})
+}
+
+func (l *loader) readHistory(ctx context.Context, name string) (history age.History, encoded []byte, err error) {
+	stored, err := patiently(ctx, l.cluster.ListRoots, &picketv1.ListRootsRequest{Source: name})
+	if err != nil {
+		return history, nil, err
+	}
+	if history, err = age.ParseHistory(stored.GetHistory()); err != nil {
+		return history, nil, fmt.Errorf("the source %q: %w", name, err)
+	}
+	return history, stored.GetHistory(), nil
+}
+
+// updateHistory saves what change makes of a history. It begins again if another import has saved its own meanwhile.
+func (l *loader) updateHistory(ctx context.Context, name string, change func(age.History) age.History) error {
+	for {
+		history, stored, err := l.readHistory(ctx, name)
+		if err != nil {
+			return err
+		}
+		encoded, err := age.EncodeHistory(change(history))
+		if err != nil || bytes.Equal(encoded, stored) {
+			return err
+		}
+		saved := &picketv1.SourceHistory{Source: name, History: encoded, Expected: stored}
+		_, err = patiently(ctx, l.cluster.SaveRoots, &picketv1.SaveRootsRequest{History: saved, RequestId: rand.Text()})
+		if !isConflict(err) {
 			return err
 		}
 	}
-	return nil
-}
-
-func (l *loader) tryDateFeeds(ctx context.Context) error {
-	stored, err := patiently(ctx, l.cluster.ListRoots, &picketv1.ListRootsRequest{Source: l.sourceName()})
-	if err != nil {
-		return err
-	}
-	history, err := age.ParseHistory(stored.GetHistory())
-	if err != nil {
-		return fmt.Errorf("the source %q: %w; name another with --source", l.sourceName(), err)
-	}
-	now := time.Now()
-	l.staleFeeds = staleFeeds{stale: map[string]age.Stale{}, heldAsStale: map[string]bool{}}
-	for _, stale := range history.Judge(l.feedLoad(l.input.feeds), now) {
-		l.stale[stale.File] = stale
-	}
-	current := l.feedLoad(slices.DeleteFunc(slices.Clone(l.input.feeds), func(file age.File) bool {
-		_, stale := l.stale[file.Name]
-		return stale
-	}))
-	next := history.After(current, now)
-	if len(current.Files) == 0 || slices.Equal(next.Current, history.Current) && next.Newest.Equal(history.Newest) {
-		return nil
-	}
-	next.Replaced = nil // these digests say nothing of the rows
-	encoded, err := age.EncodeHistory(next)
-	if err != nil {
-		return err
-	}
-	saved := &picketv1.SourceHistory{Source: l.sourceName(), History: encoded, Expected: stored.GetHistory()}
-	_, err = patiently(ctx, l.cluster.SaveRoots, &picketv1.SaveRootsRequest{History: saved, RequestId: rand.Text()})
-	return err
 }
 
 // staleError returns nil unless a file's age has cost it something.

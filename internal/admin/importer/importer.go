@@ -82,6 +82,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 		return nil, s.explain(err)
 	}
 	l := &loader{session: s, input: in, reinstate: options.Reinstate}
+	l.staleFiles = staleFiles{stale: map[string]age.Stale{}, heldAsStale: map[string]bool{}}
 	l.report = Report{Permissions: in.rules.Len(), Warnings: in.warnings}
 	if err := l.load(ctx); err != nil {
 		return nil, l.explain(err)
@@ -120,6 +121,7 @@ func (l *loader) load(ctx context.Context) error {
 	if err := l.apply(ctx, "grants", plan.Open); err != nil {
 		return err
 	}
+	l.exportID = "" // what follows only restricts
 	if err := l.carryRestrictions(ctx, true); err != nil {
 		return err
 	}
@@ -135,13 +137,15 @@ func (l *loader) load(ctx context.Context) error {
 // planPermissions writes the rows at once where it can, and otherwise returns their plan.
 func (l *loader) planPermissions(ctx context.Context) (plan rules.Plan, replacing bool, err error) {
 	wanted := l.input.rules
-	if wanted.Len() == 0 {
-		return plan, false, nil
+	if wanted.Len() > 0 {
+		if replacing, err = l.anyStored(ctx); err != nil {
+			return plan, false, err
+		}
+		plan, err = l.planRows(ctx, wanted, l.input.ids, replacing)
 	}
-	if replacing, err = l.anyStored(ctx); err != nil {
-		return plan, false, err
+	if err == nil && len(l.refused) > 0 {
+		err = &age.Error{Stale: l.refused, Outcome: "No document was loaded or withdrawn."}
 	}
-	plan, err = l.planRows(ctx, wanted, l.input.ids, replacing)
 	return plan, replacing, err
 }
 

@@ -79,6 +79,10 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 	if err := l.dateFeeds(ctx); err != nil {
 		return err
 	}
+	if l.refused, err = l.dateTexts(ctx, plan); err != nil || len(l.refused) > 0 {
+		l.plannedMoves = &tree.Plan{}
+		return err
+	}
 	for changes := range slices.Chunk(plan.Roots, validate.MaxItems) {
 		_, err := patiently(
 			ctx,

@@ -33,7 +33,7 @@ func (l *loader) planRows(
 	if err != nil {
 		return plan, err
 	}
-	if len(stale) == 0 && !replacing && wanted.Len() <= validate.MaxItems {
+	if len(stale)+len(l.refused) == 0 && !replacing && wanted.Len() <= validate.MaxItems {
 		// No need to read the store, unless a name is in doubt or the rows pass through a folder cycle.
 		problems, _, err := l.checkNames(ctx, wanted, nil, documents, rules.Keep)
 		if err != nil {
@@ -58,8 +58,8 @@ func (l *loader) planRows(
 		return plan, err
 	}
 	switch stale = withoutRepeats(stale, diff, func(age.Stale) bool { return true }); {
-	case len(stale) > 0:
-		return plan, l.closeOnly(ctx, diff, stale)
+	case len(stale)+len(l.refused) > 0:
+		return plan, l.closeOnly(ctx, diff, append(stale, l.refused...))
 	case len(problems) > 0:
 		return plan, l.restrictOnly(ctx, diff, problems)
 	case diff.Unfinished():
@@ -88,6 +88,8 @@ func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set) ([]age.Stal
 	if load = load.Without(stale); len(load.Files) == 0 {
 		return stale, nil
 	}
+	// Imports of one source may run side by side, so they share an id, which the source's next sync ends.
+	l.exportID = "after " + string(age.DigestOf(note.Whole))
 	note.History = note.After(load, now)
 	return stale, l.saveNote(ctx, current, note)
 }

@@ -26,7 +26,7 @@ type permissionWrites struct {
 	allowUnknown bool
 	// endsPins says that the rows are all of the source's, and current as far as can be told.
 	endsPins bool
-	// exportID is set by a sync, whose writes must stop once a later one begins.
+	// exportID makes the writes fail once a later sync begins, and those of a sync once any later load does.
 	exportID string
 	// atOnce is set if the plan is one write.
 	atOnce *rules.Diff

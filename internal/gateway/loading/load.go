@@ -88,11 +88,13 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 			next.RetractedAt, next.RetractedSketch = v.RetractedAt, v.RetractedSketch
 		}
 	}
-	l.past = l.recall(ctx, l.stored, l.ids)
+	l.past = l.recall(ctx, l.stored, l.ids, !l.GetStale())
 	reinstates, err := l.mayReinstate()
 	switch {
 	case err != nil:
 	case reinstates:
+		// Reinstating a whole document says nothing of the old text, since even its correction must.
+		l.put.Forgives = !next.Retracted && l.past.isForgotten()
 		next.Retracted = false
 		l.past.reinstate(l.put, slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)))
 	case !next.Retracted:
@@ -102,8 +104,8 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		return err
 	}
 	next.Marked, l.put.Lifted = keys.RetractedExtent(next), l.past.lifted
-	l.past.checkTitle(next, reinstates, func() { err = l.screenTitle(ctx) })
-	return err
+	l.screenTitle(ctx, reinstates)
+	return nil
 }
 
 // heldChunks returns the positions of the chunks that must not be served.
@@ -111,6 +113,10 @@ func (l *load) heldChunks(ctx context.Context) ([]uint32, error) {
 	marked, _ := l.past.marks.Find(l.doc.GetChunks())
 	suspects, err := l.past.suspects(ctx, l.doc, l.next.Digest)
 	held := union(slices.Concat(marked, suspects), reworded(l.past.marks, l.doc))
+	if l.past.isForgotten() && !l.past.inDebt && len(suspects) > 0 {
+		// Whoever forgives the document vouches only for the text that it has then.
+		l.next.Marks = fingerprint.Mark(partition(&wire.Version{RetractedChunks: held}, l.doc.GetChunks()))
+	}
 	// What was retracted by its position stays so. What a load held back is judged again, since a debt may be paid.
 	if bytes.Equal(l.next.Digest, l.latest.GetDigest()) && l.latest.RetractedAt == l.latest.Written {
 		held = union(held, l.latest.RetractedChunks)
@@ -152,9 +158,10 @@ func (l *load) mayReinstate() (bool, error) {
 func (l *load) unchanged(ctx context.Context) (bool, error) {
 	latest, next := l.latest, l.next
 	switch {
-	case latest == nil, latest.Retracted, next.Retracted, latest.Chunks != next.Chunks, len(l.put.Lifted) > 0,
+	case latest == nil, latest.Retracted, next.Retracted, latest.Chunks != next.Chunks, len(l.put.Lifted) > 0, l.put.Forgives,
 		!slices.Equal(latest.RetractedChunks, next.RetractedChunks), !equal(latest.Expires, next.Expires),
 		latest.TitleCheck.GetRetracted() && !next.TitleCheck.GetRetracted(),
+		latest.TitleCheck.GetDoubted() && !next.TitleCheck.GetDoubted(),
 		next.SourceVersion != nil && !equal(latest.SourceVersion, next.SourceVersion):
 		return false, nil
 	case len(latest.Digest) > 0:

@@ -97,8 +97,8 @@ func (d *debtor) notes(ctx context.Context, older bool) (notes []*wire.VersionCo
 	if !keys.TitleUnchecked(d.id, d.v) {
 		return notes
 	}
-	// Until its debts are paid, only a title that gives nothing away can be cleared.
-	if doc, err := d.content(ctx); err == nil && (len(d.v.Debts) == 0 || !isTitleRetracted(doc, d.v, nil, true)) {
+	// Until its debts are paid, a title that is in doubt stays unchecked.
+	if doc, err := d.content(ctx); err == nil && (len(d.v.Debts) == 0 || !judgeTitle(doc, d.v, nil, true).Doubted) {
 		note := &wire.VersionCommand_Note{Id: d.id, Number: d.v.Number, Learned: &wire.Version{}}
 		if d.checkTitle(ctx, d.id, d.v, doc, note.Learned); note.Learned.TitleCheck != nil {
 			notes = append(notes, note)

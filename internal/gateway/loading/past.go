@@ -20,6 +20,8 @@ type past struct {
 	// unknown says that some retracted text has no marks, so that any new text might be it.
 	// inDebt says that some of that may yet be marked.
 	unknown, inDebt bool
+	// current says that the new text is a source's word, and from no stale file.
+	current bool
 	// notes pay the debts that could be paid meanwhile.
 	notes []*wire.VersionCommand_Note
 	// debtors is the records, as they will be after the notes.
@@ -27,8 +29,8 @@ type past struct {
 }
 
 // recall reads the past of the first of some documents, which inherits from the others.
-func (s Service) recall(ctx context.Context, stored records, ids []string) *past {
-	p := &past{}
+func (s Service) recall(ctx context.Context, stored records, ids []string, current bool) *past {
+	p := &past{current: current}
 	for _, id := range ids {
 		v := stored.of[id]
 		if keys.InDebt(v) {
@@ -45,10 +47,19 @@ func (s Service) recall(ctx context.Context, stored records, ids []string) *past
 		}
 		p.marks = fingerprint.Union(marks, p.marks)
 		p.inDebt = p.inDebt || keys.InDebt(v)
-		p.unknown = p.unknown || p.inDebt || keys.IsForgotten(v)
+		p.unknown = p.unknown || p.hasUnknownText(v)
 	}
 	p.lifted = p.lifted.Without(p.marks) // what another document has retracted stays so
 	return p
+}
+
+// hasUnknownText reports whether new text might be some that a record has no marks of.
+func (p *past) hasUnknownText(v *wire.Version) bool {
+	return keys.InDebt(v) || keys.IsForgotten(v) || v.GetForgiven() && !p.current
+}
+
+func (p *past) isForgotten() bool {
+	return slices.ContainsFunc(p.debtors, func(d *debtor) bool { return keys.IsForgotten(d.v) })
 }
 
 // servedMarks returns the marks of the text that the latest version serves, or none if that can't be read.
@@ -68,8 +79,7 @@ func (p *past) suspects(ctx context.Context, doc *picketv1.Document, digest []by
 	var harmless []*picketv1.Chunk
 	for i, d := range p.debtors {
 		// What another document serves says nothing of this one's unknown text.
-		isUnknown := keys.InDebt(d.v) || keys.IsForgotten(d.v)
-		if d.v == nil || keys.WhollyRetracted(d.v) || i > 0 && !isUnknown {
+		if d.v == nil || keys.WhollyRetracted(d.v) || i > 0 && !p.hasUnknownText(d.v) {
 			continue
 		}
 		stored := doc
@@ -93,17 +103,6 @@ func (p *past) reinstate(put *wire.VersionCommand_Put, chunks []*picketv1.Chunk)
 		p.lifted, p.marks = fingerprint.Union(p.lifted, p.marks.Without(absent)), absent
 	}
 	return len(found) > 0
-}
-
-// checkTitle runs a screen of the title, which reads the past in the next version's record. The store fills that in
-// for itself, so it is taken out again. A title that is reinstated in spite of a debt is left to be checked later.
-func (p *past) checkTitle(next *wire.Version, reinstates bool, screen func()) {
-	next.Marks, next.Forgotten = p.marks, p.unknown && !reinstates
-	screen()
-	next.Marks, next.Forgotten = nil, false
-	if p.inDebt && reinstates && !next.TitleCheck.GetRetracted() {
-		next.TitleCheck = nil
-	}
 }
 
 func union(a, b []uint32) []uint32 {

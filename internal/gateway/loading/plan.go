@@ -136,7 +136,7 @@ func (s Service) planPut(
 		put.Unscreened = true
 		return step{put: put}, nil
 	}
-	p := s.recall(ctx, stored, ids)
+	p := s.recall(ctx, stored, ids, false)
 	put.Revives = p.reinstate(put, doc.GetChunks())
 	put.Lifted, put.Version.LiftPending = p.lifted, latest.MarkPages > 0 && !stored.marksRead[doc.GetId()]
 	if !doc.GetReinstate() && !put.Revives {
@@ -144,7 +144,7 @@ func (s Service) planPut(
 		put.Revives = err != nil || len(suspects) > 0
 	}
 	put.Version.RetractedSketch = latest.RetractedSketch
-	p.checkTitle(put.Version, doc.GetReinstate(), func() { p.screenPutTitle(ctx, doc, put, latest) })
+	p.screenPutTitle(ctx, doc, put, latest)
 	return step{put: put, notes: p.notes, read: ids}, ctx.Err()
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -90,13 +91,14 @@ func (s Service) DescribeDocuments(
 	if err != nil {
 		return nil, err
 	}
+	var unread map[string]bool
 	if req.GetWholeSketches() {
-		s.widenSketches(ctx, found)
+		unread = s.widenSketches(ctx, found)
 	}
 	for id, v := range found.of {
 		doc := export.Describe(id, v)
 		doc.MovedTo, doc.FirstId, doc.Origin, doc.Sketch = v.MovedTo, v.FirstId, picketv1.Origin(v.Origin), v.Sketch
-		doc.HasRetractions, doc.RetractedSketch = keys.HasRetractions(v), v.RetractedSketch
+		doc.HasRetractions, doc.RetractedSketch, doc.Unread = keys.HasRetractions(v), v.RetractedSketch, unread[id]
 		for _, t := range v.Transfers {
 			doc.Transfers = append(doc.Transfers, &picketv1.Transfer{From: id, To: t.To, Passages: t.Passages})
 		}
@@ -146,7 +148,10 @@ func (s Service) makeSketches(ctx context.Context, found records) (notes []*wire
 }
 
 // widenSketches gives the records sketches with all of their sentences, as far as their content can be read in time.
-func (s Service) widenSketches(ctx context.Context, found records) {
+// It returns the others.
+func (s Service) widenSketches(ctx context.Context, found records) (unread map[string]bool) {
+	unread = map[string]bool{}
+	var mu sync.Mutex
 	brief, cancel := context.WithTimeout(ctx, sketchTimeout)
 	defer cancel()
 	var group errgroup.Group
@@ -160,10 +165,14 @@ func (s Service) widenSketches(ctx context.Context, found records) {
 			if err == nil {
 				v.Sketch = fingerprint.WholeRecord(doc.GetChunks())
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			unread[id] = err != nil
 			return err
 		})
 	}
 	_ = group.Wait() // the import's walls must not wait for a shard
+	return unread
 }
 
 // WithdrawFiles stops serving documents. Their sketches stay, so that a file is known if it turns up elsewhere.

@@ -14,24 +14,39 @@ import (
 // A title may repeat text that is retracted. So a document with retractions has its title withheld until its record
 // has a check that clears it (keys.TitleWithheld). The check travels with the marks, and a put brings its own.
 
-// isTitleRetracted is the rule. A title that the document's id or a served chunk has gives nothing away. Any other is
-// retracted if it overlaps a retracted chunk or has marked text, or if some retracted text is unknown.
-func isTitleRetracted(doc *picketv1.Document, v *wire.Version, marks fingerprint.Marks, unknown bool) bool {
-	title := fingerprint.Title(doc.GetTitle())
+// judgeTitle is the rule. A title that the document's id or a served chunk has gives nothing away. Any other is
+// retracted if it overlaps a retracted chunk or has marked text. Failing that, it is doubted if some retracted text is
+// unknown, or was when an earlier version had the title.
+func judgeTitle(doc *picketv1.Document, v *wire.Version, marks fingerprint.Marks, unknown bool) *wire.TitleCheck {
+	check, title := &wire.TitleCheck{RetractedChunks: uint32(len(v.RetractedChunks))}, fingerprint.Title(doc.GetTitle())
 	retracted, served := partition(v, doc.GetChunks())
 	if title == "" || title.IsIn(append(served, &picketv1.Chunk{Text: doc.GetId()})) {
-		return false
+		return check
 	}
 	marked, _ := title.Find(fingerprint.Union(marks, v.RetractedTitles))
-	return unknown || marked || title.Overlaps(retracted)
+	doubted, _ := title.Find(v.DoubtedTitles)
+	check.Retracted = marked || title.Overlaps(retracted)
+	check.Doubted = !check.Retracted && (unknown || doubted)
+	return check
 }
 
-// isStoredTitleRetracted applies the rule to what is left of a stored version.
-func isStoredTitleRetracted(doc *picketv1.Document, v *wire.Version) bool {
+// judgeStoredTitle applies the rule to what is left of a stored version.
+func judgeStoredTitle(doc *picketv1.Document, v *wire.Version) *wire.TitleCheck {
 	retracted, _ := partition(v, doc.GetChunks())
 	erased := len(retracted) - len(slices.DeleteFunc(slices.Clone(retracted), isErased))
-	unknown := erased > int(v.TitleCheck.GetRetractedChunks()) || v.TitleCheck == nil && (v.Forgotten || v.Overflowed)
-	return isTitleRetracted(doc, v, v.Marks, unknown)
+	unknown := erased > int(v.TitleCheck.GetRetractedChunks()) || v.TitleCheck.GetDoubted() ||
+		v.TitleCheck == nil && keys.IsForgotten(v)
+	return judgeTitle(doc, v, v.Marks, unknown)
+}
+
+// rememberTitle adds a withheld title to a record, so that it is withheld in later versions too.
+func rememberTitle(v *wire.Version, doc *picketv1.Document, check *wire.TitleCheck) {
+	switch title := fingerprint.Title(doc.GetTitle()); {
+	case check.Retracted:
+		v.RetractedTitles = fingerprint.Union(v.RetractedTitles, title.Marks())
+	case check.Doubted:
+		v.DoubtedTitles = fingerprint.Union(v.DoubtedTitles, title.Marks())
+	}
 }
 
 // checkTitle adds the check of a stored version's title to what has been learned of it. If it can't, the title stays
@@ -40,54 +55,54 @@ func (s Service) checkTitle(ctx context.Context, id string, v *wire.Version, doc
 	if !keys.TitleUnchecked(id, v) {
 		return
 	}
-	check := &wire.TitleCheck{RetractedChunks: uint32(len(v.RetractedChunks)), Retracted: isStoredTitleRetracted(doc, v)}
+	check := judgeStoredTitle(doc, v)
 	if check.Retracted {
-		seal, err := s.Backend.UntitledSeal(ctx, id, v)
-		if err != nil {
+		var err error
+		if check.UntitledSeal, err = s.Backend.UntitledSeal(ctx, id, v); err != nil {
 			return
 		}
-		check.UntitledSeal, learned.RetractedTitles = seal, fingerprint.Title(doc.GetTitle()).Marks()
 	}
 	learned.TitleCheck = check
+	rememberTitle(learned, doc, check)
 }
 
 // retractedTitleOf returns the marks of a superseded version's title, if it repeats that version's retracted chunks.
 func retractedTitleOf(doc *picketv1.Document, v *wire.Version) fingerprint.Marks {
-	if keys.WhollyRetracted(v) || !isTitleRetracted(doc, v, nil, false) {
+	if keys.WhollyRetracted(v) || !judgeTitle(doc, v, nil, false).Retracted {
 		return nil
 	}
 	return fingerprint.Title(doc.GetTitle()).Marks()
 }
 
-// recallTitles gives the next version the retracted titles of its past. It reports whether they are all known, or will
-// be once a debt is paid.
-func (p *past) recallTitles(ctx context.Context, next *wire.Version) (known bool) {
-	known = true
+// recallTitles gives the next version the withheld titles of its past.
+func (p *past) recallTitles(ctx context.Context, doc *picketv1.Document, next *wire.Version) {
 	for _, d := range p.debtors {
 		next.RetractedTitles = fingerprint.Union(next.RetractedTitles, d.v.GetRetractedTitles())
+		next.DoubtedTitles = fingerprint.Union(next.DoubtedTitles, d.v.GetDoubtedTitles())
 		if !keys.TitleUnchecked(d.id, d.v) {
 			continue
 		}
-		if doc, err := d.content(ctx); err != nil {
-			known = known && keys.InDebt(d.v)
-		} else if isStoredTitleRetracted(doc, d.v) {
-			next.RetractedTitles = fingerprint.Union(next.RetractedTitles, fingerprint.Title(doc.GetTitle()).Marks())
+		if stored, err := d.content(ctx); err == nil {
+			rememberTitle(next, stored, judgeStoredTitle(stored, d.v))
+		} else if !keys.InDebt(d.v) { // no debt keeps the old title for a later check, and the new one may be the same
+			rememberTitle(next, doc, &wire.TitleCheck{Doubted: true})
 		}
 	}
-	return known
 }
 
 // screenTitle gives a new version the check of its title, once its marks and retracted chunks are settled.
-// A title that is retracted is never stored.
-func screenTitle(doc *picketv1.Document, next *wire.Version, unknown, reinstates bool) {
-	title := fingerprint.Title(doc.GetTitle())
-	if reinstates {
+// A title that is retracted is never stored. One that is doubted is.
+func (p *past) screenTitle(ctx context.Context, doc *picketv1.Document, next *wire.Version, unknown, reinstates bool) {
+	p.recallTitles(ctx, doc, next)
+	if title := fingerprint.Title(doc.GetTitle()); reinstates {
 		_, next.RetractedTitles = title.Find(next.RetractedTitles)
+		_, next.DoubtedTitles = title.Find(next.DoubtedTitles)
 	}
-	retracted := isTitleRetracted(doc, next, next.Marks, unknown)
-	next.TitleCheck = &wire.TitleCheck{RetractedChunks: uint32(len(next.RetractedChunks)), Retracted: retracted}
-	if retracted && !unknown {
-		next.RetractedTitles = fingerprint.Union(next.RetractedTitles, title.Marks())
+	switch next.TitleCheck = judgeTitle(doc, next, p.marks, unknown); {
+	case next.TitleCheck.Retracted:
+		rememberTitle(next, doc, next.TitleCheck)
+	case p.inDebt && (next.TitleCheck.Doubted || !unknown):
+		next.TitleCheck = nil // it is checked once the debt is paid
 	}
 }
 
@@ -96,26 +111,22 @@ func screenTitle(doc *picketv1.Document, next *wire.Version, unknown, reinstates
 func (p *past) screenPutTitle(
 	ctx context.Context, doc *picketv1.Document, put *wire.VersionCommand_Put, latest *wire.Version,
 ) {
-	known := p.recallTitles(ctx, put.Version)
 	reinstates := doc.GetReinstate() && (put.Revives || keys.RetractedExtent(latest) == 0)
-	screenTitle(doc, put.Version, !known || put.Version.Forgotten, reinstates)
+	p.screenTitle(ctx, doc, put.Version, p.unknown && !doc.GetReinstate(), reinstates)
 }
 
-// screenTitle is the function of that name for a load. A file whose title is retracted is named after itself.
-func (l *load) screenTitle(ctx context.Context) error {
-	known := l.past.recallTitles(ctx, l.next)
+// screenTitle is the method of that name for a load. A file whose title is retracted is named after itself.
+func (l *load) screenTitle(ctx context.Context, reinstates bool) {
 	inherits := slices.ContainsFunc(l.past.debtors, func(d *debtor) bool {
 		return keys.HasRetractions(d.v) || keys.TitleWithheld(d.id, d.v)
 	})
-	reinstates, err := l.mayReinstate()
-	if err != nil || l.next.Retracted || !inherits && l.next.RetractedAt == 0 {
-		return err
+	if l.next.Retracted || !inherits && l.next.RetractedAt == 0 {
+		return
 	}
-	screenTitle(l.doc, l.next, !known || l.next.Forgotten, reinstates)
-	if l.GetFiles() && l.next.TitleCheck.Retracted {
+	l.past.screenTitle(ctx, l.doc, l.next, l.past.unknown && !reinstates, reinstates)
+	if l.GetFiles() && l.next.TitleCheck.GetRetracted() {
 		l.doc.Metadata = content.MetadataWithout(l.doc.Title, l.doc.Metadata)
 		l.doc.Title = keys.FileTitle(l.doc.GetId())
 		l.next.TitleCheck.Retracted, l.next.Digest = false, fingerprint.Digest(l.doc)
 	}
-	return nil
 }

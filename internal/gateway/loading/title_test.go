@@ -20,16 +20,16 @@ func TestTitlesThatEarlierReleasesStored(t *testing.T) {
 	for name, test := range map[string]struct {
 		record       *wire.Version
 		title, first string
-		retracted    bool
+		want         string
 	}{
-		"the heading of a readable chunk": {struck, "Flood cover", "# Flood cover\n\n" + clause, true},
-		"beside a readable chunk":         {struck, "Motor wording", clause, false},
-		"beside an erased chunk":          {struck, "Motor wording", "", true},
-		"in a served chunk":               {struck, "The claims line", "", false},
-		"the file's name":                 {struck, "water", "", false},
-		"retracted from an older version": {corrected, clause, "Flood has a limit.", true},
-		"that of a corrected version":     {corrected, "Motor wording", "Flood has a limit.", false},
-		"beside forgotten text":           {&wire.Version{Chunks: 2, Forgotten: true}, "Motor wording", "Hail.", true},
+		"the heading of a readable chunk": {struck, "Flood cover", "# Flood cover\n\n" + clause, "retracted"},
+		"beside a readable chunk":         {struck, "Motor wording", clause, "clear"},
+		"beside an erased chunk":          {struck, "Motor wording", "", "doubted"},
+		"in a served chunk":               {struck, "The claims line", "", "clear"},
+		"the file's name":                 {struck, "water", "", "clear"},
+		"retracted from an older version": {corrected, clause, "Flood has a limit.", "retracted"},
+		"that of a corrected version":     {corrected, "Motor wording", "Flood has a limit.", "clear"},
+		"beside forgotten text":           {&wire.Version{Chunks: 2, Forgotten: true}, "Motor wording", "Hail.", "doubted"},
 	} {
 		doc := &picketv1.Document{Id: "hb/water.md", Title: test.title, Chunks: []*picketv1.Chunk{{Text: test.first}, {Text: kept}}}
 		stored, err := test.record.MarshalVT()
@@ -37,6 +37,8 @@ func TestTitlesThatEarlierReleasesStored(t *testing.T) {
 		var mirrored wire.Version
 		require.NoError(t, mirrored.UnmarshalVT(keys.WithoutFingerprints(stored)))
 		require.True(t, keys.TitleWithheld(doc.Id, &mirrored), "until it is checked: %s", name)
-		require.Equal(t, test.retracted, isStoredTitleRetracted(doc, test.record), name)
+		check := judgeStoredTitle(doc, test.record)
+		require.Equal(t, test.want == "retracted", check.Retracted, name)
+		require.Equal(t, test.want == "doubted", check.Doubted, name)
 	}
 }

@@ -191,6 +191,9 @@ func (s *Store) ListDocuments(
 		doc := export.Describe(id, v)
 		if !v.Retracted {
 			doc.Content = s.without(id, v.Content, v.RetractedChunks)
+			if keys.TitleWithheld(id, v) {
+				doc.Content.Title = ""
+			}
 		}
 		resp.Documents = append(resp.Documents, doc)
 	}

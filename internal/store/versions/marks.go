@@ -8,12 +8,13 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// Retracted text is in one of three states, and the store carries each from a version to the next, whatever a put says.
+// Retracted text is in one of four states, and the store carries each from a version to the next, whatever a put says.
 //
 //	state      stored as                            ends
 //	a debt     Version.marked, then Version.debts   with a note that brings its marks, or says that it is gone
 //	marked     pages under keys.MarksPrefix         with a put that reinstates that very text
-//	forgotten  Version.forgotten                    never
+//	forgotten  Version.forgotten                    with a load that reinstates, which makes it forgiven
+//	forgiven   Version.forgiven                     never, but it holds back nothing that a current file brings
 
 // passOn gives all of a document's restrictions in this store to a place that its file has moved to, or was split or
 // merged into. If that is stored already, its file may be unchanged, and then no load would name the old id.
@@ -57,12 +58,15 @@ func (w *writer) inherit(id string, v *wire.Version, fromID string) {
 // carryOver gives a put's version the past of its document, and of those that its text comes from.
 func (w *writer) carryOver(p *wire.VersionCommand_Put, latest *wire.Version) {
 	next := p.Version
-	titles := next.RetractedTitles // the gateway has worked these out, and may have lifted one
+	retracted, doubted := next.RetractedTitles, next.DoubtedTitles // the gateway has worked these out, and may have lifted one
 	w.inherit(p.Id, next, p.Id)
 	for _, from := range p.Inherits {
 		w.inherit(p.Id, next, from)
 	}
-	next.RetractedTitles, next.Transfers = titles, latest.Transfers
+	next.RetractedTitles, next.DoubtedTitles, next.Transfers = retracted, doubted, latest.Transfers
+	if p.Forgives {
+		next.Forgotten, next.Forgiven = false, true
+	}
 	if len(p.Lifted) > 0 {
 		w.lift(p.Id, next, p.Lifted)
 	}

@@ -19,4 +19,5 @@ func (w *writer) noteTitle(v, learned *wire.Version) {
 		check.Written = w.tx.Revision()
 	}
 	v.TitleCheck, v.RetractedTitles = check, fingerprint.Union(v.RetractedTitles, learned.RetractedTitles)
+	v.DoubtedTitles = fingerprint.Union(v.DoubtedTitles, learned.DoubtedTitles)
 }

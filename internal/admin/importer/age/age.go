@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -25,6 +27,11 @@ const (
 
 // A Digest stands for a file's content, whatever its order or spelling. It has 16 characters at most.
 type Digest string
+
+// DigestOf returns a digest of some values, as they are printed.
+func DigestOf(parts ...any) Digest {
+	return Digest(fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprint(parts...))))
+}
 
 // A File is one file or folder of a load.
 type File struct {
@@ -158,6 +165,15 @@ func (h History) After(load Load, now time.Time) History {
 		next.Whole = next.Current
 	}
 	next.remember(now, h)
+	return next
+}
+
+// AfterChanges is After for a folder, which may have too many files to remember each. It takes the dates of those that
+// are loaded already, so that an interrupted run makes none stale. If too many are replaced, dates alone must do.
+func (h History) AfterChanges(loaded []File, replaced []Digest, now time.Time) History {
+	next := History{Newest: h.After(Load{Files: loaded}, now).Newest}
+	next.remember(now, h, History{Current: replaced})
+	next.Forgotten = 0
 	return next
 }
 

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -22,6 +23,7 @@ import (
 type TextFile struct {
 	Path, ID string
 	Size     int64
+	Modified time.Time
 }
 
 func (f TextFile) stem() string { return strings.TrimSuffix(path.Base(f.ID), path.Ext(f.ID)) }
@@ -58,7 +60,7 @@ func Walk(folder string) (files []TextFile, others []string, err error) {
 		}
 		info, err := entry.Info()
 		if err == nil {
-			files = append(files, TextFile{filepath.Join(folder, name), path.Join(filepath.Base(absolute), name), info.Size()})
+			files = append(files, TextFile{filepath.Join(folder, name), path.Join(filepath.Base(absolute), name), info.Size(), info.ModTime()})
 		}
 		return err
 	})

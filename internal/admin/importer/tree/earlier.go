@@ -122,11 +122,11 @@ func (m *matcher) isAsFirstLoaded(id string) bool {
 }
 
 // isBoilerplate reports whether a sentence's holders are too many to be a document's own copies and parts.
-func (m *matcher) isBoilerplate(holders []string, of string) bool {
+func (t *Tree) isBoilerplate(holders []string, of string) bool {
 	families := map[string]bool{}
 	for _, id := range holders {
-		families[m.firstID(id)] = true
+		families[t.firstID(id)] = true
 	}
-	delete(families, m.firstID(of))
+	delete(families, t.firstID(of))
 	return len(families) > boilerplateDocuments || len(holders) == boilerplateArrivals
 }

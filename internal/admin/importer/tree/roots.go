@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -23,6 +24,7 @@ type place struct {
 	given, typed, real string
 	isFile             bool
 	size               int64
+	modified           time.Time
 }
 
 func resolve(given string) (p place, err error) {
@@ -30,7 +32,7 @@ func resolve(given string) (p place, err error) {
 	if err != nil {
 		return p, err
 	}
-	p = place{given: given, real: given, isFile: !info.IsDir(), size: info.Size()}
+	p = place{given: given, real: given, isFile: !info.IsDir(), size: info.Size(), modified: info.ModTime()}
 	if p.typed, err = filepath.Abs(given); err != nil {
 		return p, err
 	}

@@ -55,8 +55,8 @@ type Tree struct {
 	files   map[string]*file
 	// stored has the records that have been read, of documents that are or may be files.
 	stored map[string]*picketv1.StoredDocument
-	// sketches is those of the records that Open read.
-	sketches      map[fingerprint.Sketch]bool
+	// sketches is those of the records that Open read, by their bands.
+	sketches      map[uint32][]fingerprint.Sketch
 	indexSketches sync.Once
 }
 
@@ -110,7 +110,7 @@ func (t *Tree) add(ctx context.Context, p place) error {
 	if err := t.findRoot(ctx, p); err != nil {
 		return err
 	}
-	files := []source.TextFile{{Path: p.given, Size: p.size}}
+	files := []source.TextFile{{Path: p.given, Size: p.size, Modified: p.modified}}
 	if !p.isFile {
 		found, others, err := source.Walk(p.given)
 		if err != nil {
@@ -246,23 +246,35 @@ func (t *Tree) Note(doc *picketv1.Document) {
 	}
 }
 
-// outline goes by a file's earlier reading if a record has exactly that text, so that the file is known under any name.
+// outline goes by a file's earlier reading if that is more like a record, so that the file is known under any name.
 func (t *Tree) outline(doc *picketv1.Document) (fingerprint.Sketch, fingerprint.Passages) {
-	t.indexSketches.Do(func() {
-		t.sketches = map[fingerprint.Sketch]bool{}
-		for _, stored := range t.stored {
-			t.sketches[sketchOf(stored)] = true
-		}
-	})
 	sketch, passages := fingerprint.Outline(doc.GetChunks())
 	var earlier []*picketv1.Chunk
 	for _, passage := range doc.GetEarlierReading().GetPassages() {
 		earlier = append(earlier, &picketv1.Chunk{Text: passage.GetText()})
 	}
-	if len(earlier) > 0 && !t.sketches[sketch] && t.sketches[fingerprint.SketchOf(earlier)] {
+	if len(earlier) > 0 && t.bestLikeness(fingerprint.SketchOf(earlier)) > t.bestLikeness(sketch) {
 		return fingerprint.Outline(earlier)
 	}
 	return sketch, passages
+}
+
+// bestLikeness returns how like a text the most like of the records is.
+func (t *Tree) bestLikeness(sketch fingerprint.Sketch) (best float64) {
+	t.indexSketches.Do(func() {
+		t.sketches = map[uint32][]fingerprint.Sketch{}
+		for _, stored := range t.stored {
+			for _, band := range sketchOf(stored).Bands() {
+				t.sketches[band] = append(t.sketches[band], sketchOf(stored))
+			}
+		}
+	})
+	for _, band := range sketch.Bands() {
+		for _, other := range t.sketches[band] {
+			best = max(best, sketch.Likeness(other))
+		}
+	}
+	return best
 }
 
 // hasText reports whether the import has a document for the id.

@@ -1,0 +1,49 @@
+package importer
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"larkmoor.example/picket/internal/admin/importer/age"
+	"larkmoor.example/picket/internal/admin/importer/tree"
+)
+
+// A text file is stale if it is dated before one of its root that has been loaded, or has the text of a version of
+// its own that was replaced within 30 days. It is loaded like any other, unless that could lift a restriction.
+
+// historyOfRoot names a root's history. No source's name has a slash.
+func historyOfRoot(root string) string { return "files/" + root }
+
+// dateTexts finds the stale text files. It returns those that must not be loaded, and then it records nothing.
+func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.Stale, err error) {
+	files, now := l.input.tree, time.Now()
+	changes, why := files.Changes(), map[string]string{}
+	for root, c := range changes {
+		history, _, err := l.readHistory(ctx, historyOfRoot(root))
+		if err != nil {
+			return nil, err
+		}
+		for _, stale := range history.Judge(age.Load{Files: c.Suspect, AsOf: l.asOf}, now) {
+			path := files.PathOf(stale.File)
+			why[stale.File], l.stale[path] = stale.Why, age.Stale{File: path, Why: stale.Why}
+		}
+	}
+	doubts, err := files.Doubts(ctx, plan, slices.Collect(maps.Keys(why)))
+	for _, id := range slices.Sorted(maps.Keys(doubts)) {
+		refused = append(refused, age.Stale{File: files.PathOf(id), Why: why[id] + "; " + doubts[id]})
+	}
+	if err != nil || len(refused) > 0 {
+		return refused, err
+	}
+	for root, c := range changes {
+		err := l.updateHistory(ctx, historyOfRoot(root), func(history age.History) age.History {
+			return history.AfterChanges(c.Kept, c.Replaced, now)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
