@@ -82,7 +82,7 @@ func TestTheTrailHoldsEveryResponse(t *testing.T) {
 
 	rig.Eventually(t, "the crashed chains are anchored", func() bool {
 		report := verified(t, c, verify.Options{AllText: true})
-		require.True(t, report.Passed, report)
+		require.Empty(t, report.Findings)
 		require.GreaterOrEqual(t, report.Responses, int64(4))
 		require.Positive(t, report.TextsCompared)
 		return report.Unanchored == 0

@@ -89,7 +89,7 @@ func testOldCluster(t *testing.T, old string, kept keptByClients) {
 			return showing.GetUser() == "cy" && showing.GetSnapshot() == kept.Snapshot
 		}), "the trail has lost cy's search")
 		report := verified(t, c, verify.Options{AllText: true})
-		require.True(t, report.Passed, report)
+		require.Empty(t, report.Findings)
 		require.Zero(t, report.TooOld)
 	}
 	check()

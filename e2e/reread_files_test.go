@@ -41,6 +41,22 @@ func retractAsFirstRead(t *testing.T, s session, prefix string) {
 	require.NoError(t, err)
 }
 
+func TestAFileThatIsRenamedEditedAndReadAnewKeepsItsRetractions(t *testing.T) {
+	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}})
+	folder := filepath.Join(t.TempDir(), "files")
+	require.NoError(t, os.CopyFS(folder, os.DirFS("testdata/reread/files")))
+	s.permit("folder:files viewer user:ana")
+	retractAsFirstRead(t, s, "files/")
+	page, err := os.ReadFile(filepath.Join(folder, "garbled.html"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(folder, "minutes.html"), append(page, "<p>Approved in May."...), 0o600))
+	require.NoError(t, os.Remove(filepath.Join(folder, "garbled.html")))
+	picket(t, "import", "--dir", c.Dir, "--folders", folder)
+	served := strings.Join(s.texts("ana"), " ")
+	require.Contains(t, served, "Approved in May.")
+	require.NotContains(t, served, "SECRET")
+}
+
 func TestReadingFilesBetterBringsBackNoRetractedText(t *testing.T) {
 	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}})
 	folder := filepath.Join(t.TempDir(), "files")

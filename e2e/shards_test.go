@@ -41,6 +41,9 @@ func TestLongListsFromTwentyShards(t *testing.T) {
 	}
 	_, err := s.RetractDocuments(s.ctx(), req)
 	require.NoError(t, err)
+	for id := range best { // a large retraction leaves some titles to be checked afterwards
+		rig.Eventually(t, "the title of "+id+" is cleared", func() bool { return s.titleOf(id) != "" })
+	}
 	l.judge(s, queries)
 }
 

@@ -62,12 +62,15 @@ func TestTheWindowAfterACrashIsNamed(t *testing.T) {
 	c.Start("gateway-0")
 	c.WaitReady()
 	report := verified(t, c, verify.Options{})
-	require.True(t, report.Passed, report)
+	require.False(t, report.Passed)
+	require.Empty(t, report.Findings)
 	require.Len(t, report.Uncertain, 1)
 	for _, args := range [][]string{{"verify"}, {"who", "--doc", "memo"}} {
 		args = slices.Concat([]string{"audit"}, args, []string{"--dir", c.Dir})
-		picketFails(t, "window after a crash", append(args, "--strict")...)
-		out := picketFails(t, "window after a crash", args...)
+		_, err := rig.Run(t, append(args, "--strict")...)
+		require.Regexp(t, "(?s)exit status 1.*window after a crash", err)
+		out, err := rig.Run(t, args...)
+		require.Regexp(t, "(?s)exit status 3.*window after a crash", err)
 		require.Regexp(t, "Uncertain: gateway-0: it crashed.* sent nothing more between", out)
 	}
 

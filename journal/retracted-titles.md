@@ -49,6 +49,7 @@ Restoring a real backup of c850a07 showed a corrected document's old title again
 ## What it costs
 
 - Where c850a07 has erased a retracted chunk, a title that no served chunk has can't be cleared. Marks leave out headings and fragments, so
-  they prove nothing. That title is withheld and erased, though it may have been innocent.
-- A backup that is taken before a title has been checked lacks it.
+  they prove nothing. At first that title was erased too, and a backup left out every title that was unchecked. A review called both what they were,
+  a loss of saved data. Such a title is now *doubted*: withheld, in later versions too, but stored and backed up. So a backup that catches a
+  retraction before its check can hold a retracted heading, though no cluster serves it.
 - A file is shown under its name, as an import already named it (2af54a9). That name is not searched until the next import stores it.

@@ -18,9 +18,13 @@ marks to the next version itself, and a put can only name marks to lift. Index n
 | holds new text back, and the next load judges it again | Chosen |
 | pays the debt from the file, if its digest is the version's | Not built. A load overwrites a retracted record's digest, so a match proves nothing |
 
-A debt becomes *forgotten* only when every index node has answered that it lacks the content. Nothing ends that state. The cost is
-that such a document needs `reinstate` for each change. It affects 0.1.0's whole retractions, c850a07's overflows, a document
+A debt becomes *forgotten* only when every index node has answered that it lacks the content. It affects 0.1.0's whole retractions, c850a07's overflows, a document
 that is retracted after its file's content was erased, and a debt that a backup caught.
+
+At first nothing ended that state, so every nightly change to such a document needed an operator. Simply letting `reinstate` end it
+failed an old test: the next file had the retracted clause again. So a load that reinstates makes it *forgiven*. Current files then pass,
+stale files and plain puts don't, and the text that was held back meanwhile is marked, as c850a07 did. A file with a new date and
+retracted text that Picket never saw again does pass. That is what the operator vouches for.
 
 My first version held back too much. In the paused-shard script, 2 of 8 documents lost a clause that their correction had
 reinstated. I saw two races that would do that, and closed both: marks that were taken before the correction could land after it,
@@ -55,8 +59,12 @@ marks lifts what that version serves. Loads, and puts without `reinstate`, still
 ## Footnotes
 
 A mark is a digest, so old marks can only be met by changing the new text. It is searched without up to three of its small numbers.
-Digits that end a word are dropped on both sides, so a renumbered footnote is found too. That holds back `tier2` after `tier1` was
-retracted, which c850a07 served. A sentence that c850a07 marked *with* its plain digit is still missed if the digit goes or changes.
+Digits that end a word are dropped on both sides, so a renumbered footnote is found too. That held back `tier2` after `tier1` was
+retracted, which c850a07 served. Nothing in `Flood3` against `tier3` tells them apart but the word, so a short list of words takes codes. A
+word that the list lacks errs toward holding back. Looking for the footnote itself would err the other way.
+
+A sentence that c850a07 marked *with* its digit is met by putting each number up to 99 after each word. That is cheap because the mark's
+length says how many digits are missing, and its opening rules out nearly all sentences. Two such footnotes in one sentence are missed.
 
 ## Stale folders
 
@@ -79,7 +87,17 @@ found my wrong guesses, all of which held back too much through its one shared p
 | the same, if the other loses it too, or there are four sentences (2ab451a) | 3 of 200 |
 
 If that text can't be read in 5 s, the import goes on with the sample, since its walls must not wait for a shard. One clause of a long
-file can then move unrecorded. Closing that needs an import that writes its walls and then stops, which I didn't build.
+file can then move unrecorded. So can one that is copied on one night and deleted on another, or that goes to a folder that is imported apart.
+
+A review added a rule behind the transfers (`tree/stale.go`). Each root has a history in package `age`, of its newest date and the versions that
+were replaced. A stale file that gains a sentence of another document, with no move between them, stops the import until `--as-of` says it is meant.
+
+| for a stale file that gains text | verdict |
+| --- | --- |
+| Always refuse | Not built. Every deleted file that came back, and every undone edit, would need an operator |
+| Give it the restrictions of whatever shares a sentence | Not built. A standard clause would spread walls, which only `lift` takes away |
+| Hold back that file, and load the rest | Not built. The rest takes the clause out of the walled file, so a second run would find no reason to refuse |
+| Refuse the import if another document has the sentence, or can't be read | Chosen. In 5 of the property test's 24 seeds an import is refused, and the test then insists with `--as-of` |
 
 For JSON Lines and Parquet only an expiry can be lifted by a source's word, and one that it had brought forward already stayed.
 What was missing was an older file that had never been loaded, so each source now has the date of its newest file.

@@ -62,6 +62,6 @@ export has a `known` row for just those names, found by running the import's own
 ## What is left
 
 - An old file that was never loaded, and has a new date, is the source's word. So is a copy that lacks a row.
-- A stalled `import` is not stopped by a later load, since imports of one source may run side by side.
+- A stalled `import` is stopped by a later sync, but not by a later import, since imports of one source may run side by side.
 - Files that were replaced before the upgrade have no digests. The source's stored rows stand in for the last one, unless it had rows
   that store nothing, such as `suspended,false`.

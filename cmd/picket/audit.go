@@ -78,7 +78,7 @@ it exits with 3 if a gateway crashed in the range, which leaves a window uncerta
 			err = errors.Join(report.WritePage(&html, opts, cmd.Flag("dir").Value.String()), os.WriteFile(*page, html.Bytes(), 0o600))
 			fmt.Fprintln(cmd.ErrOrStderr(), "Report:", *page)
 		}
-		if err == nil && !report.Passed {
+		if err == nil && len(report.Findings) > 0 {
 			err = errors.New("the audit has findings")
 		}
 		if err == nil && len(report.Uncertain) > 0 {

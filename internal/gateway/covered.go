@@ -122,6 +122,24 @@ func (g *gateway) uncopied(ctx context.Context, ids []string) (map[string]uncopi
 	return found, err
 }
 
+// isKeptInPart reports whether an earlier hold found some or all of a document's latest version erased.
+func (g *gateway) isKeptInPart(ctx context.Context, id string) (bool, error) {
+	stored, err := g.readVersions(ctx, id)
+	if err != nil || stored[id] == nil {
+		return false, err
+	}
+	ops, err := g.getLatest(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{keys.KeptKey(id, stored[id].Number)}})
+	if err != nil || len(ops) == 0 {
+		return stored[id].Held && keys.WhollyRetracted(stored[id]), err
+	}
+	var kept wire.KeptVersion
+	if err := kept.UnmarshalVT(ops[0].Value); err != nil {
+		return false, err
+	}
+	copies, err := g.readVersions(ctx, kept.Copy)
+	return len(copies[kept.Copy].GetRetractedChunks()) > 0, err
+}
+
 // copyLive returns the copies that held documents' live versions lack. Only an earlier release leaves any such.
 func (g *gateway) copyLive(ctx context.Context, held []string) ([]keptCopy, error) {
 	uncopied, err := g.uncopied(ctx, held)

@@ -180,6 +180,7 @@ func TestAMonthlyFeedThatIsCutTwiceEndsNoPin(t *testing.T) {
 	w.byHand("-" + bensRow)
 	w.sync("hr", whole[:297]...)
 	w.sync("hr", whole[:297]...)
+	w.loaded = append(w.loaded, fileOf("hr", whole))
 	w.sync("hr", whole...)
 	require.False(t, w.has(bensRow))
 }

@@ -22,6 +22,7 @@ import (
 
 // A world is a cluster with a real permission store, as a key with the scope permissions reaches it.
 type world struct {
+	loaded           []string
 	importer.Cluster // nil: loads of permissions make no other calls
 	t                *testing.T
 	store            *permissionstest.Store
@@ -96,17 +97,31 @@ func (w *world) byHand(rows ...string) {
 	require.NoError(w.t, err)
 }
 
-// sync returns what is held back for the source. It vouches for the date, so that the rows may be an earlier file's.
+func fileOf(source string, rows []string) string {
+	return fmt.Sprint(source, slices.Sorted(slices.Values(rows)))
+}
+
+// dateFor vouches for rows only if they repeat an earlier file of their source. No other load may need that.
+func (w *world) dateFor(source string, rows []string) (asOf time.Time) {
+	file := fileOf(source, rows)
+	if slices.Contains(w.loaded, file) {
+		asOf = time.Now()
+	}
+	w.loaded = append(w.loaded, file)
+	return asOf
+}
+
+// sync returns what is held back for the source.
 func (w *world) sync(source string, rows ...string) []string {
 	w.t.Helper()
-	report, err := importer.Sync(w.t.Context(), w, w.file(rows...), importer.SyncOptions{Source: source, AsOf: time.Now()})
+	report, err := importer.Sync(w.t.Context(), w, w.file(rows...), importer.SyncOptions{Source: source, AsOf: w.dateFor(source, rows)})
 	require.NoError(w.t, err)
 	return stepsOf(report.Held)
 }
 
 func (w *world) load(source string, rows ...string) []string {
 	w.t.Helper()
-	report, err := importer.Import(w.t.Context(), w, w.file(rows...), importer.Options{Source: source, AsOf: time.Now()})
+	report, err := importer.Import(w.t.Context(), w, w.file(rows...), importer.Options{Source: source, AsOf: w.dateFor(source, rows)})
 	require.NoError(w.t, err)
 	return stepsOf(report.Held)
 }

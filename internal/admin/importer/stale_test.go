@@ -206,6 +206,25 @@ func TestASyncThatStallsGrantsNothingAfterALaterOne(t *testing.T) {
 	w.holds(tuesday)
 }
 
+func TestAnImportThatStallsGrantsNothingAfterALaterSync(t *testing.T) {
+	for _, later := range list("sync", "import") {
+		w := newWorld(t)
+		w.write = func(req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
+			if len(req.Changes) > 0 {
+				w.write = nil
+				w.accepts(later, w.named("tue.csv", day, tuesday...))
+			}
+			return w.store.WritePermissions(t.Context(), req)
+		}
+		if later == "import" { // these may run side by side
+			w.accepts("import", w.named("mon.csv", 2*day, monday...))
+			continue
+		}
+		require.Error(t, w.run("import", time.Time{}, w.named("mon.csv", 2*day, monday...)))
+		w.holds(tuesday)
+	}
+}
+
 func TestTheLastReleasesNoteStillDatesItsSource(t *testing.T) {
 	w := newWorld(t)
 	static, before := w.named("static.csv", 400*day, everyDay...), monday[:3]

@@ -46,7 +46,7 @@ type Finding struct {
 
 // A Report is the outcome of a verification.
 type Report struct {
-	// Passed says that some responses were checked, and nothing was found.
+	// Passed says that some responses were checked, nothing was found, and no window is uncertain.
 	Passed bool `json:"passed"`
 	// Responses, and the chunks in them, were checked against the stores' history.
 	Responses     int64 `json:"responses"`
@@ -60,7 +60,7 @@ type Report struct {
 	Unanchored int64 `json:"unanchored"`
 	// WeakFloors counts responses whose floor was more than a second old.
 	WeakFloors int64 `json:"weak_floors"`
-	// Uncertain names the window after each crash, for which Passed doesn't speak. See trail.Walk.
+	// Uncertain names the window after each crash. See trail.Walk.
 	Uncertain []string `json:"uncertain,omitempty"`
 	// Counts has every finding, and Findings the first few of each kind.
 	Counts   map[Kind]int64 `json:"counts"`
@@ -94,7 +94,7 @@ func (t *tally) report(took time.Duration) *Report {
 	if t.r.Responses == 0 && len(t.r.Counts) == 0 {
 		t.find(Empty, "all gateways", "NOTHING CHECKED: the trails hold no response in this range that can be checked")
 	}
-	t.r.Passed, t.r.Seconds = len(t.r.Counts) == 0, took.Seconds()
+	t.r.Passed, t.r.Seconds = len(t.r.Counts)+len(t.r.Uncertain) == 0, took.Seconds()
 	slices.SortStableFunc(
 		t.r.Findings,
 		func(a, b Finding) int { return cmp.Compare(slices.Index(kinds, a.Kind), slices.Index(kinds, b.Kind)) },
@@ -130,7 +130,7 @@ func (r *Report) String() string {
 	if r.KeptSince != "" {
 		fmt.Fprintf(&text, "The history before %s is no longer kept.\n", r.KeptSince)
 	}
-	if r.Passed && len(r.Uncertain) > 0 {
+	if len(r.Counts) == 0 && len(r.Uncertain) > 0 {
 		return text.String() + "UNCERTAIN: nothing was found, but responses may be missing from the windows above"
 	}
 	if r.Passed {

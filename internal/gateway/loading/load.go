@@ -115,7 +115,7 @@ func (l *load) heldChunks(ctx context.Context) ([]uint32, error) {
 	held := union(slices.Concat(marked, suspects), reworded(l.past.marks, l.doc))
 	if l.past.isForgotten() && !l.past.inDebt && len(suspects) > 0 {
 		// Whoever forgives the document vouches only for the text that it has then.
-		l.next.Marks = fingerprint.Mark(partition(&wire.Version{RetractedChunks: held}, l.doc.GetChunks()))
+		l.next.Marks = fingerprint.Mark(partition(&wire.Version{RetractedChunks: held}, l.doc.GetChunks())).Without(l.past.marks)
 	}
 	// What was retracted by its position stays so. What a load held back is judged again, since a debt may be paid.
 	if bytes.Equal(l.next.Digest, l.latest.GetDigest()) && l.latest.RetractedAt == l.latest.Written {
@@ -191,12 +191,12 @@ func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	l.outcome.Kind, l.outcome.HeldChunks = kind, latest.RetractedChunks
 	skipped := step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, notes: l.past.notes, outcome: l.outcome, read: l.ids}
 	complete := bytes.Equal(latest.Digest, next.Digest) && latest.MovedTo == "" &&
-		(!l.GetFiles() || latest.Origin == wire.Version_ORIGIN_FILE) && len(l.put.Inherits) == 0
+		(!l.GetFiles() || latest.Origin == wire.Version_ORIGIN_FILE) && len(l.put.Inherits)+len(next.Marks) == 0
 	if complete || kind == picketv1.LoadOutcome_KIND_OUTDATED {
 		return skipped
 	}
 	l.identify()
-	note := l.note(&wire.Version{Origin: next.Origin, Digest: next.Digest, Sketch: next.Sketch})
+	note := l.note(&wire.Version{Origin: next.Origin, Digest: next.Digest, Sketch: next.Sketch, Marks: next.Marks})
 	if note.Inherits = l.put.Inherits; kind == picketv1.LoadOutcome_KIND_UNCHANGED {
 		note.Learned.ExpirySource = next.ExpirySource
 	}

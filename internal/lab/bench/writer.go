@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
@@ -129,6 +130,7 @@ func (w *writer) retract(ctx context.Context, volatile []int, whole bool) error 
 	for _, place := range volatile {
 		v := w.latest(place)
 		v.Revision, v.Retracted, v.WithoutLast = at.Versions, v.Retracted || whole, !whole
+		v.RetractedAt = time.Now().UnixMicro()
 		w.history.Versions[place] = append(w.history.Versions[place], v)
 	}
 	return err

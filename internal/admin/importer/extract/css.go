@@ -34,6 +34,8 @@ const browserSheet = `@layer -browser {
 // A cascade is a page's style rules, in the order that they were read.
 type cascade struct {
 	rules []rule
+	// generators match the elements to which ::before or ::after adds text.
+	generators []func(*html.Node) bool
 	// byClass has the positions of the rules, by their selector's class.
 	byClass map[string][]int
 	// lastFrames is by the animation's name.
@@ -172,10 +174,31 @@ func (c *cascade) add(declarations []declaration, in scope) {
 	// A browser drops the whole list for one selector that it doesn't know.
 	unsure := in.met == maybe || anyOf(in.selectors).unsure
 	for _, s := range in.selectors {
+		if s.host != nil && slices.ContainsFunc(declarations, addsText) {
+			c.generators = append(c.generators, s.host)
+		}
 		s.unsure = unsure
 		c.byClass[s.class] = append(c.byClass[s.class], len(c.rules))
 		c.rules = append(c.rules, rule{s, declarations, slices.Concat(in.layer, []int{maxLayer})})
 	}
+}
+
+var (
+	// Icons, bullets and quotation marks say nothing that a search could miss.
+	telling = regexp.MustCompile(`[\pL\pN\p{Sc}%−≤≥✓-✘☐-☒]`)
+	escape  = regexp.MustCompile(`\\[[:xdigit:]]{1,6}`)
+)
+
+func addsText(d declaration) bool {
+	return d.name == "content" && slices.ContainsFunc(d.value, func(t token) bool {
+		text := escape.ReplaceAllStringFunc(t.text, func(code string) string { return html.UnescapeString("&#x" + code[1:] + ";") })
+		return t.kind == css.StringToken && telling.MatchString(text) ||
+			slices.Contains([]string{"counter(", "counters(", "attr("}, t.name())
+	})
+}
+
+func (c *cascade) addsTextTo(n *html.Node) bool {
+	return slices.ContainsFunc(c.generators, func(matches func(*html.Node) bool) bool { return c.step() && matches(n) })
 }
 
 var importTarget = regexp.MustCompile(`^(?i:url\()?\s*["']?(.*?)["']?\s*\)?$`)

@@ -359,13 +359,25 @@ func TestPDFNamesScansAndAttachments(t *testing.T) {
 	}
 	stamp := put(500, 20, "LM-000100")
 	checkReadings(t, readPages,
-		reading{file: picture(595, 790) + stamp, want: "LM-000100", doubt: "OCR"},
 		reading{file: put(72, 700, "Dear Ana,") + "\f" + picture(500, 400) + stamp, want: "Dear Ana, ¶ LM-000100", doubt: "page 2"},
 		reading{file: picture(100, 100) + stamp, want: "LM-000100"},
 	)
+	_, err := readPages(picture(595, 790) + stamp + "\f" + picture(595, 790))
+	require.ErrorIs(t, err, ErrScan)
 	attached := bytes.Replace(pdfOf("", "", stamp), []byte("/Type/Catalog"),
 		[]byte("/Type/Catalog /Names <</EmbeddedFiles <</Names[(terms) <</Type/Filespec /F(terms)>>]>> >>"), 1)
 	text, err := PDF(attached)
 	require.NoError(t, err)
 	require.Equal(t, []string{"the files that are attached to it are left out"}, text.Doubts)
+}
+
+func TestTextThatAStyleSheetAddsIsNamed(t *testing.T) {
+	page := func(rule string) string { return "<style>" + rule + "</style><p class=x>covered<p hidden class=y>old" }
+	checkReadings(t, readHTML,
+		reading{file: page(`.x::before{content:"Not "}`), want: "covered", doubt: "style sheet adds"},
+		reading{file: page(`body > p:after{content:counter(clause)}`), want: "covered", doubt: "style sheet adds"},
+		reading{file: page(`p{&::before{content:"\2717"}}`), want: "covered", doubt: "style sheet adds"},
+		reading{file: page(`.x::before{content:"\f101"} .x::after{content:""; display:none}`), want: "covered"},
+		reading{file: page(`.y::before, .z::before{content:"Not "}`), want: "covered"},
+	)
 }

@@ -86,6 +86,9 @@ func (p *page) shownStyle(n *html.Node, parent *style) *style {
 		return nil
 	}
 	if s := p.styleOf(n, parent); s.boxShown != no {
+		if p.cascade.addsTextTo(n) {
+			p.doubt("text that a style sheet adds")
+		}
 		return s
 	}
 	return nil

@@ -80,6 +80,7 @@ func readPDF(reader pdfium.Pdfium, data []byte, progress func()) (Text, error) {
 	earlier := newEarlierBuilder()
 	b.Earlier, b.owners = &earlier.Text, earlier.owners
 	var textless []int // pages that aren't blank
+	var hasStamps, hasText bool
 	for b.page = 1; b.page <= count.PageCount && b.size <= maxText; b.page++ {
 		progress()
 		drawn, err := drawPage(reader, opened.Document, b.page-1)
@@ -89,9 +90,17 @@ func readPDF(reader pdfium.Pdfium, data []byte, progress func()) (Text, error) {
 		earlier.page = b.page
 		drawn.writeEarlier(&earlier)
 		before := b.size
-		if drawn.writeTo(&b); b.size == before && drawn.hasContrast(drawn.picture.Rect) {
+		switch isStampedScan := drawn.writeTo(&b); {
+		case isStampedScan:
+			hasStamps = true
+		case b.size > before:
+			hasText = true
+		case drawn.hasContrast(drawn.picture.Rect):
 			textless = append(textless, b.page)
 		}
+	}
+	if hasStamps && !hasText {
+		return Text{}, ErrScan
 	}
 	if len(textless) > 0 && len(b.Paragraphs) > 0 {
 		b.Doubts = append(b.Doubts, fmt.Sprintf(

@@ -23,13 +23,18 @@ type layout struct {
 	lines [][]word
 }
 
-func (p *drawnPage) writeTo(b *builder) {
+// mostStampWords is as many as a page's number, a date and a word such as "Received" make.
+const mostStampWords = 12
+
+// writeTo reports whether the page is a scan with no text but a stamp.
+func (p *drawnPage) writeTo(b *builder) (isStampedScan bool) {
 	words := p.shownWords(p.words, func() { b.doubt(maybeHidden) })
 	for _, what := range p.doubts {
 		b.doubt(what)
 	}
 	if len(words) > 0 && p.hasUnreadPicture(words) {
 		b.doubt(largePicture)
+		isStampedScan = len(words) <= mostStampWords && len(p.fields) == 0
 	}
 	l := &layout{builder: b, spelled: map[string]bool{}}
 	l.findRules(p.strokes)
@@ -52,6 +57,7 @@ func (p *drawnPage) writeTo(b *builder) {
 		l.writeSegments(segments)
 		l.endLines()
 	}
+	return isStampedScan
 }
 
 // leadingIn measures from each segment to the next that is below it, since another column's may come between.

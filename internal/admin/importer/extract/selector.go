@@ -18,6 +18,8 @@ type selector struct {
 	unsure bool
 	// class is one that each element that it matches has, or "".
 	class string
+	// host is set if it ends with ::before or ::after, and matches the elements that those belong to.
+	host func(*html.Node) bool
 }
 
 func always(*html.Node) bool { return true }
@@ -80,7 +82,10 @@ func (c *cascade) selector(text tokens, outer, lead *selector) selector {
 			}
 			var part selector
 			part, length = c.simpleSelector(text, outer)
-			s = s.and(part)
+			host, last := s.matches, text[length-1].name()
+			if s = s.and(part); t.kind == css.ColonToken && (last == "before" || last == "after") {
+				s.host = host
+			}
 		}
 		text = text[length:]
 	}

@@ -185,8 +185,8 @@ func (v *view) checkResult(hit Hit, asked *search) error {
 	digestWith := func(title string) uint64 {
 		return v.addContext(xxh3.HashSeed(text, labelDigest(title, d.Metadata())), &d, version, hit.Chunk, asked.Context)
 	}
-	if version.WithoutLast && hit.Digest == digestWith("") {
-		title = "" // it is withheld until it has been compared with the retracted chunk
+	if version.mayLackTitle(v.at.Time) && hit.Digest == digestWith("") {
+		title = ""
 	}
 	if hit.Digest != digestWith(title) {
 		return fmt.Errorf("wrong text, title, metadata or context")
@@ -233,8 +233,8 @@ func (v *view) checkDocument(asked uint32, hit Hit) error {
 	want := v.World.Document(&d.Doc, version.Edition, version.Expires)
 	if version.WithoutLast {
 		want.Chunks[d.Chunks-1].Text = ""
-		if hit != HitOfDocument(v.World, want, version.Number) {
-			want.Title = "" // as in checkResult
+		if version.mayLackTitle(v.at.Time) && hit != HitOfDocument(v.World, want, version.Number) {
+			want.Title = ""
 		}
 	}
 	if hit != HitOfDocument(v.World, want, version.Number) {

@@ -5,6 +5,7 @@ package model
 
 import (
 	"sort"
+	"time"
 
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 )
@@ -31,6 +32,16 @@ type Version struct {
 	Retracted                 bool
 	// WithoutLast means that only the last chunk is retracted.
 	WithoutLast bool
+	// RetractedAt is when that was acknowledged, in microseconds since 1970.
+	RetractedAt int64
+}
+
+// titleDelay is how long a title may be withheld until it has been compared with a retracted chunk. It is as late as
+// promise 5 lets a new document be.
+const titleDelay = 30 * time.Second
+
+func (v Version) mayLackTitle(at int64) bool {
+	return v.WithoutLast && at < v.RetractedAt+titleDelay.Microseconds()
 }
 
 // History holds every acknowledged write since the reset that starts a run.

@@ -1,0 +1,72 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/rig"
+)
+
+// No gateway is up to mark the retractions before the backup leaves their text out. The restored cluster is then
+// in the state that an earlier release left behind when it erased a chunk.
+func TestABackupThatCatchesADebtOpensNothingAndLosesNoTitle(t *testing.T) {
+	t.Parallel()
+	backup := filepath.Join(t.TempDir(), "backup")
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
+		s := open(t, c)
+		s.texts("ana", s.share("ana", titled("innocent", "Motor wording", wrongClause, steadyClause),
+			titled("struck", struckTitle, struckTitle, steadyClause), doc("whole", wrongClause))...)
+		index := c.Role(cluster.Index)
+		c.Kill(index...)
+		s.strike("innocent", 0)
+		s.strike("struck", 0)
+		s.retract("whole")
+		c.Kill(c.Role(cluster.Gateway)...)
+		c.Start(index...)
+		mustRun(t, "backup", "--dir", c.Dir, backup)
+	}))
+	require.False(t, occursUnder(backup, wrongClause))
+	c, s := restoredFrom(t, backup)
+	serveAgain(t, c)
+	s.put(correction("whole", rightClause))
+	s.needsReinstate("whole", wrongClause)
+
+	feed := filepath.Join(t.TempDir(), "feed.jsonl")
+	load := func(text string, flags ...string) []string {
+		line := `{"id": "innocent", "title": "Motor wording", "chunks": [{"text": "` + text + `"}, {"text": "` + steadyClause + `"}]}`
+		require.NoError(t, os.WriteFile(feed, []byte(line+"\n"), 0o600))
+		picket(t, append([]string{"import", "--dir", c.Dir, feed}, flags...)...)
+		return s.texts("ana")
+	}
+	require.NotContains(t, load(wrongClause), wrongClause)
+	require.Empty(t, s.titleOf("innocent"))
+	s.requireNowhere("Quillfeather", "struck")
+	again := filepath.Join(t.TempDir(), "again")
+	mustRun(t, "backup", "--dir", c.Dir, again)
+	require.True(t, occursUnder(again, "Motor wording"), "a title that is only doubted is kept")
+
+	require.Contains(t, load(rightClause, "--reinstate"), rightClause)
+	require.Equal(t, "Motor wording", s.titleOf("innocent"))
+	const later = "Hail is covered too, up to the limit."
+	require.Contains(t, load(later), later)
+	require.Equal(t, "Motor wording", s.titleOf("innocent"))
+	require.NotContains(t, load(wrongClause), wrongClause)
+}
+
+func TestEveryHoldOnAPartialCopySaysSo(t *testing.T) {
+	c, s := start(t, quickErasing())
+	s.share("ana", doc("part", wrongClause, steadyClause), doc("whole", rightClause), doc("intact", "Hail."))
+	s.strike("part", 0)
+	s.retract("whole")
+	rig.Eventually(t, "the text is erased", func() bool { return len(holders(c, wrongClause))+len(holders(c, rightClause)) == 0 })
+	for _, reason := range []string{"first", "second"} {
+		require.True(t, s.hold("part", reason), reason)
+		require.True(t, s.hold("whole", reason), reason)
+		require.False(t, s.hold("intact", reason), reason)
+	}
+}
