@@ -182,7 +182,9 @@ func (s *Search) TopUp(ctx context.Context, minScore float32, winners []*Candida
 			}
 			req := s.request(ask, limit, below)
 			from.skip.addTo(req)
-			calls, asked = append(calls, s.call(from, s.encode(req), ask, below)), append(asked, from)
+			again := s.call(from, s.encode(req), ask, below)
+			again.urgent = true
+			calls, asked = append(calls, again), append(asked, from)
 		}
 	}
 	if len(calls) == 0 {
