@@ -10,8 +10,9 @@ import (
 )
 
 // A file grows by zeros ahead of its entries, by as much as it holds, within
-// these bounds. Most syncs then have no size or extent to record.
-const leastRoom, mostRoom = 32 << 10, 2 << 20
+// these bounds. Most syncs then have no size or extent to record. Responses wait
+// for the zeros, so a step is kept to what a disk writes in a millisecond or two.
+const leastRoom, mostRoom = 32 << 10, 256 << 10
 
 // A file is the segment that is being written.
 type file struct {
