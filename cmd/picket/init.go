@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -32,6 +33,7 @@ func initCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(out, "\nThe index has %s.\n", display.Shape(config))
+		flags.sayNeeds(out, config)
 		fmt.Fprintf(out, "The admin key is in %s.\n", cluster.AdminKeyFile(flags.dir))
 		if flags.hosts != "" {
 			fmt.Fprintf(out, "Copy the directory to each host, or just what one needs:\n  %s\n",
@@ -41,6 +43,16 @@ func initCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// sayNeeds says what the corpus will need of each index node, if its size was given.
+func (f *initFlags) sayNeeds(out io.Writer, config *cluster.Config) {
+	if f.options.Chunks == 0 {
+		return
+	}
+	needs, unit := f.options.Corpus().Needs(), float64(len(config.Shards())<<30)
+	fmt.Fprintf(out, "Each index node will need about %.1f GiB of memory and %.1f GiB of disk.\n",
+		float64(needs.Memory)/unit, float64(needs.Disk)/unit)
 }
 
 // initFlags are shared by init and up.
@@ -57,12 +69,14 @@ func addInitFlags(cmd *cobra.Command) *initFlags {
 	dirFlag(cmd, &f.dir)
 	cmd.Flags().BoolVar(&f.json, "json", false, "print the admin key and the nodes as JSON")
 	f.shape.IntVar(&f.options.Shards, "shards", cluster.DefaultShards,
-		"shards of the index; with --hosts, one for every ten index lines")
+		"shards of the index; with --hosts, as many as the index lines can give voters")
 	f.shape.IntVar(&f.options.Replicas, "replicas", cluster.DefaultReplicas,
 		"voters of each shard, which make its content durable; with --hosts, this also sets a shard's size")
 	f.shape.IntVar(&f.options.Copies, "copies", 0, "serving copies of each shard, beside its voters")
 	f.shape.IntVar(&f.options.Chunks, "chunks", 0,
 		"with --hosts: make the fewest shards that hold this many chunks, and serving copies of the other index nodes")
+	f.shape.IntVar(&f.options.ChunkSize, "chunk-size", cluster.DefaultChunkSize,
+		"with --chunks: the text of a usual chunk, in `bytes`")
 	f.shape.IntVar(&f.options.IndexMemory, "index-memory", cluster.DefaultIndexMemory,
 		"with --chunks: the memory of each index node, in `GiB`")
 	f.shape.IntVar(&f.options.StoreReplicas, "store-replicas", cluster.DefaultStoreReplicas, "replicas of each store; five are advised in production")
@@ -93,6 +107,7 @@ func (f *initFlags) resolve() (options cluster.Options, err error) {
 	for name, count := range map[string]*int{
 		"shards": &options.Shards, "replicas": &options.Replicas, "store-replicas": &options.StoreReplicas,
 		"gateways": &options.Gateways, "base-port": &options.BasePort, "index-memory": &options.IndexMemory,
+		"chunk-size": &options.ChunkSize,
 	} {
 		if *count < 1 {
 			return options, fmt.Errorf("--%s must be at least 1", name)

@@ -8,7 +8,6 @@ import (
 
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/admin/reshard"
-	"larkmoor.example/picket/internal/cluster"
 )
 
 func copyCommand() *cobra.Command {
@@ -71,16 +70,15 @@ func reshapeCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	withSession(cmd, func(ctx context.Context, s *operator.Session, _ []string) error {
-		if cmd.Flags().Changed("shards") && goal.Shards < 1 || goal.IndexMemory < 1 {
+		if cmd.Flags().Changed("shards") && goal.Shards < 1 || cmd.Flags().Changed("index-memory") && goal.IndexMemory < 1 {
 			return errors.New("--shards and --index-memory must be at least 1")
 		}
 		return reshard.Reshape(ctx, s, goal)
 	})
 	cmd.Flags().IntVar(&goal.Shards, "shards", 0,
 		"the shards to keep (default: one for every ten index nodes, or more if the corpus needs them)")
-	cmd.Flags().IntVar(&goal.IndexMemory, "index-memory", cluster.DefaultIndexMemory,
-		"the memory of each index node, in `GiB`")
-	cmd.MarkFlagsMutuallyExclusive("shards", "index-memory")
+	cmd.Flags().IntVar(&goal.IndexMemory, "index-memory", 0,
+		"the memory of each index node, in `GiB` (default: the least that any has)")
 	return cmd
 }
 

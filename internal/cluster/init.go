@@ -29,6 +29,8 @@ type Options struct {
 	Replicas, Copies int
 	// Chunks is the size of the corpus that the index lines of Hosts must hold, with IndexMemory GiB each.
 	Chunks, IndexMemory int
+	// ChunkSize is the bytes of text in a usual chunk.
+	ChunkSize int
 	// BasePort is the first port on each host. Gateways' APIs come first.
 	BasePort int
 	// Hosts, if set, places the nodes and sets the counts. Index nodes fill the shards in order.

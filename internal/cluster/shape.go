@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-
-	"larkmoor.example/picket/internal/embed"
 )
 
 const (
@@ -16,11 +13,8 @@ const (
 	// DefaultIndexMemory is the memory of an index node, in GiB, unless Options says otherwise.
 	DefaultIndexMemory = 8
 
-	// preferredReplicas is the size of a shard when the corpus's size is not known. Losing a node then costs a tenth.
+	// preferredReplicas is the most that a reshape gives a shard, unless told to. Losing a node then costs a tenth.
 	preferredReplicas = 10
-	// A chunk is allowed twice the memory that it takes, which leaves half for merges and for the page cache. That is
-	// bytesPerChunk, and bytesPerDimension for each dimension past the default.
-	bytesPerChunk, bytesPerDimension = 335, 0.75
 )
 
 // A shardSize counts the replicas of one shard.
@@ -28,21 +22,24 @@ type shardSize struct{ voters, copies int }
 
 // shardSizes shares the index nodes out among shards.
 //
-// Every search visits every shard, so more shards hold more and serve no more, while more copies serve more. Unless
-// the options say otherwise, there are therefore as few shards as will hold the corpus.
+// Every search visits every shard, so more shards hold more and serve no more, while more copies serve more. So there
+// are as few shards as will hold the corpus. If its size is not known, there are as many as the voters allow, since a
+// reshape can make fewer later, while more would need further hosts.
 func (o Options) shardSizes() ([]shardSize, error) {
 	nodes, voters := len(o.hosts()[Index]), cmp.Or(o.Replicas, DefaultReplicas)
 	switch {
 	case o.Chunks > 0 && (o.Hosts == nil || o.Shards > 0 || o.Copies > 0):
 		return nil, errors.New("--chunks chooses the shards for a hosts file: use it with --hosts, " +
 			"and without --shards or --copies")
-	case o.IndexMemory > 0 && o.Chunks == 0:
-		return nil, errors.New("--index-memory needs --chunks")
+	case (o.IndexMemory > 0 || o.ChunkSize > 0) && o.Chunks == 0:
+		return nil, errors.New("--index-memory and --chunk-size need --chunks")
 	case o.Chunks > 0:
-		shards := max(leastShards(nodes, voters), ShardsFor(o.Chunks, o.IndexMemory, o.Settings))
+		machine := Machine{Memory: min(cmp.Or(o.IndexMemory, DefaultIndexMemory), 1<<20) << 30}
+		shards := max(leastShards(nodes, voters), o.Corpus().ShardsOn(machine))
 		if shards > 1 && shards*voters > nodes {
-			return nil, fmt.Errorf("%d chunks need %d shards, and so at least %d index lines, not %d: add hosts, "+
-				"or give their memory with --index-memory", o.Chunks, shards, shards*voters, nodes)
+			return nil, fmt.Errorf("%d chunks of %d bytes need %d shards, and so at least %d index lines, not %d: "+
+				"add hosts, or give the real sizes with --index-memory and --chunk-size",
+				o.Chunks, cmp.Or(o.ChunkSize, DefaultChunkSize), shards, shards*voters, nodes)
 		}
 		return spread(nodes, shards, voters), nil
 	case o.Hosts == nil || o.Replicas > 0 || o.Copies > 0:
@@ -55,12 +52,16 @@ func (o Options) shardSizes() ([]shardSize, error) {
 	case o.Shards > 0:
 		return spread(nodes, min(o.Shards, nodes), voters), nil
 	default:
-		return spread(nodes, PreferredShards(o.Hosts[Index], voters), voters), nil
+		return spread(nodes, max(1, nodes/voters), voters), nil
 	}
 }
 
-// PreferredShards returns how many shards to make when the corpus's size is not known. It is given the host of each
-// index node.
+// Corpus returns the likely size of the corpus that the options describe.
+func (o Options) Corpus() Corpus {
+	return EstimateCorpus(o.Chunks, cmp.Or(o.ChunkSize, DefaultChunkSize), o.Settings)
+}
+
+// PreferredShards returns how many shards a small corpus should have. It is given the host of each index node.
 func PreferredShards(hosts []string, voters int) int {
 	nodes, size := len(hosts), preferredReplicas
 	// A second replica on one machine would only take its memory. With fewer machines than voters, this is a rehearsal.
@@ -69,13 +70,6 @@ func PreferredShards(hosts []string, voters int) int {
 	}
 	shards := max(leastShards(nodes, voters), divideUp(nodes, size))
 	return min(shards, max(1, nodes/voters))
-}
-
-// ShardsFor returns the fewest shards that hold so many chunks, on index nodes with so many GiB of memory each.
-func ShardsFor(chunks, memory int, settings Settings) int {
-	further := max(0, settings.Embedding.Dimensions-embed.DefaultDimensions)
-	needed := float64(chunks) * (bytesPerChunk + bytesPerDimension*float64(further))
-	return int(math.Ceil(needed / (1 << 30) / float64(cmp.Or(memory, DefaultIndexMemory))))
 }
 
 // leastShards is two where the nodes allow it, so that one shard can take the puts of another that is down.

@@ -15,23 +15,26 @@ func TestTheShapeFollowsTheHosts(t *testing.T) {
 		want    []shardSize
 		refusal string
 	}{
-		"the reference cluster":  {lines: 60, want: shards(6, 3, 7)},
+		"the reference cluster":  {lines: 60, want: shards(20, 3, 0)},
 		"one host":               {lines: 1, want: shards(1, 1, 0)},
 		"too few for two shards": {lines: 5, want: shards(1, 3, 2)},
 		"a shard to stand in":    {lines: 6, want: shards(2, 3, 0)},
-		"no host is left over":   {lines: 23, want: []shardSize{{3, 5}, {3, 5}, {3, 4}}},
-		"half the hosts":         {lines: 30, options: Options{Chunks: 150e6}, want: shards(6, 3, 2)},
-		"twice the hosts":        {lines: 120, options: Options{Chunks: 150e6}, want: shards(6, 3, 17)},
+		"no host is left over":   {lines: 23, want: append(shards(2, 3, 1), shards(5, 3, 0)...)},
+		"half the hosts":         {lines: 30, options: Options{Chunks: 150e6, ChunkSize: 100}, want: shards(6, 3, 2)},
+		"twice the hosts":        {lines: 120, options: Options{Chunks: 150e6, ChunkSize: 100}, want: shards(6, 3, 17)},
 		"larger hosts": {
-			lines: 60, options: Options{Chunks: 150e6, IndexMemory: 16}, want: shards(3, 3, 17),
+			lines: 60, options: Options{Chunks: 150e6, ChunkSize: 100, IndexMemory: 16}, want: shards(3, 3, 17),
 		},
+		"chunks of 1 KB":           {lines: 51, options: Options{Chunks: 150e6}, want: shards(17, 3, 0)},
+		"chunks of 4 KB":           {lines: 60, options: Options{Chunks: 150e6, ChunkSize: 4096}, refusal: "of 4096 bytes need"},
+		"a slip of the keyboard":   {lines: 60, options: Options{Chunks: 1 << 62, ChunkSize: 1 << 62}, refusal: "add hosts"},
 		"a small corpus":           {lines: 150, options: Options{Chunks: 1}, want: shards(3, 3, 47)},
-		"five voters for a corpus": {lines: 60, options: Options{Chunks: 150e6, Replicas: 5}, want: shards(6, 5, 5)},
+		"five voters for a corpus": {lines: 60, options: Options{Chunks: 150e6, ChunkSize: 100, Replicas: 5}, want: shards(6, 5, 5)},
 		"--shards":                 {lines: 60, options: Options{Shards: 10}, want: shards(10, 3, 3)},
 		"--replicas all vote":      {lines: 60, options: Options{Replicas: 5}, want: shards(12, 5, 0)},
 		"--copies":                 {lines: 60, options: Options{Copies: 2}, want: shards(12, 3, 2)},
 		"one machine":              {options: Options{Replicas: 1, Copies: 2}, want: shards(2, 1, 2)},
-		"too large a corpus":       {lines: 12, options: Options{Chunks: 150e6}, refusal: "at least 18 index lines"},
+		"too large a corpus":       {lines: 12, options: Options{Chunks: 150e6, ChunkSize: 100}, refusal: "at least 18 index lines"},
 		"lines left over":          {lines: 7, options: Options{Copies: 2}, refusal: "don't fill shards of 5"},
 		"two ways to say it":       {lines: 6, options: Options{Chunks: 1, Shards: 2}, refusal: "without --shards"},
 	} {

@@ -132,8 +132,13 @@ func (n *node) progress(ctx context.Context, req *wire.ProgressRequest) (*wire.P
 func (n *node) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
 	v := n.view.Load()
 	stats := v.stats()
+	size := &wire.ShardSize{Provisional: true}
+	if v.replica != nil {
+		size = n.measure(v.replica.shard)
+	}
 	return &wire.NodeStatus{
-		Ready: v.whole, Problem: n.problem(v), Faults: n.faults(stats), Warnings: warnings(stats), Clock: time.Now().UnixMicro(),
+		Ready: v.whole, Problem: n.problem(v), Faults: n.faults(stats), Clock: time.Now().UnixMicro(),
+		Warnings: append(warnings(stats), outgrown(size, stats.Rows, n.space.Dimensions)...), Size: size,
 		Permissions: v.progress.GetPermissions(), Versions: v.progress.GetVersions(),
 		Documents: uint64(stats.Documents), Chunks: uint64(stats.Rows), Merging: stats.Merging,
 		Digest: v.digest, MissingContent: uint64(v.missing), LagMicros: v.lag().Microseconds(),
@@ -150,7 +155,7 @@ func (v *view) stats() (stats shard.Stats) {
 func warnings(stats shard.Stats) (warnings []string) {
 	if stats.PutOff != "" {
 		warnings = append(warnings, fmt.Sprintf("has put off a merge (%s), so searches are slower: "+
-			"free some space, or add shards with picket shard reshape", stats.PutOff))
+			"free some space, or run picket shard add", stats.PutOff))
 	}
 	if stats.WordlessRows > 0 && stats.WordsFailure == "" {
 		warnings = append(warnings, fmt.Sprintf("is preparing the postings of %d chunks: searches by words go to "+

@@ -91,12 +91,13 @@ type NodeStatus struct {
 	Leader       bool   `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	History      uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
 	// Index nodes. Replicas of a shard have equal digests at equal revisions.
-	Documents      uint64 `protobuf:"varint,8,opt,name=documents,proto3" json:"documents,omitempty"`
-	Chunks         uint64 `protobuf:"varint,9,opt,name=chunks,proto3" json:"chunks,omitempty"`
-	Digest         uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
-	MissingContent uint64 `protobuf:"varint,11,opt,name=missing_content,json=missingContent,proto3" json:"missing_content,omitempty"`
-	Merging        bool   `protobuf:"varint,12,opt,name=merging,proto3" json:"merging,omitempty"`
-	LagMicros      int64  `protobuf:"varint,20,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
+	Documents      uint64     `protobuf:"varint,8,opt,name=documents,proto3" json:"documents,omitempty"`
+	Chunks         uint64     `protobuf:"varint,9,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	Digest         uint64     `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	MissingContent uint64     `protobuf:"varint,11,opt,name=missing_content,json=missingContent,proto3" json:"missing_content,omitempty"`
+	Merging        bool       `protobuf:"varint,12,opt,name=merging,proto3" json:"merging,omitempty"`
+	LagMicros      int64      `protobuf:"varint,20,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
+	Size           *ShardSize `protobuf:"bytes,23,opt,name=size,proto3" json:"size,omitempty"`
 	// Gateways.
 	UncertaintyMicros int64 `protobuf:"varint,13,opt,name=uncertainty_micros,json=uncertaintyMicros,proto3" json:"uncertainty_micros,omitempty"`
 	// As in picket.v1.NodeStatus.
@@ -293,6 +294,13 @@ func (x *NodeStatus) GetLagMicros() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetSize() *ShardSize {
+	if x != nil {
+		return x.Size
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetUncertaintyMicros() int64 {
 	if x != nil {
 		return x.UncertaintyMicros
@@ -328,12 +336,90 @@ func (x *NodeStatus) GetAdminKeyFile() []byte {
 	return nil
 }
 
+// What an index node holds, and what its machine has for it, in bytes.
+type ShardSize struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Postings uint64                 `protobuf:"varint,1,opt,name=postings,proto3" json:"postings,omitempty"`
+	Content  uint64                 `protobuf:"varint,2,opt,name=content,proto3" json:"content,omitempty"`
+	// Some postings are yet to be made, so there will be more.
+	Provisional   bool   `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Memory        uint64 `protobuf:"varint,4,opt,name=memory,proto3" json:"memory,omitempty"`
+	Disk          uint64 `protobuf:"varint,5,opt,name=disk,proto3" json:"disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardSize) Reset() {
+	*x = ShardSize{}
+	mi := &file_picket_wire_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardSize) ProtoMessage() {}
+
+func (x *ShardSize) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardSize.ProtoReflect.Descriptor instead.
+func (*ShardSize) Descriptor() ([]byte, []int) {
+	return file_picket_wire_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShardSize) GetPostings() uint64 {
+	if x != nil {
+		return x.Postings
+	}
+	return 0
+}
+
+func (x *ShardSize) GetContent() uint64 {
+	if x != nil {
+		return x.Content
+	}
+	return 0
+}
+
+func (x *ShardSize) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *ShardSize) GetMemory() uint64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
+}
+
+func (x *ShardSize) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
 var File_picket_wire_status_proto protoreflect.FileDescriptor
 
 const file_picket_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18picket/wire/status.proto\x12\vpicket.wire\"\a\n" +
-	"\x05Empty\"\xd7\x06\n" +
+	"\x05Empty\"\x83\a\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
@@ -359,13 +445,20 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\x0fmissing_content\x18\v \x01(\x04R\x0emissingContent\x12\x18\n" +
 	"\amerging\x18\f \x01(\bR\amerging\x12\x1d\n" +
 	"\n" +
-	"lag_micros\x18\x14 \x01(\x03R\tlagMicros\x12-\n" +
+	"lag_micros\x18\x14 \x01(\x03R\tlagMicros\x12*\n" +
+	"\x04size\x18\x17 \x01(\v2\x16.picket.wire.ShardSizeR\x04size\x12-\n" +
 	"\x12uncertainty_micros\x18\r \x01(\x03R\x11uncertaintyMicros\x12%\n" +
 	"\x0esearch_buckets\x18\x15 \x03(\x04R\rsearchBuckets\x12#\n" +
 	"\rreads_refused\x18\x16 \x01(\x04R\freadsRefused\x12\x1d\n" +
 	"\n" +
 	"admin_keys\x18< \x03(\fR\tadminKeys\x12$\n" +
-	"\x0eadmin_key_file\x18= \x01(\fR\fadminKeyFileJ\x04\b\x0e\x10\x0fB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
+	"\x0eadmin_key_file\x18= \x01(\fR\fadminKeyFileJ\x04\b\x0e\x10\x0f\"\x8f\x01\n" +
+	"\tShardSize\x12\x1a\n" +
+	"\bpostings\x18\x01 \x01(\x04R\bpostings\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\x04R\acontent\x12 \n" +
+	"\vprovisional\x18\x03 \x01(\bR\vprovisional\x12\x16\n" +
+	"\x06memory\x18\x04 \x01(\x04R\x06memory\x12\x12\n" +
+	"\x04disk\x18\x05 \x01(\x04R\x04diskB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
 
 var (
 	file_picket_wire_status_proto_rawDescOnce sync.Once
@@ -379,17 +472,19 @@ func file_picket_wire_status_proto_rawDescGZIP() []byte {
 	return file_picket_wire_status_proto_rawDescData
 }
 
-var file_picket_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_picket_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_picket_wire_status_proto_goTypes = []any{
 	(*Empty)(nil),      // 0: picket.wire.Empty
 	(*NodeStatus)(nil), // 1: picket.wire.NodeStatus
+	(*ShardSize)(nil),  // 2: picket.wire.ShardSize
 }
 var file_picket_wire_status_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: picket.wire.NodeStatus.size:type_name -> picket.wire.ShardSize
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_status_proto_init() }
@@ -403,7 +498,7 @@ func file_picket_wire_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_status_proto_rawDesc), len(file_picket_wire_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,11 +9,11 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 )
 
-// A Goal says how many shards Reshape leaves. With no Shards, it leaves as many as picket init would make of the same
-// nodes, or more if the corpus needs them.
+// A Goal says how many shards Reshape leaves. With no Shards, it leaves one for every ten index nodes, or more if
+// the corpus needs them. It never leaves fewer than the corpus needs.
 type Goal struct {
 	Shards int
-	// IndexMemory is the memory of an index node in GiB, or 0 for the default.
+	// IndexMemory is the memory of an index node in GiB, or 0 for what they measure.
 	IndexMemory int
 }
 
@@ -66,13 +66,17 @@ func beginReshape(ctx context.Context, s *operator.Session, config *cluster.Conf
 		s.Say("Finishing the reshape to %d shards.", staying)
 		return nil
 	}
-	staying, err := goal.shards(ctx, s, config)
-	if err != nil {
-		return err
-	}
 	if goal.Shards > len(shards) {
 		return fmt.Errorf("the cluster has %d shards, and a reshape only makes fewer: use picket shard add",
 			len(shards))
+	}
+	found, err := takeSurvey(ctx, s, config)
+	if err != nil {
+		return err
+	}
+	staying, err := goal.shards(config, found)
+	if err != nil {
+		return err
 	}
 	if staying >= len(shards) {
 		s.Say("The cluster has %d shards, so there is nothing to do.", len(shards))
@@ -93,36 +97,4 @@ func beginReshape(ctx context.Context, s *operator.Session, config *cluster.Conf
 	s.Say("Reshaping %d shards to %d. Added %d serving copies to cluster.json.", len(shards), staying, len(added))
 	sayHowToStart(s, config, added)
 	return nil
-}
-
-// shards returns how many shards should stay.
-func (g Goal) shards(ctx context.Context, s *operator.Session, config *cluster.Config) (int, error) {
-	if g.Shards != 0 {
-		return g.Shards, nil
-	}
-	chunks := 0
-	for _, shard := range config.Shards() {
-		size, err := chunksOf(ctx, s, config.Shard(shard))
-		if err != nil {
-			return 0, err
-		}
-		chunks += size
-	}
-	var hosts []string
-	for _, node := range config.ByRole(cluster.Index) {
-		hosts = append(hosts, node.Host())
-	}
-	voters := len(config.Voters(config.Shards()[0]))
-	needed := cluster.ShardsFor(chunks, g.IndexMemory, config.Settings)
-	return max(needed, cluster.PreferredShards(hosts, voters)), nil
-}
-
-// chunksOf asks a shard's replicas for its size, until one that is ready answers.
-func chunksOf(ctx context.Context, s *operator.Session, replicas []cluster.Node) (int, error) {
-	for _, node := range replicas {
-		if status, err := askStatus(ctx, s, node.Name); err == nil && status.Ready {
-			return int(status.Chunks), nil
-		}
-	}
-	return 0, fmt.Errorf("shard %d has no ready replica to say how large it is: see picket status", replicas[0].Shard)
 }

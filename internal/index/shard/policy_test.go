@@ -21,7 +21,7 @@ func (m *model) add(rows int) {
 	m.room.free = unlimited
 	m.segments = append(m.segments, &segment{
 		sections: []section{newWords(&m.Shard, inverted.Empty(0))},
-		catalog: &catalog{entries: []entry{{}, {rows: uint32(rows)}}}, liveRows: rows,
+		catalog:  &catalog{entries: []entry{{}, {rows: uint32(rows)}}}, liveRows: rows,
 		index: index{byFolder: &folderMap{first: []uint32{0}}},
 	})
 	slices.SortFunc(m.segments, func(a, b *segment) int { return b.liveRows - a.liveRows })

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -77,15 +78,27 @@ func (s *Shard) checkRoom(bytes int) error {
 	return nil
 }
 
+// DiskBytes returns how much of the disk the segments have or may take.
+func (s *Shard) DiskBytes() int {
+	bytes := s.tuning.freeBytes(s.dir)
+	files, _ := os.ReadDir(s.dir) // no directory, no files
+	for _, file := range files {
+		if info, err := file.Info(); err == nil {
+			bytes += int(info.Size())
+		}
+	}
+	return bytes
+}
+
 // measureRoom looks at the disk, and brings Stats up to date with it.
 func (s *Shard) measureRoom() {
 	free := s.tuning.freeBytes(s.dir)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.room.free = free
-	if stats := s.Stats(); stats.PutOff != s.putOff() || stats.Merging != s.merging() {
-		s.publish()
-	}
+	stats := s.Stats()
+	stats.Merging, stats.PutOff = s.merging(), s.putOff()
+	s.stats.Store(&stats)
 }
 
 // A bulk is the size of the live rows of some segments.

@@ -45,8 +45,8 @@ type Stats struct {
 	// at that failed, if it did.
 	WordlessRows int
 	WordsFailure string
-	// PostingsBytes and VectorBytes are about what the segments take of the disk, and of memory to be searched quickly.
-	PostingsBytes, VectorBytes int
+	// PostingsBytes is the size of all postings.
+	PostingsBytes int
 
 	heapPostings int
 }

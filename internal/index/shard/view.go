@@ -54,7 +54,6 @@ func (s *Shard) count(seg *segment, stats *Stats) {
 	stats.Documents += seg.liveDocs
 	stats.Rows += seg.liveRows
 	stats.DeadRows += seg.rows() - seg.liveRows
-	stats.VectorBytes += s.fileBytes(bulk{rows: seg.rows()})
 	w := seg.words()
 	stats.PostingsBytes += w.size()
 	if w.index.Load().InHeap() {

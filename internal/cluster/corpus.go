@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"math"
+
+	"larkmoor.example/picket/internal/embed"
+)
+
+// DefaultChunkSize is the bytes of text in a chunk, unless Options says otherwise.
+const DefaultChunkSize = 1024
+
+// What a chunk costs an index node, in bytes. docs/sizing.md has the measurements.
+const (
+	residentBytes, residentBytesPerDimension = 125, 0.75 // the latter for each dimension past the default
+	postingsBytes, postingsBytesPerByte      = 110, 0.48
+	contentBytes, contentBytesPerByte        = 70, 0.47 // and four for each dimension
+	segmentBytes, segmentBytesPerDimension   = 64, 1.125
+	// Every search by words reads postings, so they must stay in the page cache, which text and merges also use.
+	cachePerPostingsByte = 4.0 / 3
+)
+
+// A Corpus is the size of some documents, in a shard or in all.
+type Corpus struct {
+	Chunks, Dimensions int
+	// Postings and Content are in bytes.
+	Postings, Content int
+}
+
+// EstimateCorpus returns the likely size of so many chunks, with so many bytes of text each.
+func EstimateCorpus(chunks, chunkSize int, settings Settings) Corpus {
+	c := Corpus{Chunks: chunks, Dimensions: max(settings.Embedding.Dimensions, embed.DefaultDimensions)}
+	c.Postings = c.times(postingsBytes + postingsBytesPerByte*float64(chunkSize))
+	c.Content = c.times(contentBytes + contentBytesPerByte*float64(chunkSize) + 4*float64(c.Dimensions))
+	return c
+}
+
+// times returns the bytes of all chunks. It stops at a size that no cluster holds, so that sums can't overflow.
+func (c Corpus) times(bytesPerChunk float64) int {
+	return int(min(float64(c.Chunks)*bytesPerChunk, 1<<58))
+}
+
+// A Machine is what an index node has or needs, in bytes.
+type Machine struct{ Memory, Disk int }
+
+// Needs returns what one node needs to hold the corpus. The disk has the segments twice, as it does during a merge.
+func (c Corpus) Needs() Machine {
+	further := float64(max(0, c.Dimensions-embed.DefaultDimensions))
+	resident := c.times(residentBytes + residentBytesPerDimension*further)
+	return Machine{
+		Memory: resident + int(cachePerPostingsByte*float64(c.Postings)),
+		Disk:   c.Content + 2*c.Segments(),
+	}
+}
+
+// Segments returns about how much of a disk the corpus's segments take.
+func (c Corpus) Segments() int {
+	return c.Postings + c.times(segmentBytes+segmentBytesPerDimension*float64(c.Dimensions))
+}
+
+// ShardsOn returns the fewest shards that hold the corpus on such machines. A zero in the machine sets no limit.
+func (c Corpus) ShardsOn(machine Machine) int {
+	shards, needs := 1, c.Needs()
+	for _, pair := range [][2]int{{needs.Memory, machine.Memory}, {needs.Disk, machine.Disk}} {
+		if pair[1] > 0 {
+			shards = max(shards, int(math.Ceil(float64(pair[0])/float64(pair[1]))))
+		}
+	}
+	return shards
+}
