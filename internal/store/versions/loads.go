@@ -41,6 +41,13 @@ func inherit(p *wire.VersionCommand_Put, latest *wire.Version) {
 func (w *writer) noteAll(notes []*wire.VersionCommand_Note) {
 	for _, note := range notes {
 		w.note(note)
+		if note.Transfer == nil {
+			continue
+		}
+		// A file that loses a part and stays in its place is never withdrawn, so its holds must follow here.
+		if holds := w.holds(note.Id); len(holds) > 0 {
+			w.holdFile(note.Transfer.To, holds...)
+		}
 	}
 }
 
