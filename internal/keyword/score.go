@@ -15,7 +15,8 @@ const (
 )
 
 // mostAdjacent is the most terms, other than stop words, of a query whose words earn by standing together. That tells
-// a name from its parts. In longer queries it doesn't improve the ranking, and it is costly: see journal/postings.md.
+// a name from its parts. In longer queries it doesn't improve the ranking, and it is costly: see
+// journal/postings-without-decoding.md.
 const mostAdjacent = 4
 
 // Points measure a score in whole numbers, whose sum doesn't depend on the order of adding.
