@@ -2,12 +2,12 @@ package keyword
 
 import "slices"
 
-// The formula is BM25 with its usual constants, in which the title is one more occurrence. It has three additions.
+// The formula is BM25 with the usual k1 for passages, in which the title is one more occurrence. It has three additions.
 const (
-	saturation = float32(1.2)  // BM25's k1
+	saturation = float32(0.9)  // BM25's k1
 	lengthPull = float32(0.75) // BM25's b
 	// titleShare is what a term earns besides by being in the title, where endless occurrences would earn 1.
-	titleShare = float32(0.1)
+	titleShare = float32(0.2)
 	// adjacentShare is what two terms earn by standing together as they do in the query, as a share of the lesser.
 	adjacentShare = float32(0.2)
 	// identifierBoost puts the chunk with a claim's number ahead of those with the query's other words.

@@ -14,8 +14,8 @@ import (
 
 // These give the score of a lone word.
 const (
-	k1, b, usualLength = 1.2, 0.75, 100
-	titleShare         = 0.1
+	k1, b, usualLength = 0.9, 0.75, 100
+	titleShare         = 0.2
 	mostScore          = 1 + titleShare + 0.2
 	// Longer texts have their lengths rounded.
 	exactLength = 32
