@@ -27,6 +27,8 @@ const (
 	Full
 	WellFormed
 	Scores
+	WordScores
+	BestMatches
 	Pages
 	Context
 	NoLateWrite
@@ -108,6 +110,8 @@ var rules = [ruleCount]struct {
 	Full:            {promise: "7 full answers", says: "limit results, or all that are indexed, unless partial"},
 	WellFormed:      {promise: "7 full answers", says: "best first, none twice; filter and require_complete hold"},
 	Scores:          {promise: "7 full answers", says: "scores are within 0.02 of exact"},
+	WordScores:      {promise: "7 full answers", says: "scores by words follow from the visible chunks alone"},
+	BestMatches:     {promise: "7 full answers", says: "no indexed match beats a full answer's last result"},
 	Pages:           {promise: "7 full answers", says: "no page repeats a chunk, or passes max_per_document"},
 	Context:         {promise: "7 full answers", says: "context has every neighbour that is not retracted"},
 	NoLateWrite: {

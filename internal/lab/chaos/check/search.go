@@ -83,6 +83,9 @@ func (c *Checker) judgeSearch(e *history.Event, req *picketv1.SearchRequest, res
 		return
 	}
 
+	if s.words != nil {
+		s.judgeRanking(results, limit)
+	}
 	short := len(results) < limit
 	sampled := s.length > 0 && limit >= recallDepth && !e.ReadBack && req.GetMaxPerDocument() == 0 &&
 		(e.Start.Sub(c.report.start) < recallAllFor || xxhash.Sum64(e.Request)%recallSample == 0)

@@ -9,8 +9,8 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
-// This file judges keyword and hybrid search. It knows the forms that the load uses: one phrase, or else numbers and
-// words whose only ending is a plural's.
+// This file judges keyword and hybrid search. It knows the forms that the load uses: one phrase before any other words,
+// or else numbers and words whose only ending is a plural's.
 
 // These give the score of a lone word.
 const (
@@ -32,7 +32,9 @@ func wordsOf(req *picketv1.SearchRequest) *wordQuery {
 	if req.GetText() == "" || req.GetMode() == picketv1.SearchMode_SEARCH_MODE_VECTOR {
 		return nil
 	}
-	return &wordQuery{words: split(req.GetText()), phrase: strings.HasPrefix(req.GetText(), `"`)}
+	text, phrase := strings.CutPrefix(req.GetText(), `"`)
+	text, _, _ = strings.Cut(text, `"`) // the words after a phrase don't decide what matches
+	return &wordQuery{words: split(text), phrase: phrase}
 }
 
 func split(text string) []string {
@@ -52,6 +54,10 @@ func (q *wordQuery) timesIn(words []string) (times float64) {
 	return times
 }
 
+func (s *search) isHybrid() bool {
+	return len(s.req.GetVector()) > 0 && s.req.GetMode() != picketv1.SearchMode_SEARCH_MODE_KEYWORD
+}
+
 // scoreWords returns a chunk's score if the query is one word, and whether it matches once room is added to its
 // similarity.
 func (s *search) scoreWords(v *version, position int, room float64) (score float64, matches bool) {
@@ -64,7 +70,7 @@ func (s *search) scoreTitled(v *version, title string, position int, room float6
 	inTitle := min(1, s.words.timesIn(split(title)))
 	times := inTitle + s.words.timesIn(text)
 	score = (times/(times+k1*(1-b+b*float64(len(text))/usualLength)) + titleShare*inTitle) / mostScore
-	if len(s.req.GetVector()) == 0 || s.req.GetMode() == picketv1.SearchMode_SEARCH_MODE_KEYWORD {
+	if !s.isHybrid() {
 		return score, times > 0
 	}
 	const typical = 1 / (1 + k1) / mostScore
@@ -74,8 +80,8 @@ func (s *search) scoreTitled(v *version, title string, position int, room float6
 	return (score + typical*max(0, cosine)) / (1 + typical), times > 0 || near
 }
 
-// judgeWords checks that a result matches. The score of several words depends on what else the user may see, and on
-// how much of that has been indexed, so only a lone word's is checked.
+// judgeWords checks that a result matches. It works out a lone word's score by itself, as a check of the formula
+// that judgeRanking borrows.
 func (s *search) judgeWords(r *picketv1.Result, v *version) {
 	score, matches := s.scoreTitled(v, r.GetTitle(), int(r.GetChunk()), scoreError)
 	s.expect(WellFormed, s.event, matches, "%q doesn't match %v", s.req.GetText(), r)

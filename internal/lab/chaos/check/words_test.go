@@ -1,17 +1,37 @@
 package check
 
-import picketv1 "larkmoor.example/picket/gen/picket/v1"
+import (
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/lab/chaos/history"
+)
 
 // byWords makes a search one by keywords, and gives its results their right scores.
-func byWords(text string) edit {
+// The weights count the memo, and any others.
+func byWords(text string, others ...*picketv1.Document) edit {
 	return func(req *request, resp *response) {
 		req.Vector, req.Text, req.Mode = nil, text, picketv1.SearchMode_SEARCH_MODE_KEYWORD
-		s := &search{req: req, words: wordsOf(req)}
+		k := ranking{search: &search{req: req}, query: keyword.Parse(text), reader: keyword.NewReader()}
+		defer k.reader.Close()
+		var counted []doubt
+		for _, d := range append(others, memo(1)) {
+			counted = append(counted, doubt{{version: &version{Document: d}}})
+		}
+		scorer := k.query.Scorer(k.weigh(counted, 0))
 		for _, r := range resp.Results {
-			score, _ := s.scoreWords(&version{Document: memo(r.Version)}, int(r.Chunk), 0)
-			r.Score = float32(score)
+			r.Score, _, _ = k.score(scorer, &version{Document: memo(r.Version)}, r.Title, int(r.Chunk))
 		}
 	}
+}
+
+// putOther gives ana a second document, which makes 3 a common word.
+func (s *script) putOther() *picketv1.Document {
+	d := memo(3)
+	d.Id = "other"
+	s.permit(add("doc:other", "viewer", "user:ana"))
+	s.versionWrite(history.Put, &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{d}, RequestId: s.id()},
+		&picketv1.PutDocumentsResponse{Versions: []uint64{1}})
+	return d
 }
 
 var keywords = []story{
@@ -22,6 +42,30 @@ var keywords = []story{
 	{"a match by a revoked grant", breaks(Allowed), func(s *script) { s.permit(revoke()); s.finds(byWords("chunks")) }},
 	{"a keyword score that something else has moved", breaks(Scores), func(s *script) {
 		s.finds(byWords("chunks"), func(_ *request, r *response) { r.Results[0].Score += 0.001 })
+	}},
+	{"weights with or without a new document", nil, func(s *script) {
+		other := s.putOther()
+		s.search(1, []uint32{3, 0}, byWords("chunk 3"))
+		s.search(1, []uint32{3, 0}, byWords("chunk 3", other))
+	}},
+	{"weights that count a revoked document", breaks(WordScores), func(s *script) {
+		other := s.putOther()
+		s.permit(remove("doc:other", "viewer", "user:ana"))
+		s.search(1, []uint32{3, 0}, byWords("chunk 3", other))
+	}},
+	{"weights that leave out an old document", breaks(WordScores), func(s *script) {
+		s.putOther()
+		s.wait(2 * oldAge)
+		s.search(1, []uint32{3, 0}, byWords("chunk 3"))
+	}},
+	{"the best matches", nil, func(s *script) { s.wait(2 * oldAge); s.search(1, []uint32{3, 0}, byWords("chunk 3")) }},
+	{"a better match that is left out", breaks(BestMatches), func(s *script) {
+		s.wait(2 * oldAge)
+		s.search(1, []uint32{0, 2}, byWords("chunk 3"))
+	}},
+	{"a tie that is broken the wrong way", breaks(BestMatches), func(s *script) {
+		s.wait(2 * oldAge)
+		s.search(1, []uint32{3, 2}, byWords("chunk 3"))
 	}},
 	{"a match that is missing", breaks(Full, FullInTime), func(s *script) {
 		s.wait(2 * oldAge)

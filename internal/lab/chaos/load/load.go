@@ -159,6 +159,7 @@ func (l *Load) Run(ctx context.Context) {
 	for n := range probers {
 		group.Go(func() { l.probe(ctx, n) })
 	}
+	group.Go(func() { l.weighAfterRevoking(ctx) })
 	group.Wait()
 }
 

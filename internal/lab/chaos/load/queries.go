@@ -87,6 +87,10 @@ func (l *Load) browse(r *rand.Rand) {
 	if r.IntN(3) == 0 {
 		user = oneOf(r, f.readers)
 	}
+	if r.IntN(20) == 0 {
+		l.searchFreshWords(r, f, user)
+		return
+	}
 	var presented []*reply
 	if r.IntN(4) == 0 {
 		presented = []*reply{l.lastPermissions.Load(), l.lastVersions.Load(), l.lastSnapshot.Load()}
