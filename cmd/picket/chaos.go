@@ -28,7 +28,7 @@ seeded fault every 5 to 10 seconds. Meanwhile an operator reshards, adds and
 removes serving copies, backs up, rotates keys and loads files, and interrupts,
 repeats and doubles those commands.
 Afterwards a backup is restored, and a store goes back. Every call is recorded,
-and checked against the promises by a model that shares no logic with the system.
+and checked against the promises by a naive model of the permissions and documents.
 
 With --faults none it drives the running cluster that --dir describes, whose
 faults may come from outside. They must be healed within two minutes of the

@@ -177,8 +177,10 @@
 // snapshot, so it shows nothing of the others. Each winner is scored again from its sealed text.
 //
 //	keyword/doc.go               the argument
-//	keyword/weights.go           samples, and the weights that follow
-//	fanout/sample.go             drawing them
+//	keyword/sample.go            which chunks a sample has
+//	keyword/weights.go           the weights that follow, and the terms that a long query keeps
+//	fanout/sample.go             drawing the samples, from a slice or from all
+//	fanout/sampler.go            asking shards until none can have a lower lot
 //	fanout/ties.go               the order of equal scores
 //	gateway/search/keywords.go   rechecking them, and scoring the winners
 //
