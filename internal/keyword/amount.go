@@ -40,18 +40,15 @@ func cutGroups(text string) (digits, point, rest string) {
 	}
 	mark, rest := thousandsMarks[at], text
 	// In India, groups have two digits until the last.
-	for unread, pairs := text, ""; strings.HasPrefix(unread, mark); {
-		unread = unread[len(mark):]
-		size := leadingDigits(unread)
-		if size == 3 {
-			digits, pairs, rest = digits+pairs+unread[:size], "", unread[size:]
-		} else if size == 2 && mark == "," && digits == "" && len(pairs) < maxPiece {
-			pairs += unread[:size]
-		} else {
+	for unread, pairs := text, ""; strings.HasPrefix(unread, mark) && len(digits) <= maxStemmed; {
+		size := leadingDigits(unread[len(mark):])
+		isPair := size == 2 && mark == "," && digits == "" && len(pairs) < maxPiece
+		if size != 3 && !isPair {
 			break
 		}
-		if unread = unread[size:]; len(digits) > maxStemmed {
-			break
+		pairs, unread = pairs+unread[len(mark):][:size], unread[len(mark)+size:]
+		if !isPair {
+			digits, pairs, rest = digits+pairs, "", unread
 		}
 	}
 	switch {
