@@ -1,6 +1,8 @@
 package check
 
 import (
+	"time"
+
 	"connectrpc.com/connect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -29,6 +31,15 @@ func (s *script) untitledCorrection() *history.Event {
 	d.Title = ""
 	e.Response = marshal(&picketv1.GetDocumentResponse{Document: d, Version: 2})
 	return e
+}
+
+func refusedAfterCorrection(after time.Duration) func(*script) {
+	return func(s *script) {
+		s.retract()
+		s.reinstate(&history.Point{Versions: s.v})
+		s.wait(after)
+		refuse(s.put(3), connect.CodeFailedPrecondition)
+	}
 }
 
 var trials = []story{
@@ -61,6 +72,8 @@ var trials = []story{
 		s.reinstate(&history.Point{Versions: s.v})
 		s.untitledCorrection().ReadBack = true
 	}},
+	{"new text is refused just after a correction", nil, refusedAfterCorrection(time.Second)},
+	{"new text is refused long after a correction", breaks(Preconditions), refusedAfterCorrection(2 * oldAge)},
 }
 
 func (s *script) tool(edits ...edit) *history.Event {

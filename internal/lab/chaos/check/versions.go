@@ -42,8 +42,8 @@ type state struct {
 	source          *uint64
 	// written is the revision of the last put or retraction.
 	written uint64
-	// corrected says that an earlier version had a retraction.
-	corrected bool
+	// retractedAt is the revision of the last retraction, from this version or an earlier one.
+	retractedAt uint64
 }
 
 func (s *state) withdrawn(chunk int) bool {
@@ -148,7 +148,9 @@ func (m *versions) put(req *picketv1.PutDocumentsRequest, given []uint64, revisi
 		}
 		next := &state{version: &version{number: previous.number() + 1, Document: d}, source: d.SourceVersion, expires: timeOf(d.GetExpiresAt())}
 		next.written = revision
-		next.corrected = previous != nil && (previous.corrected || previous.retracted || len(previous.retractedChunks) > 0)
+		if previous != nil {
+			next.retractedAt = previous.retractedAt
+		}
 		if m.jumped && previous == nil && i < len(given) {
 			next.version.number = max(1, given[i])
 		}
@@ -167,7 +169,7 @@ func (m *versions) put(req *picketv1.PutDocumentsRequest, given []uint64, revisi
 func (m *versions) retract(req *picketv1.RetractDocumentsRequest, revision uint64) {
 	for _, r := range req.GetRetractions() {
 		m.edit(r.GetDocumentId(), revision, func(s *state) {
-			s.written = revision
+			s.written, s.retractedAt = revision, revision
 			s.retracted = s.retracted || len(r.GetChunks()) == 0
 			s.retractedChunks = slices.Concat(s.retractedChunks, r.GetChunks())
 		})

@@ -106,11 +106,21 @@ func orReadBack(usual, readBack Rule, e *history.Event) Rule {
 // judgeRefusedWrite looks for a moment of the call at which the refusal was due.
 func (c *Checker) judgeRefusedWrite(e *history.Event, request proto.Message) {
 	during := c.logOf(e).during(e)
-	due := false
+	due := c.mayLackFingerprints(e, request, during.hi)
 	for revision := during.lo; revision <= during.hi && !due; revision++ {
 		due = slices.Contains(c.refusalsOf(e, request, revision), e.Code)
 	}
 	c.expect(Preconditions, e, due, "refused with %v (%s), for which revisions %d to %d give no cause", e.Code, e.Message, during.lo, during.hi)
+}
+
+// mayLackFingerprints reports whether a put may have been refused because a recent retraction's text couldn't be read yet.
+func (c *Checker) mayLackFingerprints(e *history.Event, request proto.Message, revision uint64) bool {
+	put, _ := request.(*picketv1.PutDocumentsRequest)
+	old := c.versionLog.ackedBefore(e.Start.Add(-oldAge))
+	return e.Code == connect.CodeFailedPrecondition && slices.ContainsFunc(put.GetDocuments(), func(d *picketv1.Document) bool {
+		s := c.versions.at(d.GetId(), revision)
+		return s != nil && s.retractedAt > old && !d.GetReinstate()
+	})
 }
 
 func (c *Checker) judgeReplay(e *history.Event, request, response proto.Message) {
