@@ -2036,7 +2036,7 @@ func (x *SearchRequest) GetDryRun() bool {
 // A list meets eq, one_of or a range if one of its items does.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A string matches the same text, and a number any spelling of that number.
+	// A string matches the same text. A number or a time matches any spelling of it, and a date any time in its day.
 	Eq *structpb.Value `protobuf:"bytes,1,opt,name=eq,proto3" json:"eq,omitempty"`
 	// As eq, for any of these.
 	OneOf *structpb.ListValue `protobuf:"bytes,2,opt,name=one_of,json=oneOf,proto3" json:"one_of,omitempty"`
