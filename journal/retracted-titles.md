@@ -53,3 +53,5 @@ Restoring a real backup of c850a07 showed a corrected document's old title again
   a loss of saved data. Such a title is now *doubted*: withheld, in later versions too, but stored and backed up. So a backup that catches a
   retraction before its check can hold a retracted heading, though no cluster serves it.
 - A file is shown under its name, as an import already named it (2af54a9). That name is not searched until the next import stores it.
+- In the typed workload, 112 of 5,000 titles share four words with their last chunk, such as the claimant's name. The benchmark's model didn't
+  expect them to be withheld in the next version too, and reported a wrong title. Sparing the words that a served chunk also has left 98, so that was dropped.

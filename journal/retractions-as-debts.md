@@ -101,3 +101,9 @@ were replaced. A stale file that gains a sentence of another document, with no m
 
 For JSON Lines and Parquet only an expiry can be lifted by a source's word, and one that it had brought forward already stayed.
 What was missing was an older file that had never been loaded, so each source now has the date of its newest file.
+
+## What the patterns cost
+
+Under the typed workload's churn, fingerprints took 7% of a gateway's CPU, nearly all of it in `regexp`'s backtracking. Each pattern now runs only
+where a plain scan finds the bytes that it needs. Marking a typed document and screening its next edition went from 16.3 ms (462deca) to 3.7, one run
+each on a shared machine. The marks and findings were the same for 150,000 random texts of digits, stops and numerals.

@@ -26,16 +26,34 @@ var (
 		`option|part|phase|plan|schedule|section|stage|step|tier|type|version|zone)\d`)
 )
 
+// withoutPlainMarks gives the pattern, which is slow, only the words in which a digit could be a mark.
 func withoutPlainMarks(text string) string {
-	if !strings.ContainsAny(text, "123456789") {
+	const spaces = " \t\n\f\r"
+	var out strings.Builder
+	copied := 0
+	for i := 1; i < len(text); i++ {
+		if before := text[i-1]; !isDigit(rune(text[i])) || isDigit(rune(before)) || before == ' ' || before == '-' {
+			continue
+		}
+		start := max(copied, strings.LastIndexAny(text[:i], spaces)+1)
+		for i < len(text) && strings.IndexByte(spaces, text[i]) < 0 {
+			i++
+		}
+		out.WriteString(text[copied:start])
+		out.WriteString(plainMark.ReplaceAllStringFunc(text[start:i], withoutPlainMark))
+		copied = i
+	}
+	if copied == 0 {
 		return text
 	}
-	return plainMark.ReplaceAllStringFunc(text, func(word string) string {
-		if code.MatchString(word) {
-			return word
-		}
-		return plainMark.ReplaceAllString(word, "$1$2")
-	})
+	return out.String() + text[copied:]
+}
+
+func withoutPlainMark(word string) string {
+	if code.MatchString(word) {
+		return word
+	}
+	return plainMark.ReplaceAllString(word, "$1$2")
 }
 
 // A span is part of the folded text.
@@ -113,12 +131,11 @@ func (f *finder) tryJoined(text []byte, whole span) {
 func (f *finder) findUnfootnoted(chunks []*picketv1.Chunk) {
 	// The last release took a full stop with a digit after it for no end, so its marks may span sentences.
 	const mostSentences = 3
-	plain := make([]*picketv1.Chunk, len(chunks))
-	for i, chunk := range chunks {
-		plain[i] = &picketv1.Chunk{Text: withoutPlainMarks(superscripts.ReplaceAllString(chunk.GetText(), ""))}
+	other, lengths := f, map[int]bool{}
+	if plain, changed := rewritten(chunks, withoutFootnoteMarks); changed {
+		other = f.in(plain)
+		other.hit = f.hit
 	}
-	other, lengths := f.in(plain), map[int]bool{}
-	other.hit = f.hit
 	for m := range f.wanted {
 		lengths[m.length()] = lengths[m.length()] || !f.found[m]
 	}
@@ -137,6 +154,28 @@ func (f *finder) findUnfootnoted(chunks []*picketv1.Chunk) {
 }
 
 var superscripts = regexp.MustCompile(`[⁰¹²³⁴-⁹]+`)
+
+// mayHaveSuperscripts looks for the bytes that those begin with.
+func mayHaveSuperscripts(text string) bool {
+	return strings.Contains(text, "\xc2") || strings.Contains(text, "\xe2\x81")
+}
+
+func withoutFootnoteMarks(text string) string {
+	if mayHaveSuperscripts(text) {
+		text = superscripts.ReplaceAllString(text, "")
+	}
+	return withoutPlainMarks(text)
+}
+
+// rewritten returns the chunks' texts as a function makes them, and reports whether any is different.
+func rewritten(chunks []*picketv1.Chunk, rewrite func(string) string) (others []*picketv1.Chunk, changed bool) {
+	others = make([]*picketv1.Chunk, len(chunks))
+	for i, chunk := range chunks {
+		others[i] = &picketv1.Chunk{Text: rewrite(chunk.GetText())}
+		changed = changed || others[i].GetText() != chunk.GetText()
+	}
+	return others, changed
+}
 
 // tryNumbers tries a passage with each of some numbers, which have the same length, after each of its words.
 func (f *finder) tryNumbers(passage span, first, last int) {
@@ -170,13 +209,17 @@ var (
 
 const sentenceIsOver = `(\s+[^\s\p{Ll}]|\s*$)`
 
+// withoutDecimals applies one of those patterns, unless no digit follows a point.
+func withoutDecimals(pattern *regexp.Regexp, text string) string {
+	if !anyAfter(text, ".", startsWithDigit) {
+		return text
+	}
+	return pattern.ReplaceAllString(text, "$1$2")
+}
+
 // findBeforeDecimals looks for a marked sentence that ends with a number, which its footnote's mark seems to continue.
 func (f *finder) findBeforeDecimals(marks []mark, chunks []*picketv1.Chunk) {
-	parted, changed := make([]*picketv1.Chunk, len(chunks)), false
-	for i, chunk := range chunks {
-		parted[i] = &picketv1.Chunk{Text: falseDecimals.ReplaceAllString(chunk.GetText(), "$1$2")}
-		changed = changed || len(parted[i].GetText()) != len(chunk.GetText())
-	}
+	parted, changed := rewritten(chunks, func(text string) string { return withoutDecimals(falseDecimals, text) })
 	if !changed {
 		return
 	}

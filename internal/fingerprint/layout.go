@@ -13,29 +13,60 @@ import (
 // Some of a passage's letters and digits belong to its format: another format leaves them out, or writes others.
 // So a sentence is marked, and looked for, both with and without them. Each pattern's groups are what stays.
 var decorations = []struct {
-	// A text without any of the characters in sign is spared the pattern, which is slow.
-	sign    string
-	pattern *regexp.Regexp
+	// A text that fails this test is spared the pattern, which is slow.
+	mayMatch func(text string) bool
+	pattern  *regexp.Regexp
 }{
 	// Markdown's pictures, the targets of its links, and its tags.
-	{"]", regexp.MustCompile(`!\[[^\]\n]*\]\([^)\n]*\)|\]\((?:[^()\n]|\([^()\n]*\))*\)|\]\[[^\]\n]*\]`)},
-	{"<", regexp.MustCompile(`</?[a-zA-Z]+(?:\s[^<>]*)?/?>`)},
+	{has("]"), regexp.MustCompile(`!\[[^\]\n]*\]\([^)\n]*\)|\]\((?:[^()\n]|\([^()\n]*\))*\)|\]\[[^\]\n]*\]`)},
+	{has("<"), regexp.MustCompile(`</?[a-zA-Z]+(?:\s[^<>]*)?/?>`)},
 	// The marks of footnotes.
-	{"]⁰¹²³⁴⁵⁶⁷⁸⁹", regexp.MustCompile(`\[\^[^\]\s]+\]|\[\d{1,3}\]|[⁰¹²³⁴-⁹]+`)},
+	{mayHaveFootnotes, regexp.MustCompile(`\[\^[^\]\s]+\]|\[\d{1,3}\]|[⁰¹²³⁴-⁹]+`)},
 	// The numbers and letters of clauses: within a sentence, after one, and at the start of a line.
-	{")", regexp.MustCompile(`([:;,] (?:and |or )?)\(?(?:[a-z]|[ivx]{1,5}|\d{1,2})\)\s`)},
-	{".", regexp.MustCompile(`(\. )` + clauseNumber)},
-	{"\n", regexp.MustCompile(`(\n[ \t>*_|+-]*)` + clauseNumber)},
+	{has(")"), regexp.MustCompile(`([:;,] (?:and |or )?)\(?(?:[a-z]|[ivx]{1,5}|\d{1,2})\)\s`)},
+	{mayHaveClauseAfterStop, regexp.MustCompile(`(\. )` + clauseNumber)},
+	{mayHaveClauseOnALine, regexp.MustCompile(`(\n[ \t>*_|+-]*)` + clauseNumber)},
 }
 
 // A number without a bracket or a full stop is that of a clause only if a capital follows it.
 const clauseNumber = `(?:(?:\(?(?:\d{1,3}(?:\.\d{1,3})*|[a-zA-Z]|[ivx]{1,5}|[IVX]{1,5})[.)][*_]*\s+)+|` +
 	`\d{1,3}(?:\.\d{1,3})*[*_]*[ \t|]+([*_"“]*\p{Lu}[\p{Ll} ]))`
 
+func has(sign string) func(string) bool {
+	return func(text string) bool { return strings.Contains(text, sign) }
+}
+
+func mayHaveFootnotes(text string) bool {
+	return strings.Contains(text, "]") || mayHaveSuperscripts(text)
+}
+
+func mayHaveClauseAfterStop(text string) bool { return anyAfter(text, ". ", mayBeClauseNumber) }
+
+func mayHaveClauseOnALine(text string) bool {
+	return anyAfter(text, "\n", func(line string) bool { return mayBeClauseNumber(strings.TrimLeft(line, " \t>*_|+-")) })
+}
+
+// mayBeClauseNumber is false of a text that begins with an ordinary word.
+func mayBeClauseNumber(text string) bool {
+	const longestNumeral = 5
+	head := text[:min(len(text), longestNumeral+1)]
+	return startsWithDigit(text) || strings.ContainsAny(head, "(.)")
+}
+
+// anyAfter reports whether what follows some occurrence of a sign passes a test.
+func anyAfter(text, sign string, test func(rest string) bool) bool {
+	for {
+		var found bool
+		if _, text, found = strings.Cut(text, sign); !found || test(text) {
+			return found
+		}
+	}
+}
+
 func undecorated(text string) string {
 	text = "\n" + withoutPlainMarks(text)
 	for _, d := range decorations {
-		if strings.ContainsAny(text, d.sign) {
+		if d.mayMatch(text) {
 			text = d.pattern.ReplaceAllString(text, "$1$2")
 		}
 	}
@@ -57,7 +88,7 @@ func (f *finder) searchLaidOut(chunks []*picketv1.Chunk) {
 	bare := f.in(paragraphs)
 	bare.findWhole()
 	for i, paragraph := range paragraphs {
-		if !sentenceEnd.MatchString(paragraph.GetText()) && len(bare.chunk(i)) > 0 {
+		if !endsWithStop(paragraph.GetText()) && len(bare.chunk(i)) > 0 {
 			bare.findInterrupted(i)
 		}
 	}

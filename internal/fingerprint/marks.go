@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
 
@@ -111,8 +112,25 @@ var (
 	headingLine = regexp.MustCompile(`(?m)^ {0,3}#{1,6}[ \t].*$`)
 	// A sentence also ends with its paragraph, and before an item of a list or a row of a table.
 	sentenceBreak = regexp.MustCompile(`[.!?]["'”’)*_]*(?:\s|$)|[。！？]|\n\s*(?:\n|[-*+|] )`)
-	sentenceEnd   = regexp.MustCompile(`[.!?。！？]["'”’)*_]*\s*$`)
 )
+
+// endsWithStop reports whether a text finishes its last sentence.
+func endsWithStop(text string) bool {
+	last, _ := utf8.DecodeLastRuneInString(strings.TrimRight(strings.TrimRight(text, " \t\n\f\r"), `"'”’)*_`))
+	return strings.ContainsRune(".!?。！？", last)
+}
+
+// firstSentence returns the length of a text's first sentence. The pattern is spared what comes before any of its signs.
+func firstSentence(text string) int {
+	skipped := 0
+	for skipped < len(text) && text[skipped] < utf8.RuneSelf && strings.IndexByte(".!?\n", text[skipped]) < 0 {
+		skipped++
+	}
+	if at := sentenceBreak.FindStringIndex(text[skipped:]); at != nil {
+		return skipped + at[1]
+	}
+	return len(text)
+}
 
 // Mark returns the marks of a document's retracted chunks. kept is the chunks that are still served.
 func Mark(retracted, kept []*picketv1.Chunk) Marks {
@@ -128,7 +146,7 @@ func Mark(retracted, kept []*picketv1.Chunk) Marks {
 		if bare != chunk.GetText() {
 			sentences = append(sentences, markSentences(bare)...)
 		}
-		if parted := falseTenths.ReplaceAllString(bare, "$1$2"); parted != bare {
+		if parted := withoutDecimals(falseTenths, bare); parted != bare {
 			sentences = append(sentences, markSentences(parted)...)
 		}
 	}
@@ -146,14 +164,12 @@ func wordless(chunk *picketv1.Chunk) mark { return newMark(appendChunk(nil, chun
 
 // markSentences leaves out headings, which a corrected passage usually keeps.
 func markSentences(text string) (marks []mark) {
-	text = headingLine.ReplaceAllString(text, "")
+	if strings.Contains(text, "#") {
+		text = headingLine.ReplaceAllString(text, "")
+	}
 	for text != "" {
-		end := len(text)
-		if at := sentenceBreak.FindStringIndex(text); at != nil {
-			end = at[1]
-		}
-		kind := anywhere
-		if sentenceEnd.MatchString(text[:end]) {
+		end, kind := firstSentence(text), anywhere
+		if endsWithStop(text[:end]) {
 			kind = sentence
 		}
 		if folded := fold(text[:end]); len(folded) >= shortSentence {
@@ -246,7 +262,7 @@ func search(marks []mark, chunks []*picketv1.Chunk) *finder {
 			f.found[m], f.hit[i] = true, true
 		}
 	}
-	if !sentenceEnd.MatchString(strings.TrimSpace(chunks[len(chunks)-1].GetText())) {
+	if !endsWithStop(strings.TrimSpace(chunks[len(chunks)-1].GetText())) {
 		f.findCutOff(marks)
 	}
 	return f

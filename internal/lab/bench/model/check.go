@@ -185,7 +185,7 @@ func (v *view) checkResult(hit Hit, asked *search) error {
 	digestWith := func(title string) uint64 {
 		return v.addContext(xxh3.HashSeed(text, labelDigest(title, d.Metadata())), &d, version, hit.Chunk, asked.Context)
 	}
-	if version.mayLackTitle(v.at.Time) && hit.Digest == digestWith("") {
+	if d.volatile && hit.Digest == digestWith("") && v.mayLackTitle(&d) {
 		title = ""
 	}
 	if hit.Digest != digestWith(title) {
@@ -233,9 +233,9 @@ func (v *view) checkDocument(asked uint32, hit Hit) error {
 	want := v.World.Document(&d.Doc, version.Edition, version.Expires)
 	if version.WithoutLast {
 		want.Chunks[d.Chunks-1].Text = ""
-		if version.mayLackTitle(v.at.Time) && hit != HitOfDocument(v.World, want, version.Number) {
-			want.Title = ""
-		}
+	}
+	if hit != HitOfDocument(v.World, want, version.Number) && v.mayLackTitle(&d) {
+		want.Title = ""
 	}
 	if hit != HitOfDocument(v.World, want, version.Number) {
 		return fmt.Errorf("%s: wrong text, title or metadata", want.Id)

@@ -4,9 +4,11 @@
 package model
 
 import (
+	"slices"
 	"sort"
 	"time"
 
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 )
 
@@ -32,7 +34,7 @@ type Version struct {
 	Retracted                 bool
 	// WithoutLast means that only the last chunk is retracted.
 	WithoutLast bool
-	// RetractedAt is when that was acknowledged, in microseconds since 1970.
+	// RetractedAt is when its last retraction was acknowledged, in microseconds since 1970.
 	RetractedAt int64
 }
 
@@ -40,8 +42,29 @@ type Version struct {
 // promise 5 lets a new document be.
 const titleDelay = 30 * time.Second
 
-func (v Version) mayLackTitle(at int64) bool {
-	return v.WithoutLast && at < v.RetractedAt+titleDelay.Microseconds()
+// mayLackTitle reports whether a document's title may be withheld at a snapshot. A retraction withholds it until it
+// has been checked, and for good if it repeats the retracted chunk. Only the second put in a row lifts that.
+func (v *view) mayLackTitle(d *document) bool {
+	puts := 0
+	for _, version := range slices.Backward(d.versions) {
+		switch {
+		case version.Revision > v.at.Versions:
+		case !version.Retracted && !version.WithoutLast:
+			puts++
+		case v.at.Time < version.RetractedAt+titleDelay.Microseconds():
+			return true
+		case puts < 2 && version.WithoutLast && v.repeatsLastChunk(d, version):
+			return true
+		case puts < 2:
+			puts = 0
+		}
+	}
+	return false
+}
+
+func (v *view) repeatsLastChunk(d *document, version Version) bool {
+	chunks := v.World.Document(&d.Doc, version.Edition, version.Expires).GetChunks()
+	return fingerprint.Title(d.Title()).Overlaps(chunks[len(chunks)-1:])
 }
 
 // History holds every acknowledged write since the reset that starts a run.
