@@ -27,16 +27,17 @@ const lastSyncTimeout = 2 * time.Second
 // has shown, across restarts too, and tells that store when it asks. They go on after ctx has ended, since
 // a gateway then still acknowledges its last writes, until stop is called.
 func (p *process) witnessStores(ctx context.Context) (clients [2]*store.Client, stop func(), _ error) {
-	interval := otherSyncInterval
+	// Only a gateway's fences need a connection apart from large replies. Each other node has one to a replica.
+	interval, dial := otherSyncInterval, transport.NewPeers(p.dial).To
 	if p.self.Role == cluster.Gateway {
-		interval = gatewaySyncInterval
+		interval, dial = gatewaySyncInterval, p.dial
 	}
 	var keepers []func(context.Context)
 	for i, role := range storeRoles {
 		if role == p.self.Role {
 			continue
 		}
-		clients[i] = store.NewClient(p.voters(role), p.dial)
+		clients[i] = store.NewClient(p.voters(role), dial)
 		keep, err := clients[i].RecallWitness(filepath.Join(p.self.DataDir, "witness-"+string(role)), interval, p.log)
 		if err != nil {
 			return clients, nil, err

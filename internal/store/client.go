@@ -36,7 +36,7 @@ type Client struct {
 	doubted bool // the leader has failed a write
 }
 
-// NewClient returns a client of the named replicas. dial returns a new connection each time.
+// NewClient returns a client of the named replicas. dial is called twice for each, and may return one connection.
 func NewClient(voters []string, dial func(name string) *transport.Peer) *Client {
 	c := &Client{moved: make(chan struct{}), witness: Witness{changed: make(chan struct{}, 1)}}
 	for _, name := range voters {

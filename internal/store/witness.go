@@ -17,6 +17,9 @@ type Witness struct {
 	changed chan struct{}
 	// testified counts the calls of Testify.
 	testified int
+	// advanced says that a read has raised seen since the last turn to poll, and skipped counts the turns passed up.
+	advanced bool
+	skipped  int
 }
 
 // Seen returns the newest point, with its term, or nil.
@@ -89,8 +92,26 @@ func (w *Witness) Accept(history, revision, term uint64) bool {
 	}
 	if term == seen.Term && revision > seen.Revision {
 		w.see(&wire.Point{History: history, Revision: revision, Term: term})
+		w.advanced = true
 	}
 	return term <= seen.Term && revision <= w.seen.Revision || planted.On(planted.NoWitnesses)
+}
+
+// mostSkippedPolls leaves a poll a little more often than the heartbeat that a quiet connection would need.
+const mostSkippedPolls = 2
+
+// pollIsDue takes one of the witness's regular turns to poll. While reads go on showing later writes of the same
+// leader, they keep the witness up to date and the store has not gone back, so most turns are passed up.
+func (w *Witness) pollIsDue() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.advanced && w.skipped < mostSkippedPolls {
+		w.skipped++
+	} else {
+		w.skipped = 0
+	}
+	w.advanced = false
+	return w.skipped == 0
 }
 
 // see needs w.mu.

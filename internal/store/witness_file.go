@@ -24,7 +24,7 @@ const (
 	// It is far smaller than a sector, and is overwritten in place.
 	witnessFormat = 1
 	witnessSize   = 1 + 3*8 + crc32.Size
-	// witnessInterval is how often a witness polls, whatever else its node does.
+	// witnessInterval is how often a witness polls, unless its node's reads show that the store is advancing.
 	witnessInterval = 250 * time.Millisecond
 )
 
@@ -54,7 +54,11 @@ func (c *Client) RecallWitness(
 		}
 	}
 	return func(ctx context.Context) {
-		go clock.Every(ctx, witnessInterval, c.askWhoLeads)
+		go clock.Every(ctx, witnessInterval, func() {
+			if c.witness.pollIsDue() {
+				c.askWhoLeads()
+			}
+		})
 		file, err := os.OpenFile(path, flags, 0o600)
 		if complain(err); err != nil {
 			return // a node must run on a full disk too

@@ -19,8 +19,8 @@ import (
 
 // Times, in ticks.
 const (
-	// hearingTicks is the least that a hearing lasts. Every running node polls twice in that time,
-	// so one that isn't waited for is heard too.
+	// hearingTicks is the least that a hearing lasts. Every running node polls in that time, since the store
+	// has stood still, so one that isn't waited for is heard too.
 	hearingTicks = 12
 	// askEvery is how often a silent witness is asked again.
 	askEvery = 4
