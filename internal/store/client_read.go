@@ -145,12 +145,36 @@ const AnyReplica = -1
 // ScanPage returns one page of a scan, and the replica that holds its cursor.
 // Asking for a page again gives the same page, while the cursor lasts.
 func (c *Client) ScanPage(ctx context.Context, replica int, req *wire.ScanRequest) (*wire.ScanResponse, int, error) {
-	ask := func(ctx context.Context, replica int) (*wire.ScanResponse, error) {
-		page := scanPage{new(wire.ScanResponse)}
+	page, replica, err := c.fetchPage(ctx, replica, req)
+	if err != nil {
+		return nil, 0, err
+	}
+	resp, err := page.whole()
+	return resp, replica, err
+}
+
+// pieceOps is about as many ops as stay in a core's own cache while a mirror takes them.
+const pieceOps = 1000
+
+// ScanPieces is ScanPage for a caller that keeps no ops. It gives them to each, a
+// few at a time, and returns where the next page starts.
+func (c *Client) ScanPieces(
+	ctx context.Context, replica int, req *wire.ScanRequest, each func([]*wire.Op) error,
+) (next []byte, _ error) {
+	page, _, err := c.fetchPage(ctx, replica, req)
+	if err != nil {
+		return nil, err
+	}
+	return page.Next, page.inPieces(pieceOps, each)
+}
+
+func (c *Client) fetchPage(ctx context.Context, replica int, req *wire.ScanRequest) (*scanPage, int, error) {
+	ask := func(ctx context.Context, replica int) (*scanPage, error) {
+		page := new(scanPage)
 		if err := c.bulk[replica].Call(ctx, wire.MethodScan, req, page); err != nil {
 			return nil, err
 		}
-		return page.ScanResponse, c.accept(ctx, replica, page.Position.GetPoint(), page.Position.GetTerm())
+		return page, c.accept(ctx, replica, page.Position.GetPoint(), page.Position.GetTerm())
 	}
 	if replica == AnyReplica {
 		return hedged(ctx, c, hedgeLate, readLimit, ask)

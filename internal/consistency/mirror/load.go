@@ -51,20 +51,18 @@ func (f *Follower) scan(ctx context.Context, m *Mirror, s token.Store) (*wire.Po
 		return nil, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(maxLoaders, 1+runtime.GOMAXPROCS(0)))
-	group.Go(func() error { return m.Load(s, first.Ops) })
+	group.SetLimit(min(maxLoaders, 2*runtime.GOMAXPROCS(0)))
+	load := func(ops []*wire.Op) error { return m.Load(s, ops) }
+	group.Go(func() error { return load(first.Ops) })
 	for _, part := range parts(s) {
 		group.Go(func() error {
 			for start := first.Next; len(start) > 0; {
 				req := &wire.ScanRequest{Buckets: part, Cursor: first.Cursor, Start: start, Abridged: true}
-				page, _, err := f.stores[s].ScanPage(ctx, replica, req)
+				next, err := f.stores[s].ScanPieces(ctx, replica, req, load)
 				if err != nil {
 					return err
 				}
-				if err := m.Load(s, page.Ops); err != nil {
-					return err
-				}
-				start = page.Next
+				start = next
 			}
 			return nil
 		})

@@ -84,6 +84,7 @@ func (m *Mirror) Load(s token.Store, ops []*wire.Op) error {
 func (m *Mirror) Start(scans [2]*wire.Position) {
 	m.advance(func() error {
 		m.pairing, *m.state.scratch = fence.NewPairing(scans), scratch{}
+		m.state.documents.loaded = nil
 		return nil
 	})
 }

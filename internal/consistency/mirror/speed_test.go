@@ -225,7 +225,7 @@ func BenchmarkStalls(b *testing.B) {
 
 // BenchmarkLoad loads a quarter of a full-size mirror from pages that are in the order of a scan.
 func BenchmarkLoad(b *testing.B) {
-	const documents, folders, pageOps = fullSize / 4, 250_000, 20_000
+	const documents, folders, pageOps = fullSize / 4, 250_000, 1000
 	r := rand.New(rand.NewPCG(4, 4))
 	var ops [2][]*wire.Op
 	for d := range documents {

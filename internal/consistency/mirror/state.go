@@ -65,5 +65,6 @@ func newState(seed uint64) *state {
 		documents: newTable(keys.Partitions, 0, func(d *document) [2]*set { return [2]*set{&d.viewers, &d.blocked} }),
 	}
 	s.principals.scratch, s.folders.scratch, s.documents.scratch = s.scratch, s.scratch, s.scratch
+	s.documents.loaded = &census{}
 	return s
 }

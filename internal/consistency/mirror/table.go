@@ -32,6 +32,8 @@ type table[Row comparable] struct {
 	// setsOf returns the sets in a row, or nil in their place.
 	setsOf  func(*Row) [2]*set
 	scratch *scratch
+	// loaded is nil except in the documents' table, while a scan is loaded.
+	loaded *census
 }
 
 // A shard is a few flat slices, so the collector has nothing to chase. It is small

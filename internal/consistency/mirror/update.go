@@ -31,7 +31,7 @@ func (t *table[Row]) release(n int, retained func(i int) id, change func(i int, 
 	for i := range lookups {
 		lookups[i] = lookup{hash: uint64(retained(i)), id: retained(i), item: i} // an id has its hash's shard
 	}
-	t.eachByShard(lookups, func([]lookup) {}, t.warmRows, func(l lookup) {
+	t.eachByShard(lookups, t.warmRows, func(l lookup) {
 		t.change(l.id, func(e *entry[Row], _ *sets) { e.references -= change(l.item, &e.row) })
 	})
 }
@@ -51,29 +51,20 @@ func (t *table[Row]) eachNamed(n int, name func(i int) []byte, change func(int, 
 		}
 		return sum + t.warm(batch)
 	}
-	reserve := func(group []lookup) { t.reserve(group, name) }
-	t.eachByShard(lookups, reserve, warm, func(l lookup) {
+	t.eachByShard(lookups, warm, func(l lookup) {
 		interned := t.intern(name(l.item), l.hash)
 		t.change(interned, func(e *entry[Row], in *sets) { change(l.item, interned, e, in) })
 	})
 }
 
-// reserve grows a shard in one step, if a group seems about to double it. That happens when a scan is loaded,
-// in which the ops of one name come together.
-func (t *table[Row]) reserve(group []lookup, name func(i int) []byte) {
-	number := t.number(group[0].hash)
-	held := t.shards[number].named()
-	if len(group) < max(warmBatch, 2*held) {
-		return
-	}
-	var names, size int
-	for i, l := range group {
-		if i == 0 || l.hash != group[i-1].hash {
-			names, size = names+1, size+1+len(name(l.item))
-		}
-	}
-	if names > 2*held {
-		t.rebuild(number, names-held, size/names*(names-held))
+// A census counts what a table has been given, for sizing the shards that a scan has yet to reach.
+type census struct{ shards, names, nameBytes atomic.Int64 }
+
+// reserve gives an empty shard the room that the others have needed. A scan fills the documents' shards one
+// after another, and each would otherwise grow in a dozen steps.
+func (t *table[Row]) reserve(number id) {
+	if begun := t.loaded.shards.Add(1) - 1; begun > 0 {
+		t.rebuild(number, int(t.loaded.names.Load()/begun), int(t.loaded.nameBytes.Load()/begun))
 	}
 }
 
@@ -83,25 +74,15 @@ const (
 	changesPerWorker = 1000
 )
 
-// eachByShard calls begin with the lookups of each shard, and then do with each of those, under the shard's lock.
-func (t *table[Row]) eachByShard(lookups []lookup, begin func([]lookup), warm func([]lookup) uint32, do func(lookup)) {
+// eachByShard calls do with each lookup, under its shard's lock.
+func (t *table[Row]) eachByShard(lookups []lookup, warm func([]lookup) uint32, do func(lookup)) {
 	room := t.scratch.lookups.take(len(lookups))
 	defer t.scratch.lookups.put(room)
 	groups := t.groupByShard(lookups, (*room)[:len(lookups)])
 	var taken atomic.Int64
 	work := func() {
 		for next := taken.Add(1); int(next) <= len(groups); next = taken.Add(1) {
-			group := groups[next-1]
-			s := &t.shards[t.number(group[0].hash)]
-			s.mu.Lock()
-			begin(group)
-			for batch := range slices.Chunk(group, warmBatch) {
-				s.warmth += warm(batch)
-				for _, l := range batch {
-					do(l)
-				}
-			}
-			s.mu.Unlock()
+			t.eachInShard(groups[next-1], warm, do)
 		}
 	}
 	var others sync.WaitGroup
@@ -110,6 +91,27 @@ func (t *table[Row]) eachByShard(lookups []lookup, begin func([]lookup), warm fu
 	}
 	work()
 	others.Wait()
+}
+
+func (t *table[Row]) eachInShard(group []lookup, warm func([]lookup) uint32, do func(lookup)) {
+	number := t.number(group[0].hash)
+	s := &t.shards[number]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.loaded != nil && s.changes == 0 {
+		t.reserve(number)
+	}
+	names, nameBytes := s.named(), len(s.names)
+	for batch := range slices.Chunk(group, warmBatch) {
+		s.warmth += warm(batch)
+		for _, l := range batch {
+			do(l)
+		}
+	}
+	if t.loaded != nil {
+		t.loaded.names.Add(int64(s.named() - names))
+		t.loaded.nameBytes.Add(int64(len(s.names) - nameBytes))
+	}
 }
 
 // groupByShard returns the lookups of each shard that has some, in their order. They are parts of sorted.
