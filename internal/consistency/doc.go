@@ -157,6 +157,8 @@
 //	keys/marks.go                 debts, and the pages of marks
 //	gateway/loading/marks.go      paying a debt
 //	gateway/loading/past.go       comparing a put with its document's past
+//	gateway/loading/earlier.go    the same for a file that an earlier release read in other words
+//	admin/importer/tree/stale.go  refusing a stale file that brings another document's text
 //
 // # Seals
 //

@@ -30,10 +30,11 @@ func LotOf(doc string, chunk uint32) Lot { return Lot(mix(xxh3.HashString(doc) +
 // the whole slice. Otherwise more are asked, for the same samples.
 type Slice uint8
 
+// Everything is the slice that has all the documents.
+const Everything Slice = 0
+
 const (
-	// Everything is the slice that has all the documents.
-	Everything Slice = 0
-	sliceCount       = 60
+	sliceCount = 60
 	// leastInSlice is how many visible chunks a slice needs, for their words to stand for those of all.
 	leastInSlice = 4096
 )

@@ -114,7 +114,7 @@ func (r *remake) addPiece(ctx context.Context, read []readSlot) error {
 			return err
 		}
 		path := r.shard.unsavedPath()
-		defer os.Remove(path) // what is mapped of it stays readable
+		defer func() { _ = os.Remove(path) }() // what is mapped of it stays readable
 		var err error
 		if piece, err = piece.SaveAndMap(path); err != nil {
 			return err
