@@ -149,6 +149,9 @@ func retire(ctx context.Context, s *operator.Session, shards []int) error {
 	if err := drain(ctx, s, placed.Placement); err != nil {
 		return err
 	}
+	if err := awaitFingerprints(ctx, s); err != nil {
+		return err
+	}
 	retired, err := remove(ctx, s, placed, shards)
 	if err != nil {
 		return err
