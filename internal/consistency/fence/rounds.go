@@ -18,9 +18,9 @@ const (
 	// leastGap is about what a shard's search takes, so a query that runs its fence beside one loses nothing by it.
 	leastGap = time.Millisecond
 	// longestPace is the widest gap that a store can ask for.
-	longestPace = 10 * time.Millisecond
+	longestPace = 12 * time.Millisecond
 	// A round is late after latePercent of the usual round trip, and leastGap more.
-	latePercent = 150
+	latePercent = 200
 	// slowestTrip is the most that one reply adds to a mean.
 	slowestTrip = 50 * time.Millisecond
 	// surveyInterval is how often a round polls every replica, which keeps their ranking up to date.

@@ -162,7 +162,7 @@ func TestAPausedReplicaDelaysOneRoundByLittle(t *testing.T) {
 		s := newFakeStore()
 		s.replicas[paused].delay, s.replicas[paused].err = time.Second, errDown
 		took, polls := s.load(300, 10*ms)
-		require.LessOrEqual(t, took[0], 7*ms)
+		require.LessOrEqual(t, took[0], 2*ms*latePercent/100+leastGap+2*ms)
 		require.Equal(t, 2*ms, took[1])
 		require.LessOrEqual(t, polls[paused], 31, "only the surveys, and the round that found it out")
 	}
