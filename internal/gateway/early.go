@@ -13,7 +13,7 @@ import (
 type idCheckKey struct{}
 
 // askOtherStore sends a write's two questions to the other store, for its stamp and about its request id.
-// They then travel beside the credential's fence, and not after it. The caller learns nothing of
+// They then travel beside the fence of the write's own store, and not after it. The caller learns nothing of
 // their answers until its credential has been confirmed. ctx must be from shareStamps.
 func (g *gateway) askOtherStore(ctx context.Context, call calls.Call, req any) context.Context {
 	var other token.Store

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -37,10 +38,14 @@ func TestARequestIDIsCheckedWithOrWithoutARound(t *testing.T) {
 	require.NoError(t, g.client.CheckID("tester", "new").Refusal(t.Context()))
 	require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(g.client.CheckID("tester", "used").Refusal(t.Context())))
 
-	check := g.client.CheckID("tester", "used")
-	_, err = g.client.Fence(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	check := g.client.CheckID("tester", "new")
+	_, err = g.client.Fence(ctx)
 	require.NoError(t, err)
-	require.Error(t, check.Refusal(t.Context()))
+	g.client.Close()
+	require.NoError(t, check.Refusal(ctx))
+	require.NoError(t, ctx.Err(), "the answers came with the fence's")
 }
 
 func TestTheLeadersAnswerComesWithItsOutcome(t *testing.T) {

@@ -10,8 +10,8 @@
 //
 //  1. The leader syncs the entry, and then sends it. Followers sync before they answer. Writes that arrive together
 //     share a sync.
-//  2. The writer gets its token once a majority has applied the revision, so every later fence covers it. The gateway
-//     asks each replica as it sends the write, and each answers as it applies it.
+//  2. The writer gets its token once a majority has applied the revision, so every later fence covers it. The leader
+//     says so with the outcome. The others are asked in the next round of a fence, and each answers as it applies it.
 //  3. The answer is kept under the request id, a rejection too, for at least 90 minutes.
 //
 // Request ids and history expire by the time that the store's leaders have led, counted in ticks. No wall clock can
