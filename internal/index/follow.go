@@ -136,16 +136,17 @@ func (r *replica) advance(f *feed, req *wire.FollowRequest, batch *wire.Batch) e
 }
 
 func (r *replica) applyRules(ops []*wire.Op, _ uint64) error {
+	return r.shard.ApplyRules(factsAmong(ops))
+}
+
+func factsAmong(ops []*wire.Op) []*wire.Op {
 	facts := make([]*wire.Op, 0, len(ops))
 	for _, op := range ops {
 		if keys.BucketOf(op.Key).HoldsFacts() {
 			facts = append(facts, op)
 		}
 	}
-	if len(facts) == 0 {
-		return nil
-	}
-	return r.shard.ApplyRules(facts)
+	return facts
 }
 
 func (r *replica) applyVersions(ops []*wire.Op, revision uint64) error {

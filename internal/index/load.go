@@ -122,28 +122,60 @@ func (r *replica) beginLoad(buckets []keys.Bucket) {
 	r.tasks.Go(func() { r.load(l) })
 }
 
-// load takes the rules first, so that the shard can lay rows out by them.
+// load takes the rules first, so that the shard can lay rows out by them. It reads the versions meanwhile.
 func (r *replica) load(l *load) {
 	began := time.Now()
-	scanned := map[*feed]uint64{}
-	for _, f := range []*feed{&r.permissions, &r.versions} {
-		ops, revision, ok := r.scan(f, l.buckets)
-		if !ok || !r.await(f, revision) {
-			return
-		}
-		scanned[f] = revision
-		for slice := range slices.Chunk(ops, loadSlice) {
-			if !r.change(func() error { return r.applyLoaded(f, slice) }) {
-				return
-			}
-			clear(slice)
-		}
+	scanned, versions := map[*feed]uint64{}, make(chan scanResult, 1)
+	r.tasks.Go(func() { versions <- r.scanAndAwait(&r.versions, l.buckets) })
+	rules := r.scanAndAwait(&r.permissions, l.buckets)
+	read := time.Since(began)
+	if scanned[&r.permissions] = rules.revision; !rules.ok || !r.loadRules(l, rules.ops) {
+		return
+	}
+	ruled := time.Since(began)
+	records := <-versions
+	if scanned[&r.versions] = records.revision; !records.ok || !r.applyInSlices(&r.versions, records.ops) {
+		return
 	}
 	if r.change(func() error { return r.endLoad(l, scanned) }) && l.buckets.Has(keys.Folders) {
 		r.beginServing()
 		r.tasks.Go(func() { r.scrub(r.ctx) })
 	}
-	r.Log.Info("loaded partitions", "took", time.Since(began).Round(time.Millisecond).String())
+	r.Log.Info("loaded partitions", "took", time.Since(began).Round(time.Millisecond).String(),
+		"reading_rules", read.Round(time.Millisecond).String(), "applying_rules", (ruled-read).Round(time.Millisecond).String())
+}
+
+// A scanResult is some buckets as of a revision that their feed has reached.
+type scanResult struct {
+	ops      []*wire.Op
+	revision uint64
+	ok       bool
+}
+
+func (r *replica) scanAndAwait(f *feed, buckets keys.Set) scanResult {
+	ops, revision, ok := r.scan(f, buckets)
+	return scanResult{ops, revision, ok && r.await(f, revision)}
+}
+
+// loadRules takes those of the first load at once, since nothing is being served. It reports whether the replica
+// goes on.
+func (r *replica) loadRules(l *load, ops []*wire.Op) bool {
+	if !l.buckets.Has(keys.Folders) {
+		return r.applyInSlices(&r.permissions, ops)
+	}
+	defer clear(ops)
+	return r.change(func() error { return r.shard.LoadRules(factsAmong(ops)) })
+}
+
+// applyInSlices lets the feeds in between slices. It reports whether the replica goes on.
+func (r *replica) applyInSlices(f *feed, ops []*wire.Op) bool {
+	for slice := range slices.Chunk(ops, loadSlice) {
+		if !r.change(func() error { return r.applyLoaded(f, slice) }) {
+			return false
+		}
+		clear(slice)
+	}
+	return true
 }
 
 func (r *replica) applyLoaded(f *feed, ops []*wire.Op) error {

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -35,23 +36,49 @@ func Map(path, format string) (*File, error) {
 	return mapFile(file, h)
 }
 
-// Check reads the whole of a file, so that a bad disk gives an error where a mapping would give a signal. That also
-// brings it into the page cache.
+// Check reads the whole of a file, which also brings it into the page cache. It reads through a mapping of its own, so
+// that nothing is copied.
 func Check(ctx context.Context, path, format string) error {
-	file, h, err := openAs(path, format)
+	f, err := Map(path, format)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	buffer := make([]byte, pieceBytes)
-	for piece := range h.pieces() {
-		if _, err := readPiece(file, &h, piece, buffer); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+	defer f.Close()
+	if err := f.check(ctx); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func (f *File) check(ctx context.Context) (err error) {
+	sums := make([]uint32, f.header.pieces())
+	if _, err := f.file.ReadAt(Bytes(sums), f.header.bodySize()); err != nil {
+		return err
+	}
+	// A bad disk shows as a memory fault.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			if _, fault := cause.(interface{ Addr() uintptr }); !fault {
+				panic(cause)
+			}
+			err = fmt.Errorf("%w: it can't be read", ErrDamaged)
+		}
+	}()
+	f.ReadAhead(true)
+	piece := 0
+	for stretch := range slices.Chunk(f.mapped, bufferBytes) {
+		load(stretch)
+		for b := range slices.Chunk(stretch, pieceBytes) {
+			if sums[piece] != crc32.Checksum(b, castagnoli) {
+				return fmt.Errorf("%w: wrong checksum at byte %d", ErrDamaged, piece*pieceBytes)
+			}
+			piece++
+			runtime.Gosched() // lets waiting searches run
 		}
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		runtime.Gosched() // lets waiting searches run
 	}
 	return nil
 }

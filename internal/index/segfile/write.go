@@ -1,6 +1,7 @@
 package segfile
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -9,13 +10,14 @@ import (
 	"slices"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
 	// bufferBytes is a huge page. Linux can cache and map a file that is written in such pieces as huge pages, which
 	// halves the time of a random read.
 	bufferBytes = 2 << 20
-	// syncBytes bounds what a Writer leaves unsynced, since other files' syncs may have to wait behind it.
+	// syncBytes is half of what a Writer may leave unsynced, since other files' syncs may have to wait behind it.
 	syncBytes = 16 << 20
 )
 
@@ -41,6 +43,7 @@ type Writer struct {
 	first   []byte // the first piece, whose header is complete only at Commit
 	written int64
 	sums    []uint32
+	syncing errgroup.Group
 	err     error // the first failure
 }
 
@@ -136,7 +139,8 @@ func (w *Writer) flush() {
 	w.written += int64(len(w.buffer))
 	w.buffer = w.buffer[:0]
 	if w.err == nil && w.written%syncBytes == 0 {
-		w.err = w.file.Sync()
+		w.err = w.syncing.Wait()
+		w.syncing.Go(w.file.Sync) // the disk works while the next bytes are made
 	}
 	runtime.Gosched() // lets waiting searches run
 }
@@ -145,6 +149,7 @@ func (w *Writer) flush() {
 func (w *Writer) Commit() error {
 	w.requireFull()
 	w.flush()
+	w.err = cmp.Or(w.err, w.syncing.Wait())
 	copy(w.first, Bytes([]header{w.header}))
 	w.sums[0] = crc32.Checksum(w.first, castagnoli)
 	if w.err == nil {
@@ -160,4 +165,7 @@ func (w *Writer) Commit() error {
 }
 
 // Discard removes the file, unless it has been committed.
-func (w *Writer) Discard() { _ = w.file.Cleanup() }
+func (w *Writer) Discard() {
+	_ = w.syncing.Wait() // Commit has reported it, or nobody needs the file
+	_ = w.file.Cleanup()
+}

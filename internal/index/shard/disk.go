@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/index/segfile"
 )
@@ -44,6 +47,11 @@ func (s *Shard) load() {
 	}
 	// After a crash, a merge's result may lie beside its inputs. The largest wins.
 	slices.SortFunc(s.segments, func(a, b *segment) int { return a.rows() - b.rows() })
+	documents := 0
+	for _, seg := range s.segments {
+		documents += int(seg.size())
+	}
+	s.dormant = make(map[uint64]place, documents)
 	for _, seg := range s.segments {
 		for i := range seg.size() {
 			s.dormant[seg.id(i)] = place{seg.number, i}
@@ -52,19 +60,27 @@ func (s *Shard) load() {
 }
 
 func (s *Shard) loadSegment(path string) (*segment, error) {
-	catalog, err := loadCatalog(path + catalogSuffix)
-	if err != nil {
-		return nil, err
-	}
+	var catalog *catalog
+	var reading errgroup.Group
+	reading.Go(func() (err error) {
+		if catalog, err = loadCatalog(path + catalogSuffix); err == nil {
+			catalog.seal()
+		}
+		return err
+	})
 	vectors, err := s.engine.load(path + vectorsSuffix)
 	if err != nil {
+		return nil, cmp.Or(reading.Wait(), err)
+	}
+	if err := reading.Wait(); err != nil {
+		vectors.Close()
 		return nil, err
 	}
 	if vectors.Rows() != catalog.rows() {
 		defer vectors.Close()
 		return nil, fmt.Errorf("%d vectors for %d rows", vectors.Rows(), catalog.rows())
 	}
-	seg := newSegment(catalog.seal(), vectors)
+	seg := newSegment(catalog, vectors)
 	err = seg.addSections(func(kind sectionKind) (section, error) { return kind.load(s, path+kind.suffix, catalog) })
 	if err != nil {
 		return nil, err

@@ -42,7 +42,7 @@ type folders struct {
 	byKey, unsorted []folderID
 
 	order   *order
-	grafted map[folderID]bool
+	grafted map[folderID]bool // nil while all are being loaded, to be ordered afterwards
 	// graftedSince has the grafts since a reordering began. It is nil if none is running, or its result is of no use.
 	graftedSince map[folderID]bool
 	// graftWork is what the trees of this order have cost to make, and mostWork how much they may cost for each folder.
@@ -101,6 +101,9 @@ func (f *folders) setLevel(id folderID, level uint8) {
 }
 
 func (f *folders) graft(id folderID) {
+	if f.grafted == nil {
+		return
+	}
 	f.grafted[id], f.latest = true, nil
 	if f.graftedSince != nil {
 		f.graftedSince[id] = true

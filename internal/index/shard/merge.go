@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/metadata"
 )
@@ -90,11 +92,6 @@ func (s *Shard) build(ctx context.Context, inputs []*segment, origins []ranked) 
 	if len(origins) == 0 {
 		return nil, nil
 	}
-	for _, seg := range inputs {
-		if err := s.checkWords(ctx, seg); err != nil {
-			return nil, err
-		}
-	}
 	var pace pacer
 	builder := newCatalogBuilder(len(origins))
 	builder.reserve(inputs)
@@ -108,23 +105,54 @@ func (s *Shard) build(ctx context.Context, inputs []*segment, origins []ranked) 
 		pace.step(2 * len(terms))
 	}
 	catalog := builder.finish()
-	merged, name, err := s.mergeVectors(ctx, catalog, inputs, origins)
+	merged, name, err := s.mergeParts(ctx, catalog, inputs, origins)
 	if err != nil {
-		return nil, err
-	}
-	err = merged.addSections(func(kind sectionKind) (section, error) {
-		return kind.merge(ctx, s, catalog, inputs, origins)
-	})
-	if err != nil {
-		if name != "" {
-			_ = os.Remove(filepath.Join(s.dir, name) + vectorsSuffix) // or else a later sweep will
-		}
 		return nil, err
 	}
 	if name != "" && merged.save(filepath.Join(s.dir, name)) == nil { // if not, tidy tries again, and reports it
 		merged.file = name
 	}
 	return merged, nil
+}
+
+// mergeParts merges the vectors and the sections, side by side if the merge is large and no searches are arriving.
+// The name is that of the vectors' file, if they have one.
+func (s *Shard) mergeParts(
+	ctx context.Context, c *catalog, inputs []*segment, origins []ranked,
+) (merged *segment, name string, err error) {
+	tasks, ctx := errgroup.WithContext(ctx)
+	if c.rows() < s.tuning.costlyRows || !s.idle() {
+		tasks.SetLimit(1)
+	}
+	var sections []section
+	tasks.Go(func() error {
+		for _, kind := range sectionKinds {
+			made, err := kind.merge(ctx, s, c, inputs, origins)
+			if err != nil {
+				return err
+			}
+			sections = append(sections, made)
+		}
+		return nil
+	})
+	tasks.Go(func() (err error) {
+		merged, name, err = s.mergeVectors(ctx, c, inputs, origins)
+		return err
+	})
+	if err = tasks.Wait(); err == nil {
+		merged.sections = sections
+		return merged, name, nil
+	}
+	for _, made := range sections {
+		made.Close()
+	}
+	if merged != nil {
+		merged.close()
+	}
+	if name != "" {
+		_ = os.Remove(filepath.Join(s.dir, name) + vectorsSuffix) // or else a later sweep will
+	}
+	return nil, "", err
 }
 
 // mergeVectors returns a segment with the catalog and its vectors. Those of a large one go straight to a file, whose

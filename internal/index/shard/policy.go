@@ -67,6 +67,13 @@ func (s *Shard) ratio() float64 {
 	return max(t.loadRatio, min(t.quietRatio, t.rewriteRate/max(s.inflow.rate(), 1)))
 }
 
+// ratioFor lowers a ratio for a segment of long texts, whose rows cost several times as much to rewrite.
+func (s *Shard) ratioFor(seg *segment, ratio float64) float64 {
+	const usualPostings, leastShare = 200, 0.25
+	share := usualPostings * float64(seg.rows()) / float64(max(1, seg.words().size()))
+	return min(ratio, max(2, s.tuning.quietRatio*max(leastShare, share)))
+}
+
 // loading reports whether rows are pouring in, or were a moment ago. It needs s.mu.
 func (s *Shard) loading() bool {
 	ratio := s.ratio()
@@ -82,6 +89,9 @@ const mostWaiting = 96
 func (s *Shard) mergeLimit() int {
 	if s.replacing() {
 		return unlimited
+	}
+	if s.loading() && s.inflow.falling() {
+		return s.tuning.minorRows // the load may be ending, and then one merge takes everything
 	}
 	if s.loading() && (len(s.segments) <= mostWaiting || s.segments[mostWaiting].liveRows < s.tuning.costlyRows/4) {
 		return s.tuning.costlyRows
@@ -115,8 +125,9 @@ func (s *Shard) dueMergeWithin(ratio float64, limit, room int) (due []*segment) 
 			if all.rows >= limit || s.roomToMerge(all) > room {
 				break
 			}
+			outweighed := float64(seg.liveRows) <= s.ratioFor(seg, ratio)*float64(smaller.rows)
 			switch {
-			case smaller.rows > 0 && (seg.liveRows < s.tuning.tailRows || float64(seg.liveRows) <= ratio*float64(smaller.rows)),
+			case smaller.rows > 0 && (seg.liveRows < s.tuning.tailRows || outweighed),
 				5*seg.liveRows < 4*seg.rows(),
 				!loading && seg.scattered():
 				due = idle[i:]
@@ -168,7 +179,8 @@ func (s *Shard) merging() bool {
 	for _, seg := range s.dueMerge(s.tuning.quietRatio, unlimited) {
 		rows += seg.liveRows
 	}
-	return rows >= s.tuning.saveRows || s.unsaved(s.tuning.saveRows) != nil || s.dueRemake() != nil
+	return rows >= s.tuning.saveRows || s.unsaved(s.tuning.saveRows) != nil || s.dueRemake() != nil ||
+		s.dueWarming() != nil
 }
 
 // A meter estimates events a second. Its sums decay over a half and two seconds.

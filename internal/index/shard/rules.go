@@ -18,6 +18,25 @@ func (s *Shard) ApplyRules(ops []*wire.Op) error {
 	defer s.publish()
 	defer s.commitRules()
 	s.inflow.add(len(ops))
+	return s.apply(ops)
+}
+
+// LoadRules is ApplyRules for all the rules at a start. It orders the folders once, where changes a slice at a time
+// would graft each and order them again and again. Every other update waits for it.
+func (s *Shard) LoadRules(ops []*wire.Op) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.publish()
+	defer s.folders.reorder()
+	defer s.commitRules()
+	s.folders.grafted, s.folders.graftedSince = nil, nil
+	if len(s.docs) == 0 {
+		s.docs = make(map[docKey]doc, len(s.dormant))
+	}
+	return s.apply(ops)
+}
+
+func (s *Shard) apply(ops []*wire.Op) error {
 	var pace pacer
 	for _, op := range ops {
 		pace.step(16)

@@ -118,7 +118,7 @@ func (s *Shard) adoptCopied(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	copied.file = name
+	copied.file, copied.words().cold = name, true
 	var h *handover
 	if err = copied.words().open(ctx, s.wordsFile(copied), copied.rows()); err == nil {
 		h, err = s.planAdoption(ctx, copied)
@@ -163,6 +163,17 @@ func (s *Shard) takeIdle() (idle []*segment) {
 		}
 	}
 	return idle
+}
+
+// take makes busy, and returns, the segment that due picks under the mutex, if any.
+func (s *Shard) take(due func() *segment) *segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg := due()
+	if seg != nil {
+		seg.busy = true
+	}
+	return seg
 }
 
 // release ends a worker's hold on segments.

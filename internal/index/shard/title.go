@@ -18,7 +18,8 @@ var untitledTerm = metadata.TermOf([]byte("\xffuntitled"), nil)
 func (u Update) untitled() bool { return keys.TitleWithheld(u.Doc, u.Version) }
 
 func (c *catalog) untitled(slot uint32) bool {
-	return slices.ContainsFunc(c.termsOf(slot), func(number uint32) bool { return c.dictionary.term(number) == untitledTerm })
+	column := c.dictionary.find(untitledTerm.Field) // most catalogs have none
+	return column != nil && slices.Contains(c.termsOf(slot), column.numbers.start)
 }
 
 // readIndexed returns what is indexed of an update's content, and the terms of its metadata.

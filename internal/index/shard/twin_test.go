@@ -166,7 +166,8 @@ func (w *twin) restart(between func()) {
 		w.pending = append(w.pending, w.facts[key])
 	}
 	if w.rng.IntN(2) == 0 {
-		w.flush()
+		require.NoError(w.t, w.shard.LoadRules(w.pending))
+		w.pending = nil
 	}
 	var updates []Update
 	for _, name := range slices.Sorted(maps.Keys(w.versions)) {

@@ -33,6 +33,7 @@ type words struct {
 	lacking atomic.Bool
 
 	// These belong to whoever has made the segment busy.
+	cold     bool              // they were written or copied while other postings filled the page cache
 	unsaved  string            // the path of its file until the segment is saved, if it has one
 	unwanted inverted.Unwanted // rows that have been erased, but for their postings
 	// patience is from a half to one, so that a shard's replicas purge at different times.
@@ -154,18 +155,31 @@ func (s *Shard) unsavedPath() string {
 	return filepath.Join(s.dir, rand.Text()+unsavedSuffix)
 }
 
-// mergeWords needs its inputs to have been checked.
+// rereadShare says that postings are made from content, in place of a merge, if the inputs have so many times the
+// rows. A merge passes over all of its inputs, and content costs about five times as much a row.
+const rereadShare = 16
+
 func mergeWords(
 	ctx context.Context, s *Shard, merged *catalog, segments []*segment, origins []ranked,
 ) (section, error) {
-	w := lackingWords(s, merged.rows())
-	inputs, size, rows := make([]*inverted.Index, len(segments)), 0, 0
+	w, rows := lackingWords(s, merged.rows()), 0
+	for _, seg := range segments {
+		rows += seg.rows()
+	}
+	if rows >= max(rereadShare*merged.rows(), s.tuning.minorRows) {
+		return w, (&remake{shard: s, catalog: merged, wanted: func(row uint32) bool {
+			slot := merged.slotOf(row)
+			from, at := segments[origins[slot].input], origins[slot].slot
+			return from.needsWords(from.rowsOf(at).Start + row - merged.rowsOf(slot).Start)
+		}}).run(ctx, w, "")
+	}
+	inputs, size := make([]*inverted.Index, len(segments)), 0
 	for i, seg := range segments {
-		if seg.words().lacking.Load() {
-			return w, nil
+		if err := s.checkWords(ctx, seg); err != nil || seg.words().lacking.Load() {
+			return w, err
 		}
 		inputs[i] = seg.words().index.Load()
-		size, rows = size+inputs[i].Size(), rows+seg.rows()
+		size += inputs[i].Size()
 	}
 	var pace pacer
 	merge := inverted.NewMerge(inputs, merged.rows())
@@ -199,7 +213,7 @@ func (w *words) takeMerged(ctx context.Context, merge *inverted.Merge, size int,
 		_ = os.Remove(unsaved) // it is there only if it couldn't be mapped
 		return err
 	}
-	w.unsaved = unsaved
+	w.unsaved, w.cold = unsaved, x.Rows() >= w.shard.tuning.costlyRows
 	w.take(x)
 	return nil
 }

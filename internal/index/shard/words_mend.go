@@ -38,9 +38,12 @@ func (s *Shard) hasWords() bool {
 // also brings them into the page cache, so it runs while the node loads its rules and versions.
 func (s *Shard) openWords(segments []*segment) {
 	for _, seg := range segments {
+		began := time.Now()
 		if err := seg.words().open(s.running, s.wordsFile(seg), seg.rows()); err != nil && s.running.Err() == nil {
 			s.log.Warn("a segment's postings will be made again from content", "rows", seg.rows(), "cause", err)
 			seg.words().drop(s.wordsFile(seg))
+		} else if seg.rows() >= s.tuning.costlyRows {
+			s.log.Info("checked a segment's postings", "rows", seg.rows(), "took", time.Since(began))
 		}
 		s.release([]*segment{seg})
 	}
@@ -71,6 +74,35 @@ func (s *Shard) wordsFile(seg *segment) string {
 	return filepath.Join(s.dir, seg.file) + wordsSuffix
 }
 
+// needsWords reports whether a row may still be found.
+func (seg *segment) needsWords(row uint32) bool {
+	return seg.slots[seg.slotOf(row)].state().is(live) && !seg.vectors.IsErased(row)
+}
+
+// dueWarming picks a segment whose postings should be read into the page cache now. It needs s.mu.
+func (s *Shard) dueWarming() *segment {
+	for _, seg := range s.segments {
+		if !seg.busy && seg.words().cold {
+			return seg
+		}
+	}
+	return nil
+}
+
+// warmWords reads a new segment's postings from start to end, once the files that they replace have gone. Searches
+// would bring them in a page at a time. It reports whether there were any.
+func (d *disk) warmWords(ctx context.Context) bool {
+	s := d.shard
+	seg := s.take(s.dueWarming)
+	if seg == nil {
+		return false
+	}
+	seg.words().cold = false
+	_ = s.checkWords(ctx, seg) // it has dealt with any damage
+	s.release([]*segment{seg})
+	return true
+}
+
 // dueRemake picks a segment whose postings should be made again now. It needs s.mu.
 func (s *Shard) dueRemake() *segment {
 	for _, seg := range s.segments {
@@ -84,20 +116,12 @@ func (s *Shard) dueRemake() *segment {
 // remakeIfDue makes one segment's postings again, and reports whether it tried.
 func (d *disk) remakeIfDue(ctx context.Context) bool {
 	s := d.shard
-	s.mu.Lock()
-	seg := s.dueRemake()
-	if seg != nil {
-		seg.busy = true
-	}
-	s.mu.Unlock()
+	seg := s.take(s.dueRemake)
 	if seg == nil {
 		return false
 	}
 	began, w := time.Now(), seg.words()
-	wanted := func(row uint32) bool {
-		return seg.slots[seg.slotOf(row)].state().is(live) && !seg.vectors.IsErased(row)
-	}
-	err := (&remake{shard: s, catalog: seg.catalog, wanted: wanted}).run(ctx, w, s.wordsFile(seg))
+	err := (&remake{shard: s, catalog: seg.catalog, wanted: seg.needsWords}).run(ctx, w, s.wordsFile(seg))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -27,7 +27,7 @@ func (s *Shard) startWorkers() {
 			s.warm()
 			disk.eraseIfDue()
 			s.measureRoom()
-			return disk.remakeIfDue(ctx) || disk.mergeLarge(ctx) || disk.tidy()
+			return disk.remakeIfDue(ctx) || disk.mergeLarge(ctx) || disk.tidy() || disk.warmWords(ctx)
 		})
 	})
 	s.workers.Go(func() {
