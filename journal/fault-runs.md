@@ -2,9 +2,70 @@
 
 `docs/reliability.md` gives the latest runs of `picket chaos`. This file has what they and a second checker found, and the earlier runs.
 
+## Restrictions, holds and purges
+
+After c850a07, somebody who had written none of the fixes taught `picket chaos` holds, purges, SCIM, MCP, stale files and folders,
+titles, and a shard paused over a retraction. Two of its old checks had been weaker than they looked. Its model *allowed* a stale
+export to give back what its source had removed, and it expected joiners only on a feed's first night.
+
+The new load and checker, built into c850a07, broke every new check in 50 seconds. These are violations, and observations:
+
+| MCP | stale files | stale folders | corrections | titles | SCIM | holds | purges |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 211 of 211 | 25 of 359 | 4 of 64 | 18 of 217 | 163 of 221 | 42 of 103 | 1 of 17 | 8 of 35 |
+
+| product | run | outcome |
+| --- | --- | --- |
+| 4e325c8 | 60 s, new faults only | Cut short by the load's own mistake: it set an expiry on an id that had moved |
+| 4e325c8 | the same | Failed. A correction's title was withheld while its shard was paused, which is intended. The model now allows that, and requires the title once the cluster has healed |
+| b0177dd | 2 minutes, every fault, seed 2 | Passed |
+| 30e399c | `make test`'s 30 s | Passed |
+| 30e399c | 100 s, every fault, `--gap 2s`, seed 3 | Failed, by the checker's mistake: it expected a restricted file to be open in its old place |
+| 30e399c | 40 s, `load,reorganize,holds,kill` | Passed |
+| main of about then, with another's change | 3 minutes, seed 1 | Failed: a put was refused, as in the next run |
+| f26d95c | 30 minutes, every fault, seed 528751 | **Failed.** At least 9 puts were refused for no cause, and no other check was broken |
+| 7002a1f | 4 minutes, every fault, `--gap 3s`, seed 77 | Passed, with 795,994 results checked |
+
+I first took the refusals for a gap in the model, since a put is rightly refused while a retraction lacks fingerprints. But they went on for
+minutes. A shard had been paused over retractions and retired as it woke. No shard copies superseded content, so the text was gone, and
+those documents needed `reinstate` for good. `shard retire` now waits for the fingerprints (7002a1f). That takes a scan of the version
+store, which was not timed at size. The model accepts such a refusal for two minutes after a retraction, and no longer.
+
+About 140 other inputs of the known faults were tried by hand. Two showed faults that are now mended:
+
+- A hold didn't follow text out of a file that kept its name, as in most splits (eaebb19). A copy of four sentences now takes the hold
+  too, since the original may lose them on any later night.
+- A file that was deleted from one root, and then merged into a stored file of another, lost its walls (9099f86). Reading the import's own root
+  as well made a property test hide too much. So, by the code, an import of one subfolder still misses such a merge from another.
+
+These are not mended:
+
+- A retracted sentence is served again if a file spells "Zoë" as "Zoe", "ZoÃ«" or with U+FFFD, or adds a note's letter, as in "board(a)".
+- A replaced export that is cut at a line's end, and newly dated, is its source's word, and gives back a membership.
+- A metadata value that repeats a retracted chunk is served, unless it is also the title.
+
+## Runs before c850a07
+
+Each run had every fault and `--queries 200 --writes 100 --history-keep 1h`, on an overloaded machine of 32 cores. None gave a
+forbidden result or lost an acknowledged write.
+
+| commit | 8718873 | 2790e1c | f923137 |
+| --- | --- | --- | --- |
+| `--duration` | 30 minutes | 30 minutes | 12 minutes |
+| `--seed` | 280586 | 341291 | 871482 |
+| faults and operator's jobs | 1,078 | 1,146 | 498 |
+| commands completed | 3,192 | 3,152 | 1,470 |
+| acknowledged writes | 243,522 | 245,046 | 99,474 |
+| results checked for promise 2 | 5,340,413 | 5,471,025 | 2,311,290 |
+| observations of promises 8; 9; 10 | 2,779; 9,851; 1,406 | 2,548; 8,508; 1,746 | 1,236; 3,884; 1,675 |
+| recall@10 of the worst-served kind | 0.9933 | 0.9932 | 0.9932 |
+| outcome | **failed** | passed | passed |
+
+In the first, two new nodes exited because they had been given the ports of a frozen, retired one. That is mended.
+
 ## Why a second checker
 
-`picket chaos` judges the score of a lone word only, and calls neither MCP nor SCIM, nor `gateway add` and `remove`. So a model that had
+`picket chaos` judged the score of a lone word only, and called neither MCP nor SCIM, nor `gateway add` and `remove`. So a model that had
 written none of the product wrote a throw-away recorder and checker in Python, over the HTTP API. They are not in the repository.
 
 It killed, stopped, paused and wiped nodes while copies and gateways came and went and shards were reshaped. It replayed the writes
