@@ -12,11 +12,13 @@ const DefaultChunkSize = 1024
 // What a chunk costs an index node, in bytes. docs/sizing.md has the measurements.
 const (
 	residentBytes, residentBytesPerDimension = 125, 0.75 // the latter for each dimension past the default
-	postingsBytes, postingsBytesPerByte      = 110, 0.48
-	contentBytes, contentBytesPerByte        = 70, 0.47 // and four for each dimension
+	postingsBytes, postingsBytesPerByte      = 120, 0.47
+	contentBytes, contentBytesPerByte        = 60, 0.5 // and four for each dimension
 	segmentBytes, segmentBytesPerDimension   = 64, 1.125
 	// Every search by words reads postings, so they must stay in the page cache, which text and merges also use.
 	cachePerPostingsByte = 4.0 / 3
+	// fullest is how much of a machine a new shape may fill, since the system takes some and the corpus grows.
+	fullest = 0.9
 )
 
 // A Corpus is the size of some documents, in a shard or in all.
@@ -62,7 +64,7 @@ func (c Corpus) ShardsOn(machine Machine) int {
 	shards, needs := 1, c.Needs()
 	for _, pair := range [][2]int{{needs.Memory, machine.Memory}, {needs.Disk, machine.Disk}} {
 		if pair[1] > 0 {
-			shards = max(shards, int(math.Ceil(float64(pair[0])/float64(pair[1]))))
+			shards = max(shards, int(math.Ceil(float64(pair[0])/float64(pair[1])/fullest)))
 		}
 	}
 	return shards

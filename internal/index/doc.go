@@ -27,6 +27,6 @@
 // happens in numbered epochs, which gateways advance through the version store's log. The store refuses a commit from
 // two epochs back, and only then may index nodes delete that epoch's unused content.
 //
-// Each node sweeps once an epoch, and erasable, in erasure.go, decides what may go. Files are changed in place, but
-// for postings, which are written anew: large ones at every third sweep. docs/index.md says what erasing promises.
+// Each node sweeps once an epoch, and erasable, in erasure.go, decides what may go. Files are changed in place,
+// and large postings less often than the rest. docs/index.md says what erasing promises.
 package index

@@ -142,7 +142,7 @@ func (r *replica) load(l *load) {
 		r.tasks.Go(func() { r.scrub(r.ctx) })
 	}
 	r.Log.Info("loaded partitions", "took", time.Since(began).Round(time.Millisecond).String(),
-		"reading_rules", read.Round(time.Millisecond).String(), "applying_rules", (ruled-read).Round(time.Millisecond).String())
+		"reading_rules", read.Round(time.Millisecond).String(), "applying_rules", (ruled - read).Round(time.Millisecond).String())
 }
 
 // A scanResult is some buckets as of a revision that their feed has reached.

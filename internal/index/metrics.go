@@ -26,7 +26,7 @@ func newMetrics(n *node) *metrics {
 	histogram := func(name, help string, least float64) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: metricPrefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(least, 2, 15)})
 	}
-	gauge("ready", "1 if the whole shard is searchable.", func(v *view) float64 { return map[bool]float64{true: 1}[v.whole] })
+	gauge("ready", "1 if the whole shard is searchable.", func(v *view) float64 { return map[bool]float64{true: 1}[v.ready()] })
 	gauge("permission_revision", "The permission revision that is searchable.", func(v *view) float64 { return float64(v.progress.GetPermissions()) })
 	gauge("version_revision", "The version revision that is searchable.", func(v *view) float64 { return float64(v.progress.GetVersions()) })
 	gauge("lag_seconds", "How long a store has been silent, or committed content awaited.", func(v *view) float64 { return v.lag().Seconds() })

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -137,7 +138,7 @@ func (n *node) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
 		size = n.measure(v.replica.shard)
 	}
 	return &wire.NodeStatus{
-		Ready: v.whole, Problem: n.problem(v), Faults: n.faults(stats), Clock: time.Now().UnixMicro(),
+		Ready: v.ready(), Problem: cmp.Or(n.problem(v), wordsProblem(stats)), Faults: n.faults(stats), Clock: time.Now().UnixMicro(),
 		Warnings: append(warnings(stats), outgrown(size, stats.Rows, n.space.Dimensions)...), Size: size,
 		Permissions: v.progress.GetPermissions(), Versions: v.progress.GetVersions(),
 		Documents: uint64(stats.Documents), Chunks: uint64(stats.Rows), Merging: stats.Merging,
@@ -152,14 +153,21 @@ func (v *view) stats() (stats shard.Stats) {
 	return stats
 }
 
+// ready reports whether the whole shard can be searched, by words too. A rolling restart waits for that.
+func (v *view) ready() bool { return v.whole && v.stats().WordlessRows == 0 }
+
+func wordsProblem(stats shard.Stats) string {
+	if stats.WordlessRows == 0 {
+		return ""
+	}
+	return fmt.Sprintf("is preparing the postings of %d chunks: it searches by vector meanwhile, and searches by words "+
+		"go to another replica, or are partial if none is ready", stats.WordlessRows)
+}
+
 func warnings(stats shard.Stats) (warnings []string) {
 	if stats.PutOff != "" {
 		warnings = append(warnings, fmt.Sprintf("has put off a merge (%s), so searches are slower: "+
 			"free some space, or run picket shard add", stats.PutOff))
-	}
-	if stats.WordlessRows > 0 && stats.WordsFailure == "" {
-		warnings = append(warnings, fmt.Sprintf("is preparing the postings of %d chunks: searches by words go to "+
-			"another replica meanwhile, or are partial if none is ready", stats.WordlessRows))
 	}
 	return warnings
 }

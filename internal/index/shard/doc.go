@@ -43,16 +43,20 @@
 //
 // # Merges and restarts
 //
-// A segment is merged with all smaller ones when it is at most about 32 times their sum, which leaves two to five
-// segments. It is also rewritten when a fifth of its rows are dead, or when about 4% of its documents or a tenth of
-// its folders have moved. One worker does large merges, and another keeps the small segments few meanwhile. Under a
-// bulk load the ratio falls, and merges of a million rows or more wait until the load ends, or a third of one is
-// dead.
+// A segment is merged with all smaller ones when it is at most about 32 times their sum, or 11 for chunks of 1 KB.
+// That leaves two to six segments. It is also rewritten when a fifth of its rows are dead, or when about 4% of its documents
+// or a tenth of its folders have moved. One worker does large merges, and another keeps the small segments few
+// meanwhile. Under a bulk load the ratio falls, and merges of a million rows or more wait until the load ends, or a
+// third of one is dead.
 //
 // A merge of half a million rows or more writes its vectors straight to its file, and reads them back once its inputs
 // are freed. It uses up to four cores while no searches arrive. Segments of 32,768 rows or more are saved under the
 // node's segments directory, versioned and checksummed. Whatever is missing or damaged is recomputed from content,
 // and a save that fails is logged and tried again after a minute.
+//
+// Postings of 32 MiB or more are always in files, and the heap has 256 MiB of smaller ones at most. A merge that needs
+// the disk begins only if there is room for it, and is otherwise put off (room.go). A segment keeps its vectors when
+// its postings are damaged, of another format or without room, and gets them again from content (words_mend.go).
 //
 // One replica of a shard makes each merge of a million rows or more. The others copy its files through package
 // segcopy, check them, and keep the rows of the documents that they have. An empty replica starts from a peer's
