@@ -56,7 +56,7 @@ func (d *disk) eraseFrom(seg *segment) {
 	taken := current && !seg.busy && (seg.file != "" || seg.words().unsaved != "")
 	if taken {
 		seg.busy = true
-	} else if current && seg.file != "" {
+	} else if current && (seg.file != "" || !seg.words().index.Load().InHeap()) {
 		s.eraseDue.Store(true) // another worker has it
 	}
 	s.mu.Unlock()
