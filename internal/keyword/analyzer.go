@@ -54,6 +54,7 @@ type analyzer struct {
 	// These remember recent words, since stemming one takes as long as the rest of the work on fifty.
 	known   [1 << 13][4]knownWord
 	unusual map[string]meaning
+	touched uint64 // keeps alive the loads that only fill the cache
 	// ambiguous says that the current text may have a second reading.
 	ambiguous bool
 }

@@ -59,13 +59,36 @@ func between(x, first, last uint64) uint64 {
 	return (x + (0x80-first)*eachByte) &^ (x + (0x7f-last)*eachByte)
 }
 
+func (a *analyzer) setOf(spelling shortWord) *[4]knownWord {
+	high, low := bits.Mul64(spelling.first^0xa0761d6478bd642f, spelling.second^0x9e3779b97f4a7c15)
+	return &a.known[(high^low)%uint64(len(a.known))]
+}
+
+// warm loads what recall will read for the words of a text, in a loop so tight that the cache misses overlap.
+func (a *analyzer) warm(text string) {
+	var sets [64]*[4]knownWord
+	for at := 0; at < len(text); {
+		n := 0
+		for ; n < len(sets) && at < len(text); n++ {
+			spelling, length := readShort(text[at:])
+			sets[n], at = a.setOf(spelling), at+length+1
+		}
+		for _, set := range sets[:n] {
+			a.touched += set[0].spelling.first + set[1].spelling.second + uint64(set[1].digits)
+		}
+	}
+}
+
 // recall returns the meaning of a short word, which the text has in any case.
 func (a *analyzer) recall(spelling shortWord, text string) *meaning {
-	high, low := bits.Mul64(spelling.first^0xa0761d6478bd642f, spelling.second^0x9e3779b97f4a7c15)
-	set := &a.known[(high^low)%uint64(len(a.known))]
-	for i := range set {
-		if set[i].spelling == spelling {
-			return &set[i].meaning
+	set := a.setOf(spelling)
+	if set[0].spelling == spelling {
+		return &set[0].meaning
+	}
+	for i := 1; i < len(set); i++ {
+		if set[i].spelling == spelling { // it moves up, so that the commonest word of a set is in its first cache line
+			set[i-1], set[i] = set[i], set[i-1]
+			return &set[i-1].meaning
 		}
 	}
 	known, last := knownWord{spelling, meaningOf(strings.ToLower(text), false)}, len(set)-1

@@ -39,6 +39,12 @@ func (r *Reader) Read(title, text string) {
 	r.analyze(text, &r.ofText)
 }
 
+// ReadCold is Read for a goroutine that reads only a few chunks between other work, and so finds nothing in its caches.
+func (r *Reader) ReadCold(title, text string) {
+	r.warm(text)
+	r.Read(title, text)
+}
+
 // Length is that of the chunk's text.
 func (r *Reader) Length() Length { return lengthOf(len(r.ofText.words)) }
 
