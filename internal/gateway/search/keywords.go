@@ -15,9 +15,9 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// A search by words has one more step than a search by a vector. While its fence is on its way, it asks the shards
-// for samples. It rechecks those at a fenced snapshot, weighs its terms by them, and only then asks for candidates.
-// Each winner is scored again from its sealed text. Package keyword gives the argument for all of this.
+// A search by words has one more step than a search by a vector. It asks the shards for samples, weighs its terms by
+// them, and then asks for candidates. The samples are rechecked with the candidates, and if that gives other weights,
+// it asks again. Each winner is scored again from its sealed text. Package keyword gives the argument for all of this.
 
 // keywords is the part of a query that keyword and hybrid search add.
 type keywords struct {
@@ -108,6 +108,22 @@ func (s *search) askForSamples(ctx context.Context, time int64) {
 	s.keywords.sampling = s.Index.Sample(ctx, s.layout, req, s.keywords.terms.Slice(), s.indexed)
 }
 
+// guessAndAsk asks for candidates by the weights that the samples give before any recheck, unless they are lacking. Only
+// the shards see those weights: weightsAreStale rechecks the samples before a score can be returned.
+func (s *search) guessAndAsk(ctx context.Context, time int64) {
+	k := s.keywords
+	trust := func([]*fanout.Candidate) {}
+	samples, settled := k.sampling.Draw(trust)
+	if !settled { // the user may see too little of the slice
+		k.sampling.TopUp(ctx)
+		samples, settled = k.sampling.Draw(trust)
+	}
+	if settled && k.sampling.Complete() {
+		s.useWeights(k.terms.Weigh(samples))
+		s.ask(ctx, time)
+	}
+}
+
 // weighAndAsk settles the samples, and asks for candidates. It needs the fence to have come.
 func (s *search) weighAndAsk(ctx context.Context) error {
 	k := s.keywords
@@ -187,7 +203,7 @@ func (s *search) confirmWords(c *fanout.Candidate, title string) (confirmed, mat
 	}
 	r := keyword.NewReader()
 	defer r.Close()
-	r.Read(title, c.Text)
+	r.ReadCold(title, c.Text)
 	points, matches := k.scorer.Score(r)
 	score := points.Score()
 	if len(s.vector) > 0 {

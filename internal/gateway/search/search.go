@@ -118,6 +118,7 @@ func (s *search) askEarly(ctx context.Context) error {
 	case err != nil:
 	case s.needsSamples():
 		s.askForSamples(ctx, early.Time)
+		s.guessAndAsk(ctx, early.Time)
 	default:
 		s.ask(ctx, early.Time)
 	}
