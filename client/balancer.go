@@ -35,6 +35,8 @@ type policy struct {
 	retryFor, patience time.Duration
 	// Only a write carries a basis, and is repeated under overload: repeated reads would add to it.
 	isWrite bool
+	// lingers says that an attempt outlives its call, to save its connection: see lingering.
+	lingers bool
 }
 
 func newBalancer(config Config) (*balancer, error) {
@@ -48,7 +50,7 @@ func newBalancer(config Config) (*balancer, error) {
 	patience := cmp.Or(max(config.Patience, 0), 20*time.Millisecond)
 	b := &balancer{
 		transport: transport,
-		read:      policy{retryFor: cmp.Or(config.RetryFor, 2*time.Second), patience: patience},
+		read:      policy{retryFor: cmp.Or(config.RetryFor, 2*time.Second), patience: patience, lingers: !config.GRPC},
 		write:     policy{retryFor: cmp.Or(config.RetryFor, 30*time.Second), patience: patience + time.Second, isWrite: true},
 	}
 	b.setKey(config.Key)

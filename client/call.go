@@ -154,11 +154,7 @@ func (c *call) advance(ctx context.Context) (time.Duration, bool) {
 	if i := c.pick(func(i int) bool { return !c.attempts[i].tried && !c.attempts[i].running }); i >= 0 {
 		c.attempts[i] = attempt{tried: true, running: true, sent: now()}
 		c.gateways[i].inFlight.Add(1)
-		req := c.request()
-		go func() {
-			resp, err := c.gateways[i].send(ctx, req, c.body) //nolint:bodyclose // it is in memory
-			c.outcomes <- outcome{gateway: i, resp: resp, err: err}
-		}()
+		go c.send(ctx, i, c.request())
 		return c.patience / 2, true
 	}
 	if now()-c.began > c.retryFor {
@@ -169,6 +165,16 @@ func (c *call) advance(ctx context.Context) (time.Duration, bool) {
 	}
 	c.backoff = min(2*c.backoff, lastBackoff)
 	return c.backoff/2 + rand.N(c.backoff/2), true
+}
+
+func (c *call) send(ctx context.Context, gateway int, req *http.Request) {
+	if c.lingers {
+		var done func()
+		ctx, done = lingering(ctx)
+		defer done()
+	}
+	resp, err := c.gateways[gateway].send(ctx, req, c.body) //nolint:bodyclose // it is in memory
+	c.outcomes <- outcome{gateway: gateway, resp: resp, err: err}
 }
 
 // watch checks on the gateways that hold an attempt, and returns the shortest
