@@ -20,9 +20,7 @@ I expected them to. But the release shares a write only when it has fallen behin
 So compare counts on a quiet machine, or you will measure the neighbours. For the same reason `--costs` meters reads with no writes: my first
 version took writes alone from both together, and got a negative cost for a search. The idle and writes-only counts did hold, to about 15%.
 
-**The 117 is not explained.** The protocol makes 42 here, and longer round trips should make fewer. A smaller MTU would add some, since a
-search moves 12 KB to and from the shards, and a tunnel may count each again. The report now has a node's own segments beside its machine's,
-so one run on separate machines will tell. Until then, trust the ratios below and not the totals.
+**The 117 is the tunnel's.** The protocol makes 42 here. On separate machines it made 33 where the machine counted 106: see `sharing-rounds.md`.
 
 ## What each role uses
 
