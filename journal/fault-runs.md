@@ -23,7 +23,7 @@ The new load and checker, built into c850a07, broke every new check in 50 second
 | 30e399c | 100 s, every fault, `--gap 2s`, seed 3 | Failed, by the checker's mistake: it expected a restricted file to be open in its old place |
 | 30e399c | 40 s, `load,reorganize,holds,kill` | Passed |
 | main of about then, with another's change | 3 minutes, seed 1 | Failed: a put was refused, as in the next run |
-| f26d95c | 30 minutes, every fault, seed 528751 | **Failed.** At least 9 puts were refused for no cause, and no other check was broken |
+| f26d95c | 30 minutes, every fault, seed 528751 | **Failed.** 9 puts were refused for no cause. No other check was broken, with 5,342,621 results checked |
 | 7002a1f | 4 minutes, every fault, `--gap 3s`, seed 77 | Passed, with 795,994 results checked |
 
 I first took the refusals for a gap in the model, since a put is rightly refused while a retraction lacks fingerprints. But they went on for
