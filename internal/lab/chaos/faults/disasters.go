@@ -110,6 +110,7 @@ func (t *turn) loadBackup(dir string) error {
 }
 
 // catchUp stops the old cluster, and has picket catch-up read all replicas of each surviving store, or just one.
+// If both stores are whole, the command must end with 0, having found all held text.
 func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	if err := Recover(t.ctx, old.picket.Dir, t.recorder); err != nil {
 		return err
@@ -138,6 +139,18 @@ func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	var done func(error) bool
 	if !whole {
 		done = command.Says("all that could be read is applied") // it exits with 1 if it may have missed writes
+	}
+	// Text that a hold has kept since the backup is only on the index nodes' disks, and the command asks for them.
+	lacksText, askedForText := command.Says("the data directories of the old index nodes too"), false
+	err := t.picket.Insist(t.ctx, t.r, func(err error) bool {
+		askedForText = lacksText(err)
+		return askedForText || done != nil && done(err)
+	}, "catch-up", disks...)
+	if err != nil || !askedForText {
+		return err
+	}
+	for _, n := range old.role(cluster.Index) {
+		disks = append(disks, n.DataDir)
 	}
 	return t.picket.Insist(t.ctx, t.r, done, "catch-up", disks...)
 }
