@@ -11,7 +11,6 @@ import (
 
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/store/replica"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // An incarnation runs one replica.Replica: it is its host, and its loop.
@@ -24,6 +23,8 @@ type incarnation struct {
 	jobs    sync.WaitGroup
 	// idleWorker takes a job while the resident worker has none. It is nil while that worker isn't running.
 	idleWorker chan func()
+	// calls has the peers' calls that the loop has taken and not yet answered, oldest first.
+	calls []peerCall
 
 	mu     sync.Mutex
 	inputs []func() // bounded by the server's budgets
@@ -88,6 +89,7 @@ func (l *incarnation) loop(ctx context.Context) error {
 		}
 		l.runInputs(false)
 		l.replica.Settle()
+		l.endCalls()
 	}
 	if err := l.replica.Err(); err != nil {
 		return err
@@ -99,6 +101,7 @@ func (l *incarnation) end() error {
 	err := l.replica.Close()
 	l.jobs.Wait()
 	l.runInputs(true) // a closed replica refuses them
+	l.endCalls()
 	return err
 }
 
@@ -145,13 +148,6 @@ func (l *incarnation) runInputs(last bool) {
 	l.mu.Unlock()
 	for _, input := range inputs {
 		input()
-	}
-}
-
-// Send implements replica.Host.
-func (l *incarnation) Send(to int, m *wire.Envelope) {
-	if encoded, err := m.MarshalVT(); err == nil {
-		l.server.peers[to].Send(wire.MethodEnvelope, encoded)
 	}
 }
 

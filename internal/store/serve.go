@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"time"
 
@@ -41,19 +40,6 @@ func replyWith[M transport.Message](reply transport.Reply, m M, err error) {
 		return
 	}
 	reply(m.MarshalVT())
-}
-
-// envelope takes the sender from its certificate, so only a voter can speak as one.
-func (s *server) envelope(ctx context.Context, req []byte, reply transport.Reply) {
-	defer reply(nil, nil)
-	from, l, m := slices.Index(s.cfg.Voters, transport.Caller(ctx).Name), s.incarnation.Load(), new(wire.Envelope)
-	if from < 0 || l == nil || m.UnmarshalVT(req) != nil {
-		return
-	}
-	release, ok := s.budgets.envelopes.take(len(req))
-	if ok && !l.post(func() { l.replica.Receive(from, m); release() }) {
-		release()
-	}
 }
 
 func (s *server) write(_ context.Context, encoded []byte, reply transport.Reply) {

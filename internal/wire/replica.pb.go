@@ -48,7 +48,9 @@ type Envelope struct {
 	// The id of a rehearsal that the sender has finished.
 	Rehearsed uint64 `protobuf:"fixed64,13,opt,name=rehearsed,proto3" json:"rehearsed,omitempty"`
 	// Always set: a leader of this term or a later one must hear the witnesses, unless one has.
-	HearFromTerm  uint64 `protobuf:"varint,14,opt,name=hear_from_term,json=hearFromTerm,proto3" json:"hear_from_term,omitempty"`
+	HearFromTerm uint64 `protobuf:"varint,14,opt,name=hear_from_term,json=hearFromTerm,proto3" json:"hear_from_term,omitempty"`
+	// Raft will answer this message, so the sender has made a call of it, and the answer can be its reply.
+	ExpectsAnswer bool `protobuf:"varint,15,opt,name=expects_answer,json=expectsAnswer,proto3" json:"expects_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *Envelope) GetHearFromTerm() uint64 {
 		return x.HearFromTerm
 	}
 	return 0
+}
+
+func (x *Envelope) GetExpectsAnswer() bool {
+	if x != nil {
+		return x.ExpectsAnswer
+	}
+	return false
 }
 
 // An entry's place in the Raft log.
@@ -1468,7 +1477,7 @@ var File_picket_wire_replica_proto protoreflect.FileDescriptor
 
 const file_picket_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/replica.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\x90\x05\n" +
+	"\x19picket/wire/replica.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xb7\x05\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0eto_incarnation\x18\x02 \x01(\x06R\rtoIncarnation\x12\x12\n" +
@@ -1484,7 +1493,8 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\fhistory_page\x18\v \x01(\v2\x18.picket.wire.HistoryPageR\vhistoryPage\x124\n" +
 	"\trehearsal\x18\f \x01(\v2\x16.picket.wire.RehearsalR\trehearsal\x12\x1c\n" +
 	"\trehearsed\x18\r \x01(\x06R\trehearsed\x12$\n" +
-	"\x0ehear_from_term\x18\x0e \x01(\x04R\fhearFromTerm\"3\n" +
+	"\x0ehear_from_term\x18\x0e \x01(\x04R\fhearFromTerm\x12%\n" +
+	"\x0eexpects_answer\x18\x0f \x01(\bR\rexpectsAnswer\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbd\x03\n" +

@@ -49,6 +49,16 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectsAnswer {
+		i--
+		if m.ExpectsAnswer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.HearFromTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HearFromTerm))
 		i--
@@ -1335,6 +1345,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.HearFromTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HearFromTerm))
 	}
+	if m.ExpectsAnswer {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2165,6 +2178,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsAnswer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectsAnswer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

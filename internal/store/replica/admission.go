@@ -56,6 +56,7 @@ type admission struct {
 	proposed    []*Write   // in log order
 	unapplied   []*Write   // the bulk ones that are in the log
 	held        *heldWrite // one of bulk, or nil
+	smallIndex  uint64     // of a write in the last batch of small ones
 	bulkIndex   uint64     // of the last bulk write proposed
 	forkIndex   uint64     // of the last wire.Fork proposed
 	nextBatchAt int
@@ -109,6 +110,9 @@ func (r *Replica) admit() {
 		entries[i], w.index = &wire.LogEntry{Command: w.encoded}, r.log.Last().Index+uint64(i)+1
 	}
 	r.proposed = append(r.proposed, writes...)
+	if !writes[0].bulk {
+		r.smallIndex = writes[0].index
+	}
 	if last := writes[len(writes)-1]; last.bulk {
 		r.bulkIndex, r.unapplied = last.index, append(r.unapplied, last)
 	}
@@ -118,15 +122,23 @@ func (r *Replica) admit() {
 }
 
 func (r *Replica) takeTurns() []*Write {
-	writes, batchDue := r.small, r.ticks >= r.nextBatchAt
-	r.small = nil
+	var writes []*Write
+	batchDue := r.ticks >= r.nextBatchAt
+	// Small writes that come while a batch is being replicated wait to form the next. So batches grow with the
+	// load and the round trip, a lone write waits for nothing, and a batch carries the commit of the one before.
+	if r.committed >= r.smallIndex {
+		writes, r.small = r.small, nil
+	}
 	if batchDue {
 		writes, r.unstamped = append(writes, r.unstamped...), nil
 	}
 	if len(writes) > 0 {
 		r.quietAt = r.ticks + smallWriteTicks
 	}
-	isNext := func(w *Write) bool { return (w.stamped || batchDue) && (r.held == nil || r.held.write == w) }
+	// No bulk write overtakes small ones that wait.
+	isNext := func(w *Write) bool {
+		return len(r.small) == 0 && (w.stamped || batchDue) && (r.held == nil || r.held.write == w)
+	}
 	if i := slices.IndexFunc(r.bulk, isNext); i >= 0 && r.hasRoomFor(r.bulk[i]) && r.rehearsed(r.bulk[i]) {
 		writes = append(writes, r.bulk[i])
 		r.bulk, r.held = slices.Delete(r.bulk, i, i+1), nil

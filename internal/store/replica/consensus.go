@@ -147,10 +147,8 @@ func (r *Replica) drain() {
 			}
 		}
 		r.node.Advance(ready)
-		for i, m := range ready.Messages {
-			if !isSuperseded(m, ready.Messages[i+1:]) && !r.repeatsAcknowledgment(m) {
-				r.sendRaft(m)
-			}
+		for _, m := range ready.Messages {
+			r.dispatch(m)
 		}
 	}
 }
@@ -186,7 +184,8 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	if r.fail(err) {
 		return
 	}
-	r.send(r.peer(m.GetTo()), &wire.Envelope{Raft: encoded})
+	answered := len(m.Entries) > 0 || m.GetType() == raftpb.MsgHeartbeat
+	r.send(r.peer(m.GetTo()), &wire.Envelope{Raft: encoded, ExpectsAnswer: answered})
 	if m.GetType() == raftpb.MsgSnap {
 		// The message only tells the follower to fetch the state. Calling it
 		// lost makes Raft repeat it until the follower has.

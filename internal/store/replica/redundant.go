@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// For each write, Raft sends a follower the entry and then its commit, and the follower acknowledges both.
+// For each batch, Raft sends a follower the entries and then their commit, and the follower acknowledges both.
 // Messages cost a busy replica more than applying does, so those that say nothing new are left out.
 // That can't be unsafe, since the network may lose any message.
 
@@ -16,11 +14,29 @@ type acknowledgment struct {
 	tick        int
 }
 
-// isSuperseded reports whether a message only gives a commit position, which a later one gives too.
-func isSuperseded(m *raftpb.Message, later []*raftpb.Message) bool {
-	return m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 && slices.ContainsFunc(later, func(l *raftpb.Message) bool {
-		return l.GetType() == raftpb.MsgApp && l.GetTo() == m.GetTo()
-	})
+// dispatch sends one of Raft's messages, unless it can do without. One that only gives a commit position
+// waits for sendCommits, since the leader may be about to send new entries, which give that too.
+func (r *Replica) dispatch(m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgApp {
+		to := r.peer(m.GetTo())
+		if to.commitNotice = nil; len(m.Entries) == 0 {
+			to.commitNotice = m
+			return
+		}
+	}
+	if !r.repeatsAcknowledgment(m) {
+		r.sendRaft(m)
+	}
+}
+
+// sendCommits sends the commit positions that no entries have taken along.
+func (r *Replica) sendCommits() {
+	for _, p := range r.peers {
+		if m := p.commitNotice; m != nil {
+			p.commitNotice = nil
+			r.sendRaft(m)
+		}
+	}
 }
 
 // repeatsAcknowledgment reports whether a message acknowledges just what the last one did, in the same tick.

@@ -8,13 +8,6 @@ import (
 )
 
 func TestOnlyMessagesThatSayNothingNewAreLeftOut(t *testing.T) {
-	appendTo := func(to uint64, entries int) *raftpb.Message {
-		return &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: &to, Entries: make([]*raftpb.Entry, entries)}
-	}
-	require.True(t, isSuperseded(appendTo(2, 0), []*raftpb.Message{appendTo(3, 1), appendTo(2, 1)}))
-	require.False(t, isSuperseded(appendTo(2, 0), []*raftpb.Message{appendTo(3, 1)}))
-	require.False(t, isSuperseded(appendTo(2, 1), []*raftpb.Message{appendTo(2, 1)}))
-
 	r := &Replica{}
 	repeats := func(term, index uint64, reject bool) bool {
 		m := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: &term, Index: &index, Reject: &reject}

@@ -270,7 +270,7 @@ func (r *Replica) Tick() {
 	r.tickTransfers()
 }
 
-// Settle acts on the inputs so far. All writes that arrived together share one sync.
+// Settle acts on the inputs so far. All writes that are proposed together share one sync.
 func (r *Replica) Settle() {
 	r.drain()
 	r.install()
@@ -278,6 +278,7 @@ func (r *Replica) Settle() {
 	r.admit()
 	r.drain()
 	r.catchUp()
+	r.sendCommits()
 	r.applyNext()
 	r.rehearseNext()
 	r.compact()

@@ -50,6 +50,8 @@ type peer struct {
 	barrier        *wire.EntryID
 	readingHistory bool
 	pin            *pin
+	// commitNotice is an append without entries that has yet to be sent, or nil.
+	commitNotice *raftpb.Message
 }
 
 type startup struct {
