@@ -95,6 +95,9 @@ func (k *records) single(object string, relation keys.Relation) keys.Fact {
 	return k.parse(key, value)
 }
 
+// fewFacts have their pins read sooner than the store can say that it has none.
+const fewFacts = 8
+
 // prefetch reads the facts, pins and marks that the changes will need, which the transaction then remembers.
 // In the order of their keys, that takes much less time than in the order of the changes.
 func (k *records) prefetch(changes []*picketv1.PermissionChange) {
@@ -118,7 +121,7 @@ func (k *records) prefetch(changes []*picketv1.PermissionChange) {
 	for _, name := range names {
 		k.seen[name] = k.has(keys.Seen.Key(name))
 	}
-	k.noPins = !k.hasPrefix(keys.Pinned.Key(""))
+	k.noPins = len(facts) > fewFacts && !k.hasPrefix(keys.Pinned.Key(""))
 	for _, key := range facts {
 		k.getPin(key)
 	}

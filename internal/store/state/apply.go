@@ -135,7 +135,7 @@ func (s *State) execute(machine Machine, batch *pebble.Batch, entry *wire.LogEnt
 		Time: entry.Time, Author: command.Author, Source: command.Source,
 	}
 	s.noteChange(change)
-	s.names.learn(tx.readNames)
+	s.common.learn(tx.readCommon)
 	err = errors.Join(tx.writeTo(batch), s.recordClosings(batch, tx.guard), encode(batch, historyKey(revision), change))
 	return Effect{Change: change, Outcome: s.outcome(revision, evaluated.result, command.Signer)}, err
 }

@@ -54,19 +54,19 @@ func (s *State) Rehearse(machine Machine, encoded []byte) error {
 		s.writing.Lock()
 		s.rehearsal = r
 		// These open both iterators, so all reads are of one revision.
-		_, _, getErr := tx.Get(keys.RestoringKey)
+		openErr := tx.openPoints()
 		_, scanErr := tx.HasPrefix(keys.RestoringKey)
 		s.writing.Unlock()
 
 		r.result, r.rejection = evaluate(machine, tx, &command)
 		tx.sortWrites()
-		return tx.fail(errors.Join(getErr, scanErr, tx.close()))
+		return tx.fail(errors.Join(openErr, scanErr, tx.close()))
 	})
 }
 
 // noteChange tells what is kept in memory, and the rehearsal if there is one, what an entry is about to write.
 func (s *State) noteChange(change *wire.Change) {
-	s.names.forget(change.GetOps())
+	s.common.forget(change.GetOps())
 	s.stored.add(change.GetOps())
 	r := s.rehearsal
 	if r == nil {

@@ -63,8 +63,8 @@ type State struct {
 	ageMs atomic.Uint64
 	ids   idFilter
 	gaps  atomic.Pointer[Gaps]
-	// names and stored spare commands some of their reads.
-	names  knownNames
+	// common and stored spare commands some of their reads.
+	common commonKeys
 	stored keyFilter
 	// writing keeps Apply apart from Fill and from the start of a rehearsal.
 	writing   sync.Mutex

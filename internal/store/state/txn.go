@@ -69,8 +69,8 @@ type txn struct {
 
 	// state is nil unless the txn may use what that keeps in memory.
 	state *State
-	// readNames has the slots that the known names could have spared a read.
-	readNames []*slot
+	// readCommon has the slots that the common keys could have spared a read.
+	readCommon []*slot
 
 	// points reads single keys. Unlike DB.Get, it uses the lowest level's bloom filters.
 	points *pebble.Iterator
@@ -105,7 +105,7 @@ func (t *txn) fail(err error) error {
 	return err
 }
 
-func (t *txn) slot(key []byte) (_ *slot, err error) {
+func (t *txn) slot(key []byte) (*slot, error) {
 	if s := t.slots[string(key)]; s != nil {
 		return s, nil
 	}
@@ -117,10 +117,8 @@ func (t *txn) slot(key []byte) (_ *slot, err error) {
 		t.slots[string(key)] = s
 		return s, nil
 	}
-	if t.points == nil {
-		if t.points, err = t.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
-			return nil, t.fail(err)
-		}
+	if err := t.openPoints(); err != nil {
+		return nil, err
 	}
 	if s.exists = t.points.SeekPrefixGE(s.key); s.exists {
 		s.value = bytes.Clone(t.points.Value())
@@ -129,17 +127,23 @@ func (t *txn) slot(key []byte) (_ *slot, err error) {
 	return s, t.fail(t.points.Error())
 }
 
+func (t *txn) openPoints() (err error) {
+	if t.points == nil {
+		t.points, err = t.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	}
+	return t.fail(err)
+}
+
 // recall fills in a new slot from memory, and reports whether it could.
 func (t *txn) recall(key []byte, s *slot) bool {
 	if t.state == nil {
 		return false
 	}
-	if isName(key) {
-		if t.state.names.has(key) {
-			s.exists, s.value = true, []byte{}
+	if isCommon(key) {
+		if t.state.common.fill(key, s) {
 			return true
 		}
-		t.readNames = append(t.readNames, s)
+		t.readCommon = append(t.readCommon, s)
 	}
 	return t.state.stored.lacks(key)
 }

@@ -12,11 +12,11 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// renamer takes its body for a seed, changes a few names, and returns all that it has read of them.
+// renamer takes its body for a seed, changes a few common keys, and returns all that it has read of them.
 var renamer = machineFunc(func(tx Txn, body []byte) (read []byte, _ error) {
 	random := rand.New(rand.NewChaCha8([32]byte(body)))
 	for range 1 + random.IntN(4) {
-		key := keys.Seen.Key(fmt.Sprint(random.IntN(6)))
+		key := []keys.Bucket{keys.Seen, keys.Derived, keys.Control}[random.IntN(3)].Key(fmt.Sprint(random.IntN(3)))
 		switch n := random.IntN(20); {
 		case n < 10:
 			value, ok, _ := tx.Get(key)
@@ -34,7 +34,7 @@ var renamer = machineFunc(func(tx Txn, body []byte) (read []byte, _ error) {
 	return read, nil
 })
 
-func TestKnownNamesChangeNothingButTheTime(t *testing.T) {
+func TestCommonKeysChangeNothingButTheTime(t *testing.T) {
 	forgetful, knowing, seeds := newFixture(t), newFixture(t), rand.NewChaCha8([32]byte{})
 	draw := func() *wire.Command {
 		command := &wire.Command{Body: make([]byte, 32)}
@@ -43,11 +43,11 @@ func TestKnownNamesChangeNothingButTheTime(t *testing.T) {
 	}
 	known := 0
 	apply := func(command *wire.Command) {
-		forgetful.names.keys = nil
+		forgetful.common.keys = nil
 		want := forgetful.apply(renamer, &wire.LogEntry{Protocol: wire.Protocol}, command)
 		got := knowing.apply(renamer, &wire.LogEntry{Protocol: wire.Protocol}, command)
 		require.Equal(t, fmt.Sprint(want), fmt.Sprint(got))
-		known += len(knowing.names.keys)
+		known += len(knowing.common.keys)
 	}
 	for round := range 2000 {
 		command := draw()
@@ -62,5 +62,5 @@ func TestKnownNamesChangeNothingButTheTime(t *testing.T) {
 		apply(command)
 	}
 	require.Equal(t, forgetful.dump(), knowing.dump())
-	require.Greater(t, known, 2000, "names were known")
+	require.Greater(t, known, 2000, "keys were known")
 }
