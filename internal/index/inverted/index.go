@@ -168,6 +168,13 @@ func (x *Index) Release() {
 	}
 }
 
+// Touch is segfile.File.Touch, for an index that has a file.
+func (x *Index) Touch(rest func() bool) {
+	if x.file != nil {
+		x.file.Touch(rest)
+	}
+}
+
 // Size returns about how many bytes the index takes.
 func (x *Index) Size() int {
 	return len(x.body) + 8*len(x.directory) + len(x.lengths) + 4*len(x.lots) + 8*len(x.wordingEnds)

@@ -60,15 +60,16 @@ type Shard struct {
 	log    *slog.Logger
 	tuning tuning
 
-	view         atomic.Pointer[view] // nil once closed
-	stats        atomic.Pointer[Stats]
-	searchers    sync.Pool
-	searched     atomic.Int64 // when the latest search began, in nanoseconds since 1970
-	eraseDue     atomic.Bool
-	erasures     atomic.Int64
-	wordLosses   atomic.Int64                     // how often a segment has dropped its postings
-	hurriedUntil atomic.Int64                     // a count of erasures
-	exchange     atomic.Pointer[segcopy.Exchange] // nil unless shared
+	view            atomic.Pointer[view] // nil once closed
+	stats           atomic.Pointer[Stats]
+	searchers       sync.Pool
+	searched        atomic.Int64 // when the latest search began, in nanoseconds since 1970
+	searchedByWords atomic.Bool  // since the postings were last touched
+	eraseDue        atomic.Bool
+	erasures        atomic.Int64
+	wordLosses      atomic.Int64                     // how often a segment has dropped its postings
+	hurriedUntil    atomic.Int64                     // a count of erasures
+	exchange        atomic.Pointer[segcopy.Exchange] // nil unless shared
 
 	// Written under mu, read by searches. Names give the keys that stand for them everywhere else.
 	principalNames, folderNames names.Table

@@ -22,6 +22,7 @@ var errWordsLost = errors.New("a segment's postings are damaged")
 // If not, what it found is incomplete.
 func (s *Shard) WithWords(search func()) (complete bool) {
 	losses := s.wordLosses.Load()
+	s.searchedByWords.Store(true)
 	if !s.hasWords() {
 		return false
 	}

@@ -15,6 +15,7 @@ func (s *Shard) startWorkers() {
 	s.wakes = []chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)}
 	loaded := slices.Clone(s.segments)
 	s.workers.Go(func() { s.openWords(loaded) })
+	s.workers.Go(func() { s.keepWordsCached(ctx) })
 	s.workers.Go(func() {
 		work(ctx, s.wakes[0], func() bool {
 			s.measureRoom()
