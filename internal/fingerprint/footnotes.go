@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
@@ -22,9 +23,40 @@ const (
 // After a word that takes a number, as in "tier2" or "art.5", they are a code.
 var (
 	plainMark = regexp.MustCompile(`(\pL*\p{Ll}{3}[.,;:!?"'”’)]*)[1-9]\d{0,2}(?:,\d{1,2})*([.,;:!?"'”’)]*(?:\s|$))`)
-	code      = regexp.MustCompile(`^(?i:art\.|para\.|sec\.|annex|band|category|class|clause|code|form|grade|group|item|level|` +
-		`option|part|phase|plan|schedule|section|stage|step|tier|type|version|zone)\d`)
+	code      = regexp.MustCompile(`^(?i:` + takesACode + `)\d`)
 )
+
+const takesACode = `art\.|para\.|sec\.|annex|band|category|class|clause|code|form|grade|group|item|level|` +
+	`option|part|phase|plan|schedule|section|stage|step|tier|type|version|zone`
+
+// A letter in brackets is a note's mark too, unless it follows such a word, or a number.
+var (
+	noteLetter = regexp.MustCompile(`(\pL+\p{Ll}{2}[.,;:!?"'”’]*)(?: ?\((?:[a-z]|[ivx]{2,4})\)| ?\[[a-z]\]|\(\d{1,2}\)|[ᵃᵇᶜᵈᵉᶠᵍʰ])$`)
+	cited      = regexp.MustCompile(`^(?i:(?:sub)?(?:article|paragraph|point|rule|` + takesACode + `)s?) ?[(\[]`)
+)
+
+// withoutNoteLetters gives the pattern, which is slow, only what comes just before a bracket closes or a letter is raised.
+func withoutNoteLetters(text string) string {
+	const ends, reach = ")]ᵃᵇᶜᵈᵉᶠᵍʰ", 32
+	if !strings.ContainsAny(text, ")]") && !strings.Contains(text, "\xe1") && !strings.Contains(text, "ʰ") {
+		return text
+	}
+	var out strings.Builder
+	for {
+		at := strings.IndexAny(text, ends)
+		if at < 0 {
+			return out.String() + text
+		}
+		_, size := utf8.DecodeRuneInString(text[at:])
+		start, end := max(0, at-reach), at+size
+		keep := end
+		if found := noteLetter.FindStringSubmatchIndex(text[start:end]); found != nil && !cited.MatchString(text[start+found[0]:end]) {
+			keep = start + found[3]
+		}
+		out.WriteString(text[:keep])
+		text = text[end:]
+	}
+}
 
 // withoutPlainMarks gives the pattern, which is slow, only the words in which a digit could be a mark.
 func withoutPlainMarks(text string) string {

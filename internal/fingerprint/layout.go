@@ -64,7 +64,7 @@ func anyAfter(text, sign string, test func(rest string) bool) bool {
 }
 
 func undecorated(text string) string {
-	text = "\n" + withoutPlainMarks(text)
+	text = "\n" + withoutNoteLetters(withoutPlainMarks(text))
 	for _, d := range decorations {
 		if d.mayMatch(text) {
 			text = d.pattern.ReplaceAllString(text, "$1$2")

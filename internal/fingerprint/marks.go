@@ -141,22 +141,43 @@ func Mark(retracted, kept []*picketv1.Chunk) Marks {
 		} else {
 			chunks = append(chunks, wordless(chunk))
 		}
-		sentences = append(sentences, markSentences(chunk.GetText())...)
-		bare := undecorated(chunk.GetText())
-		if bare != chunk.GetText() {
-			sentences = append(sentences, markSentences(bare)...)
-		}
-		if parted := withoutDecimals(falseTenths, bare); parted != bare {
-			sentences = append(sentences, markSentences(parted)...)
+		sentences = append(sentences, markLayouts(chunk.GetText())...)
+		for _, spelt := range markedSpellings(chunk) {
+			if text := fold(spelt); len(text) >= shortSentence {
+				chunks = append(chunks, newMark(text, anywhere))
+			}
+			sentences = append(sentences, markLayouts(spelt)...)
 		}
 	}
-	served := search(slices.Concat(chunks, sentences), kept).found
+	served := servedAmong(slices.Concat(chunks, sentences), kept)
 	for i, m := range chunks {
 		if served[m] {
 			chunks[i] = m.as(wholeChunk)
 		}
 	}
 	return setOf(append(chunks, slices.DeleteFunc(sentences, func(m mark) bool { return served[m] })...))
+}
+
+// servedAmong returns the marks whose text some chunks have. Every retraction waits
+// for it, so it tries other spellings only if the chunks have some text as it stands.
+func servedAmong(marks []mark, kept []*picketv1.Chunk) map[mark]bool {
+	f := newFinder(marks, kept)
+	if f.findAll(marks, kept); len(f.found) > 0 {
+		f.findRespelt(marks, kept)
+	}
+	return f.found
+}
+
+// markLayouts marks a text's sentences with and without their decorations.
+func markLayouts(text string) []mark {
+	marks, bare := markSentences(text), undecorated(text)
+	if bare != text {
+		marks = append(marks, markSentences(bare)...)
+	}
+	if parted := withoutDecimals(falseTenths, bare); parted != bare {
+		marks = append(marks, markSentences(parted)...)
+	}
+	return marks
 }
 
 // wordless marks a chunk that has only a vector, or only punctuation.
@@ -245,8 +266,23 @@ func (f *finder) findWhole() {
 
 func search(marks []mark, chunks []*picketv1.Chunk) *finder {
 	f := newFinder(marks, chunks)
+	f.findAll(marks, chunks)
+	f.findRespelt(marks, chunks)
+	return f
+}
+
+func (f *finder) findRespelt(marks []mark, chunks []*picketv1.Chunk) {
+	for _, respelt := range spellings(chunks) {
+		other := f.in(respelt)
+		other.hit = f.hit
+		other.findAll(marks, respelt)
+	}
+}
+
+// findAll tries every way in which one spelling of the document may have the marks.
+func (f *finder) findAll(marks []mark, chunks []*picketv1.Chunk) {
 	if len(chunks) == 0 {
-		return f
+		return
 	}
 	f.findWhole()
 	f.findFootnoted()
@@ -265,7 +301,6 @@ func search(marks []mark, chunks []*picketv1.Chunk) *finder {
 	if !endsWithStop(strings.TrimSpace(chunks[len(chunks)-1].GetText())) {
 		f.findCutOff(marks)
 	}
-	return f
 }
 
 // try takes "excess 100" neither from "excess 1000" nor from "nonexcess 100". A longer

@@ -1,0 +1,139 @@
+package fingerprint
+
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/unicode/norm"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+// A file that passes through another program may lose its accents, have its UTF-8 misread, or have a question mark for
+// each character that didn't fit. So text is marked, and looked for, in a few spellings besides its own.
+
+// spellings returns the readings of some chunks that differ from them.
+func spellings(chunks []*picketv1.Chunk) (others [][]*picketv1.Chunk) {
+	if mended, changed := rewritten(chunks, ungarbled); changed {
+		chunks, others = mended, append(others, mended)
+	}
+	for _, respell := range []func(string) string{unaccented, withoutAccentedLetters} {
+		if other, changed := rewritten(chunks, respell); changed {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// markedSpellings returns the other spellings in which a retracted chunk is marked. One has lost its currency signs too.
+// Text is not looked for in that one, or else a sentence with another currency would be the same.
+func markedSpellings(chunk *picketv1.Chunk) (texts []string) {
+	for _, other := range spellings([]*picketv1.Chunk{chunk}) {
+		texts = append(texts, other[0].GetText())
+	}
+	if text := chunk.GetText(); strings.ContainsFunc(text, isWideCurrency) {
+		texts = append(texts, without(isWideCurrency, withoutAccentedLetters(text)))
+	}
+	return texts
+}
+
+func isASCII(text string) bool {
+	for i := range len(text) {
+		if text[i] >= utf8.RuneSelf {
+			return false
+		}
+	}
+	return true
+}
+
+// isWideCurrency reports whether a character is a currency's sign outside ASCII.
+func isWideCurrency(r rune) bool { return r >= utf8.RuneSelf && unicode.Is(unicode.Sc, r) }
+
+// ungarbled undoes each reading of UTF-8 as Windows-1252 or Latin-1.
+func ungarbled(text string) string {
+	if !strings.Contains(text, "\xc3") { // which begins the first of the characters that any one becomes
+		return text
+	}
+	var out strings.Builder
+	for rest := text; rest != ""; {
+		r, size := garbledRune(rest)
+		out.WriteRune(r)
+		rest = rest[size:]
+	}
+	if out.Len() >= len(text) {
+		return text
+	}
+	return ungarbled(out.String())
+}
+
+// garbledRune returns the character whose bytes a text begins with, misread, or else the text's own first one.
+func garbledRune(text string) (r rune, size int) {
+	if r, size = utf8.DecodeRuneInString(text); r < 'Â' || r > 'ô' {
+		return r, size
+	}
+	encoded := make([]byte, 0, utf8.UTFMax)
+	for i, next := range text {
+		b, fits := charmap.Windows1252.EncodeRune(next)
+		if next <= unicode.MaxLatin1 {
+			b, fits = byte(next), true
+		}
+		if encoded = append(encoded, b); !fits || utf8.FullRune(encoded) {
+			if meant, n := utf8.DecodeRune(encoded); fits && n > 1 {
+				return meant, i + utf8.RuneLen(next)
+			}
+			break
+		}
+	}
+	return r, size
+}
+
+func isAccent(r rune) bool { return '\u0300' <= r && r <= '\u036f' }
+
+// isAccented reports whether a character is a letter of Latin script outside ASCII, or an accent.
+func isAccented(r rune) bool {
+	return 'À' <= r && r <= 'ɏ' && r != '×' && r != '÷' || isAccent(r) || 'Ḁ' <= r && r <= 'ỿ'
+}
+
+// plainLetters respells the common letters whose marks Unicode doesn't separate.
+var plainLetters = map[rune]string{
+	'ß': "ss", 'æ': "ae", 'œ': "oe", 'þ': "th", 'ð': "d", 'đ': "d", 'ħ': "h", 'ı': "i", 'ł': "l", 'ø': "o",
+}
+
+func unaccented(text string) string {
+	if isASCII(text) {
+		return text
+	}
+	var out strings.Builder
+	out.Grow(len(text))
+	for i, r := range text {
+		if isAccented(r) {
+			if parts := norm.NFD.PropertiesString(text[i:]).Decomposition(); parts != nil {
+				r, _ = utf8.DecodeRune(parts)
+			}
+			if plain := plainLetters[unicode.ToLower(r)]; plain != "" || isAccent(r) {
+				out.WriteString(plain)
+				continue
+			}
+		}
+		out.WriteRune(r)
+	}
+	return out.String()
+}
+
+// withoutAccentedLetters folds as a text does whose accented letters have become U+FFFD.
+func withoutAccentedLetters(text string) string { return without(isAccented, text) }
+
+// without leaves out some characters, none of which is ASCII.
+func without(lost func(rune) bool, text string) string {
+	if isASCII(text) {
+		return text
+	}
+	return strings.Map(func(r rune) rune {
+		if lost(r) {
+			return -1
+		}
+		return r
+	}, text)
+}
