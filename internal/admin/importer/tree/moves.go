@@ -51,8 +51,10 @@ func (t *Tree) findMoves(ctx context.Context, gone map[string]bool, plan *Plan) 
 	if len(arrivals)+len(gone) == 0 || len(t.stored) == 0 && !t.roots.anyRecorded {
 		return nil, nil
 	}
-	if err := t.readOrigins(ctx, arrivals); err != nil {
-		return nil, err
+	if len(arrivals) > 0 { // even a file that is only edited may have gained another's text
+		if err := t.readOtherRoots(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if err := t.makeSketches(ctx, t.worthSketching(gone)); err != nil {
 		return nil, err
@@ -104,22 +106,6 @@ func (t *Tree) worthSketching(gone map[string]bool) (ids []string) {
 		}
 	}
 	return ids
-}
-
-// readOrigins reads the documents that the arrivals' text may have come from. Even a file that is only edited may
-// have gained that of another folder's.
-func (t *Tree) readOrigins(ctx context.Context, arrivals []string) error {
-	if slices.ContainsFunc(arrivals, func(id string) bool { return !isServed(t.stored[id]) }) {
-		return t.readOtherRoots(ctx)
-	}
-	for _, r := range t.roots.byName {
-		if len(arrivals) > 0 && !r.used && !r.isFile {
-			if err := t.list(ctx, r); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // readOtherRoots reads the documents of every root, since a file may have come from any.

@@ -36,7 +36,8 @@ func (m *matcher) indexPassages(arrivals []string) passageIndex {
 		}
 		var had fingerprint.Passages
 		if !isVacant(m.stored[id]) { // a file that is back may bring its text from anywhere
-			had = fingerprint.ParsePassages(m.stored[id].GetSketch())
+			record := m.stored[id].GetSketch()
+			had = fingerprint.ParsePassages(record).Union(fingerprint.RetractedPassages(record))
 		}
 		for _, hash := range m.files[id].passages {
 			if !had.Has(hash) && len(x.arrivals[hash]) < boilerplateArrivals {
