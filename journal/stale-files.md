@@ -59,9 +59,22 @@ An empty cluster can't tell a leaver from a typing error. Skipping the check for
 are made. A sorted file proves nothing, as a short one is often sorted. A title line would break every reader of exports. So the
 export has a `known` row for just those names, found by running the import's own check. That took it from 3.5 s to 4.0 at 900,000 rows.
 
+## A replaced file that is cut short
+
+The independent check cut the last line off yesterday's export. That gave it a new digest, and it restored a membership.
+
+| option | why not, or why |
+| --- | --- |
+| A file that lacks the last row grants nothing | Every night on which the last person leaves and somebody joins would need an operator |
+| Remember removed rows, and refuse a file that regains one and lacks the last row | It refuses an honest rehire on such a night. Not built |
+| **Digests of each file's beginnings** | Chosen. It refuses little but files that are, row for row, a cut copy |
+
+A digest for every row would outgrow the note, so they thin out away from a file's ends: about 120 for 900,000 rows. One existing
+test loaded exactly such a beginning as an honest night. Nothing can tell the two apart, so it now says `--as-of`.
+
 ## What is left
 
-- An old file that was never loaded, and has a new date, is the source's word. So is a copy that lacks a row.
+- An old file that was never loaded, and has a new date, is the source's word. So is a copy that lacks a row before its end.
 - A stalled `import` is stopped by a later sync, but not by a later import, since imports of one source may run side by side.
 - Files that were replaced before the upgrade have no digests. The source's stored rows stand in for the last one, unless it had rows
   that store nothing, such as `suspended,false`.

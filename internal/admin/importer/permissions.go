@@ -71,10 +71,6 @@ func (l *loader) planRows(
 
 // recordFiles returns an import's stale files of permissions, and adds the others to their source's note.
 func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set) ([]age.Stale, error) {
-	load := wanted.Load(l.asOf, rules.Keep)
-	if len(load.Files) == 0 {
-		return nil, nil
-	}
 	current, err := l.readPermissions(ctx, onlyNotes)
 	if err != nil {
 		return nil, err
@@ -83,7 +79,7 @@ func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set) ([]age.Stal
 	if err != nil {
 		return nil, err
 	}
-	now := time.Now()
+	now, load := time.Now(), wanted.Load(note, l.asOf, rules.Keep)
 	stale := note.Judge(load, now)
 	if load = load.Without(stale); len(load.Files) == 0 {
 		return stale, nil

@@ -291,6 +291,7 @@ func TestWhatLeavesAGroupOrFolderKeepsItsWalls(t *testing.T) {
 	kept := list("doc:a,blocked,user:ana", "doc:a,level,3", "doc:b,blocked,user:ana", "doc:b,level,3")
 	require.Len(t, w.sync("", append(fixed, "doc:a,parent,folder:open")...), 5)
 	w.holds(fixed, walls, kept, list("doc:claim,blocked,user:ben", "doc:a,parent,folder:open"))
+	w.loaded = append(w.loaded, fileOf("", whole)) // it is the first file without its end, so it must be vouched for
 	require.Len(t, w.sync("", whole...), 4, "back in the group, Ben needs no wall of his own")
 	w.holds(whole, walls, kept)
 	w.lift(w.held())

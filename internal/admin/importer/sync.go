@@ -85,8 +85,9 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	if err != nil {
 		return nil, err
 	}
-	now, own, load := time.Now(), current.From(s.sourceName()), files.Load(s.asOf, rules.Drop)
-	stale := withoutRepeats(note.Judge(load, now), diff, func(s age.Stale) bool { return s.Amended || note.LacksDigests() })
+	now, own, load := time.Now(), current.From(s.sourceName()), files.Load(note, s.asOf, rules.Drop)
+	load.Complete = options.Complete
+	stale := withoutRepeats(note.Judge(load, now), diff, func(s age.Stale) bool { return s.Amended || s.Cut || note.LacksDigests() })
 	s.endsPins = len(problems) == 0 && len(stale) == 0 && (options.Complete || !note.MayBeCut(files) && len(warnings) == 0)
 	refusal := checkComplete(diff, note, files, len(own), options)
 	switch {

@@ -1,7 +1,7 @@
 // Package age tells whether a source's files are stale, as promise 9 defines it.
 //
 // A file is stale if it is dated before one that its source has loaded, or has the content of one that was
-// replaced within 30 days. Any other is the source's word, and so is one with a later --as-of.
+// replaced within 30 days, or its beginning. Any other is the source's word, and so is one with a later --as-of.
 // The package does no I/O: the caller keeps each source's History in a store.
 package age
 
@@ -39,6 +39,10 @@ type File struct {
 	Name     string
 	Modified time.Time
 	Digest   Digest
+	// Prefixes has a digest of the first row, one of the first two, and so on. Only a file of permissions has them.
+	Prefixes []uint32
+	// EndsMidRow says that the last row may be only part of one.
+	EndsMidRow bool
 }
 
 // A Load is what one command brings from a source.
@@ -50,6 +54,10 @@ type Load struct {
 	AsOf time.Time
 	// Whole says that the files are all that the source has, and not an addition.
 	Whole bool
+	// LacksEnd says that the last row of a file of the last whole load is missing.
+	LacksEnd bool
+	// Complete is the operator's word that no file is cut short.
+	Complete bool
 }
 
 // dateOf counts a date in the future as now, so that it doesn't make every later file stale.
@@ -97,6 +105,8 @@ type History struct {
 	Replaced map[Digest]int64 `json:"replaced,omitempty"`
 	// Forgotten is the latest time that was dropped from Replaced for lack of room.
 	Forgotten int64 `json:"forgotten,omitempty"`
+	// Outlines is for the current files, and for the latest that were replaced.
+	Outlines map[Digest]Outline `json:"outlines,omitempty"`
 }
 
 // A Stale is one finding against a load.
@@ -105,7 +115,9 @@ type Stale struct {
 	File string
 	// Amended says that the file was part of the last whole load, and that only additions have followed.
 	Amended bool
-	Why     string
+	// Cut says that the file is only the beginning of a replaced one. So is an honest one whose last people have left.
+	Cut bool
+	Why string
 }
 
 // Judge returns the load's stale files. The files of the last load are never stale, however old they are.
@@ -123,6 +135,8 @@ func (h History) Judge(load Load, now time.Time) (stale []Stale) {
 		}
 		if why != "" {
 			stale = append(stale, Stale{File: file.Name, Amended: slices.Contains(h.Whole, file.Digest), Why: why})
+		} else if why := h.whyCut(file, load, now); why != "" {
+			stale = append(stale, Stale{File: file.Name, Cut: true, Why: why})
 		}
 	}
 	if why := h.whyReplaced(load.Digest, now); why != "" && len(load.Files) > 1 {
@@ -152,7 +166,7 @@ func isRemembered(replaced int64, now time.Time) bool {
 
 // After returns the history once a load that isn't stale has begun.
 func (h History) After(load Load, now time.Time) History {
-	next := History{Newest: h.Newest, Current: load.digests(), Whole: h.Whole}
+	next := History{Newest: h.Newest, Current: load.digests(), Whole: h.Whole, Outlines: load.outlines()}
 	if h.isOverruledBy(load, now) {
 		next.Newest = load.AsOf
 	}
@@ -206,6 +220,7 @@ func (h *History) remember(now time.Time, earlier ...History) {
 		h.Forgotten = max(h.Forgotten, slices.Sorted(maps.Values(h.Replaced))[excess-1])
 		maps.DeleteFunc(h.Replaced, func(_ Digest, replaced int64) bool { return replaced <= h.Forgotten })
 	}
+	h.keepOutlines(now, earlier)
 }
 
 func show(t time.Time) string { return t.Local().Format("2006-01-02T15:04:05.999Z07:00") }

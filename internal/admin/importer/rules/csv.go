@@ -97,10 +97,10 @@ func (s *Set) addRow(r Rule, at textfile.Position, end *fileEnd, counted []bool)
 	switch {
 	case place == size:
 		s.digest.add(r)
-		end.digest.add(r)
+		end.count(r)
 	case place < len(counted) && !counted[place]:
 		counted[place] = true
-		end.digest.add(r)
+		end.count(r)
 	}
 	return err
 }

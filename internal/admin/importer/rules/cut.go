@@ -18,6 +18,8 @@ type fileEnd struct {
 	written time.Time
 	// digest is that of the file's rows, each counted once.
 	digest digest
+	// prefixes has part of what that was after each row.
+	prefixes []uint32
 	last   Rule
 	// tail has the last rows, and sometimes a few more.
 	tail []Rule
@@ -36,6 +38,11 @@ func (e *fileEnd) add(r Rule) {
 		e.tail = append(e.tail[:0], lastRows(e.tail, mostLostAtTheEnd)...)
 	}
 	e.tail = append(e.tail, r)
+}
+
+func (e *fileEnd) count(r Rule) {
+	e.digest.add(r)
+	e.prefixes = push(e.prefixes, uint32(e.digest))
 }
 
 func lastRows(rows []Rule, n int) []Rule { return rows[max(0, len(rows)-n):] }

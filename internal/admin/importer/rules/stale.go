@@ -40,11 +40,16 @@ func writtenAt(r io.Reader) time.Time {
 }
 
 // Load describes the files that the set was read from. One without rows says nothing, and so has no age.
-func (s *Set) Load(asOf time.Time, mode Mode) age.Load {
+func (s *Set) Load(note Note, asOf time.Time, mode Mode) age.Load {
 	load := age.Load{Digest: age.Digest(s.digest.String()), AsOf: asOf, Whole: mode == Drop}
+	load.LacksEnd = slices.ContainsFunc(note.Last, func(t Tail) bool { return s.lacks(t, 1) })
+	hadLineEnds := slices.ContainsFunc(note.Last, func(t Tail) bool { return t.Terminated })
 	for _, end := range s.ends {
 		if len(end.tail) > 0 || mode == Drop && s.Len() == 0 {
-			load.Files = append(load.Files, age.File{Name: end.file, Modified: end.written, Digest: age.Digest(end.digest.String())})
+			load.Files = append(load.Files, age.File{
+				Name: end.file, Modified: end.written, Digest: age.Digest(end.digest.String()),
+				Prefixes: end.prefixes, EndsMidRow: end.unterminated && hadLineEnds && len(end.prefixes) > 0,
+			})
 		}
 	}
 	return load
