@@ -53,6 +53,8 @@ type history struct {
 	workOf  map[string]*work
 	serial  int
 	log     []string
+	// wentBack says that a file has been restored or cut since the last whole import. No other may be taken for stale.
+	wentBack bool
 }
 
 // common is a paragraph that several works have, and that is retracted from each on its own.
@@ -133,6 +135,7 @@ func (h *history) changeFiles() {
 			e.cut, e.edits = 0, 2
 			e.cut = 1 + h.random.IntN(len(e.text()))*h.random.IntN(2)
 			h.files[id] = e
+			h.wentBack = true
 			h.note("cut %s at %d", id, e.cut-1)
 		}
 	case 3, 4:
@@ -149,6 +152,7 @@ func (h *history) changeFiles() {
 				e.edits = 2
 				h.files[id] = e
 			}
+			h.wentBack = true
 			h.note("restore backup %d", n)
 		}
 	default:
@@ -357,6 +361,7 @@ func (h *history) insist(target string) error {
 	options := importer.Options{Tree: tree.Options{MaxRemovals: new(100)}}
 	_, err := h.try(options, target)
 	if _, stale := errors.AsType[*age.Error](err); stale && target != "feed.jsonl" {
+		h.must(h.wentBack, "%v", err)
 		h.checkClosed()
 		options.AsOf = time.Now()
 		_, err = h.try(options, target)
@@ -405,7 +410,7 @@ func (h *history) runImport() {
 			e.edits = 0
 			h.files[id] = e
 		}
-		h.backups = append(h.backups, maps.Clone(h.files))
+		h.backups, h.wentBack = append(h.backups, maps.Clone(h.files)), false
 	default:
 		h.checkMirrored(h.files, target)
 	}
