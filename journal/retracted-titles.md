@@ -41,6 +41,13 @@ One seal covers the title and the metadata, and index nodes can't seal. Leaving 
 seal in each blob would do nothing for stored content. Staging the content again under a new id would change what the trail and page tokens
 name. So the check carries the 8-byte seal of the label without its title, and a sweep rewrites the blob with it.
 
+## Metadata
+
+The independent check then found the retracted chunk in a metadata value. The title's rule doesn't suit values: four shared words would
+cost a claim its claimant's name, and withholding them all until the check would give wrong answers to filters. So a value is withheld if the
+marks find it, and the record lists those values. The gateway already applies each filter again to the sealed label, so shards are
+not told. That leaves the value on disk, and an excluding filter can confirm an exact guess of it.
+
 ## What the tests missed
 
 A fault run of 100 s crashed `picket backup` seven times, on a wholly retracted document with a withheld title and so no content (fcbed97).

@@ -104,6 +104,7 @@ func (g *gateway) fetchDocument(
 		blob = blob.Untitled(nil)
 	}
 	doc := blob.Document()
+	latest.WithheldValues.RemoveFrom(doc)
 	doc.Title = cmp.Or(doc.Title, latest.TitleInstead)
 	for i := range doc.Chunks {
 		if i >= len(visible) || !visible[i] {

@@ -143,8 +143,10 @@ type Version struct {
 	RetractedTitles []byte `protobuf:"bytes,71,opt,name=retracted_titles,json=retractedTitles,proto3" json:"retracted_titles,omitempty"`
 	// The same for the titles that may have.
 	DoubtedTitles []byte `protobuf:"bytes,72,opt,name=doubted_titles,json=doubtedTitles,proto3" json:"doubted_titles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The fingerprint.Values of this version's metadata that have retracted text. They are stored, but not served.
+	WithheldValues []byte `protobuf:"bytes,73,opt,name=withheld_values,json=withheldValues,proto3" json:"withheld_values,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -418,6 +420,13 @@ func (x *Version) GetRetractedTitles() []byte {
 func (x *Version) GetDoubtedTitles() []byte {
 	if x != nil {
 		return x.DoubtedTitles
+	}
+	return nil
+}
+
+func (x *Version) GetWithheldValues() []byte {
+	if x != nil {
+		return x.WithheldValues
 	}
 	return nil
 }
@@ -2361,7 +2370,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\x86\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xaf\n" +
 	"\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -2403,7 +2412,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vtitle_check\x18F \x01(\v2\x17.picket.wire.TitleCheckR\n" +
 	"titleCheck\x12)\n" +
 	"\x10retracted_titles\x18G \x01(\fR\x0fretractedTitles\x12%\n" +
-	"\x0edoubted_titles\x18H \x01(\fR\rdoubtedTitles\"?\n" +
+	"\x0edoubted_titles\x18H \x01(\fR\rdoubtedTitles\x12'\n" +
+	"\x0fwithheld_values\x18I \x01(\fR\x0ewithheldValues\"?\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x0eORIGIN_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +

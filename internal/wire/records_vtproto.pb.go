@@ -49,6 +49,15 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WithheldValues) > 0 {
+		i -= len(m.WithheldValues)
+		copy(dAtA[i:], m.WithheldValues)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WithheldValues)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.DoubtedTitles) > 0 {
 		i -= len(m.DoubtedTitles)
 		copy(dAtA[i:], m.DoubtedTitles)
@@ -2327,6 +2336,10 @@ func (m *Version) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.WithheldValues)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3983,6 +3996,40 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 			m.DoubtedTitles = append(m.DoubtedTitles[:0], dAtA[iNdEx:postIndex]...)
 			if m.DoubtedTitles == nil {
 				m.DoubtedTitles = []byte{}
+			}
+			iNdEx = postIndex
+		case 73:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldValues", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WithheldValues = append(m.WithheldValues[:0], dAtA[iNdEx:postIndex]...)
+			if m.WithheldValues == nil {
+				m.WithheldValues = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -8,6 +8,7 @@ import (
 
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -193,6 +194,7 @@ func addRestrictions(doc string, v, other *wire.Version) {
 	if isSameText(v, other) {
 		v.RetractedChunks, v.Marked = append(v.RetractedChunks, other.RetractedChunks...), max(v.Marked, other.Marked)
 		keys.SortRetracted(v)
+		v.WithheldValues = fingerprint.Union(v.WithheldValues, other.WithheldValues)
 	}
 	keys.Inherit(doc, v, doc, other)
 	for _, transfer := range other.Transfers {

@@ -1,11 +1,12 @@
 package mirror
 
 import (
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// Title says whether a version's title may be shown. It is zero for nearly all.
+// Title says whether a version's title and metadata may be shown. It is zero for nearly all.
 type Title struct {
 	// TitleWithheld says that the title repeats retracted text, or may.
 	TitleWithheld bool
@@ -13,13 +14,16 @@ type Title struct {
 	TitleInstead string
 	// TitleChanged is a revision of the version store since which that has been as it is.
 	TitleChanged uint64
+	// WithheldValues is the values of its metadata that repeat retracted text.
+	WithheldValues fingerprint.Values
 }
 
 func titleOf(doc []byte, v *wire.Version) Title {
+	values := fingerprint.Values(v.WithheldValues)
 	if !keys.TitleWithheld(string(doc), v) {
-		return Title{TitleChanged: v.TitleCheck.GetWritten()}
+		return Title{TitleChanged: v.TitleCheck.GetWritten(), WithheldValues: values}
 	}
-	title := Title{TitleWithheld: true, TitleChanged: v.Written}
+	title := Title{TitleWithheld: true, TitleChanged: v.Written, WithheldValues: values}
 	if v.Origin == wire.Version_ORIGIN_FILE {
 		title.TitleInstead = keys.FileTitle(string(doc))
 	}

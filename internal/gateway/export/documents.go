@@ -12,6 +12,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/validate"
 	"larkmoor.example/picket/internal/wire"
@@ -86,6 +87,7 @@ func (s *Service) FetchDocuments(ctx context.Context, req *picketv1.FetchDocumen
 			}
 			size.Add(int64(blob.PlainSize()))
 			stored.Content = blob.Document()
+			fingerprint.Values(version.GetWithheldValues()).RemoveFrom(stored.Content)
 			return nil
 		})
 	}

@@ -105,6 +105,7 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 	}
 	next.Marked, l.put.Lifted = keys.RetractedExtent(next), l.past.lifted
 	l.screenTitle(ctx, reinstates)
+	next.WithheldValues = l.past.marks.InMetadata(l.doc)
 	return nil
 }
 
@@ -162,6 +163,7 @@ func (l *load) unchanged(ctx context.Context) (bool, error) {
 		!slices.Equal(latest.RetractedChunks, next.RetractedChunks), !equal(latest.Expires, next.Expires),
 		latest.TitleCheck.GetRetracted() && !next.TitleCheck.GetRetracted(),
 		latest.TitleCheck.GetDoubted() && !next.TitleCheck.GetDoubted(),
+		!bytes.Equal(latest.WithheldValues, next.WithheldValues),
 		next.SourceVersion != nil && !equal(latest.SourceVersion, next.SourceVersion):
 		return false, nil
 	case len(latest.Digest) > 0:

@@ -94,8 +94,25 @@ func (d *debtor) notes(ctx context.Context, older bool) (notes []*wire.VersionCo
 		notes = slices.Concat(d.payEarlier(ctx), d.settleInherited(ctx))
 	}
 	notes = append(notes, d.payLatest(ctx)...)
+	notes = append(notes, d.titleNotes(ctx)...)
+	return append(notes, d.metadataNotes()...)
+}
+
+// metadataNotes withholds the values that have marked text. Whatever has marked some has read the content.
+func (d *debtor) metadataNotes() []*wire.VersionCommand_Note {
+	if d.v.Retracted {
+		return nil
+	}
+	values := fingerprint.Marks(d.v.Marks).InMetadata(d.latest)
+	if len(values) == 0 {
+		return nil
+	}
+	return []*wire.VersionCommand_Note{{Id: d.id, Number: d.v.Number, Learned: &wire.Version{WithheldValues: values}}}
+}
+
+func (d *debtor) titleNotes(ctx context.Context) (notes []*wire.VersionCommand_Note) {
 	if !keys.TitleUnchecked(d.id, d.v) {
-		return notes
+		return nil
 	}
 	// Until its debts are paid, a title that is in doubt stays unchecked.
 	if doc, err := d.content(ctx); err == nil && (len(d.v.Debts) == 0 || !judgeTitle(doc, d.v, nil, true).Doubted) {

@@ -145,6 +145,7 @@ func (s Service) planPut(
 	}
 	put.Version.RetractedSketch = latest.RetractedSketch
 	p.screenPutTitle(ctx, doc, put, latest)
+	put.Version.WithheldValues = p.marks.InMetadata(doc)
 	return step{put: put, notes: p.notes, read: ids}, ctx.Err()
 }
 

@@ -43,7 +43,8 @@ func (v *verdict) contextOf(i int) (chunks []*picketv1.ContextChunk) {
 	}
 	for _, c := range v.context[i] {
 		if c.Opened {
-			chunks = append(chunks, &picketv1.ContextChunk{Chunk: c.Chunk, Text: c.Text, Metadata: c.ChunkMetadata})
+			own := v.versions[i].WithheldValues.OutOf(c.ChunkMetadata)
+			chunks = append(chunks, &picketv1.ContextChunk{Chunk: c.Chunk, Text: c.Text, Metadata: own})
 		}
 	}
 	return chunks

@@ -64,7 +64,8 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 		r.Text, r.Snapshot = c.Text, resp.Snapshot
 		r.Title, r.Metadata = labelOf(c, v.versions[i])
 		r.Title = cmp.Or(r.Title, v.versions[i].TitleInstead)
-		r.MetadataLists, r.ChunkMetadata, r.Context = c.Lists, c.ChunkMetadata, v.contextOf(i)
+		withheld := v.versions[i].WithheldValues
+		r.MetadataLists, r.ChunkMetadata, r.Context = withheld.OutOfLists(c.Lists), withheld.OutOf(c.ChunkMetadata), v.contextOf(i)
 		r.TitleMatches, r.Matches = s.keywords.matchesOf(c)
 		resp.Results[i] = r
 	}

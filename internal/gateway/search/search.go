@@ -160,7 +160,7 @@ func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again b
 	}
 	for i, c := range v.winners {
 		title, metadata := labelOf(c, v.versions[i])
-		if !c.Opened || !s.where.Matches(metadata, c.Lists) {
+		if !c.Opened || !s.where.Matches(metadata, v.versions[i].WithheldValues.OutOfLists(c.Lists)) {
 			c.DropDocument()
 			again = true
 			continue

@@ -18,10 +18,11 @@ const titleTimeout = 2 * time.Second
 
 // labelOf returns the title and metadata that may be shown of an opened candidate.
 func labelOf(c *fanout.Candidate, version mirror.Version) (title string, metadata map[string]string) {
+	metadata = version.WithheldValues.OutOf(c.Metadata)
 	if version.TitleWithheld {
-		return "", content.MetadataWithout(c.Title, c.Metadata)
+		return "", content.MetadataWithout(c.Title, metadata)
 	}
-	return c.Title, c.Metadata
+	return c.Title, metadata
 }
 
 // dropIfTitleIsStale drops a candidate whose shard had not heard of the last change to its title.

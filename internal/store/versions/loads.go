@@ -87,6 +87,7 @@ func (w *writer) learn(v, learned *wire.Version) {
 		v.Marked, v.Forgotten = learned.Marked, v.Forgotten || learned.Forgotten
 	}
 	v.Marks = fingerprint.Union(v.Marks, learned.Marks)
+	v.WithheldValues = fingerprint.Union(v.WithheldValues, learned.WithheldValues)
 	w.noteTitle(v, learned)
 }
 
