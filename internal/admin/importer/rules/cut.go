@@ -20,7 +20,7 @@ type fileEnd struct {
 	digest digest
 	// prefixes has part of what that was after each row.
 	prefixes []uint32
-	last   Rule
+	last     Rule
 	// tail has the last rows, and sometimes a few more.
 	tail []Rule
 	// unterminated says that the last line has no line end.
