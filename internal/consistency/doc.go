@@ -149,6 +149,7 @@
 //	gateway/loading/title.go      the check
 //	consistency/mirror/title.go   what the mirror keeps of it
 //	gateway/search/title.go       results, scores and samples without the title
+//	fingerprint/values.go         the values of metadata that are withheld too, once the text is marked
 //
 // No later version brings retracted text back unasked. A retraction is a debt until a gateway has marked its
 // text. Meanwhile its content isn't erased, and all new text in its document counts as retracted.
