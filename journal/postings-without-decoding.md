@@ -52,6 +52,20 @@ The last row's own gain is lost in the noise: its medians were 406 and 711, arou
 | with the engine's estimates for all but the likely hits (1231062) | 2,770 | 13.4 |
 | three reads and a ceiling, and a depth that falls with the shards (49a4134) | 1,816 | 4.3 |
 
+## Phrases in the batch
+
+At full size the worst p99s were those of quoted phrases, for auditors. Their profile was scalar loops that dropped rows lacking a required term. Those became
+two kernels, `KeepPresent` and `KeepSummed`, and the terms are now required before the pairs. One shard of 4M rows, mean µs, two runs each in turn at a load of 21 to 34:
+
+| | before | after |
+| --- | --- | --- |
+| auditor, phrase | 3,920; 3,490 | 2,471; 2,757 |
+| manager, phrase | 1,359; 1,270 | 1,016; 1,067 |
+| auditor, common phrase | 6,620; 6,183 | 5,418; 6,286 |
+| every query | 505; 465 | 466; 503 |
+
+So a quarter off ordinary phrases, and nothing that shows in the mean or for phrases of common words, which were the ones I was after.
+
 ## What lost, and what I guessed wrong
 
 - **MaxScore gained nothing.** Leaving out of the sums the terms that earn 15%, 30% or 45% of the bar saved 0, 6 and 12% of the work, and the rows to

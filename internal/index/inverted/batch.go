@@ -14,6 +14,10 @@ const batchGroups = kernel.MostGroups
 type batch struct {
 	groups []uint32 // rising
 	masks  []uint64 // the rows of each group that are still in question
+	room   struct {
+		groups [batchGroups]uint32
+		masks  [batchGroups]uint64
+	}
 	// stretches has the groups that follow one another in one window.
 	stretches []stretch
 	sums      [batchGroups]kernel.RowBytes
@@ -28,70 +32,88 @@ type stretch struct {
 
 // fill takes up to so many groups from the runs, from a row on. It returns the runs that are left, and the next row.
 func (b *batch) fill(runs []Run, row uint32, most int) (left []Run, next uint32) {
-	groups, masks := b.groups[:0], b.masks[:0]
-	for ; len(runs) > 0; runs = runs[1:] {
-		end := runs[0].End
-		for row = max(row, runs[0].Start); row < end; row = min(end, row&^(groupRows-1)+groupRows) {
-			group, mask := row/groupRows, ^uint64(0)<<(row%groupRows)
-			if end/groupRows == group {
-				mask &= 1<<(end%groupRows) - 1
-			}
-			switch last := len(groups) - 1; {
-			case last >= 0 && groups[last] == group:
-				masks[last] |= mask
-			case len(groups) == most:
-				b.set(groups, masks)
-				return runs, row
-			default:
-				groups, masks = append(groups, group), append(masks, mask)
-			}
-			for ; (row/groupRows+2)*groupRows <= end && len(groups) < most; row += groupRows { // whole groups follow
-				groups, masks = append(groups, row/groupRows+1), append(masks, ^uint64(0))
-			}
+	groups, masks, n := &b.room.groups, &b.room.masks, 0
+	for len(runs) > 0 && n < most {
+		start, end := max(row, runs[0].Start), runs[0].End
+		if start >= end {
+			runs = runs[1:]
+			continue
 		}
+		first, before := start/groupRows, uint64(0)
+		if n > 0 && groups[n-1] == first { // the run before it ended in this group
+			n--
+			before = masks[n]
+		}
+		count := min(int((end-1)/groupRows-first)+1, most-n)
+		for i := range count {
+			groups[n+i], masks[n+i] = first+uint32(i), ^uint64(0)
+		}
+		row = min(end, (first+uint32(count))*groupRows)
+		masks[n] <<= start % groupRows
+		masks[n+count-1] &= ^uint64(0) >> (-row % groupRows)
+		masks[n] |= before
+		n += count
 	}
-	b.set(groups, masks)
-	return nil, row
+	b.groups, b.masks, b.stretches = groups[:n], masks[:n], b.stretches[:0]
+	return runs, row
 }
 
-func (b *batch) set(groups []uint32, masks []uint64) {
-	b.groups, b.masks, b.stretches = groups, masks, b.stretches[:0]
-	for first := 0; first < len(groups); {
-		end := first + 1
-		for end < len(groups) && groups[end] == groups[end-1]+1 && groups[end]%windowGroups != 0 {
-			end++
+// dropEmpty leaves out the groups that have no rows in question.
+func (b *batch) dropEmpty() {
+	groups, masks, kept := b.groups, b.masks[:len(b.groups)], 0
+	for i, mask := range masks {
+		groups[kept], masks[kept] = groups[i], mask
+		kept += int((mask | -mask) >> 63)
+	}
+	b.groups, b.masks, b.stretches = groups[:kept], masks[:kept], b.stretches[:0]
+}
+
+// findStretches lists the stretches, unless it has since the groups last changed.
+func (b *batch) findStretches() {
+	if len(b.stretches) > 0 {
+		return
+	}
+	for first, groups := 0, b.groups; first < len(groups); {
+		end := min(len(groups), first+int(windowGroups-groups[first]%windowGroups))
+		if groups[end-1]-groups[first] != uint32(end-1-first) { // they don't all follow one another
+			for end = first + 1; groups[end] == groups[end-1]+1; {
+				end++
+			}
 		}
 		rows := Run{Start: groups[first] * groupRows, End: (groups[end-1] + 1) * groupRows}
 		b.stretches = append(b.stretches, stretch{rows, uint32(first * groupRows)})
 		first = end
 	}
-	clear(b.sums[:len(groups)])
 }
 
-// dropEmpty leaves out the groups that have no rows in question, and clears the sums.
-func (b *batch) dropEmpty() {
-	kept := 0
-	for i, mask := range b.masks {
-		b.groups[kept], b.masks[kept] = b.groups[i], mask
-		if mask != 0 {
-			kept++
-		}
+func (b *batch) clearSums() { clear(b.sums[:len(b.groups)]) }
+
+// presence makes a sum of 1 of any posting.
+var presence = kernel.NibbleTable{0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
+
+// keepTerm keeps the rows that are in a list, and returns its work as add does.
+func (b *batch) keepTerm(l *list) (work int) {
+	if l.form == dense {
+		kernel.KeepPresent(b.masks, l.nibbles, b.groups)
+		return 2 * len(b.groups)
 	}
-	b.set(b.groups[:kept], b.masks[:kept])
+	b.clearSums()
+	work = b.add(l, &presence)
+	kernel.KeepSummed(b.masks, b.sums[:])
+	return work + 2*len(b.groups)
 }
 
 // add adds to each row's sum what the table has for its posting in a list. It returns about how many postings of a
 // list that is not dense could have been added in the time.
 func (b *batch) add(l *list, table *kernel.NibbleTable) (work int) {
-	switch l.form {
-	case dense:
+	if l.form == dense {
 		kernel.AddNibbles(b.sums[:], l.nibbles, b.groups, table)
 		return 3 * len(b.groups)
-	case windowed:
-		return b.addWindowed(l, table)
-	default:
-		return b.addPlain(l.plain, table)
 	}
+	if b.findStretches(); l.form == windowed {
+		return b.addWindowed(l, table)
+	}
+	return b.addPlain(l.plain, table)
 }
 
 type flatSums = [batchGroups * groupRows]uint8

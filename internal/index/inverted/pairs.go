@@ -49,12 +49,10 @@ func (w *writer) addPairs(wordings iter.Seq2[uint32, keyword.Wording]) {
 	putUpTo(groups)
 }
 
-// keepPair keeps the rows of a batch that may have a pair, and reports whether there are any.
-func (b *batch) keepPair(x *Index, hash keyword.PairHash) bool {
-	pairs, groups, left := x.pairs(), uint32(groupsOf(x.Rows())), uint64(0)
+// keepPair keeps the rows of a batch that may have a pair.
+func (b *batch) keepPair(x *Index, hash keyword.PairHash) {
+	pairs, groups, masks := x.pairs(), uint32(groupsOf(x.Rows())), b.masks[:len(b.groups)]
 	for i, group := range b.groups {
-		b.masks[i] &= pairs[pairsAt(group, hash, groups)]
-		left |= b.masks[i]
+		masks[i] &= pairs[pairsAt(group, hash, groups)]
 	}
-	return left != 0
 }

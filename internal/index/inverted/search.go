@@ -28,7 +28,7 @@ type Collect func(row uint32, points keyword.Points) (least keyword.Points)
 // two read every posting in the runs, at a cost that no query can make worse than its terms' lists. The others see
 // few rows, once the least points that are wanted have risen.
 //
-//  1. It keeps only the rows that may have each pair of words in the phrases, and have each word, the rarest first.
+//  1. It keeps only the rows that have each word of the phrases, the rarest first, and may have each pair of them.
 //  2. It adds up a byte for each row, which bounds the row's points, and keeps the rows whose bytes are high enough
 //     for their lengths.
 //  3. It takes those rows from the highest bound down, looks up their postings, and scores them exactly.
@@ -137,30 +137,21 @@ func (s *Searcher) finish() {
 func (s *Searcher) skipPlainLists() {
 	for i := range s.terms {
 		t := &s.terms[i]
-		t.plain = plainFrom(t.plain, s.stretches[0].Start)
+		t.plain = plainFrom(t.plain, s.groups[0]*groupRows)
 	}
 }
 
-// These make a sum of 1 of any posting, and keep the rows that have one.
-var (
-	presence = kernel.NibbleTable{0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
-	present  = kernel.Cuts{ByClass: kernel.NibbleTable{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}}
-)
-
 // keepRequired is step 1. It reports whether any row is left.
 func (s *Searcher) keepRequired() bool {
-	for _, hash := range s.pairs {
-		s.effort.Spend(len(s.groups) / 4)
-		if !s.keepPair(s.index, hash) {
+	for _, t := range s.required {
+		s.effort.Spend(s.keepTerm(&t.list) / postingsPerEffort)
+		if s.dropEmpty(); len(s.groups) == 0 {
 			return false
 		}
 	}
-	if len(s.pairs) > 1 {
-		s.dropEmpty()
-	}
-	for _, t := range s.required {
-		s.addTerm(t, &presence)
-		s.keepReaching(&present)
+	for _, hash := range s.pairs {
+		s.effort.Spend(len(s.groups) / 2)
+		s.keepPair(s.index, hash)
 		if s.dropEmpty(); len(s.groups) == 0 {
 			return false
 		}
@@ -173,18 +164,11 @@ func (s *Searcher) keepPromising() {
 	if s.scaledFor != s.least {
 		s.scale()
 	}
+	s.clearSums()
 	for i := range s.terms {
-		s.addTerm(&s.terms[i], &s.terms[i].table)
+		s.effort.Spend(s.add(&s.terms[i].list, &s.terms[i].table) / postingsPerEffort)
 	}
-	s.keepReaching(&s.cuts)
-}
-
-func (s *Searcher) addTerm(t *searchTerm, table *kernel.NibbleTable) {
-	s.effort.Spend(s.add(&t.list, table) / postingsPerEffort)
-}
-
-func (s *Searcher) keepReaching(cuts *kernel.Cuts) {
-	kernel.KeepReaching(s.masks, s.sums[:], s.index.groupLengths(), s.groups, cuts)
+	kernel.KeepReaching(s.masks, s.sums[:], s.index.groupLengths(), s.groups, &s.cuts)
 	s.effort.Spend(len(s.groups))
 }
 

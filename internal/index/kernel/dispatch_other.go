@@ -13,5 +13,7 @@ var (
 	between  = betweenPortable
 
 	addNibbles   = addNibblesPortable
+	keepPresent  = keepPresentPortable
+	keepSummed   = keepSummedPortable
 	keepReaching = keepReachingPortable
 )

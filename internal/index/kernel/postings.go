@@ -34,6 +34,37 @@ func addNibblesPortable(sums []RowBytes, nibbles []Nibbles, groups []uint32, tab
 	}
 }
 
+// KeepPresent clears the bits of masks[i] whose rows have zero in nibbles[groups[i]].
+func KeepPresent(masks []uint64, nibbles []Nibbles, groups []uint32) {
+	keepPresent(masks[:len(groups)], nibbles, groups)
+}
+
+func keepPresentPortable(masks []uint64, nibbles []Nibbles, groups []uint32) {
+	for i, group := range groups {
+		for row, both := range &nibbles[group] {
+			if both&15 == 0 {
+				masks[i] &^= 1 << row
+			}
+			if both>>4 == 0 {
+				masks[i] &^= 1 << (row + len(Nibbles{}))
+			}
+		}
+	}
+}
+
+// KeepSummed clears the bits of masks[i] whose rows have zero in sums[i].
+func KeepSummed(masks []uint64, sums []RowBytes) { keepSummed(masks, sums[:len(masks)]) }
+
+func keepSummedPortable(masks []uint64, sums []RowBytes) {
+	for i := range sums {
+		for row, sum := range &sums[i] {
+			if sum == 0 {
+				masks[i] &^= 1 << row
+			}
+		}
+	}
+}
+
 // AddSaturated returns the sum of two bytes, or 255.
 func AddSaturated(a, b uint8) uint8 {
 	sum := uint32(a) + uint32(b)

@@ -29,8 +29,36 @@ func addNibbles(sums []RowBytes, nibbles []Nibbles, groups []uint32, table *Nibb
 	archsimd.ClearAVXUpperBits()
 }
 
+func keepPresent(masks []uint64, nibbles []Nibbles, groups []uint32) {
+	if active == portable {
+		keepPresentPortable(masks, nibbles, groups)
+		return
+	}
+	low, high, zero := archsimd.BroadcastUint8x32(0x0f), archsimd.BroadcastUint8x32(0xf0), archsimd.BroadcastUint8x32(0)
+	masks = masks[:len(groups)]
+	for i, group := range groups {
+		both := archsimd.LoadUint8x32(&nibbles[group])
+		masks[i] &^= uint64(both.And(low).Equal(zero).ToBits()) | uint64(both.And(high).Equal(zero).ToBits())<<32
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
 func reaching(sums, cuts archsimd.Uint8x32) uint64 {
 	return uint64(sums.Max(cuts).Equal(sums).ToBits())
+}
+
+func keepSummed(masks []uint64, sums []RowBytes) {
+	if active == portable {
+		keepSummedPortable(masks, sums)
+		return
+	}
+	one := archsimd.BroadcastUint8x32(1)
+	masks = masks[:len(sums)]
+	for i := range sums {
+		first, second := archsimd.LoadUint8x32Slice(sums[i][:32]), archsimd.LoadUint8x32Slice(sums[i][32:])
+		masks[i] &= reaching(first, one) | reaching(second, one)<<32
+	}
+	archsimd.ClearAVXUpperBits()
 }
 
 func keepReaching(masks []uint64, sums, lengths []RowBytes, groups []uint32, cuts *Cuts) {
