@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/refusal"
 )
 
 const (
@@ -78,7 +81,7 @@ func (c *call) run() (*http.Response, error) {
 			return nil, ctx.Err()
 		case <-timer.C:
 		case got := <-c.outcomes:
-			if ctx.Err() != nil || c.final(got) {
+			if ctx.Err() != nil || c.final(&got) {
 				return got.resp, got.err
 			}
 		}
@@ -94,8 +97,12 @@ func (c *call) run() (*http.Response, error) {
 }
 
 // final records an outcome, and reports whether the caller should get it.
-func (c *call) final(got outcome) bool {
+func (c *call) final(got *outcome) bool {
 	c.attempts[got.gateway].running = false
+	if errors.Is(got.err, errCrowded) && c.gateways[got.gateway].silence(0) < longestQueue { // it is busy, not gone
+		got.err = refusal.Overloaded("%v; nothing was done", errCrowded)
+		return true
+	}
 	if got.err == nil && c.learnBasis(got.resp) {
 		c.attempts[got.gateway].tried = now()-c.began > max(c.retryFor, leastRebasing)
 		c.failure = outcome{err: errOvertaken}
@@ -113,7 +120,7 @@ func (c *call) final(got outcome) bool {
 	switch {
 	case c.isWrite && c.unsure && code == connect.CodeResourceExhausted: // "nothing was done" holds for that attempt only
 	case c.isWrite && !c.unsure, got.err == nil, c.failure.resp == nil: // a gateway's own refusal says more than a broken connection
-		c.failure = got
+		c.failure = *got
 	}
 	c.unsure = c.unsure || code == connect.CodeUnavailable
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](got.err); untrusted {
@@ -167,13 +174,19 @@ func (c *call) advance(ctx context.Context) (time.Duration, bool) {
 	return c.backoff/2 + rand.N(c.backoff/2), true
 }
 
-func (c *call) send(ctx context.Context, gateway int, req *http.Request) {
+func (c *call) send(call context.Context, gateway int, req *http.Request) {
+	began, ctx := now(), call
 	if c.lingers {
 		var done func()
-		ctx, done = lingering(ctx)
+		ctx, done = lingering(withShortQueue(call))
 		defer done()
 	}
 	resp, err := c.gateways[gateway].send(ctx, req, c.body) //nolint:bodyclose // it is in memory
+	// An attempt that outlived its call may have sat through a pause, which says nothing of the gateway's speed now.
+	if err == nil && resp.StatusCode == http.StatusOK && call.Err() == nil &&
+		req.URL.Path == picketv1connect.SearchServiceSearchProcedure {
+		c.gateways[gateway].usual.Add(now()-began, slowest)
+	}
 	c.outcomes <- outcome{gateway: gateway, resp: resp, err: err}
 }
 

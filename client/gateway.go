@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/clock"
 )
 
@@ -65,7 +64,7 @@ func (g *gateway) cost() time.Duration {
 // stalls halfway through is a failed attempt like any other.
 func (g *gateway) send(ctx context.Context, original *http.Request, body []byte) (*http.Response, error) {
 	defer g.inFlight.Add(-1)
-	began, req := now(), original.WithContext(ctx)
+	req := original.WithContext(ctx)
 	req.URL, req.Host = g.url.JoinPath(original.URL.Path), ""
 	req.ContentLength = int64(len(body))
 	req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
@@ -80,9 +79,6 @@ func (g *gateway) send(ctx context.Context, original *http.Request, body []byte)
 	}
 	resp.Body = io.NopCloser(bytes.NewReader(answer))
 	g.heard.Store(int64(now()))
-	if resp.StatusCode == http.StatusOK && original.URL.Path == picketv1connect.SearchServiceSearchProcedure {
-		g.usual.Add(now()-began, slowest)
-	}
 	return resp, nil
 }
 
