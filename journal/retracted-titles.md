@@ -62,3 +62,11 @@ Restoring a real backup of c850a07 showed a corrected document's old title again
 - A file is shown under its name, as an import already named it (2af54a9). That name is not searched until the next import stores it.
 - In the typed workload, 112 of 5,000 titles share four words with their last chunk, such as the claimant's name. The benchmark's model didn't
   expect them to be withheld in the next version too, and reported a wrong title. Sparing the words that a served chunk also has left 98, so that was dropped.
+
+## A false alarm after an upgrade
+
+The first full-size run after upgrading from c850a07 reported three answers with "wrong text, title, metadata or context", and the next five runs none. I made the check tell a withheld title
+from a wrong one, and repeated the upgrade with 300,000 chunks: 27 violations, and all 20 that were printed were withheld titles. They were doubted ones, as the changelog says.
+The benchmark's reset put each document once, where lifting a doubt takes two puts. It now puts twice in every workload, and the same upgrade gave none. The checks are unchanged.
+
+The same message had appeared three times without an upgrade, each in a run that followed an overloaded one. A title that was still unchecked would explain that, but I didn't reproduce it.

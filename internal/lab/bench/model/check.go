@@ -185,7 +185,10 @@ func (v *view) checkResult(hit Hit, asked *search) error {
 	digestWith := func(title string) uint64 {
 		return v.addContext(xxh3.HashSeed(text, labelDigest(title, d.Metadata())), &d, version, hit.Chunk, asked.Context)
 	}
-	if d.volatile && hit.Digest == digestWith("") && v.mayLackTitle(&d) {
+	if d.volatile && hit.Digest == digestWith("") {
+		if !v.mayLackTitle(&d) {
+			return fmt.Errorf("its title is withheld without cause")
+		}
 		title = ""
 	}
 	if hit.Digest != digestWith(title) {
