@@ -123,3 +123,8 @@ key took 5 to 65 ms. The small clusters hold 30,000 chunks in 2 shards, and are 
 | 2 cores, 200 searches a second | 21 | **50** | 34 | | **288** |
 | 4 cores, 500 | 8.7 | **18** | 17 | | **89** |
 | 32 cores, 3,000, at 1M chunks | 15 | 30 | 29 | 21 | **109** |
+
+## One queue and one regulator: unfinished
+
+Users of one key now share an index node in turns (978e481), but not a gateway. A single fair queue with one regulator, in place of the two controllers, failed two tests of the
+model (5bf7b99), and a hybrid was begun (34a7bc3). Both are on the branch `fair`, with an overflow of the client's calls onto HTTP/2. None is on main.

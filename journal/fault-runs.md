@@ -115,3 +115,17 @@ five replicas of each store, 20 shards of three and three gateways, each on its 
 | results checked for promise 2 | 4,566,898 | 8,042,591 | 767,999 |
 | observations of promises 8; 9; 10 | 2,879; 22,026; 1,028 | | |
 | recall@10 of the worst-served kind | 0.9938 | 0.9941 | 0.9927 |
+
+## After the restrictions and the new postings
+
+| commit | minutes | seed | outcome |
+| --- | --: | --: | --- |
+| f26d95c | 30 | 528751 | **Failed.** Nine puts of new text were refused, because a shard had been retired before its retracted text had fingerprints. Mended in 7002a1f |
+| 7002a1f | 4 | 77 | Passed |
+| 38288b9 | 30 | 30 | Passed |
+| bb5c14b | 7 | 6107 | Passed, run by a checker who wrote none of the code |
+
+The failing seed was not run again. One short run reported that `WhoSaw` lacked a response after a `clone` fault; that is unexplained, and none of these four repeated it.
+No run with real power losses has followed the changes to the stores.
+
+The last checker also found one test weaker than it was: a revocation is behind one bulk write at most only within 10 s of another small write. After a quiet spell it can be behind 256 KiB of them.

@@ -60,7 +60,7 @@ func (s *script) bulkAheadOfSmall(size int) int {
 	return int(small.revision - bulk[0].revision)
 }
 
-func TestASmallWriteIsBehindOneBulkWriteAtMost(t *testing.T) {
+func TestWhileSmallWritesComeEachIsBehindOneBulkWriteAtMost(t *testing.T) {
 	s := newScript(t, 1)
 	s.settle()
 	s.write(&wire.Command{Stamp: &wire.Point{}})
