@@ -67,6 +67,8 @@ Restoring a real backup of c850a07 showed a corrected document's old title again
 
 The first full-size run after upgrading from c850a07 reported three answers with "wrong text, title, metadata or context", and the next five runs none. I made the check tell a withheld title
 from a wrong one, and repeated the upgrade with 300,000 chunks: 27 violations, and all 20 that were printed were withheld titles. They were doubted ones, as the changelog says.
-The benchmark's reset put each document once, where lifting a doubt takes two puts. It now puts twice in every workload, and the same upgrade gave none. The checks are unchanged.
+The benchmark's reset put each document once, where lifting a doubt takes two puts. With two puts (bb5c14b) the same upgrade gave none.
+I took that back: a run's questions are seeded by the revision after the reset, so it changed the 300 questions of `TestPlantedWrongAnswersAreCaught`, and none then met a wall.
+That test should meet one by construction first. Until then the first run after such an upgrade reports these titles.
 
 The same message had appeared three times without an upgrade, each in a run that followed an overloaded one. A title that was still unchecked would explain that, but I didn't reproduce it.
