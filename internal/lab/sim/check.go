@@ -95,14 +95,14 @@ func (w *world) checkAcknowledgment(g *gateway, wr *write, at token.Point) {
 	w.counts.Acknowledged++
 }
 
-// checkEffect holds a write to the revision that it was acknowledged at. While every serving replica
-// has a gap in its history, the model can't read that far, and so checks later. Recovery waits until it can.
+// checkEffect holds a write to the revision that it was acknowledged at. While replicas don't serve, or
+// have gaps in their history, the model may not have read that far, and so checks later. Recovery waits until it can.
 func (w *world) checkEffect(wr *write, at token.Point, since *setback) {
 	l := &w.model.logs[wr.store]
-	hasGap := func(n *node) bool { return n.up && n.replica.MissingHistory() != nil }
+	unreadable := func(n *node) bool { return !n.ready() || n.replica.MissingHistory() != nil }
 	switch {
 	case since != w.model.setback: // the model has forgotten that log
-	case at.Revision > l.through && slices.ContainsFunc(w.stores[wr.store], hasGap):
+	case at.Revision > l.through && slices.ContainsFunc(w.stores[wr.store], unreadable):
 		w.after(replica.TickEvery, func() { w.checkEffect(wr, at, since) })
 	case at.Revision != wr.revision || !token.SameOrigin(at.History, l.history):
 		w.violate("write %d was acknowledged at revision %d, but took effect at %d", wr.number, at.Revision, wr.revision)
