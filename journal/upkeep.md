@@ -31,7 +31,7 @@ twice the postings' size on the disk.
 
 On data that c850a07 wrote (400,000 rows, two replicas, a busy machine), vector search was whole at once, and words were partial for about 13 s.
 Afterwards 242 of 242 answers equalled exact search. The replica whose tmpfs was too small reported a fault, and recovered when it grew.
-A shard of 7.5M chunks of 1 KB took about five minutes. On the reference cluster, as 6 × 10 with 150M chunks of 100 bytes that c850a07 had loaded, all 73 nodes
+By extrapolation, a shard of 7.5M chunks of 1 KB takes about five minutes. On the reference cluster, as 6 × 10 with 150M chunks of 100 bytes that c850a07 had loaded, all 73 nodes
 were restarted together, and `status` passed after 4 minutes 9 seconds.
 
 ## Starts
@@ -52,7 +52,7 @@ the same stores, which I didn't time.
 
 ## Loading
 
-The shard was merged after 482 s.
+The shard was merged after 482 s at first, and 393 s in the end.
 
 The index takes 35 µs for a row of 1 KB, on the feed's one goroutine: a third to find its words, a quarter to record them and a sixth to expand the text.
 The node already uses 1.4 of its two cores, so I didn't split that. With chunks of 100 bytes, 7.5M rows were merged after 102 s.
