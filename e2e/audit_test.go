@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
@@ -210,6 +211,55 @@ func TestTheTrailEndsWithTheStoresHistory(t *testing.T) {
 	})
 	_, err := client.Service(s.Client, picketv1connect.NewAuditServiceClient).Explain(s.ctx(), &pb.ExplainRequest{User: "ana", DocumentId: "old", Snapshot: old.Snapshot})
 	refused(t, err, connect.CodeFailedPrecondition, "history_keep")
+}
+
+// A gateway that hears only the leader and a replica that has been left behind goes on answering, though the revision
+// that it knows a majority to have applied stands still. That revision must not date its trail, which would age early.
+func TestATrailIsDatedNoEarlierThanItsResponses(t *testing.T) {
+	settings := cluster.Settings{HistoryKeep: 16 * time.Second} // a new segment every second
+	c, s := start(t, rig.Options{Links: true, Options: cluster.Options{Gateways: 2, Settings: settings}})
+	s.share("ana", doc("memo", "flood"))
+	leader, followers := c.Leader(cluster.Versions)
+	c.Cut(followers[:1], []string{leader, followers[1]})
+	c.Cut([]string{"gateway-0"}, followers[1:])
+	for i := range 5 { // through the other gateway, since a gateway's own writes move that revision on
+		open(t, c, 1).put(doc("memo", fmt.Sprint("hail ", i)))
+	}
+	secrets, err := c.GatewaySecrets()
+	require.NoError(t, err)
+	reader := open(t, c, 0)
+	read, err := token.NewCodec(secrets...).Decode(reader.get("ana", "memo").Snapshot)
+	require.NoError(t, err)
+
+	earlier := trailFiles(trailDir(c, "gateway-0"))
+	rig.Eventually(t, "a new segment begins", func() bool {
+		reader.get("ana", "memo")
+		for name := range trailFiles(trailDir(c, "gateway-0")) {
+			if segment, _ := trail.ParseName(name); earlier[name] == nil {
+				require.GreaterOrEqual(t, segment.Revision, read.Pair[token.Versions].Revision)
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// A gateway may search its trail long after another passed the question on, when more of the trail has aged out.
+func TestEachGatewaySaysWhatItsTrailNoLongerHas(t *testing.T) {
+	settings := cluster.Settings{HistoryKeep: 2 * time.Second, StagingEpoch: 100 * time.Millisecond}
+	c, s := start(t, rig.Options{Options: cluster.Options{Gateways: 1, Settings: settings}})
+	s.share("ana", doc("old", "flood"), doc("new", "hail"))
+	question := &pb.WhoSawRequest{DocumentId: "old", From: timestamppb.Now()}
+	s.get("ana", "old")
+	gateway, answer := operate(t, c).Peer("gateway-0"), &pb.WhoSawResponse{}
+	rig.Eventually(t, "the old response is no longer listed", func() bool {
+		s.get("ana", "new")
+		answer.Reset()
+		require.NoError(t, gateway.Call(s.ctx(), wire.MethodWhoSaw, question, answer))
+		return len(answer.Showings) == 0
+	})
+	require.NotEmpty(t, answer.Problems)
+	require.Contains(t, answer.Problems[0].Message, "have outlived history_keep")
 }
 
 // The test plays a faulty gateway: its chain is whole and anchored, and its responses are wrong.

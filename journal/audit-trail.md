@@ -54,3 +54,19 @@ At that size, with 45,000 people and on a machine overloaded fivefold, the copy 
 Reading seven folders as they were a month ago takes 48 ms from the index, when each has had its share of 90 days of
 700 writes a second: `go test ./internal/audit/past -run - -bench AMonthAgo`. That index has 100 folders and is in
 memory; at 11 bytes an edit, a whole one would take 60 GB.
+
+## A trail that aged out early
+
+One run of `picket chaos` found a `WhoSaw` that reported no problem and lacked a response, 7 s after the version store's leader was cloned.
+At c0051bb, `picket chaos --seed 2 --faults clone,cut-gateway --gap 2s --history-keep 4s --documents 100 --shards 1 --queries 150 --writes 40` repeated it twice in three
+minutes, each time after that fault. The missing responses were under 3 s old.
+
+The clone itself was innocent. The fault also leaves a gateway with the leader and one replica that is cut off from it. Fences take the highest revision of a majority,
+so queries go on. The witness's floor takes the lowest, so it stands still. The floor dated the trail's segments, and a segment ages out when the store drops that revision.
+So the responses of those seconds were passed over and deleted early, by as long as the replica had lagged, and the store's own time of its oldest history didn't say so.
+
+My first guess was a second hole, which is real but was not this one: the asking gateway said what had aged out, and each other gateway read the anchors again, later, and passed over more.
+
+- Segments and anchors are now dated by the newest snapshot that the gateway has served, if that is later than the floor.
+- Each scan says what it passed over, from its own anchors and from the times in the chain itself, so the answer no longer rests on any date being right. `verify` does the same.
+- An aged chain's anchor stays for a second `history_keep`, to give that time.

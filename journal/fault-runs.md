@@ -125,7 +125,8 @@ five replicas of each store, 20 shards of three and three gateways, each on its 
 | 38288b9 | 30 | 30 | Passed |
 | bb5c14b | 7 | 6107 | Passed, run by a checker who wrote none of the code |
 
-The failing seed was not run again. One short run reported that `WhoSaw` lacked a response after a `clone` fault; that is unexplained, and none of these four repeated it.
+The failing seed was not run again. One short run reported that `WhoSaw` lacked a response after a `clone` fault, which none of these four repeated:
+[the trail had aged out early](audit-trail.md#a-trail-that-aged-out-early).
 No run with real power losses has followed the changes to the stores.
 
 The last checker also found one test weaker than it was: a revocation is behind one bulk write at most only within 10 s of another small write. After a quiet spell it can be behind 256 KiB of them.

@@ -44,6 +44,7 @@ func (s *Service) Record(next connect.UnaryFunc) connect.UnaryFunc {
 		who := credential.Of(ctx)
 		entry.Caller, entry.Application, entry.BeganAfter = who.Name, who.Application, known.after
 		entry.Floor, entry.FloorAgeMs = trail.Moment(token.Token{Pair: known.floor}), uint64(known.age.Milliseconds())
+		s.witness.serve(trail.Token(entry.Snapshot))
 		id, err := s.append(ctx, startOf(began, answered), entry)
 		if err != nil {
 			return nil, err

@@ -49,13 +49,6 @@ func (s *Service) WhoSaw(ctx context.Context, req *picketv1.WhoSawRequest) (*pic
 		return nil, err
 	}
 	all := &picketv1.WhoSawResponse{}
-	keptSince, err := s.versionLog(anchors).KeptSince(ctx, anchors.Position, anchors.Restored, s.Clock.Now())
-	if err != nil {
-		return nil, err
-	}
-	if from, _ := rangeOf(req); from < keptSince {
-		all.Problems = append(all.Problems, &picketv1.TrailProblem{Message: trail.AgedOut(keptSince)})
-	}
 	gateways := anchors.Gateways(cluster.Names(s.Cluster.Config().ByRole(cluster.Gateway)))
 	answers := make([]*picketv1.WhoSawResponse, len(gateways))
 	var calls sync.WaitGroup
@@ -69,12 +62,31 @@ func (s *Service) WhoSaw(ctx context.Context, req *picketv1.WhoSawRequest) (*pic
 		all.Uncertain = append(all.Uncertain, answer.Uncertain...)
 		all.More = all.More || answer.More
 	}
+	all.Problems = withLatestAging(all.Problems)
 	if keepNewest(all, req); all.More {
 		last := all.Showings[len(all.Showings)-1]
 		place, _ := proto.Marshal(&picketv1.Showing{Time: last.Time, ResponseId: last.ResponseId, DocumentId: last.DocumentId})
 		all.NextPageToken = base64.RawURLEncoding.EncodeToString(place)
 	}
 	return all, ctx.Err()
+}
+
+// withLatestAging puts first the latest of the gateways' reports that the range has aged out, and drops the others.
+// They name no gateway, and their messages sort by time.
+func withLatestAging(problems []*picketv1.TrailProblem) []*picketv1.TrailProblem {
+	var latest *picketv1.TrailProblem
+	var others []*picketv1.TrailProblem
+	for _, problem := range problems {
+		if problem.Gateway != "" {
+			others = append(others, problem)
+		} else if problem.Message > latest.GetMessage() {
+			latest = problem
+		}
+	}
+	if latest == nil {
+		return others
+	}
+	return slices.Insert(others, 0, latest)
 }
 
 func checkWhoSaw(req *picketv1.WhoSawRequest) error {
@@ -183,10 +195,15 @@ func (s *Service) whoSawHere(ctx context.Context, req *picketv1.WhoSawRequest) (
 	return s.scan(ctx, anchors, s.Node.Name, req)
 }
 
-// scan searches one gateway's trail, in whichever copies it has.
+// scan searches one gateway's trail, in whichever copies it has. The anchors decide what it passes over as aged
+// out, so only the scan can say where the trail begins: another gateway may have read them much earlier.
 func (s *Service) scan(
 	ctx context.Context, anchors *trail.Anchors, gateway string, req *picketv1.WhoSawRequest,
 ) (*picketv1.WhoSawResponse, error) {
+	keptSince, err := s.versionLog(anchors).KeptSince(ctx, anchors.Position, anchors.Restored, s.Clock.Now())
+	if err != nil {
+		return nil, err
+	}
 	survey := s.nodes.Survey(ctx, gateway)
 	if err := s.scanning.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -205,6 +222,7 @@ func (s *Service) scan(
 	walk.Anchored = func(c *trail.Chain) (bool, error) { return trail.Anchored(ctx, s.Stores[token.Versions], c) }
 	walk.From, walk.To = rangeOf(req)
 	for _, c := range survey.Chains(anchors) {
+		keptSince = max(keptSince, c.KeptSince(walk.KeptAfter))
 		walk.Entry = func(f trail.Frame) error {
 			if !bytes.Contains(f.Payload, wanted) {
 				return nil
@@ -217,6 +235,9 @@ func (s *Service) scan(
 		if _, err := walk.Run(ctx, c); err != nil {
 			walk.Flaw(trail.Flaw{Message: err.Error()})
 		}
+	}
+	if walk.From < keptSince {
+		resp.Problems = append(resp.Problems, &picketv1.TrailProblem{Message: trail.AgedOut(keptSince)})
 	}
 	keepNewest(resp, req)
 	return resp, ctx.Err()

@@ -33,6 +33,8 @@ type witness struct {
 
 	mu    sync.Mutex
 	floor token.Pair
+	// served is the newest point of the version store that a response has had. It is no part of the floor.
+	served token.Point
 	// asked is when the latest round of polls that a majority answered began.
 	asked  [2]time.Time
 	clocks readings
@@ -176,5 +178,24 @@ func (w *witness) current() testimony {
 	return testimony{floor: w.floor, age: max(now.Sub(w.asked[0]), now.Sub(w.asked[1])), after: w.clocks.after(now)}
 }
 
-// revision returns a recent revision of the version store, or 0 before the first is known.
-func (w *witness) revision() uint64 { return w.current().floor[token.Versions].Revision }
+// serve takes in a response's snapshot, before the trail does.
+func (w *witness) serve(snapshot token.Token) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if at := snapshot.Pair[token.Versions]; !w.served.Covers(at) {
+		w.served = at
+	}
+}
+
+// revision returns the revision of the version store that dates the trail so far, or 0 before the first is known.
+// The floor alone would let responses age out early: it stands still while one of a bare majority lags, and
+// queries go on.
+func (w *witness) revision() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	floor := w.floor[token.Versions]
+	if w.served.History != floor.History {
+		return floor.Revision
+	}
+	return max(floor.Revision, w.served.Revision)
+}

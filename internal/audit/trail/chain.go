@@ -46,6 +46,22 @@ func (c *Chain) SplitAged(keptAfter uint64) (aged, kept []Segment) {
 	return c.Segments[:n], c.Segments[n:]
 }
 
+// KeptSince returns a time after the start of every entry that has aged out, or 0 if none has. It is in microseconds
+// since 1970, rounded up to a millisecond. The store's own such time may be earlier, since that is by its leader's
+// clock.
+func (c *Chain) KeptSince(keptAfter uint64) int64 {
+	var newest int64
+	if c.Expired(keptAfter) {
+		newest = c.Latest.GetNewest()
+	} else if _, kept := c.SplitAged(keptAfter); len(kept) > 0 && kept[0].Revision < keptAfter {
+		newest = kept[0].Newest
+	}
+	if newest == 0 {
+		return 0
+	}
+	return (newest/1000 + 1) * 1000
+}
+
 // Intact reports whether the gateway's own disk reaches as far as the anchor and every copy do. If it does, no
 // response was sent after its last entry, since each waits for that disk.
 func (c *Chain) Intact(ctx context.Context, from Source) (bool, error) {

@@ -302,6 +302,25 @@ func TestPruningFollowsTheStoresHistory(t *testing.T) {
 	}
 }
 
+func TestAChainSaysFromWhenItHasEveryEntry(t *testing.T) {
+	for keptAfter := range uint64(53) {
+		c := write(t, 50)
+		aged, _ := c.SplitAged(keptAfter)
+		before := c.KeptSince(keptAfter)
+		for _, s := range aged {
+			require.NoError(t, c.dir.Remove(s))
+		}
+		c.list()
+		require.Equal(t, before, c.KeptSince(keptAfter), "whether or not the files have been deleted yet")
+		lastAged := 50 - len(c.walk(Walk{KeptAfter: keptAfter}).numbers)
+		if lastAged == 0 {
+			require.Zero(t, before)
+		} else {
+			require.Equal(t, startOf(lastAged)+1000, before)
+		}
+	}
+}
+
 func FuzzSegment(f *testing.F) {
 	c := write(f, 4)
 	good, err := ownDisk{c.dir}.Read(f.Context(), c.Segments[0])

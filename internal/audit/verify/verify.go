@@ -42,7 +42,9 @@ type verifier struct {
 	session *operator.Session
 	nodes   copies.Nodes
 	// from and to are the range, in microseconds since 1970.
-	from, to     int64
+	from, to int64
+	// keptSince is the time from which the stores' history and every trail so far are kept.
+	keptSince    int64
 	stores       [2]*history
 	acknowledged acknowledgments
 	texts        *texts
@@ -134,7 +136,7 @@ func (v *verifier) run(ctx context.Context) error {
 		return err
 	}
 	v.acknowledged.finish(v.stores)
-	if err := v.checkKept(ctx, anchors.Restored); err != nil {
+	if err := v.findKept(ctx, anchors.Restored); err != nil {
 		return err
 	}
 	v.batches, ctx = errgroup.WithContext(ctx)
@@ -148,6 +150,7 @@ func (v *verifier) run(ctx context.Context) error {
 	if failed := v.batches.Wait(); failed != nil {
 		return failed
 	}
+	v.checkKept()
 	return err
 }
 
@@ -165,24 +168,27 @@ func (v *verifier) askForAnchors(ctx context.Context, gateways []string) map[str
 	return asked
 }
 
-// checkKept finds when the stores' history begins. A range that was asked to begin earlier can't be checked.
-func (v *verifier) checkKept(ctx context.Context, restored bool) error {
-	var keptSince int64
+// findKept finds when the stores' history begins.
+func (v *verifier) findKept(ctx context.Context, restored bool) error {
 	for _, h := range v.stores {
 		at := &wire.Position{KeptAfter: h.keptAfter, Point: &wire.Point{Revision: h.newestKnown()}}
 		since, err := h.log.KeptSince(ctx, at, restored, time.Now())
 		if err != nil {
 			return err
 		}
-		keptSince = max(keptSince, since)
-	}
-	if keptSince > v.from {
-		v.tally.count(func(r *Report) { r.KeptSince = trail.FormatTime(keptSince) })
-		if !v.From.IsZero() {
-			v.tally.find(Aged, "all gateways", "%s", trail.AgedOut(keptSince))
-		}
+		v.keptSince = max(v.keptSince, since)
 	}
 	return nil
+}
+
+// checkKept fails a range that was asked to begin before what is kept.
+func (v *verifier) checkKept() {
+	if v.keptSince > v.from {
+		v.tally.count(func(r *Report) { r.KeptSince = trail.FormatTime(v.keptSince) })
+		if !v.From.IsZero() {
+			v.tally.find(Aged, "all gateways", "%s", trail.AgedOut(v.keptSince))
+		}
+	}
 }
 
 func (v *verifier) gateway(
@@ -193,6 +199,7 @@ func (v *verifier) gateway(
 ) error {
 	survey := v.nodes.Survey(ctx, name)
 	for _, c := range survey.Chains(anchors) {
+		v.keptSince = max(v.keptSince, c.KeptSince(v.stores[token.Versions].keptAfter))
 		since := max(c.Latest.GetNewest(), c.Latest.GetBegan())
 		if c.ID == asked.GetChain() && c.Latest.GetNumber() < asked.Number && since <= v.to {
 			v.tally.find(Unread, name, "chain %016x: it could not anchor its responses %s, so nothing vouches for them",
