@@ -27,8 +27,8 @@ shard whose list ends in a tie is asked again. And a fusion of ranks depends on 
 `TestSearchByWords` compares scores bit for bit with 450 forbidden documents absent, present, just revoked while the shards are cut
 off, and gone. With the recheck of samples taken out it fails at the third.
 
-What remains: hybrid search with a vector scores only the best hundred or so by words and forty by vector on each shard. Forbidden
-chunks that a shard still counts can take those places, so they can change whether a marginal chunk is found, as they can in vector
+What remains: hybrid search with a vector is approximate (`hybrid-recall.md`). Forbidden
+chunks that a shard still counts can take others' places, so they can change whether a marginal chunk is found, as they can in vector
 search, though not its score. Times are not disguised.
 
 ## The formula

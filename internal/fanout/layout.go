@@ -94,9 +94,6 @@ func (l *Layout) Whole() bool {
 
 func (l *Layout) owns(s *shard) bool { return slices.Contains(l.Placement.Owner, uint32(s.number)) }
 
-// Shards counts the shards that a search asks.
-func (l *Layout) Shards() int { return len(l.shards) }
-
 // Home returns the shard that searches a document.
 func (l *Layout) Home(doc string) int { return int(l.Placement.Owner[keys.Partition(doc)]) }
 

@@ -23,6 +23,13 @@ func (s *Scorer) Fuse(points Points, similarity float32) float32 {
 	return (points.Score() + float32(s.likeness*min(max(similarity, 0), 1))) / (1 + s.likeness)
 }
 
+// PointsToReach returns the most points that every chunk has whose hybrid score is at least the given one, and whose
+// similarity is at most the given one.
+func (s *Scorer) PointsToReach(score, similarity float32) Points {
+	const rounding = 1e-6
+	return PointsFor(score*(1+s.likeness) - s.likeness*min(max(similarity, 0), 1) - rounding)
+}
+
 // MinSimilarity is the similarity from which a chunk matches by its vector alone, unless the request says otherwise.
 // Unrelated vectors are about 1/√dimensions apart from zero, and unrelated texts stay under 0.35 with most models.
 func MinSimilarity(dimensions int) float32 {

@@ -386,9 +386,7 @@ type Keywords struct {
 	// With a vector, a chunk that is this similar needs none of the words.
 	MinSimilarity float32 `protobuf:"fixed32,3,opt,name=min_similarity,json=minSimilarity,proto3" json:"min_similarity,omitempty"`
 	// A wording has led to a chunk that lacks a phrase, so the text must be read to make sure.
-	ReadText bool `protobuf:"varint,4,opt,name=read_text,json=readText,proto3" json:"read_text,omitempty"`
-	// How many shards are asked. With a vector, each of many looks less deep than one alone would.
-	Shards        uint32 `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
+	ReadText      bool `protobuf:"varint,4,opt,name=read_text,json=readText,proto3" json:"read_text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,13 +447,6 @@ func (x *Keywords) GetReadText() bool {
 		return x.ReadText
 	}
 	return false
-}
-
-func (x *Keywords) GetShards() uint32 {
-	if x != nil {
-		return x.Shards
-	}
-	return 0
 }
 
 // The visible chunks that have a term, from the lowest keyword.Lot up. The fields run side by side.
@@ -1760,13 +1751,12 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bfield_hi\x18\x01 \x01(\x06R\afieldHi\x12\x19\n" +
 	"\bfield_lo\x18\x02 \x01(\x06R\afieldLo\x12\x1c\n" +
 	"\tintervals\x18\x03 \x03(\x06R\tintervals\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"\x94\x01\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"\x82\x01\n" +
 	"\bKeywords\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\aweights\x18\x02 \x01(\fR\aweights\x12%\n" +
 	"\x0emin_similarity\x18\x03 \x01(\x02R\rminSimilarity\x12\x1b\n" +
-	"\tread_text\x18\x04 \x01(\bR\breadText\x12\x16\n" +
-	"\x06shards\x18\x05 \x01(\rR\x06shards\"t\n" +
+	"\tread_text\x18\x04 \x01(\bR\breadTextJ\x04\b\x05\x10\x06\"t\n" +
 	"\x06Sample\x12\x1c\n" +
 	"\tdocuments\x18\x01 \x03(\tR\tdocuments\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x06R\bcontents\x12\x16\n" +

@@ -397,11 +397,6 @@ func (m *Keywords) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Shards != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shards))
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.ReadText {
 		i--
 		if m.ReadText {
@@ -1786,9 +1781,6 @@ func (m *Keywords) SizeVT() (n int) {
 	}
 	if m.ReadText {
 		n += 2
-	}
-	if m.Shards != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shards))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3383,25 +3375,6 @@ func (m *Keywords) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadText = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
-			}
-			m.Shards = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Shards |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -126,9 +126,6 @@ func (s *search) askEarly(ctx context.Context) error {
 }
 
 func (s *search) ask(ctx context.Context, time int64) {
-	if s.keywords != nil {
-		s.keywords.request.Shards = uint32(s.layout.Shards())
-	}
 	s.found = s.Index.Search(ctx, s.layout, s.forShards(s.hints, time), s.indexed)
 }
 

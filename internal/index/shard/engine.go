@@ -48,6 +48,8 @@ type vectorSearcher interface {
 	Hits() []nearest.Hit
 	// Estimates is Hits, with scores that are only within engineError of the exact ones.
 	Estimates() []nearest.Hit
+	// appendEstimates appends such a score for each of some rows, by the query of the last start.
+	appendEstimates(to []float32, in vectorSet, rows []uint32) []float32
 }
 
 // engineFor chooses the engine of a shard.
@@ -108,4 +110,8 @@ func (s hashedSearcher) start(query []float32, k int, minScore float32) {
 
 func (s hashedSearcher) search(in vectorSet, filter nearest.Filter, tag uint32) bool {
 	return s.Search(in.(*nearest.Segment), filter, tag)
+}
+
+func (s hashedSearcher) appendEstimates(to []float32, in vectorSet, rows []uint32) []float32 {
+	return s.AppendEstimates(to, in.(*nearest.Segment), rows)
 }

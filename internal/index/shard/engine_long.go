@@ -77,3 +77,7 @@ func (s longSearcher) start(query []float32, k int, minScore float32) { s.Start(
 func (s longSearcher) search(in vectorSet, filter nearest.Filter, tag uint32) bool {
 	return s.Search(in.(longSet).Segment, filter, tag)
 }
+
+func (s longSearcher) appendEstimates(to []float32, in vectorSet, rows []uint32) []float32 {
+	return s.AppendEstimates(to, in.(longSet).Segment, rows)
+}

@@ -1,25 +1,15 @@
 package shard
 
 import (
-	"cmp"
 	"math"
 	"slices"
-
-	"larkmoor.example/picket/internal/index/nearest"
-	"larkmoor.example/picket/internal/keyword"
 )
 
-const (
-	// A hybrid search looks at this many more of the best matches, and of the nearest vectors, than twice its limit.
-	moreMatches, moreNeighbours = 80, 20
-	// staleMatches are added once the gateway has refused a hit, since other forbidden chunks may then be among them.
-	staleMatches = 1000
-	// engineError bounds how far the engine's similarities are from the exact ones.
-	engineError = 0.03
-)
+// engineError bounds how far the engine's similarities are from the exact ones.
+const engineError = 0.03
 
-// searchFused returns the best by hybrid score among the best matches and the nearest vectors. Each is scored in both
-// ways. Like vector search, it may miss a chunk, but the score of one that it returns is exact.
+// searchFused returns the best by hybrid score. Like vector search, it may miss a chunk, but the score of one that it
+// returns is exact.
 //
 // The engine's error depends on the other rows of the segment, so exact similarities are read from content. That is
 // mostly on the disk in a large shard, and few of a shard's hits win. So at first such a shard reads only the hits that
@@ -55,43 +45,12 @@ func (w wordSearch) bestFused(limit int) []Hit { return w.bestExact(w.boundFused
 // isStale reports whether the gateway has refused one of this shard's hits.
 func (w wordSearch) isStale() bool { return len(w.req.Skip)+len(w.req.SkipChunks) > 0 }
 
-// deeper returns how many more than twice its limit a hybrid search looks at, given the number for a lone shard.
-func (w wordSearch) deeper(alone int) int {
-	return int(float64(alone) / math.Sqrt(max(1, float64(w.req.Keywords.Shards)/2)))
-}
-
 // nearFrom returns the similarity from which a chunk needs none of the words.
 func (w wordSearch) nearFrom() float32 {
 	if w.scorer.HasPhrases() { // then no vector makes up for the words
 		return float32(math.Inf(1))
 	}
 	return w.req.Keywords.MinSimilarity
-}
-
-// boundFused returns the hits among which to look for so many, in order. Their scores are upper bounds.
-func (w wordSearch) boundFused(limit int) []Hit {
-	depth, neighbours := 2*limit+w.deeper(moreMatches), 2*limit+w.deeper(moreNeighbours)
-	if w.isStale() {
-		depth += staleMatches
-	}
-	found := w.best(depth, 0)
-	w.estimateSimilarities(found)
-	switch matched := len(found); {
-	case matched == depth:
-		found = w.appendNeighbours(found, neighbours, 0)
-		w.scoreWords(found[matched:])
-	case !w.scorer.HasPhrases(): // no other chunk has any of the words
-		found = w.appendNeighbours(found, neighbours, w.nearFrom()-engineError)
-	}
-	hits := make([]Hit, 0, len(found))
-	for _, m := range found {
-		m.Hit.points, m.Score = m.points, w.scorer.Fuse(m.points, m.Similarity+engineError)
-		if m.Score >= w.req.Floor && (m.points > 0 || m.Similarity+engineError >= w.nearFrom()) {
-			hits = append(hits, m.Hit)
-		}
-	}
-	slices.SortFunc(hits, func(a, b Hit) int { return compareHits(&a, &b) })
-	return hits
 }
 
 // bestExact reads the similarities of hits whose scores are bounds, until so many of the best are certain.
@@ -122,75 +81,4 @@ func dot(a, b []float32) float32 {
 		sum += float64(x) * float64(b[i])
 	}
 	return float32(sum)
-}
-
-func compareRows(a, b match) int {
-	return cmp.Or(cmp.Compare(a.part, b.part), cmp.Compare(a.row, b.row))
-}
-
-// at returns the match of a row, in a list that is ordered by compareRows, or nil.
-func (h matches) at(part, row uint32) *match {
-	if i, ok := slices.BinarySearchFunc(h, match{part: part, row: row}, compareRows); ok {
-		return &h[i]
-	}
-	return nil
-}
-
-// inEachPart orders matches by their rows, and calls visit with the rows that they have in each part, as current.
-func (w wordSearch) inEachPart(found matches, visit func(part uint32, runs []run)) {
-	slices.SortFunc(found, compareRows)
-	runs := make([]run, 0, len(found))
-	for i, m := range found {
-		runs = appendRun(runs, run{Start: m.row, End: m.row + 1})
-		if i+1 == len(found) || found[i+1].part != m.part {
-			w.part = &w.view.parts[m.part]
-			visit(m.part, runs)
-			runs = runs[:0]
-		}
-	}
-}
-
-// estimateSimilarities asks the engine about each match, and leaves them ordered by their rows.
-func (w wordSearch) estimateSimilarities(found matches) {
-	if len(found) == 0 {
-		return
-	}
-	w.engine.start(w.req.Vector, len(found), float32(math.Inf(-1)))
-	w.inEachPart(found, func(part uint32, runs []run) {
-		filter := nearest.Filter{Runs: runs, Allow: func(uint32) bool { return true }}
-		w.engine.search(w.part.segment.vectors, filter, part)
-	})
-	for _, h := range w.engine.Estimates() {
-		found.at(h.Tag, h.Row).Similarity = h.Score
-	}
-}
-
-// appendNeighbours appends those of the nearest rows that are not among the matches, which are ordered by their rows.
-func (w wordSearch) appendNeighbours(found matches, count int, minSimilarity float32) matches {
-	w.engine.start(w.req.Vector, count, minSimilarity)
-	for i := range w.view.parts {
-		w.part = &w.view.parts[i]
-		w.searchPart(uint32(i))
-	}
-	known := found
-	for _, h := range w.engine.Estimates() {
-		if known.at(h.Tag, h.Row) == nil {
-			m := w.matchAt(h.Tag, h.Row, 0)
-			m.Similarity = h.Score
-			found = append(found, m)
-		}
-	}
-	return found
-}
-
-// scoreWords gives each of the neighbours that matches its points.
-func (w wordSearch) scoreWords(neighbours matches) {
-	w.inEachPart(neighbours, func(part uint32, runs []run) {
-		w.searchRuns(runs, 0, func(row uint32, points keyword.Points) keyword.Points {
-			if m := neighbours.at(part, row); w.hasPhrases(m) {
-				m.points = points
-			}
-			return 0
-		})
-	})
 }

@@ -99,7 +99,7 @@ func (c *madeCorpus) typedSearch(s *Shard, q larkmoor.TypedQuery, i uint64) type
 			samples[j].Add(keyword.LotOf(doc, list.Chunks[k]), keyword.Length(list.Lengths[k]))
 		}
 	}
-	req.Keywords = &wire.Keywords{Text: q.Text, Weights: query.Weigh(samples), MinSimilarity: 0.625, Shards: typedShards}
+	req.Keywords = &wire.Keywords{Text: q.Text, Weights: query.Weigh(samples), MinSimilarity: 0.625}
 	return typedSearch{q, drawn, req}
 }
 

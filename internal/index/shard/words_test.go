@@ -74,7 +74,7 @@ func (w *twin) checkWords(q *query) {
 		return append([]Hit{}, hits[:min(len(hits), int(q.Limit))]...)
 	}
 	got := append([]Hit{}, w.shard.Search(req)...)
-	if len(visible) < moreMatches { // then the engine is exact too
+	if len(visible) < 80 { // then the engine is exact too
 		require.Equal(w.t, first(fused), got, text)
 	} else {
 		require.GreaterOrEqual(w.t, len(got), len(first(byWords)), text) // the engine may miss a wordless chunk
@@ -251,6 +251,37 @@ func TestALargeShardReadsFewVectorsForAHybridSearch(t *testing.T) {
 	require.Subset(t, all, hits)
 	require.Less(t, len(hits), 10)
 	require.Greater(t, ceiling, all[len(hits)].Score)
+}
+
+func TestHybridSearchFindsChunksThatLeadNeitherByWordsNorByVector(t *testing.T) {
+	w := newTwin(t, 1, small)
+	w.grant("folder:f", "user:ana")
+	w.fill("d", 2000, in("f"))
+	w.awaitMerges()
+	r := keyword.NewReader()
+	defer r.Close()
+	found, searches := 0, 30
+	for i := range searches {
+		q, text := w.query(10, "user:ana"), fmt.Sprint("w", 1+i%3)
+		terms := keyword.Parse(text)
+		q.Keywords, q.Floor = &wire.Keywords{Text: text, Weights: terms.Weigh(nil), MinSimilarity: 2}, -2
+		scorer := terms.Scorer(q.Keywords.Weights)
+		var scores []float32
+		for _, h := range w.visible(q) {
+			title, text, _ := w.source.Text(h.Key, h.Chunk)
+			r.Read(title, text)
+			if points, matches := scorer.Score(r); matches {
+				scores = append(scores, scorer.Fuse(points, h.Score))
+			}
+		}
+		slices.Sort(scores)
+		for _, h := range w.shard.Search(q.ShardSearchRequest) {
+			if h.Score >= scores[len(scores)-10] {
+				found++
+			}
+		}
+	}
+	require.GreaterOrEqual(t, float64(found)/float64(10*searches), 0.99)
 }
 
 func TestASearchByWordsRefusesTheClosedFoldersThatItsPlanOverlooks(t *testing.T) {
