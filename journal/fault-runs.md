@@ -133,4 +133,6 @@ The last checker also found one test weaker than it was: a revocation is behind 
 
 Seed 735 of the simulation reported an acknowledged write that "took effect at 0". Nothing was lost: the model had read only through revision 5, because of gaps in the replicas' history, and its
 postponed check came due in a blackout, when no replica was up to have a gap. My first mend, waiting for replicas to be up, failed too, since they then wait for their witnesses.
-The check now waits until they are ready, and finds that write at its revision.
+My second, waiting while any replica wasn't ready, was too weak: it postponed checks that had no gap to excuse them, and a store's going back dropped them.
+A check now waits only if a running replica has a gap at the acknowledgment, as at first. It runs as soon as the model has read that far. Its store can't go back before then,
+and the run fails if it is still waiting at the end.

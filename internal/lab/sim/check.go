@@ -11,7 +11,6 @@ import (
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/store/replica"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -60,6 +59,7 @@ func (w *world) checkHistory(n *node, batch *wire.Batch) {
 		}
 	}
 	l.through = max(l.through, batch.Through)
+	w.checkWaitingEffects(l)
 }
 
 // writeOf returns nil for an announcement, a fork or a release.
@@ -85,7 +85,7 @@ func (w *world) checkAcknowledgment(g *gateway, wr *write, at token.Point) {
 		wr.settled, back.owed = true, append(back.owed, acknowledgment{wr, at.Revision, g})
 		return
 	}
-	w.checkEffect(wr, at, w.model.setback)
+	w.checkEffect(effect{wr, at})
 	if at.Revision <= wr.after[wr.store] {
 		w.violate("write %d has revision %d, though %d was acknowledged before it was sent", wr.number, at.Revision, wr.after[wr.store])
 	}
@@ -95,17 +95,40 @@ func (w *world) checkAcknowledgment(g *gateway, wr *write, at token.Point) {
 	w.counts.Acknowledged++
 }
 
-// checkEffect holds a write to the revision that it was acknowledged at. While replicas don't serve, or
-// have gaps in their history, the model may not have read that far, and so checks later. Recovery waits until it can.
-func (w *world) checkEffect(wr *write, at token.Point, since *setback) {
-	l := &w.model.logs[wr.store]
-	unreadable := func(n *node) bool { return !n.ready() || n.replica.MissingHistory() != nil }
+// An effect is the point at which a write was acknowledged.
+type effect struct {
+	write *write
+	at    token.Point
+}
+
+// checkEffect holds a write to the revision that it was acknowledged at. Only a gap in a running replica's history
+// can keep the model from having read that far. The check then waits in the log, until the model has.
+func (w *world) checkEffect(e effect) {
+	l := &w.model.logs[e.write.store]
+	hasGap := func(n *node) bool { return n.up && n.replica.MissingHistory() != nil }
 	switch {
-	case since != w.model.setback: // the model has forgotten that log
-	case at.Revision > l.through && slices.ContainsFunc(w.stores[wr.store], unreadable):
-		w.after(replica.TickEvery, func() { w.checkEffect(wr, at, since) })
-	case at.Revision != wr.revision || !token.SameOrigin(at.History, l.history):
-		w.violate("write %d was acknowledged at revision %d, but took effect at %d", wr.number, at.Revision, wr.revision)
+	case e.at.Revision > l.through && slices.ContainsFunc(w.stores[e.write.store], hasGap):
+		l.unchecked = append(l.unchecked, e)
+	case e.at.Revision != e.write.revision || !token.SameOrigin(e.at.History, l.history):
+		w.violate("write %d was acknowledged at revision %d, but took effect at %d", e.write.number, e.at.Revision, e.write.revision)
+	}
+}
+
+// checkWaitingEffects runs the checks that the model has now read far enough for.
+func (w *world) checkWaitingEffects(l *log) {
+	l.unchecked = slices.DeleteFunc(l.unchecked, func(e effect) bool {
+		if e.at.Revision > l.through {
+			return false
+		}
+		w.checkEffect(e)
+		return true
+	})
+}
+
+// checkNoneWaits is called before the model forgets a store's log, and at the end of a run.
+func (w *world) checkNoneWaits(s token.Store) {
+	for _, e := range w.model.logs[s].unchecked {
+		w.violate("write %d was acknowledged at revision %d, which no replica has shown", e.write.number, e.at.Revision)
 	}
 }
 

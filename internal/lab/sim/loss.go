@@ -41,6 +41,9 @@ func (w *world) goBack() {
 	if w.model.setback != nil || slices.ContainsFunc(nodes, unready) {
 		return
 	}
+	if len(w.model.logs[s].unchecked) > 0 { // those writes might be lost before the model has seen them
+		return
+	}
 	w.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	majority := len(nodes)/2 + 1
 	lost, survivor := nodes[:majority+w.rand.IntN(len(nodes)-majority+1)], nodes[len(nodes)-1]
@@ -70,6 +73,7 @@ func (w *world) goBack() {
 
 // rewind has the model forget a store's log, and learn it again from what the replicas show next.
 func (w *world) rewind(s token.Store) {
+	w.checkNoneWaits(s)
 	w.counts.Setbacks++
 	w.endReplaced()
 	m := &w.model

@@ -31,6 +31,8 @@ type log struct {
 	through uint64
 	entries []entry // the first is the empty store's
 	holds   []hold
+	// unchecked has the acknowledgments past through.
+	unchecked []effect
 	// usedThrough is the version number that the latest fork has jumped to.
 	usedThrough uint64
 }

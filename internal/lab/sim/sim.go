@@ -89,6 +89,9 @@ func (w *world) recover() {
 		})
 	}
 	w.await("all replicas have the same state", w.converged)
+	for _, s := range token.Stores {
+		w.checkNoneWaits(s)
+	}
 }
 
 func (w *world) await(what string, done func() bool) {
