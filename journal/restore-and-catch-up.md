@@ -68,9 +68,19 @@ clusters may have added to them. So did a title's check, since it holds
 a revision and a seal of the old cluster. No default can know that.
 
 A second property test reloads the feed after the restrictions. Its first form failed at seed 268, where the reload itself raised a folder's
-level, and that didn't reach a document that had been left out of the folder. No copy of present walls can cover future ones. Putting the
-document in the folder would bring its grants, which is what this path must not do. So the command lists what was placed or joined by hand, for the
-operator to repeat, and the test now lets the old cluster load the feed first.
+level, and that didn't reach a document that had been left out of the folder. No copy of present walls can cover future ones, and putting the
+document in the folder would bring its grants, which is what this path must not do.
+
+| option | what goes wrong |
+| --- | --- |
+| List what was left out, for the operator to repeat | Done first. A note fixes no leak: `TestLaterWallsReachWhatCatchUpLeftOut` failed at seed 99 |
+| Remember the link aside, and copy each later wall to it in the store | The recheck stays as it is, but every write of a wall, level, membership or move gains a search, and an export loses the link |
+| **A walls-only link, which the rule itself knows** | Chosen. It is a membership whose grants ended at time 0, and the value has room for that time |
+
+Catch-up's own copying of walls went, with its walks up both trees. It removes our differing links, for which the store keeps their walls, and adds
+theirs. A user without such a link costs the recheck one test for each group and folder. The index is told a user's walls-only groups, so its
+answers stay full. It takes a walls-only parent for none, since its folder order can't cut grants. Only one parent can bring future walls: the
+survivor's, unless a person has chosen ours since the restore. Between two old histories the order is unknown, and the one that is read last wins.
 
 ## Holds
 

@@ -84,7 +84,8 @@ var actions = map[keys.Relation][2]string{
 func describeFact(op *wire.Op) ([]*picketv1.RecordedChange, error) {
 	is, err := keys.ParseFact(op.Key, op.Value)
 	was, oldErr := keys.ParseFact(op.Key, op.Old)
-	if err := errors.Join(err, oldErr); err != nil || op.Existed != op.Deleted && string(is.Target) == string(was.Target) {
+	same := string(is.Target) == string(was.Target) && is.WallsOnly == was.WallsOnly
+	if err := errors.Join(err, oldErr); err != nil || op.Existed != op.Deleted && same {
 		return nil, err
 	}
 	fact, action := is, actions[is.Relation][0]
@@ -101,6 +102,9 @@ func describeFact(op *wire.Op) ([]*picketv1.RecordedChange, error) {
 		c.Object, c.Subject = r.Object, r.Subject
 		if fact.Relation == keys.Parent && op.Existed && !op.Deleted {
 			c.Detail = "from folder:" + string(was.Target)
+		}
+		if fact.WallsOnly {
+			c.Detail = strings.TrimPrefix(c.Detail+", walls only", ", ")
 		}
 	}
 	return []*picketv1.RecordedChange{c}, nil

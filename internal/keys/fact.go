@@ -29,6 +29,8 @@ type Fact struct {
 	Owner    []byte
 	Relation Relation
 	Target   []byte
+	// WallsOnly says that a membership or parent grants nothing.
+	WallsOnly bool
 	// stated is the part of the value that names the sources, or nil.
 	stated []byte
 }
@@ -67,7 +69,7 @@ func ParseFact(key, value []byte) (Fact, error) {
 		if n > 0 && size < uint64(len(key)-2-n) {
 			rest := key[2+n:]
 			f := Fact{Bucket: BucketOf(key), Owner: rest[:size], Relation: Relation(rest[size]), Target: rest[size+1:]}
-			value, f.stated = splitValue(f.Relation, value)
+			value, f.stated, f.WallsOnly = splitValue(f.Relation, value)
 			switch f.Relation {
 			case Viewer, Blocked, MemberOf:
 				return f, nil

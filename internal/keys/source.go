@@ -28,16 +28,17 @@ const HoldPrefix = "group:picket-hold-"
 // sourcesMark comes between the target in a fact's value and its sources. No UTF-8 text holds this byte.
 const sourcesMark = 0xff
 
-// splitValue returns the target in a value, and the rest from the mark on.
-func splitValue(relation Relation, value []byte) (target, stated []byte) {
+// splitValue returns the target in a value, and its sources with the mark before them.
+func splitValue(relation Relation, value []byte) (target, stated []byte, wallsOnly bool) {
 	mark := bytes.IndexByte(value, sourcesMark)
 	if relation == Level && len(value) > 0 {
 		mark = 1 // the level itself may look like the mark
 	}
 	if mark < 0 || mark == len(value) {
-		return value, nil
+		return value, nil, false
 	}
-	return value[:mark], value[mark:]
+	sources, _, wallsOnly := bytes.Cut(value[mark+1:], []byte{sourcesMark})
+	return value[:mark], value[mark:][:1+len(sources)], wallsOnly
 }
 
 // Restricts reports whether facts of this kind can only close access: walls,
@@ -108,11 +109,15 @@ func (f Fact) Change(present bool) *picketv1.PermissionChange {
 // Relationship returns a fact that is neither a level nor a suspension as the API writes it.
 func (f Fact) Relationship() *picketv1.Relationship {
 	owner, target := f.Name(), string(f.Target)
+	member, parent := "member", "parent"
+	if f.WallsOnly {
+		member, parent = MemberWalls, ParentWalls
+	}
 	switch f.Relation {
 	case MemberOf:
-		return &picketv1.Relationship{Object: target, Relation: "member", Subject: owner}
+		return &picketv1.Relationship{Object: target, Relation: member, Subject: owner}
 	case Parent:
-		return &picketv1.Relationship{Object: owner, Relation: "parent", Subject: "folder:" + target}
+		return &picketv1.Relationship{Object: owner, Relation: parent, Subject: "folder:" + target}
 	case Viewer:
 		return &picketv1.Relationship{Object: owner, Relation: "viewer", Subject: target}
 	default:
@@ -125,6 +130,7 @@ func PinKey(factKey []byte) []byte { return append(Pinned.key(len(factKey)), fac
 
 // Held returns what a source wishes a fact's key to be, as the API lists it.
 func Held(f Fact, wish *wire.PermissionPin_Wish) *picketv1.HeldChange {
+	f.WallsOnly = false // no such link is ever held back
 	if f.Relation == Parent || f.Relation == Level {
 		f.Target = wish.Target
 	}

@@ -36,6 +36,9 @@ var (
 		"viewer":  {resources, principals},
 		"blocked": {resources, principals},
 		"parent":  {resources, []string{"folder"}},
+
+		keys.MemberWalls: {[]string{"group"}, principals},
+		keys.ParentWalls: {resources, []string{"folder"}},
 	}
 )
 

@@ -53,7 +53,7 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 		err = c.noteCaughtUp(ctx, old)
 	}
 	if err == nil {
-		c.Say("Applied %d restrictions. Later grants are left out, and what has moved is in no folder, since %s. "+
+		c.Say("Applied %d restrictions. Later grants are left out, and later memberships and folders bring only their walls, since %s. "+
 			"Load the permissions again, and see picket lift.", n, whyNot)
 	}
 	return err
@@ -161,30 +161,25 @@ func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *
 	if err != nil {
 		return 0, err
 	}
-	out := batcher[restriction]{send: func(batch []restriction) error { return c.restrict(ctx, batch) }}
-	plan, err := newRestrictor(old, out.add)
-	if err == nil {
-		err = compare(ctx, c.Session, old, keys.Through(keys.Principals), func(p pair) error {
+	plan := &restrictor{edited: ours, theirsAreLater: c.followsOurs(old)}
+	plan.out.send = func(batch []restriction) error { return c.restrict(ctx, batch) }
+	plan.eachFact = func(take func(pair) error) error {
+		return compare(ctx, c.Session, old, keys.Through(keys.Principals), func(p pair) error {
 			if ours.areOursAlone(p) && pins[string(keys.PinKey(p.key))] == nil {
 				p.theirs = p.ours
 			}
-			return plan.take(p)
+			return take(p)
 		})
 	}
-	if err == nil {
-		err = plan.endOwner()
-	}
-	if err == nil {
-		err = out.flush()
-	}
+	count, err := plan.run()
 	if err == nil {
 		err = c.copyPins(ctx, old, ours)
 	}
-	if err == nil && len(plan.leftOutByHand) > 0 {
-		c.Say("%d memberships and placements that were made by hand are left out. Their present walls and levels are applied; "+
-			"repeat them, so that later ones apply too: %s.", len(plan.leftOutByHand), wholeList(plan.leftOutByHand))
+	if err == nil && len(plan.byHand) > 0 {
+		c.Say("%d memberships and placements that were made by hand bring their walls and levels, "+
+			"and grant nothing until you repeat them: %s.", len(plan.byHand), wholeList(slices.Collect(maps.Keys(plan.byHand))))
 	}
-	return out.count, err
+	return count, err
 }
 
 // restrict writes a batch, in parts if the store can't keep all of its walls at once.

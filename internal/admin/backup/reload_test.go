@@ -70,18 +70,26 @@ func (f firm) pairsWith(theirs firm, buckets keys.Set) (pairs []pair) {
 }
 
 // restrictLike takes the steps of restrictPermissions.
-func (f firm) restrictLike(theirs firm) {
-	plan, err := newRestrictor(theirs.survivor(), func(restrictions ...restriction) (err error) {
+func (f firm) restrictLike(theirs firm, edited ...[]byte) {
+	editedHere := map[string]*wire.Op{}
+	for _, key := range edited {
+		editedHere[string(key)] = nil
+	}
+	plan := &restrictor{edited: &edits{before: editedHere}, theirsAreLater: true}
+	plan.out.send = func(restrictions []restriction) (err error) {
 		for _, r := range restrictions {
 			err = errors.Join(err, f.write(r.change, false))
 		}
 		return err
-	})
-	require.NoError(f.t, err)
-	for _, p := range f.pairsWith(theirs, keys.Through(keys.Principals)) {
-		require.NoError(f.t, plan.take(p))
 	}
-	require.NoError(f.t, plan.endOwner())
+	plan.eachFact = func(take func(pair) error) (err error) {
+		for _, p := range f.pairsWith(theirs, keys.Through(keys.Principals)) {
+			err = errors.Join(err, take(p))
+		}
+		return err
+	}
+	_, err := plan.run()
+	require.NoError(f.t, err)
 	for _, p := range f.pairsWith(theirs, keys.NewSet(keys.Pinned)) {
 		stricter, err := theirPinIsStricter(p)
 		require.NoError(f.t, err)
@@ -90,4 +98,35 @@ func (f firm) restrictLike(theirs firm) {
 			require.NoError(f.t, f.apply(&wire.PermissionCommand{Raw: raw}))
 		}
 	}
+}
+
+// Walls and levels that come after a catch-up must reach all that they would have reached in the old cluster.
+func TestLaterWallsReachWhatCatchUpLeftOut(t *testing.T) {
+	stillSeen := 0
+	for seed := range uint64(300) {
+		r, ours, theirs := rand.New(rand.NewPCG(seed, 2)), newFirm(t), newFirm(t)
+		backupAt := r.IntN(40)
+		for i := range 50 {
+			change := randomChange(r)
+			if change.GetRemove() == nil && r.IntN(3) == 0 {
+				change.Source = "feed"
+			}
+			if _ = theirs.write(change, true); i < backupAt { // one that makes a cycle of folders is refused
+				_ = ours.write(change, true)
+			}
+		}
+		ours.restrictLike(theirs)
+		for later := 0; later < 6; {
+			change := randomChange(r)
+			if relation := change.GetAdd().GetRelation(); relation == "viewer" || relation == "blocked" || change.GetSetLevel() != nil {
+				_, _ = ours.write(change, true), theirs.write(change, true)
+				later++
+			}
+		}
+		after := ours.visible()
+		require.Subset(t, theirs.visible(), after, "seed %d", seed)
+		stillSeen += len(after)
+		require.NoError(t, errors.Join(ours.Close(), theirs.Close()))
+	}
+	require.Greater(t, stillSeen, 100, "hiding everything is no answer")
 }

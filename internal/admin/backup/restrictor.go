@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,208 +17,123 @@ type restriction struct {
 	unless *wire.Op
 }
 
-// A restrictor works out the changes after which nobody sees what either our facts or
-// a survivor's hide from them. It takes the facts of both in key order.
+// A restrictor works out the changes after which nobody sees what either our facts or a survivor's hide from them.
 //
-// Most facts simply go the stricter way. A membership or a parent brings both grants and walls,
-// so where the two sides differ, it is left out and its walls are put on its owner instead.
-// The store does that for those that it removes; the restrictor, for those that only the survivor has.
+// Most facts simply go the stricter way. A membership or a parent brings both grants and walls, so where the two
+// sides differ, ours is removed, for which the store keeps its walls, and theirs is added as walls-only.
 type restrictor struct {
-	old  *survivor
-	emit func(...restriction) error
-	// walls has the objects that the survivor walls each group off from, and those that have moved into
-	// them. Memberships come last in key order, so it is whole by the time that they need it.
-	walls map[string][]string
-	// above caches the survivor's facts that lead upward from a group or folder.
-	above map[string][]keys.Fact
-	// leftOutByHand has the survivor's memberships and parents that are left out, and that no load will bring back.
-	leftOutByHand []string
-	ownerFacts
+	// eachFact gives take both sides of every fact, as they are now, in key order.
+	eachFact func(take func(pair) error) error
+	out      batcher[restriction]
+	edited   *edits
+	// theirsAreLater says that the survivor's facts are later states of ours, other than of those that were edited here.
+	theirsAreLater bool
+	// byHand has the walls-only links that it has made of a person's, which no load will make whole.
+	byHand map[string]bool
 }
 
-// ownerFacts is what has been seen of one owner's facts, which are decided together.
-type ownerFacts struct {
-	owner keys.Fact
-	// level is the owner's level here, and wanted the lowest that it may have.
-	level, wanted uint8
-	// These are our parent of the owner and the survivor's, if they differ.
-	movedFrom, movedTo []byte
-	// placedByHand says that a person chose the survivor's parent, so that no load may choose another.
-	placedByHand bool
-}
+// linkPasses is how often the survivor's links are gone through. A parent that can't be had gives the walls that are
+// above it at the time. So one pass makes the links, one gives those walls, and one passes them on to others of that kind.
+const linkPasses = 3
 
-func newRestrictor(old *survivor, emit func(...restriction) error) (*restrictor, error) {
-	r := &restrictor{old: old, emit: emit, walls: map[string][]string{}, above: map[string][]keys.Fact{}}
-	for op, err := range old.records(keys.Through(keys.Folders)) {
-		if err != nil {
-			return nil, err
-		}
-		f, err := keys.ParseFact(op.Key, op.Value)
-		if err != nil {
-			return nil, err
-		}
-		if f.Relation == keys.Blocked {
-			r.walls[string(f.Target)] = append(r.walls[string(f.Target)], f.Name())
+// run returns the number of restrictions.
+func (r *restrictor) run() (int, error) {
+	r.byHand = map[string]bool{}
+	err := r.pass(r.narrow) // first, or two parents that have changed places would make a cycle
+	count := r.out.count
+	for i, before := 0, -1; i < linkPasses && r.out.count > before && err == nil; i++ {
+		before = r.out.count
+		if err = r.pass(r.link); i == 0 {
+			count = r.out.count
 		}
 	}
-	return r, nil
+	return count, err
 }
 
-func (r *restrictor) take(p pair) error {
-	ours, err := keys.ParseFact(p.key, p.ours.GetValue())
+func (r *restrictor) pass(decide func(p pair, ours, theirs keys.Fact) error) error {
+	err := r.eachFact(func(p pair) error {
+		ours, err := keys.ParseFact(p.key, p.ours.GetValue())
+		if err != nil {
+			return err
+		}
+		theirs, _ := keys.ParseFact(p.key, p.theirs.GetValue()) // only a key can be malformed
+		return decide(p, ours, theirs)
+	})
 	if err != nil {
 		return err
 	}
-	theirs, _ := keys.ParseFact(p.key, p.theirs.GetValue()) // only a key can be malformed
-	if ours.Bucket != r.owner.Bucket || !bytes.Equal(ours.Owner, r.owner.Owner) {
-		if err := r.endOwner(); err != nil {
-			return err
-		}
-		r.ownerFacts = ownerFacts{owner: ours}
-	}
+	return r.out.flush()
+}
 
-	switch relation := ours.Relation; {
-	case ours.Restricts() && p.ours != nil && p.theirs != nil && bytes.Equal(ours.Target, theirs.Target):
-		if relation == keys.Level {
-			r.level = ours.Level()
-		}
+func isLink(f keys.Fact) bool { return f.Relation == keys.MemberOf || f.Relation == keys.Parent }
+
+func haveOneTarget(p pair, ours, theirs keys.Fact) bool {
+	return p.ours != nil && p.theirs != nil && bytes.Equal(ours.Target, theirs.Target)
+}
+
+// narrow adds the survivor's restrictions, and takes away what grants here and not there.
+func (r *restrictor) narrow(p pair, ours, theirs keys.Fact) error {
+	switch same := haveOneTarget(p, ours, theirs); {
+	case ours.Restricts() && same:
 		if hasOtherSources(theirs, ours) { // or our own source could lift it
-			return r.emit(restriction{change: theirs.Change(true), unless: p.ours})
+			return r.out.add(restriction{change: theirs.Change(true), unless: p.ours})
 		}
-	case relation == keys.Level && ours.Bucket != keys.Principals:
-		r.level, r.wanted = ours.Level(), theirs.Level()
-	case relation == keys.Level:
-		if theirs.Level() < ours.Level() {
-			return r.emit(restriction{change: theirs.Change(true), unless: p.ours})
-		}
-	case p.ours != nil && p.theirs != nil && bytes.Equal(ours.Target, theirs.Target):
 	case ours.Restricts():
-		if p.ours == nil {
-			return r.emit(restriction{change: theirs.Change(true)})
+		if p.ours == nil || ours.Relation == keys.Level && theirs.Level() > ours.Level() {
+			return r.out.add(restriction{change: theirs.Change(true)})
 		}
-	case relation == keys.Parent:
-		r.movedFrom, r.movedTo = ours.Target, theirs.Target
-		r.placedByHand = p.theirs != nil && r.leaveOut(theirs)
-	case p.ours != nil:
-		return r.emit(restriction{change: ours.Change(false)})
-	case relation == keys.MemberOf:
-		r.leaveOut(theirs)
-		return r.wallLikeGroup(theirs.Name(), string(theirs.Target))
+	case ours.Relation == keys.Level:
+		if theirs.Level() < ours.Level() {
+			return r.out.add(restriction{change: theirs.Change(true), unless: p.ours})
+		}
+	case p.ours == nil, same && !theirs.WallsOnly:
+	case !isLink(ours) || !same && !r.mayBeLater(p, ours):
+		return r.out.add(restriction{change: ours.Change(false)})
+	case !ours.WallsOnly:
+		return r.addWallsOnly(ours, []string{keys.ByHand})
 	}
 	return nil
 }
 
-// leaveOut notes a fact of the survivor's if it was made by hand, and reports whether it was.
-func (r *restrictor) leaveOut(f keys.Fact) bool {
-	byHand := slices.Contains(sourcesOf(f), keys.ByHand)
-	if row := f.Relationship(); byHand {
-		r.leftOutByHand = append(r.leftOutByHand, strconv.Quote(row.Object+" "+row.Relation+" "+row.Subject))
+// mayBeLater reports whether our link, which the survivor lacks, is to go on bringing its walls.
+// Of two parents only one can, and that is the survivor's unless a person has chosen ours since.
+func (r *restrictor) mayBeLater(p pair, ours keys.Fact) bool {
+	if p.theirs == nil {
+		return !r.theirsAreLater || r.edited.mayHaveChanged(p.key)
 	}
-	return byHand
+	_, edited := r.edited.before[string(p.key)]
+	return edited && isByHand(ours)
+}
+
+// link adds the survivor's memberships and parents that we lack. They keep their sources, whose loads may grant or end them.
+func (r *restrictor) link(p pair, ours, theirs keys.Fact) error {
+	if p.theirs == nil || !isLink(theirs) || haveOneTarget(p, ours, theirs) {
+		return nil
+	}
+	return r.addWallsOnly(theirs, sourcesOf(theirs))
+}
+
+func (r *restrictor) addWallsOnly(f keys.Fact, sources []string) error {
+	if row := f.Relationship(); isByHand(f) && !f.WallsOnly {
+		r.byHand[strconv.Quote(row.Object+" "+row.Relation+" "+row.Subject)] = true
+	}
+	f.WallsOnly = true
+	for _, source := range sources {
+		change := f.Change(true)
+		change.Source = source
+		if err := r.out.add(restriction{change: change}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func sourcesOf(f keys.Fact) []string { return strings.Split(f.Sources(), ",") }
 
+func isByHand(f keys.Fact) bool { return slices.Contains(sourcesOf(f), keys.ByHand) }
+
 // hasOtherSources reports whether their fact has a source that ours lacks, unless ours is made by hand.
 func hasOtherSources(theirs, ours keys.Fact) bool {
 	have := sourcesOf(ours)
-	return !slices.Contains(have, keys.ByHand) &&
-		slices.ContainsFunc(sourcesOf(theirs), func(source string) bool { return !slices.Contains(have, source) })
-}
-
-func (r *restrictor) wallLikeGroup(member, group string) error {
-	for name, err := range r.ancestors(group) {
-		if err != nil {
-			return err
-		}
-		for _, object := range r.walls[name] {
-			if err := r.emit(wall(object, member)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// endOwner gives a document or folder its level, and the restrictions of the folders that it has moved between.
-// It does so too for one that the backup lacks, since a load will bring that back with its grants.
-func (r *restrictor) endOwner() error {
-	if len(r.movedTo) > 0 {
-		for folder, err := range r.ancestors("folder:" + string(r.movedTo)) {
-			if err != nil {
-				return err
-			}
-			for _, f := range r.above[folder] {
-				switch f.Relation {
-				case keys.Level:
-					r.wanted = max(r.wanted, f.Level())
-				case keys.Blocked:
-					r.walls[string(f.Target)] = append(r.walls[string(f.Target)], r.owner.Name())
-					err = r.emit(wall(r.owner.Name(), string(f.Target)))
-				}
-				if err != nil {
-					return err
-				}
-			}
-		}
-	}
-	var last []restriction
-	fact := r.owner
-	if r.wanted > r.level {
-		fact.Relation, fact.Target = keys.Level, []byte{r.wanted}
-		last = append(last, restriction{change: fact.Change(true)})
-	}
-	if len(r.movedFrom) > 0 { // after the level, which this may raise further
-		fact.Relation, fact.Target = keys.Parent, r.movedFrom
-		last = append(last, restriction{change: fact.Change(false)})
-	} else if r.placedByHand { // removing the parent that we lack pins it
-		fact.Relation, fact.Target = keys.Parent, r.movedTo
-		last = append(last, restriction{change: fact.Change(false)})
-	}
-	return r.emit(last...)
-}
-
-// ancestors yields a group or folder of the survivor's, and every one above it.
-func (r *restrictor) ancestors(start string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		seen := map[string]bool{start: true}
-		for queue := []string{start}; len(queue) > 0; queue = queue[1:] {
-			facts, err := r.factsAbove(queue[0])
-			if !yield(queue[0], err) {
-				return
-			}
-			for _, f := range facts {
-				name := string(f.Target)
-				if f.Relation == keys.Parent {
-					name = "folder:" + name
-				}
-				if (f.Relation == keys.Parent || f.Relation == keys.MemberOf) && !seen[name] {
-					seen[name] = true
-					queue = append(queue, name)
-				}
-			}
-		}
-	}
-}
-
-func (r *restrictor) factsAbove(name string) ([]keys.Fact, error) {
-	if facts, ok := r.above[name]; ok {
-		return facts, nil
-	}
-	var prefixes [][]byte
-	for _, relation := range []keys.Relation{keys.Blocked, keys.Level, keys.MemberOf, keys.Parent} {
-		prefixes = append(prefixes, keys.FactKey(name, relation, ""))
-	}
-	ops, err := r.old.Get(nil, prefixes)
-	facts := make([]keys.Fact, len(ops))
-	for i := 0; i < len(ops) && err == nil; i++ {
-		facts[i], err = keys.ParseFact(ops[i].Key, ops[i].Value)
-	}
-	r.above[name] = facts
-	return facts, err
-}
-
-func wall(object, principal string) restriction {
-	blocked := &picketv1.Relationship{Object: object, Relation: "blocked", Subject: principal}
-	return restriction{change: &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: blocked}}}
+	return !isByHand(ours) && slices.ContainsFunc(sourcesOf(theirs), func(source string) bool { return !slices.Contains(have, source) })
 }

@@ -69,13 +69,13 @@ func (f firm) visible() (allowed []string) {
 		require.NoError(f.t, err)
 		facts[fact.Name()] = append(facts[fact.Name()], fact)
 	}
-	above := func(name string) (names []string, all []keys.Fact) {
+	above := func(name string, wallsOnlyToo bool) (names []string, all []keys.Fact) {
 		names = []string{name}
 		for i := 0; i < len(names); i++ {
 			for _, fact := range facts[names[i]] {
 				all = append(all, fact)
 				next := map[keys.Relation]string{keys.MemberOf: string(fact.Target), keys.Parent: "folder:" + string(fact.Target)}
-				if name := next[fact.Relation]; name != "" && !slices.Contains(names, name) {
+				if name := next[fact.Relation]; name != "" && !slices.Contains(names, name) && (wallsOnlyToo || !fact.WallsOnly) {
 					names = append(names, name)
 				}
 			}
@@ -84,8 +84,10 @@ func (f firm) visible() (allowed []string) {
 	}
 	for i := range size * size {
 		user, doc := fmt.Sprint("user:", i/size), fmt.Sprint("doc:", i%size)
-		principals, _ := above(user)
-		_, chain := above(doc)
+		principals, _ := above(user, true)
+		_, chain := above(doc, true)
+		grantees, _ := above(user, false)
+		granting, _ := above(doc, false)
 		granted, barred, clearance := false, false, uint8(0)
 		for _, fact := range facts[user] {
 			if barred = barred || fact.Relation == keys.Suspended; fact.Relation == keys.Level {
@@ -94,7 +96,8 @@ func (f firm) visible() (allowed []string) {
 		}
 		for _, fact := range chain {
 			named := slices.Contains(principals, string(fact.Target))
-			granted = granted || named && fact.Relation == keys.Viewer
+			granted = granted ||
+				fact.Relation == keys.Viewer && slices.Contains(grantees, string(fact.Target)) && slices.Contains(granting, fact.Name())
 			barred = barred || named && fact.Relation == keys.Blocked || fact.Relation == keys.Level && fact.Level() > clearance
 		}
 		if granted && !barred {
@@ -131,17 +134,21 @@ func TestRestrictionsHideAllThatEitherSideHides(t *testing.T) {
 	stillSeen := 0
 	for seed := range uint64(300) {
 		r, ours, theirs := rand.New(rand.NewPCG(seed, 0)), newFirm(t), newFirm(t)
+		var edited [][]byte
 		for i := range 60 {
 			change := randomChange(r) // one that makes a cycle of folders is refused
 			if i < 45 || i >= 57 {
 				_ = ours.write(change, true)
+			}
+			if add := change.GetAdd(); i >= 57 && add.GetRelation() == "parent" {
+				edited = append(edited, keys.FactKey(add.Object, keys.Parent, ""))
 			}
 			if i < 57 {
 				_ = theirs.write(change, true)
 			}
 		}
 		before := ours.visible()
-		ours.restrictLike(theirs)
+		ours.restrictLike(theirs, edited...)
 		after := ours.visible()
 		require.Subset(t, before, after, "seed %d", seed)
 		require.Subset(t, theirs.visible(), after, "seed %d", seed)

@@ -24,6 +24,8 @@ type Fact struct {
 	Relation keys.Relation
 	Level    uint8
 	Target   *Object
+	// WallsOnly says that a membership or parent grants nothing.
+	WallsOnly bool
 }
 
 // Objects is by name.
@@ -80,7 +82,7 @@ func (r *Reader) Objects(ctx context.Context, names []string, within Span) (Obje
 }
 
 func (l *loader) fact(stored keys.Fact, span Span) Fact {
-	f := Fact{Span: span, Relation: stored.Relation}
+	f := Fact{Span: span, Relation: stored.Relation, WallsOnly: stored.WallsOnly}
 	switch stored.Relation {
 	case keys.Viewer, keys.Blocked:
 		f.Target = l.object(string(stored.Target))

@@ -16,7 +16,7 @@ const maxPaths, maxGroups = 20, 1000
 
 // Explain gives the verdict's reasons. It leaves the snapshot to the caller.
 func (v *Verdict) Explain() *picketv1.ExplainResponse {
-	groups := v.asker.principals[1:]
+	groups := v.asker.principals[1:v.asker.granting]
 	resp := &picketv1.ExplainResponse{
 		Allowed: len(
 			v.Denials,
@@ -46,7 +46,11 @@ func (v *Verdict) denials(kind picketv1.Denial_Kind) (all []*picketv1.Denial) {
 	user, doc := v.asker.principals[0].Name, v.chain[0].Name
 	switch kind {
 	case picketv1.Denial_KIND_NO_GRANT:
-		say(nil, "Neither %s nor any of their groups is a viewer of %s or of a folder above it.", user, doc)
+		if v.ungranted {
+			say(nil, "Every grant that leads from %s to %s passes a walls-only membership or parent, which grants nothing.", user, doc)
+		} else {
+			say(nil, "Neither %s nor any of their groups is a viewer of %s or of a folder above it.", user, doc)
+		}
 	case picketv1.Denial_KIND_WALL:
 		for _, path := range v.paths(v.walls) {
 			say(

@@ -18,8 +18,10 @@ type Asker struct {
 	// principals begins with the user, and has nearer groups first. via has each one's predecessor.
 	principals []*past.Object
 	via        map[*past.Object]*past.Object
-	level      uint8
-	suspended  bool
+	// granting counts the first principals, which no walls-only membership is needed to reach.
+	granting  int
+	level     uint8
+	suspended bool
 }
 
 // Become makes the asker a user. The user, and each document to be judged, must be among the objects.
@@ -35,10 +37,20 @@ func (a *Asker) Become(objects past.Objects, revision uint64, user string) {
 		via:        a.via,
 	}
 	a.via[a.principals[0]] = nil
+	wallsOnly := a.follow(false)
+	if a.granting = len(a.principals); wallsOnly {
+		a.follow(true)
+	}
+}
+
+// follow adds the groups above the principals, and reports whether it met a walls-only membership.
+func (a *Asker) follow(wallsOnlyToo bool) (met bool) {
 	for i := 0; i < len(a.principals); i++ {
 		for _, f := range a.principals[i].Facts {
 			switch {
-			case !f.Has(revision):
+			case !f.Has(a.revision):
+			case f.WallsOnly && !wallsOnlyToo:
+				met = true
 			case f.Relation == keys.MemberOf && !a.is(f.Target):
 				a.via[f.Target], a.principals = a.principals[i], append(a.principals, f.Target)
 			case f.Relation == keys.Level && i == 0:
@@ -48,6 +60,11 @@ func (a *Asker) Become(objects past.Objects, revision uint64, user string) {
 			}
 		}
 	}
+	return met
+}
+
+func (a *Asker) hasGrantsOf(principal *past.Object) bool {
+	return a.is(principal) && !slices.Contains(a.principals[a.granting:], principal)
 }
 
 func (a *Asker) is(principal *past.Object) bool {
@@ -72,6 +89,8 @@ type Verdict struct {
 	grants, walls []meeting
 	level         uint8
 	levelDepth    int
+	// cut says that the chain has passed a walls-only parent, and ungranted that a walls-only link is why some viewer doesn't count.
+	cut, ungranted bool
 }
 
 // Judge applies the rule to a document, whose record is version or nil, at a time in microseconds since 1970.
@@ -100,14 +119,16 @@ func (a *Asker) Judge(doc string, version *wire.Version, time int64) Verdict {
 
 // climb takes in the facts of the chain's last object, and returns its parent.
 func (v *Verdict) climb(object *past.Object) (parent *past.Object) {
-	depth := len(v.chain) - 1
+	depth, grants := len(v.chain)-1, !v.cut
 	for _, f := range object.Facts {
 		switch {
 		case !f.Has(v.asker.revision):
 		case f.Relation == keys.Parent:
-			parent = f.Target
-		case f.Relation == keys.Viewer && v.asker.is(f.Target):
+			parent, v.cut = f.Target, v.cut || f.WallsOnly
+		case f.Relation == keys.Viewer && grants && v.asker.hasGrantsOf(f.Target):
 			v.grants = append(v.grants, meeting{f.Target, depth})
+		case f.Relation == keys.Viewer:
+			v.ungranted = v.ungranted || v.asker.is(f.Target)
 		case f.Relation == keys.Blocked && v.asker.is(f.Target):
 			v.walls = append(v.walls, meeting{f.Target, depth})
 		case f.Relation == keys.Level && f.Level > v.level:

@@ -13,10 +13,20 @@ type Principal uint32
 
 // A User is who asks.
 type User struct {
-	// Principals holds the user and every group above them.
+	// Principals holds the user and every group above them, by memberships that grant.
 	Principals Set
-	Level      uint8
-	Suspended  bool
+	// ForWalls also has the groups that walls-only memberships lead to. It is nil if there are none.
+	ForWalls  *Set
+	Level     uint8
+	Suspended bool
+}
+
+// WallsOnly returns the groups whose walls the user has, and not their grants.
+func (u *User) WallsOnly() []Principal {
+	if u.ForWalls == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(u.ForWalls.Members), u.Principals.has)
 }
 
 // Principals returns the user and every group reachable upward, through any
@@ -49,13 +59,23 @@ type Chain struct {
 
 // WithViewers returns the chain with the viewers of one more document or folder.
 func (c Chain) WithViewers(user *User, viewers Subjects) Chain {
-	c.Granted = c.Granted || user.among(viewers)
+	c.Granted = c.Granted || user.Principals.meets(viewers)
 	return c
 }
 
 // WithBlocked returns the chain with those whom one more document or folder blocks.
 func (c Chain) WithBlocked(user *User, blocked Subjects) Chain {
-	c.Blocked = c.Blocked || user.among(blocked)
+	principals := &user.Principals
+	if user.ForWalls != nil {
+		principals = user.ForWalls
+	}
+	c.Blocked = c.Blocked || principals.meets(blocked)
+	return c
+}
+
+// WithoutGrants returns what a folder's chain gives to something that has it as a walls-only parent.
+func (c Chain) WithoutGrants() Chain {
+	c.Granted = false
 	return c
 }
 
@@ -120,10 +140,10 @@ func (v *Version) HeldChunks(time int64) []bool {
 	return held
 }
 
-// among goes through the subjects or the user's principals, whichever are fewer.
-func (u *User) among(subjects Subjects) bool {
-	if subjects.Positions != nil && len(u.Principals.Members) < len(subjects.Members) {
-		for _, p := range u.Principals.Members {
+// meets goes through the subjects or the set's members, whichever are fewer.
+func (s *Set) meets(subjects Subjects) bool {
+	if subjects.Positions != nil && len(s.Members) < len(subjects.Members) {
+		for _, p := range s.Members {
 			if _, ok := subjects.Positions[p]; ok {
 				return true
 			}
@@ -131,7 +151,7 @@ func (u *User) among(subjects Subjects) bool {
 		return false
 	}
 	for _, p := range subjects.Members {
-		if u.Principals.has(p) {
+		if s.has(p) {
 			return true
 		}
 	}

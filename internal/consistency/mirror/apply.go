@@ -46,7 +46,7 @@ type edit struct {
 	// target is the principal or folder that it names, and oldParent the folder that it replaced.
 	target, oldParent id
 	// gained is 1 if a set gained the target, and -1 if one lost it.
-	// It is 0 for a fact that was there, and only has other sources now.
+	// It is 0 for a fact that was there, and only has other sources now, or has gone from one set to another.
 	gained  int32
 	present bool
 }
@@ -133,7 +133,8 @@ func updateOwners[Row comparable](t *table[Row], all []edit, owns func(*edit) bo
 func (p *principal) apply(e *edit, in *sets) {
 	switch e.Relation {
 	case keys.MemberOf:
-		e.changeSet(&p.groups, in)
+		e.changeSet(&p.groups, in, e.present && !e.WallsOnly)
+		e.changeSet(&p.wallGroups, in, e.present && e.WallsOnly)
 	case keys.Level:
 		p.level = e.level()
 	case keys.Suspended:
@@ -145,22 +146,23 @@ func (p *principal) apply(e *edit, in *sets) {
 func (r *rule) apply(e *edit, in *sets) {
 	switch e.Relation {
 	case keys.Viewer:
-		e.changeSet(&r.viewers, in)
+		e.changeSet(&r.viewers, in, e.present)
 	case keys.Blocked:
-		e.changeSet(&r.blocked, in)
+		e.changeSet(&r.blocked, in, e.present)
 	case keys.Parent:
 		e.oldParent, r.parent = id(r.parent), uint32(e.target)
+		r.wallsOnly = e.present && e.WallsOnly
 	case keys.Level:
 		r.level = e.level()
 	default:
 	}
 }
 
-func (e *edit) changeSet(members *set, in *sets) {
-	if e.present && in.add(members, access.Principal(e.target)) {
-		e.gained = 1
-	} else if !e.present && in.remove(members, access.Principal(e.target)) {
-		e.gained = -1
+func (e *edit) changeSet(members *set, in *sets, wanted bool) {
+	if wanted && in.add(members, access.Principal(e.target)) {
+		e.gained++
+	} else if !wanted && in.remove(members, access.Principal(e.target)) {
+		e.gained--
 	}
 }
 

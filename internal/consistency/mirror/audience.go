@@ -22,6 +22,8 @@ type audience struct {
 	size    uint
 	members map[access.Principal][]uint32
 	bitmaps map[access.Principal]*bitset.BitSet
+	// wallsOnly has, for each group, those who have only its walls.
+	wallsOnly map[access.Principal][]uint32
 	// cleared has, by level, those who have it and are not suspended.
 	cleared [256]*bitset.BitSet
 	users   []access.User
@@ -39,11 +41,15 @@ func newAudience(s *state, users []string) *audience {
 	a := &audience{
 		state: s, size: uint(len(users)), members: map[access.Principal][]uint32{},
 		bitmaps: map[access.Principal]*bitset.BitSet{}, chains: map[uint32]crowdChain{},
+		wallsOnly: map[access.Principal][]uint32{},
 	}
 	for position, name := range users {
 		user := s.user(name)
 		for _, p := range user.Principals.Members {
 			a.members[p] = append(a.members[p], uint32(position))
+		}
+		for _, p := range user.WallsOnly() {
+			a.wallsOnly[p] = append(a.wallsOnly[p], uint32(position))
 		}
 		a.users = append(a.users, access.User{Level: user.Level, Suspended: user.Suspended})
 	}
@@ -69,12 +75,22 @@ func (a *audience) addTo(set *bitset.BitSet, principals ...access.Principal) {
 	}
 }
 
-func (a *audience) with(set *bitset.BitSet, subjects access.Subjects) *bitset.BitSet {
-	if !slices.ContainsFunc(subjects.Members, func(p access.Principal) bool { return a.members[p] != nil }) {
+// addWalledTo is addTo for the principals of walls.
+func (a *audience) addWalledTo(set *bitset.BitSet, principals ...access.Principal) {
+	a.addTo(set, principals...)
+	for _, p := range principals {
+		for _, position := range a.wallsOnly[p] {
+			set.Set(uint(position))
+		}
+	}
+}
+
+func (a *audience) with(set *bitset.BitSet, subjects access.Subjects, add func(*bitset.BitSet, ...access.Principal)) *bitset.BitSet {
+	if !slices.ContainsFunc(subjects.Members, func(p access.Principal) bool { return a.members[p] != nil || a.wallsOnly[p] != nil }) {
 		return set
 	}
 	set = set.Clone()
-	a.addTo(set, subjects.Members...)
+	add(set, subjects.Members...)
 	return set
 }
 
@@ -89,9 +105,13 @@ func (a *audience) chain(folder uint32, steps int) crowdChain {
 	default:
 		r, in := a.folders.row(id(folder))
 		above := a.chain(r.parent, steps+1)
+		if r.wallsOnly {
+			above.granted = bitset.New(a.size)
+		}
 		c = crowdChain{
-			granted: a.with(above.granted, in.subjects(r.viewers)), blocked: a.with(above.blocked, in.subjects(r.blocked)),
-			level: max(above.level, r.level), walled: above.walled || r.blocked != 0,
+			granted: a.with(above.granted, in.subjects(r.viewers), a.addTo),
+			blocked: a.with(above.blocked, in.subjects(r.blocked), a.addWalledTo),
+			level:   max(above.level, r.level), walled: above.walled || r.blocked != 0,
 		}
 	}
 	if len(a.chains) >= mostCachedFolders {
@@ -105,14 +125,16 @@ func (a *audience) chain(folder uint32, steps int) crowdChain {
 func (a *audience) admitted(set, scratch *bitset.BitSet, r *rule, in *sets) (level uint8, walled bool) {
 	above := a.chain(r.parent, 0)
 	level = max(above.level, r.level)
-	above.granted.Copy(set)
+	if above.granted.Copy(set); r.wallsOnly {
+		set.ClearAll()
+	}
 	a.addTo(set, in.subjects(r.viewers).Members...)
 	set.InPlaceIntersection(a.clearedFor(level))
 	if above.walled {
 		set.InPlaceDifference(above.blocked)
 	}
 	if r.blocked != 0 {
-		a.addTo(scratch.ClearAll(), in.subjects(r.blocked).Members...)
+		a.addWalledTo(scratch.ClearAll(), in.subjects(r.blocked).Members...)
 		set.InPlaceDifference(scratch)
 	}
 	return level, above.walled || r.blocked != 0

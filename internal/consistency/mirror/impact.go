@@ -108,6 +108,11 @@ func (c *comparison) noteDifferences() {
 			c.regrouped[p] = !slices.Equal(c.before.members[p], c.after.members[p])
 		}
 	}
+	for _, side := range []*audience{c.before, c.after} {
+		for p := range side.wallsOnly {
+			c.regrouped[p] = c.regrouped[p] || !slices.Equal(c.before.wallsOnly[p], c.after.wallsOnly[p])
+		}
+	}
 	for position, was := range c.before.users {
 		if is := c.after.users[position]; is.Level != was.Level || is.Suspended != was.Suspended {
 			for _, p := range c.before.user(c.names[position]).Principals.Members {
@@ -153,7 +158,7 @@ func (c *comparison) folderMayDiffer(folder uint32) bool {
 	}
 	was, wasIn := c.before.folders.row(id(folder))
 	is, isIn := c.after.folders.row(id(folder))
-	differs = was.parent != is.parent || was.level != is.level || c.mayDiffer(was, wasIn) ||
+	differs = was.parent != is.parent || was.wallsOnly != is.wallsOnly || was.level != is.level || c.mayDiffer(was, wasIn) ||
 		!slices.Equal(wasIn.subjects(was.viewers).Members, isIn.subjects(is.viewers).Members) ||
 		!slices.Equal(wasIn.subjects(was.blocked).Members, isIn.subjects(is.blocked).Members)
 	c.folders[folder] = differs

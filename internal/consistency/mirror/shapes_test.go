@@ -49,6 +49,7 @@ type shapes struct {
 // begin empties the twin, and returns the puts of its documents.
 func (w *shapes) begin(seed uint64) []*wire.Op {
 	w.r, w.twin = rand.New(rand.NewPCG(seed, 1)), &twin{tuples: map[[3]string]bool{}, docs: map[string]*twinDoc{}}
+	w.wallsOnly = map[[3]string]bool{}
 	return opsOf(len(w.docs), func(i int) *wire.Op {
 		doc := strings.TrimPrefix(w.docs[i], "doc:")
 		w.twin.docs[doc] = &twinDoc{content: 1}
@@ -58,7 +59,15 @@ func (w *shapes) begin(seed uint64) []*wire.Op {
 
 func (w *shapes) pick(names []string) string { return names[w.r.IntN(len(names))] }
 
-func opOf(t [3]string) *wire.Op {
+func (w *shapes) opOf(t [3]string) *wire.Op {
+	op := grantingOp(t)
+	if w.wallsOnly[t] {
+		op.Value = keys.WallsOnlyValue(op.Value, []string{keys.ByHand})
+	}
+	return op
+}
+
+func grantingOp(t [3]string) *wire.Op {
 	switch t[1] {
 	case "member":
 		return edge(t[2], keys.MemberOf, t[0])
@@ -75,8 +84,8 @@ func (w *shapes) add(t [3]string) *wire.Op {
 	if t[1] == "parent" {
 		maps.DeleteFunc(w.tuples, func(old [3]string, _ bool) bool { return old[0] == t[0] && old[1] == t[1] })
 	}
-	w.tuples[t] = true
-	return opOf(t)
+	w.tuples[t], w.wallsOnly[t] = true, (t[1] == "member" || t[1] == "parent") && w.r.IntN(6) == 0
+	return w.opOf(t)
 }
 
 func (w *shapes) sorted() [][3]string {
@@ -88,7 +97,7 @@ func (w *shapes) remove(share float64) (ops []*wire.Op) {
 	for _, t := range w.sorted() {
 		if w.r.Float64() < share {
 			delete(w.tuples, t)
-			ops = append(ops, deleted(opOf(t)))
+			ops = append(ops, deleted(grantingOp(t)))
 		}
 	}
 	w.r.Shuffle(len(ops), func(i, j int) { ops[i], ops[j] = ops[j], ops[i] })
@@ -132,10 +141,10 @@ func (w *shapes) change() (ops []*wire.Op) {
 
 // compare checks all that a snapshot says against the twin, and counts the recheck's answers.
 func (w *shapes) compare(t *testing.T, m *Mirror, user string, answers map[bool]int) {
-	hinted, principals := map[string]bool{}, w.principals(user)
+	hinted, principals, grantees := map[string]bool{}, w.principals(user), w.granting().principals(user)
 	for tuple := range w.tuples {
 		if (tuple[1] == "viewer" || tuple[1] == "blocked") && principals[tuple[2]] {
-			hinted[tuple[2]] = true
+			hinted[map[bool]string{false: "!"}[grantees[tuple[2]]]+tuple[2]] = true
 		}
 	}
 	require.NoError(t, m.Read(token.Token{}, strings.TrimPrefix(user, "user:"), func(snap *Snapshot) {
@@ -166,7 +175,7 @@ func (w *shapes) loadSideBySide(t *testing.T, versions []*wire.Op) *Mirror {
 	loaders.Go(func() { _ = m.Load(token.Versions, versions) })
 	for part := range slices.Chunk(w.sorted(), 50) {
 		loaders.Go(func() {
-			ops := opsOf(len(part), func(i int) *wire.Op { return opOf(part[i]) })
+			ops := opsOf(len(part), func(i int) *wire.Op { return w.opOf(part[i]) })
 			if err := m.Load(token.Permissions, ops); err != nil {
 				t.Error(err)
 			}

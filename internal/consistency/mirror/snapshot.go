@@ -6,6 +6,7 @@ import (
 
 	"larkmoor.example/picket/internal/consistency/access"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/keys"
 )
 
 // A Snapshot is one closed pair, at one time, as one user sees it. It is valid
@@ -40,12 +41,21 @@ func (s *state) user(name string) access.User {
 		return access.User{}
 	}
 	p, _ := s.principals.row(i)
-	return access.User{Level: p.level, Suspended: p.suspended, Principals: access.Principals(access.Principal(i), s.groupsOf)}
+	user, someWallsOnly := access.User{Level: p.level, Suspended: p.suspended}, false
+	user.Principals = access.Principals(access.Principal(i), func(member access.Principal) []access.Principal {
+		p, in := s.principals.row(id(member))
+		someWallsOnly = someWallsOnly || p.wallGroups != 0
+		return in.subjects(p.groups).Members
+	})
+	if someWallsOnly {
+		user.ForWalls = new(access.Principals(access.Principal(i), s.allGroupsOf))
+	}
+	return user
 }
 
-func (s *state) groupsOf(member access.Principal) []access.Principal {
+func (s *state) allGroupsOf(member access.Principal) []access.Principal {
 	p, in := s.principals.row(id(member))
-	return in.subjects(p.groups).Members
+	return slices.Concat(in.subjects(p.groups).Members, in.subjects(p.wallGroups).Members)
 }
 
 // document returns a document's id. An unknown one is 0, which has the zero row.
@@ -96,6 +106,9 @@ func (s *state) version(i id, d *document) Version {
 
 func (s *Snapshot) withRule(above access.Chain, r *rule, in *sets) access.Chain {
 	chain := above.WithLevel(r.level)
+	if r.wallsOnly {
+		chain = chain.WithoutGrants()
+	}
 	if r.viewers != 0 {
 		chain = chain.WithViewers(&s.user, in.subjects(r.viewers))
 	}
@@ -132,7 +145,7 @@ func (s *Snapshot) folderChain(folder id, steps int) access.Chain {
 
 // Hints is what the index needs to search only what the user may see.
 type Hints struct {
-	// Principals holds those that some rule names, in no order. It is empty for a user who can see nothing.
+	// Principals holds those that some rule names, and last those with keys.WallsOnlyHint. It is empty for a user who can see nothing.
 	// The names alias the mirror's bytes, which are never overwritten.
 	Principals [][]byte
 	Level      uint8
@@ -146,6 +159,11 @@ func (s *Snapshot) Hints() Hints {
 		for _, p := range s.user.Principals.Members {
 			if row, _ := s.state.principals.row(id(p)); row.mentions > 0 {
 				h.Principals = append(h.Principals, s.state.principals.name(id(p)))
+			}
+		}
+		for _, p := range s.user.WallsOnly() {
+			if row, _ := s.state.principals.row(id(p)); row.mentions > 0 {
+				h.Principals = append(h.Principals, append([]byte{keys.WallsOnlyHint}, s.state.principals.name(id(p))...))
 			}
 		}
 	}

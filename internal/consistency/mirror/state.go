@@ -21,7 +21,8 @@ type state struct {
 }
 
 type principal struct {
-	groups set
+	// groups are those that it is directly in, and wallGroups those that it has only the walls of.
+	groups, wallGroups set
 	// mentions counts the rules that name it. The index needn't hear of the others.
 	mentions  int32
 	level     uint8
@@ -32,6 +33,8 @@ type rule struct {
 	viewers, blocked set
 	parent           uint32 // a folder, or 0
 	level            uint8
+	// wallsOnly says that the parent passes down no grants.
+	wallsOnly bool
 }
 
 type document struct {
@@ -59,7 +62,7 @@ const storedShards = 1 << (32 - positionBits)
 func newState(seed uint64) *state {
 	s := &state{
 		scratch:    newScratch(),
-		principals: newTable(storedShards, seed, func(p *principal) [2]*set { return [2]*set{&p.groups} }),
+		principals: newTable(storedShards, seed, func(p *principal) [2]*set { return [2]*set{&p.groups, &p.wallGroups} }),
 		folders:    newTable(storedShards, seed, func(r *rule) [2]*set { return [2]*set{&r.viewers, &r.blocked} }),
 		// A scan comes by partitions, so it fills one shard at a time.
 		documents: newTable(keys.Partitions, 0, func(d *document) [2]*set { return [2]*set{&d.viewers, &d.blocked} }),

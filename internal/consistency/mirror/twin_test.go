@@ -26,6 +26,8 @@ type twin struct {
 	levels    map[string]uint32
 	suspended map[string]bool
 	docs      map[string]*twinDoc
+	// wallsOnly has the memberships and parents that grant nothing.
+	wallsOnly map[[3]string]bool
 }
 
 type twinDoc struct {
@@ -67,13 +69,21 @@ func (w *twin) principals(user string) map[string]bool {
 	})
 }
 
+// granting returns the twin without its walls-only links.
+func (w *twin) granting() *twin {
+	tuples := maps.Clone(w.tuples)
+	maps.DeleteFunc(tuples, func(t [3]string, _ bool) bool { return w.wallsOnly[t] })
+	return &twin{tuples: tuples}
+}
+
 func (w *twin) admits(user, target string) bool {
-	principals := w.principals(user)
+	principals, granting := w.principals(user), w.granting()
+	grantees, places := granting.principals(user), granting.chain(target)
 	granted, forbidden := false, w.suspended[user]
 	for object := range w.chain(target) {
 		forbidden = forbidden || w.levels[object] > w.levels[user]
 		for p := range principals {
-			granted = granted || w.tuples[[3]string{object, "viewer", p}]
+			granted = granted || grantees[p] && places[object] && w.tuples[[3]string{object, "viewer", p}]
 			forbidden = forbidden || w.tuples[[3]string{object, "blocked", p}]
 		}
 	}
@@ -238,7 +248,7 @@ func TestTheRecheckMatchesANaiveTwin(t *testing.T) {
 	answers := map[bool]int{}
 	for seed := range uint64(40) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		w := &twin{map[[3]string]bool{}, map[string]uint32{}, map[string]bool{}, map[string]*twinDoc{}}
+		w := &twin{map[[3]string]bool{}, map[string]uint32{}, map[string]bool{}, map[string]*twinDoc{}, nil}
 		stores := [2]memory{{keys: map[string][]byte{}, revision: 1}, {keys: map[string][]byte{}, revision: 1}}
 		m := scanned(t, &stores)
 		for step := range 300 {

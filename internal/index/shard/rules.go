@@ -109,8 +109,9 @@ func (s *Shard) applyToDoc(fact keys.Fact, present bool) {
 	}
 }
 
+// parentIn takes a walls-only parent for none. That loses no grant, and the recheck applies the walls.
 func (s *Shard) parentIn(fact keys.Fact, present bool) folderID {
-	if !present {
+	if !present || fact.WallsOnly {
 		return noFolder
 	}
 	return s.folders.id(s.folderNames.Add(fact.Target))

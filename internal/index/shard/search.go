@@ -7,6 +7,7 @@ import (
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/nearest"
+	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/metadata"
 	"larkmoor.example/picket/internal/wire"
@@ -87,6 +88,7 @@ type searcher struct {
 	part *part // being searched
 
 	principals, closed, skipped hashSet
+	wallsOnly                   hashSet  // the groups of which the user has the walls, and no grants
 	rules                       []uint64 // the folderRules that name the user
 
 	// By position in the view's tree, counting the folders above.
@@ -130,6 +132,7 @@ func (q *searcher) start(v *view, req *wire.ShardSearchRequest) {
 	q.view, q.req = v, req
 	q.shard.searched.Store(time.Now().UnixNano())
 	q.principals.reset(q.shard.principalNames.AppendKeys(q.principals.members[:0], req.Principals))
+	q.wallsOnly.reset(q.shard.principalNames.AppendKeys(q.wallsOnly.members[:0], wallsOnlyAmong(req.Principals)))
 	q.closed.reset(q.shard.folderNames.AppendKeys(q.closed.members[:0], req.ClosedFolders))
 	q.where = metadata.WhereOf(req.Selection.GetWhere())
 	skips := q.skipShown(q.skipped.members[:0])
@@ -140,6 +143,17 @@ func (q *searcher) start(v *view, req *wire.ShardSearchRequest) {
 	q.skipped.reset(skips)
 	q.markFolders()
 	q.markWithin()
+}
+
+// wallsOnlyAmong returns the groups that are hinted at as walls-only. With their hint, they are no principal's name.
+func wallsOnlyAmong(principals [][]byte) (groups [][]byte) {
+	for _, name := range slices.Backward(principals) {
+		if len(name) == 0 || name[0] != keys.WallsOnlyHint {
+			break
+		}
+		groups = append(groups, name[1:])
+	}
+	return groups
 }
 
 // finish lets go of the view, so that an idle searcher keeps no segment alive.
@@ -168,6 +182,11 @@ func (q *searcher) markFolders() {
 			q.touched += uint64(t.position(folderRule(rule).folder()))
 		}
 		for _, rule := range rules {
+			q.applyRule(folderRule(rule))
+		}
+	}
+	for _, rule := range q.shard.folderRules.appendValues(nil, q.wallsOnly.members) {
+		if folderRule(rule).wall() {
 			q.applyRule(folderRule(rule))
 		}
 	}
@@ -230,8 +249,10 @@ func (q *searcher) allowsDocument(slot *slot, st state) bool {
 	if q.walled.has(position) || q.tooHigh.has(position) {
 		return false
 	}
-	if st.is(hasWalls) && q.principals.meets(q.shard.walls.get(slot.key)) {
-		return false
+	if st.is(hasWalls) {
+		if walls := q.shard.walls.get(slot.key); q.principals.meets(walls) || q.wallsOnly.meets(walls) {
+			return false
+		}
 	}
 	return q.granted.has(position) || st.is(hasViewers) && q.principals.meets(q.shard.viewers.get(slot.key))
 }

@@ -142,6 +142,8 @@ func (w *writer) carrySlot(original, before *slot, source string) (changed bool)
 		}
 	case original.pin.GetClosed() && !original.present:
 		after.carryRevocation()
+	case original.wallsOnly:
+		w.carryWallsOnly(original, after)
 	case relation == keys.Parent:
 		placers := original.others(keys.FolderSource)
 		if len(placers) > 0 && len(before.others(keys.FolderSource)) == 0 && !before.pin.GetClosed() {
@@ -150,6 +152,18 @@ func (w *writer) carrySlot(original, before *slot, source string) (changed bool)
 		}
 	}
 	return w.saveCarried(before, after, source)
+}
+
+// carryWallsOnly carries the pin of a walls-only link, and a parent itself. A membership's walls follow as any other's do.
+func (w *writer) carryWallsOnly(original, to *slot) {
+	if original.pin.GetClosed() {
+		to.carryRevocation()
+	}
+	if to.fact.Relation == keys.Parent && w.tree.check(to.fact.Name(), w.tree.folder(original.target)) == nil {
+		for _, placer := range original.others(keys.FolderSource) {
+			to.decideWallsOnly(edit{source: placer, present: true, target: original.target})
+		}
+	}
 }
 
 func (w *writer) saveCarried(before, after *slot, source string) (changed bool) {
@@ -184,8 +198,10 @@ func (w *writer) carryKept(original, before *slot, source string) (changed bool)
 //
 // No source's agreement is carried: a feed that drops a row because its name has changed agrees to nothing.
 func (s *slot) carryRevocation() {
-	if s.present || !s.closedToAll() {
+	if s.grants() || !s.closedToAll() {
 		s.close(edit{source: keys.ByHand})
+	}
+	if s.grants() {
 		s.remove()
 	}
 }

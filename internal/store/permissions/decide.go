@@ -30,6 +30,8 @@ type edit struct {
 	source  string
 	present bool
 	target  []byte
+	// wallsOnly asks for a membership or parent that grants nothing.
+	wallsOnly bool
 	// missing says that the source only lacks the row.
 	missing bool
 	// lift asks for the edit to be applied if it is one that was held back.
@@ -66,6 +68,9 @@ func (s *slot) decide(e edit) (deferred, allowed bool) {
 		s.decideClearance(e)
 	case !e.present:
 		s.revoke(e)
+	case e.wallsOnly:
+		s.decideWallsOnly(e)
+		return false, true
 	case relation == keys.Parent:
 		s.decideParent(e)
 	default:
@@ -82,7 +87,7 @@ func (s *slot) isClosedBy(e edit) bool {
 	case s.fact.Relation == keys.Level:
 		return e.strength() < s.strength()
 	}
-	return !e.present
+	return !e.present || e.wallsOnly
 }
 
 // lift applies a deferred edit that still stands. A restriction that was made since it was listed has ended it.
@@ -261,7 +266,7 @@ func (s *slot) revoke(e edit) {
 // decideGrant adds a viewer or a member.
 func (s *slot) decideGrant(e edit) {
 	switch {
-	case s.present:
+	case s.grants():
 		s.adopt(e.source)
 	case s.closedTo(e.source):
 		s.deferEdit(e, pinned)
@@ -274,6 +279,23 @@ func (s *slot) decideGrant(e edit) {
 		}
 		s.pin = nil
 	}
+}
+
+// decideWallsOnly adds a membership or parent that grants nothing, or ends the grants of the one that is there.
+// It moves only what the same feed has placed, and ends no pin.
+func (s *slot) decideWallsOnly(e edit) {
+	isThere := s.present && bytes.Equal(s.target, e.target)
+	switch {
+	case isThere && s.grants():
+		s.close(e)
+	case isThere:
+		s.addSource(e.source)
+	case s.has(keys.ByHand) || len(s.others(e.source, keys.FolderSource)) > 0:
+		return
+	default:
+		s.put(e.target, e.source)
+	}
+	s.wallsOnly = true
 }
 
 // decideClearance sets a user's level.
@@ -305,12 +327,15 @@ func (s *slot) decideClearance(e edit) {
 
 // decideParent puts something in a folder. A load moves only what nobody else has placed.
 func (s *slot) decideParent(e edit) {
-	placedByOthers := len(s.others(e.source, keys.FolderSource)) > 0
+	isThere := s.present && bytes.Equal(s.target, e.target)
+	placedByOthers := !isThere && len(s.others(e.source, keys.FolderSource)) > 0
 	switch {
-	case s.present && bytes.Equal(s.target, e.target):
+	case isThere && s.grants():
 		s.adopt(e.source)
 	case !e.byHand() && (placedByOthers || s.closedTo(e.source)):
-		s.sources = s.others(e.source)
+		if others := s.others(e.source); len(others) > 0 || !s.wallsOnly {
+			s.sources = others
+		}
 		s.deferEdit(e, pinned)
 	case e.byHand() && (s.present || s.pin != nil):
 		s.close(e)

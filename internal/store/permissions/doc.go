@@ -50,6 +50,10 @@
 //   - A parent is a grant, and a feed's move is deferred while another source has placed the object.
 //     The source "folders" gives way to all.
 //
+// A membership or parent may be walls-only. It counts as present for walls, levels and removals, and as no grant
+// for an addition, which makes it an ordinary one. Adding it over a grant is a removal of that grant. A walls-only
+// parent that can't be had, since the object is placed elsewhere or would be inside itself, gives its present walls.
+//
 // What leaves a group or folder keeps the walls and level that it had there, as facts with the source "kept",
 // unless a person with the scope lift takes it out. A member that rejoins loses the walls that it kept.
 // A temporary wall, which a large load puts up while it writes, has no pin: its source takes it down.

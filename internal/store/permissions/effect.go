@@ -29,15 +29,33 @@ func (w *writer) stillAllowed(removed *picketv1.Relationship) (found []*picketv1
 	if removed.Relation == "viewer" && w.barred(removed.Subject, principals, objects) {
 		return nil
 	}
+	principals = w.grantingPrincipals(removed.Subject)
 	for _, object := range objects {
 		for _, principal := range principals {
 			r := &picketv1.Relationship{Object: object, Relation: removed.Relation, Subject: principal}
-			if key, _ := relationshipKey(r); w.has(key) && len(found) < mostStillAllowed {
+			if key, _ := relationshipKey(r); w.load(key).grants() && len(found) < mostStillAllowed {
 				found = append(found, r)
 			}
 		}
+		if w.single(object, keys.Parent).WallsOnly {
+			break
+		}
 	}
 	return found
+}
+
+// grantingPrincipals returns a user or group and the groups whose grants it has, sorted.
+func (w *writer) grantingPrincipals(name string) []string {
+	found := map[string]bool{name: true}
+	for queue := []string{name}; len(queue) > 0; queue = queue[1:] {
+		w.scan(keys.FactKey(queue[0], keys.MemberOf, ""), func(key, value []byte) {
+			if fact := w.parse(key, value); !fact.WallsOnly && !found[string(fact.Target)] {
+				found[string(fact.Target)] = true
+				queue = append(queue, string(fact.Target))
+			}
+		})
+	}
+	return slices.Sorted(maps.Keys(found))
 }
 
 // barred reports whether a wall, a level or a suspension keeps the subject from a chain.

@@ -83,7 +83,7 @@ func (w *writer) refuseUnknown() error {
 	for _, change := range w.req.Changes {
 		if r := change.GetAdd(); r != nil && r.Relation != "blocked" {
 			introduced[r.Object] = true
-			introduced[r.Subject] = introduced[r.Subject] || r.Relation != "parent"
+			introduced[r.Subject] = introduced[r.Subject] || r.Relation != "parent" && r.Relation != keys.ParentWalls
 		}
 	}
 	for _, name := range w.unproven {

@@ -116,13 +116,17 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	key, target, present := factOf(change)
 	before := w.load(key)
 	e := edit{
-		source: source, present: present, target: target,
+		source: source, present: present, target: target, wallsOnly: keys.IsWallsOnly(change.GetAdd().GetRelation()),
 		missing: change.Missing, mayLift: w.mayLift, protocol2: w.protocol2,
 	}
 	e.lift = w.req.Lift && !before.isClosedBy(e)
 	after := before.clone()
 	after.keepsPins = w.req.KeepPins
-	deferred, allowed := after.decide(e)
+	placesWallsOnly := e.wallsOnly && before.fact.Relation == keys.Parent
+	deferred, allowed := false, true
+	if !placesWallsOnly || w.tree.check(before.fact.Name(), w.tree.folder(target)) == nil {
+		deferred, allowed = after.decide(e)
+	}
 	if !allowed {
 		w.fail(errNoRight(before.describe()))
 		return false
@@ -133,7 +137,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	saved := w.save(before, after, source)
 	guard(w.tx, change, saved)
 	isNewRequest := !bytes.Equal(before.requestOf(source).GetTarget(), e.target)
-	if deferred && e.present && after.fact.Relation == keys.Parent && isNewRequest {
+	if deferred && e.present && after.fact.Relation == keys.Parent && isNewRequest || placesWallsOnly && !bytes.Equal(after.target, target) {
 		w.restrictInPlace(after, e.target, source)
 	}
 	if after.present && !before.present && !after.isTempWall() {

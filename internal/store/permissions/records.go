@@ -155,9 +155,9 @@ func factOf(change *picketv1.PermissionChange) (key, target []byte, present bool
 
 func relationshipKey(r *picketv1.Relationship) (key, target []byte) {
 	switch r.Relation {
-	case "member":
+	case "member", keys.MemberWalls:
 		return keys.FactKey(r.Subject, keys.MemberOf, r.Object), nil
-	case "parent":
+	case "parent", keys.ParentWalls:
 		return keys.FactKey(r.Object, keys.Parent, ""), bytes.TrimPrefix([]byte(r.Subject), []byte("folder:"))
 	case "viewer":
 		return keys.FactKey(r.Object, keys.Viewer, r.Subject), nil

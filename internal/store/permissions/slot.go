@@ -20,6 +20,8 @@ type slot struct {
 	present bool
 	// target is the parent or the level.
 	target []byte
+	// wallsOnly says that the membership or parent grants nothing.
+	wallsOnly bool
 	// sources is sorted, and is replaced, never changed in place. It is empty only if there is no fact.
 	sources []string
 	// inherited says that release 0.1.0 stored the fact, so that its sources are only presumed.
@@ -37,6 +39,7 @@ func (k *records) load(key []byte) *slot {
 	s.fact = k.parse(key, value)
 	if s.present {
 		s.sources, s.inherited = strings.Split(s.fact.Sources(), ","), !s.fact.NamesSources()
+		s.wallsOnly = s.fact.WallsOnly
 		if s.fact.Relation == keys.Parent || s.fact.Relation == keys.Level {
 			s.target = s.fact.Target
 		}
@@ -55,7 +58,7 @@ func (s *slot) clone() *slot {
 }
 
 func (s *slot) sameFact(other *slot) bool {
-	return s.present == other.present && bytes.Equal(s.target, other.target)
+	return s.present == other.present && bytes.Equal(s.target, other.target) && s.wallsOnly == other.wallsOnly
 }
 
 // describe names a wall, level or suspension.
@@ -115,16 +118,22 @@ func (w *writer) storeFact(before, after *slot) {
 		w.mark(string(after.fact.Target))
 	default:
 	}
-	w.set(after.key, keys.FactValue(after.target, after.sources))
+	if after.wallsOnly {
+		w.set(after.key, keys.WallsOnlyValue(after.target, after.sources))
+	} else {
+		w.set(after.key, keys.FactValue(after.target, after.sources))
+	}
 }
 
 // The rest of this file is the small steps that decide.go is written in.
 
 func (s *slot) put(target []byte, sources ...string) {
-	s.present, s.target, s.sources = true, target, sources
+	s.present, s.target, s.sources, s.wallsOnly = true, target, sources, false
 }
 
-func (s *slot) remove() { s.present, s.target, s.sources = false, nil, nil }
+func (s *slot) remove() { s.present, s.target, s.sources, s.wallsOnly = false, nil, nil, false }
+
+func (s *slot) grants() bool { return s.present && !s.wallsOnly }
 
 func (s *slot) has(source string) bool { return slices.Contains(s.sources, source) }
 

@@ -95,26 +95,33 @@ func (t *tree) recount(parent *folder, from, to int) {
 	}
 }
 
+// check returns an error if an object can't go into a folder, which may be nil.
+func (t *tree) check(object string, to *folder) error {
+	id, isFolder := strings.CutPrefix(object, "folder:")
+	if !isFolder {
+		return nil
+	}
+	moving := t.folder([]byte(id))
+	depth := t.height(moving)
+	for above := range t.chain(to) {
+		if above == moving {
+			return errCycle(object, to.name)
+		}
+		if depth++; depth > validate.MaxFolderDepth {
+			return refusal.Invalid("putting %q in %q would nest folders more than %d deep", object, to.name, validate.MaxFolderDepth)
+		}
+	}
+	return nil
+}
+
 // move takes an object from one folder to another. Either may be nil.
 func (t *tree) move(object string, from, to *folder) {
 	id, isFolder := strings.CutPrefix(object, "folder:")
-	if !isFolder {
+	if t.fail(t.check(object, to)); !isFolder || t.err != nil {
 		return
 	}
 	moving := t.folder([]byte(id))
 	height := t.height(moving)
-	depth := height
-	for above := range t.chain(to) {
-		if above == moving {
-			t.fail(errCycle(object, to.name))
-			return
-		}
-		if depth++; depth > validate.MaxFolderDepth {
-			t.fail(refusal.Invalid("putting %q in %q would nest folders more than %d deep",
-				object, to.name, validate.MaxFolderDepth))
-			return
-		}
-	}
 	t.recount(from, height, 0)
 	moving.parent, moving.hasParent = to, true
 	t.recount(to, 0, height)

@@ -54,12 +54,15 @@ func parseName(cell string) (string, error) {
 	return lower + ":" + id, nil
 }
 
-func parseRelation(cell string) (Relation, error) {
+func parseRelation(cell string) (_ Relation, value uint8, _ error) {
+	if relation, ok := wallsOnlyRelations[strings.ToLower(cell)]; ok {
+		return relation, wallsOnly, nil
+	}
 	i := slices.Index(relationNames, strings.ToLower(cell))
 	if i < 0 {
-		return 0, fmt.Errorf("the relation %q is none of %s", cell, strings.Join(relationNames, ", "))
+		return 0, 0, fmt.Errorf("the relation %q is none of %s", cell, strings.Join(relationNames, ", "))
 	}
-	return Relation(i), nil
+	return Relation(i), 0, nil
 }
 
 // wholeNumber allows the decimals that a number format adds, but not three of
@@ -87,7 +90,7 @@ func parseBool(relation Relation, cell string) (uint8, error) {
 
 // parseRule reads three trimmed cells.
 func parseRule(object, relation, last string) (r Rule, err error) {
-	if r.Relation, err = parseRelation(relation); err != nil {
+	if r.Relation, r.Value, err = parseRelation(relation); err != nil {
 		return r, err
 	}
 	var objectErr error

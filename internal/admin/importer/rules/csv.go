@@ -30,7 +30,7 @@ func WriteCSV(w io.Writer, rules []Rule) error {
 		return err
 	}
 	for _, r := range rules {
-		if err := out.Write([]string{escape(r.Object), r.Relation.String(), escape(r.lastColumn())}); err != nil {
+		if err := out.Write([]string{escape(r.Object), r.middleColumn(), escape(r.lastColumn())}); err != nil {
 			return err
 		}
 	}

@@ -60,7 +60,7 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 	moves, rest := splitMoves(d.Steps)
 	for _, s := range slices.Concat(rest, slices.Concat(d.byDepth(moves)...)) {
 		name, place := s.entering()
-		_, placed := d.current.Get(s.Rule)
+		now, placed := d.current.Get(s.Rule)
 		switch {
 		case name == "":
 			if d.closes(s) {
@@ -68,7 +68,7 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 			}
 		case s.Remove:
 			steps = push(steps, s)
-		case !mayEnter && s.Relation == Parent:
+		case !mayEnter && s.Relation == Parent, now.isWallsOnly() && now.Subject == s.Subject:
 		case mayEnter && s.Relation == Member && restricts[place] && !memberGrants[place],
 			s.Relation == Parent && placed && !folderGrants[place] && strings.HasPrefix(name, "doc:"):
 			steps = push(steps, s)

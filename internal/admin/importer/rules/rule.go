@@ -41,10 +41,28 @@ type Rule struct {
 	Relation Relation
 	// Subject is empty for Level and Suspended.
 	Subject string
-	// Value is the level, or 1 for a suspended user. A 0 is the same as no rule.
+	// Value is the level, 1 for a suspended user, or wallsOnly. For the first two, a 0 is the same as no rule.
 	Value uint8
 	// Source, in a row, stands in for the load's source. In a stored rule it is all that have it, joined by commas.
 	Source string
+}
+
+// wallsOnly is the Value of a membership or parent that grants nothing.
+const wallsOnly = 1
+
+var wallsOnlyRelations = map[string]Relation{keys.MemberWalls: Member, keys.ParentWalls: Parent}
+
+func (r Rule) isWallsOnly() bool { return r.Subject != "" && r.Value == wallsOnly }
+
+// middleColumn is the relation as files and the API spell it.
+func (r Rule) middleColumn() string {
+	switch {
+	case !r.isWallsOnly():
+		return r.Relation.String()
+	case r.Relation == Member:
+		return keys.MemberWalls
+	}
+	return keys.ParentWalls
 }
 
 // FolderSource is the Source of the parents that mirror a tree of files.
@@ -80,7 +98,7 @@ func (r Rule) Matches(words []string) bool {
 	if len(words) == 1 {
 		return r.Object == words[0] || r.Subject == words[0]
 	}
-	return len(words) == 0 || slices.Equal(words, []string{r.Object, r.Relation.String(), r.lastColumn()})
+	return len(words) == 0 || slices.Equal(words, []string{r.Object, r.middleColumn(), r.lastColumn()})
 }
 
 // slot is what a rule occupies in a Set.
@@ -105,7 +123,7 @@ func (r Rule) lastColumn() string {
 }
 
 func (r Rule) String() string {
-	return fmt.Sprintf("%s,%s,%s", escape(r.Object), r.Relation, escape(r.lastColumn()))
+	return fmt.Sprintf("%s,%s,%s", escape(r.Object), r.middleColumn(), escape(r.lastColumn()))
 }
 
 // CompareRules orders rules by object, relation and subject.
@@ -162,7 +180,7 @@ func (s Step) Change() *picketv1.PermissionChange {
 }
 
 func (r Rule) relationship() *picketv1.Relationship {
-	return &picketv1.Relationship{Object: r.Object, Relation: r.Relation.String(), Subject: r.Subject}
+	return &picketv1.Relationship{Object: r.Object, Relation: r.middleColumn(), Subject: r.Subject}
 }
 
 // Listed returns the rule for one item of ListPermissions.
@@ -177,7 +195,7 @@ func listed(change *picketv1.PermissionChange) (s Step, err error) {
 	case *picketv1.PermissionChange_Add, *picketv1.PermissionChange_Remove:
 		r := cmp.Or(change.GetAdd(), change.GetRemove())
 		s.Object, s.Subject, s.Remove = r.GetObject(), r.GetSubject(), change.GetRemove() != nil
-		s.Relation, err = parseRelation(r.GetRelation())
+		s.Relation, s.Value, err = parseRelation(r.GetRelation())
 	case *picketv1.PermissionChange_SetLevel:
 		s.Rule = Rule{Object: c.SetLevel.GetObject(), Relation: Level, Value: uint8(c.SetLevel.GetLevel())}
 	case *picketv1.PermissionChange_Suspend:
