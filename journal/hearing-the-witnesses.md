@@ -64,3 +64,9 @@ that move onto older disks go on hold with no `accept-loss`, so `release` refuse
 - Two end-to-end tests restarted a whole store while a witness was cut off or killed, and now waited. They let it be heard first.
 - My own first tests found the loss too early: copying disks needs a restart, and the new term alone is a lost entry that others had seen.
 - `picket chaos` passed seed 22 (4 minutes, every fault) and seed 23 (3 minutes of restarts, lost disks and moves, 2 s apart).
+
+## A second restart hid the hearing
+
+Of 4,000 seeds of the simulation, seed 1669 served a store that had gone back, while the gateway that knew was still down. One replica restarted during the hearing, counted as a second
+cold start, and asked a hearing of the next term. Each replica kept only the highest such term, and a leader of an earlier one is excused, so the hearing in progress no longer seemed due.
+Replicas now keep and pass on every term that has not been heard. CI's 1,000 seeds had never met it.

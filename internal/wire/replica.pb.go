@@ -47,8 +47,8 @@ type Envelope struct {
 	Rehearsal      *Rehearsal      `protobuf:"bytes,12,opt,name=rehearsal,proto3" json:"rehearsal,omitempty"`
 	// The id of a rehearsal that the sender has finished.
 	Rehearsed uint64 `protobuf:"fixed64,13,opt,name=rehearsed,proto3" json:"rehearsed,omitempty"`
-	// Always set: a leader of this term or a later one must hear the witnesses, unless one has.
-	HearFromTerm uint64 `protobuf:"varint,14,opt,name=hear_from_term,json=hearFromTerm,proto3" json:"hear_from_term,omitempty"`
+	// Always set: for each of these terms, a leader of it or a later one must hear the witnesses, unless one has.
+	HearFromTerms []uint64 `protobuf:"varint,14,rep,packed,name=hear_from_terms,json=hearFromTerms,proto3" json:"hear_from_terms,omitempty"`
 	// Raft will answer this message, so the sender has made a call of it, and the answer can be its reply.
 	ExpectsAnswer bool `protobuf:"varint,15,opt,name=expects_answer,json=expectsAnswer,proto3" json:"expects_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -176,11 +176,11 @@ func (x *Envelope) GetRehearsed() uint64 {
 	return 0
 }
 
-func (x *Envelope) GetHearFromTerm() uint64 {
+func (x *Envelope) GetHearFromTerms() []uint64 {
 	if x != nil {
-		return x.HearFromTerm
+		return x.HearFromTerms
 	}
-	return 0
+	return nil
 }
 
 func (x *Envelope) GetExpectsAnswer() bool {
@@ -1477,7 +1477,7 @@ var File_picket_wire_replica_proto protoreflect.FileDescriptor
 
 const file_picket_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/replica.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xb7\x05\n" +
+	"\x19picket/wire/replica.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xb9\x05\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0eto_incarnation\x18\x02 \x01(\x06R\rtoIncarnation\x12\x12\n" +
@@ -1492,8 +1492,8 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	" \x01(\v2\x1b.picket.wire.HistoryRequestR\x0ehistoryRequest\x12;\n" +
 	"\fhistory_page\x18\v \x01(\v2\x18.picket.wire.HistoryPageR\vhistoryPage\x124\n" +
 	"\trehearsal\x18\f \x01(\v2\x16.picket.wire.RehearsalR\trehearsal\x12\x1c\n" +
-	"\trehearsed\x18\r \x01(\x06R\trehearsed\x12$\n" +
-	"\x0ehear_from_term\x18\x0e \x01(\x04R\fhearFromTerm\x12%\n" +
+	"\trehearsed\x18\r \x01(\x06R\trehearsed\x12&\n" +
+	"\x0fhear_from_terms\x18\x0e \x03(\x04R\rhearFromTerms\x12%\n" +
 	"\x0eexpects_answer\x18\x0f \x01(\bR\rexpectsAnswer\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +

@@ -14,7 +14,7 @@ import (
 // since a dead witness looks like a late one. The hearing ends with an entry in the log: one that
 // says Heard, or a Fork.
 //
-// Every message between replicas says from which term a hearing is due. A leader that needed the vote
+// Every message between replicas says from which terms a hearing is due. A leader that needed the vote
 // of such a replica therefore knows of it, and so does whoever catches up with that leader.
 
 // Times, in ticks.
@@ -56,13 +56,26 @@ type hearing struct {
 	ended bool
 }
 
-// requireHearing has a leader of that term or a later one hear the witnesses.
-func (r *Replica) requireHearing(from uint64) { r.hearFromTerm = max(r.hearFromTerm, from) }
+// requireHearing has, for each of the terms, a leader of it or a later one hear the witnesses.
+func (r *Replica) requireHearing(from ...uint64) {
+	if len(from) == 0 || slices.Equal(from, r.hearFromTerms) {
+		return
+	}
+	all := slices.Concat(r.hearFromTerms, from)
+	slices.Sort(all)
+	highest := all[len(all)-1] // which is passed on even when it has been heard
+	r.hearFromTerms = slices.DeleteFunc(slices.Compact(all), func(term uint64) bool { return term < highest && r.heard(term) })
+}
+
+// heard reports whether this replica has applied the end of a hearing of that term or a later one.
+func (r *Replica) heard(term uint64) bool {
+	return term <= max(r.lineage.GetHeardTerm(), r.lineage.GetForkedTerm())
+}
 
 // hearingDue reports whether the store may have gone back, as far as this replica has applied.
-// A leader of an earlier term has run throughout, so its log is whole.
+// A leader of an earlier term has run throughout that restart, but may owe a hearing for one before it.
 func (r *Replica) hearingDue() bool {
-	return r.hearFromTerm > max(r.lineage.HeardTerm, r.lineage.ForkedTerm) && r.log.Header().Term >= r.hearFromTerm
+	return slices.ContainsFunc(r.hearFromTerms, func(from uint64) bool { return !r.heard(from) && r.log.Header().Term >= from })
 }
 
 // hearWitnesses has a leader ask those that have not answered. Once enough have, it returns what they have seen.

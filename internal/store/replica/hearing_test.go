@@ -130,9 +130,9 @@ func TestAReplicaLearnsFromItsLeaderThatAHearingIsDue(t *testing.T) {
 	s.hearAll(0, nil)
 	s.appendFirst()
 	heartbeat := raftFrom(1, raftpb.MsgHeartbeat, 2, &raftpb.Message{Commit: new(uint64(1))})
-	heartbeat.HearFromTerm = 2
+	heartbeat.HearFromTerms = []uint64{2}
 	for _, reply := range s.deliver(1, heartbeat) {
-		require.EqualValues(t, 2, reply.HearFromTerm, "it passes that on")
+		require.Equal(t, []uint64{2}, reply.HearFromTerms, "it passes that on")
 	}
 	s.readIndex = 1
 	s.settle()
@@ -145,4 +145,21 @@ func TestAReplicaLearnsFromItsLeaderThatAHearingIsDue(t *testing.T) {
 		LogTerm: one, Index: one, Commit: two, Entries: []*raftpb.Entry{{Term: two, Index: two, Data: heard}},
 	}))
 	require.True(t, s.serves())
+}
+
+// A third replica restarts during the hearing, and asks one of the next leader. The present leader's is still due.
+func TestALaterTermsHearingDoesNotEndThePresentOne(t *testing.T) {
+	s := newScript(t, 3)
+	s.hearAll(0, nil)
+	s.appendFirst()
+	for _, from := range []uint64{2, 3} {
+		heartbeat := raftFrom(1, raftpb.MsgHeartbeat, 2, &raftpb.Message{Commit: new(uint64(1))})
+		heartbeat.HearFromTerms = []uint64{from}
+		for _, reply := range s.deliver(1, heartbeat) {
+			require.Subset(t, reply.HearFromTerms, []uint64{2, from})
+		}
+		s.readIndex = 1
+		s.settle()
+		require.False(t, s.serves(), "after hearing of term %d", from)
+	}
 }

@@ -33,9 +33,10 @@ type losses struct {
 	doubt uint64
 	// lossAccepted says that the operator wants a majority of empty disks to go on.
 	lossAccepted bool
-	// hearFromTerm is the term from which a hearing is needed, unless the lineage has one as late.
-	hearFromTerm uint64
-	hearing      *hearing
+	// hearFromTerms has each term from which a hearing is needed, unless the lineage has one as late. The highest
+	// alone won't do, since it asks nothing of a leader of an earlier term. It is replaced, never changed.
+	hearFromTerms []uint64
+	hearing       *hearing
 }
 
 // An inquiry settles whether points are lost, or only newer than this leader's state.

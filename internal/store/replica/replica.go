@@ -211,7 +211,7 @@ func (r *Replica) countPeers(test func(*peer) bool) (n int) {
 func (r *Replica) send(to *peer, m *wire.Envelope) {
 	if r.err == nil {
 		m.Incarnation, m.ToIncarnation, m.Roster = r.incarnation, to.incarnation, r.roster
-		m.HearFromTerm = r.hearFromTerm
+		m.HearFromTerms = r.hearFromTerms
 		r.cfg.Host.Send(to.index, m)
 	}
 }
@@ -234,7 +234,7 @@ func (r *Replica) Receive(from int, m *wire.Envelope) {
 		return
 	}
 	p.heardAt = r.ticks
-	r.requireHearing(m.HearFromTerm)
+	r.requireHearing(m.HearFromTerms...)
 	switch {
 	case len(m.Raft) > 0:
 		r.onRaft(p, m.Raft)

@@ -119,7 +119,7 @@ func (r *Replica) onGreeting(p *peer, m *wire.Envelope) {
 		return
 	}
 	p.heardAt, r.doubt = r.ticks, max(r.doubt, greeting.Doubt)
-	r.requireHearing(m.HearFromTerm)
+	r.requireHearing(m.HearFromTerms...)
 	// Only a reply shows that the peer has checked this disk's history.
 	if m.ToIncarnation == r.incarnation && entryIn(m.Roster, r.cfg.Self) == r.self() && greeting.Echo != 0 {
 		p.knowsUs = true
