@@ -4,10 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/rig"
@@ -15,11 +19,13 @@ import (
 )
 
 func TestMetadataThatRepeatsARetractedChunkIsWithheld(t *testing.T) {
-	c, s := start(t, rig.Options{Options: titleShape})
+	shape := titleShape
+	shape.Settings.StagingEpoch = 300 * time.Millisecond
+	c, s := start(t, rig.Options{Options: shape})
 	original := titled("memo", "Home policy", struckTitle+".", otherClause, "Fences are not covered.")
 	original.Metadata = map[string]string{"heading": struckTitle, "line": "home"}
 	original.MetadataLists = metadata.Lists{"headings": metadata.List("Claims", "Re: "+struckTitle)}
-	original.Chunks[1].Metadata = map[string]string{"section": struckTitle, "page": "2"}
+	original.Chunks[1].Metadata = map[string]string{"section": strings.ToUpper(struckTitle), "page": "2"}
 	s.texts("ana", s.share("ana", original)...)
 	found := func(key, value string) int {
 		req := everything("ana")
@@ -31,7 +37,7 @@ func TestMetadataThatRepeatsARetractedChunkIsWithheld(t *testing.T) {
 		s.requireNowhere("Quillfeather", "memo")
 		withContext := everything("ana")
 		withContext.Context = 1
-		require.NotContains(t, fmt.Sprint(s.search(withContext)), "Quillfeather")
+		require.NotContains(t, strings.ToLower(fmt.Sprint(s.search(withContext))), "quillfeather")
 		require.Zero(t, found("heading", struckTitle)+found("headings", "Re: "+struckTitle))
 		require.Positive(t, found("line", "home"))
 		require.Positive(t, found("headings", "Claims"))
@@ -42,6 +48,9 @@ func TestMetadataThatRepeatsARetractedChunkIsWithheld(t *testing.T) {
 	s.strike("memo", 0)
 	rig.Eventually(t, "the chunk has fingerprints", func() bool { return s.titleOf("memo") != "" })
 	requireWithheld()
+	rig.Eventually(t, "the document's values are erased", func() bool { return len(holders(c, "Quillfeather")) == 0 })
+	requireWithheld()
+	mustRun(t, "backup", "--dir", c.Dir, filepath.Join(t.TempDir(), "backup"))
 	mustRun(t, "audit", "verify", "--dir", c.Dir, "--all-text")
 
 	feed := filepath.Join(t.TempDir(), "feed.jsonl")
@@ -56,4 +65,60 @@ func TestMetadataThatRepeatsARetractedChunkIsWithheld(t *testing.T) {
 
 	mustRun(t, "import", "--dir", c.Dir, "--reinstate", feed)
 	require.Equal(t, 3, found("heading", struckTitle))
+}
+
+func (s session) documentsWithout(key, value string, tokens ...string) []string {
+	req := everything("ana")
+	req.Where = map[string]*pb.Condition{key: {Not: &pb.Condition{Eq: structpb.NewStringValue(value)}}}
+	return slices.Compact(slices.Sorted(slices.Values(idsFound(s.search(req, tokens...)))))
+}
+
+func TestAnExcludingFilterTellsNothingOfAWithheldValue(t *testing.T) {
+	_, s := start(t, rig.Options{Options: titleShape})
+	memo := doc("memo", struckTitle+".", otherClause)
+	memo.Metadata = map[string]string{"heading": struckTitle}
+	s.texts("ana", s.share("ana", memo)...)
+	token := s.strike("memo", 0)
+	rig.Eventually(t, "the chunk has fingerprints", func() bool { return len(s.documentsWithout("heading", "A guess", token)) == 1 })
+	require.Equal(t, []string{"memo"}, s.documentsWithout("heading", struckTitle, s.put(doc("x", "x"))))
+}
+
+// The corrections are staged on the other shard, while no gateway can read the first versions.
+func TestMetadataIsWithheldUntilItCanBeChecked(t *testing.T) {
+	const innocent = "Issued by the Leeds office"
+	shape := titleShape
+	shape.Shards, shape.Settings.StagingEpoch = 2, 300*time.Millisecond
+	c, s := start(t, rig.Options{Options: shape})
+	ids := each(12, "d%d") // so that some are on the paused shard
+	edition := func(text string) (documents []*pb.Document) {
+		for _, id := range ids {
+			d := correction(id, text, otherClause)
+			d.Metadata = map[string]string{"summary": struckTitle, "note": innocent, "line": "home"}
+			documents = append(documents, d)
+		}
+		return documents
+	}
+	s.share("ana", edition(struckTitle+".")...)
+	c.Pause(c.Replicas(0)...)
+	s.retract(ids...)
+	token := s.put(edition("Water damage has a limit.")...)
+	for _, id := range ids {
+		metadata := s.get("ana", id).GetDocument().GetMetadata()
+		require.NotContains(t, metadata, "summary")
+		require.Equal(t, "home", metadata["line"])
+	}
+	c.Resume(c.Replicas(0)...)
+	require.Empty(t, s.documentsWithout("note", innocent, token))
+
+	rig.Eventually(t, "the other value is cleared", func() bool {
+		req := everything("ana")
+		req.Filter = map[string]string{"note": innocent}
+		return len(s.search(req).GetResults()) == 2*len(ids)
+	})
+	for _, id := range ids {
+		require.Equal(t, map[string]string{"note": innocent, "line": "home"}, s.get("ana", id).GetDocument().GetMetadata())
+	}
+	rig.Eventually(t, "the value is erased", func() bool { return len(holders(c, "Quillfeather")) == 0 })
+	mustRun(t, "audit", "verify", "--dir", c.Dir, "--all-text")
+	require.Len(t, s.texts("ana"), 2*len(ids))
 }

@@ -45,8 +45,16 @@ name. So the check carries the 8-byte seal of the label without its title, and a
 
 The independent check then found the retracted chunk in a metadata value. The title's rule doesn't suit values: four shared words would
 cost a claim its claimant's name, and withholding them all until the check would give wrong answers to filters. So a value is withheld if the
-marks find it, and the record lists those values. The gateway already applies each filter again to the sealed label, so shards are
-not told. That leaves the value on disk, and an excluding filter can confirm an exact guess of it.
+marks find it, and the record lists those values. The first version (bb5c14b) told no shard, so an excluding filter confirmed a guess, and it served the value until the marks came.
+It now goes as a title does: the shard indexes the document again without the values, and one erasure with one seal covers both.
+
+| until the marks come | verdict |
+| --- | --- |
+| Withhold every value | Not built. After a large retraction, filters by tenant or status would miss documents for seconds |
+| Have each search fetch the document and check it | Not built. It adds reads exactly when the shards are slow |
+| Withhold the values that could be a sentence: three words or more | Chosen. Their documents pass no clause on that key, so no filter is answered wrongly |
+
+A put with `reinstate` into a document of over 32 retractions reads its marks only if it has such a value, or one that was withheld.
 
 ## What the tests missed
 

@@ -3,21 +3,33 @@ package fingerprint
 import (
 	"maps"
 	"slices"
+	"strings"
+	"unicode"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/metadata"
 )
 
-// Values stands for some exact values of metadata. It is stored as Marks are, and is a string so that it can be compared.
-type Values string
+// Values stands for some values of metadata. It can be compared, and the zero Values has none.
+type Values struct {
+	// Exact is stored as Marks are.
+	Exact string
+	// Phrases adds every value that could be a sentence. It is for while retracted text is unknown.
+	Phrases bool
+}
+
+// phraseWords is how many words make a phrase. Shorter values are ids, names and categories, which filters need.
+const phraseWords = 3
+
+func isPhrase(value string) bool {
+	isUnspaced := func(r rune) bool { return r >= firstUnspaced && unicode.In(r, unicode.Lo) }
+	return len(value) >= shortSentence && (len(strings.Fields(value)) >= phraseWords || strings.ContainsFunc(value, isUnspaced))
+}
 
 func valueMark(value string) mark { return newMark([]byte(value), wholeChunk) }
 
-// InMetadata returns the Values that have marked text, of a document's own, its lists' and its chunks'.
-func (m Marks) InMetadata(doc *picketv1.Document) []byte {
-	if len(m) == 0 {
-		return nil
-	}
+// valuesOf returns a document's own values, its lists' and its chunks', each once.
+func valuesOf(doc *picketv1.Document) []string {
 	values := slices.Collect(maps.Values(doc.GetMetadata()))
 	for _, list := range doc.GetMetadataLists() {
 		values = append(values, metadata.Items(list)...)
@@ -26,8 +38,22 @@ func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 		values = slices.AppendSeq(values, maps.Values(chunk.GetMetadata()))
 	}
 	slices.Sort(values)
+	return slices.Compact(values)
+}
+
+// AnyIn reports whether a document's metadata has one of these values.
+func (v Values) AnyIn(doc *picketv1.Document) bool {
+	return v != Values{} && slices.ContainsFunc(valuesOf(doc), v.Has)
+}
+
+// InMetadata returns, as Values.Exact has them, the values of a document's metadata that have marked text.
+func (m Marks) InMetadata(doc *picketv1.Document) []byte {
+	if len(m) == 0 {
+		return nil
+	}
+	values := valuesOf(doc)
 	var chunks []*picketv1.Chunk
-	for _, value := range slices.Compact(values) {
+	for _, value := range values {
 		// The full stop keeps the last value from passing for a file that is cut short.
 		chunks = append(chunks, &picketv1.Chunk{Text: value + "."})
 	}
@@ -45,29 +71,33 @@ func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 	return setOf(found)
 }
 
-func (v Values) has(value string) bool {
+// Has reports whether the value is one of these.
+func (v Values) Has(value string) bool {
+	if v.Phrases && isPhrase(value) {
+		return true
+	}
 	m := valueMark(value)
-	return Marks(v).has(m[:])
+	return Marks(v.Exact).has(m[:])
 }
 
 // OutOf returns some metadata without these values.
 func (v Values) OutOf(values map[string]string) map[string]string {
-	if v == "" {
+	if v == (Values{}) || values == nil {
 		return values
 	}
 	rest := maps.Clone(values)
-	maps.DeleteFunc(rest, func(_, value string) bool { return v.has(value) })
+	maps.DeleteFunc(rest, func(_, value string) bool { return v.Has(value) })
 	return rest
 }
 
 // OutOfLists is OutOf for the items of lists.
 func (v Values) OutOfLists(lists metadata.Lists) metadata.Lists {
-	if v == "" {
+	if v == (Values{}) || lists == nil {
 		return lists
 	}
 	rest := metadata.Lists{}
 	for key, list := range lists {
-		rest[key] = metadata.List(slices.DeleteFunc(slices.Clone(metadata.Items(list)), v.has)...)
+		rest[key] = metadata.List(slices.DeleteFunc(slices.Clone(metadata.Items(list)), v.Has)...)
 	}
 	return rest
 }

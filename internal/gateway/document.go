@@ -101,7 +101,7 @@ func (g *gateway) fetchDocument(
 		return nil, err
 	}
 	if latest.TitleWithheld {
-		blob = blob.Untitled(nil)
+		blob = blob.Untitled()
 	}
 	doc := blob.Document()
 	latest.WithheldValues.RemoveFrom(doc)

@@ -5,23 +5,21 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/gateway/loading"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// seal makes a version's content. What is retracted from the start, a chunk or the title, is never stored.
+// seal makes a version's content. What is retracted from the start, a chunk, the title or a value, is never stored.
 func (g *gateway) seal(v *wire.Version, doc *picketv1.Document) content.Blob {
 	return g.sealer.Encode(v.Content, asStored(v, doc)).Blank(v.RetractedChunks)
 }
 
-// asStored leaves out a title that is known to be retracted.
+// asStored leaves out the title and the values that are known to have retracted text.
 func asStored(v *wire.Version, doc *picketv1.Document) *picketv1.Document {
-	if v.TitleCheck.GetRetracted() {
-		return content.Untitled(doc)
-	}
-	return doc
+	return loading.Erasable(v).From(doc)
 }
 
-func (b loadBackend) UntitledSeal(ctx context.Context, id string, v *wire.Version) ([]byte, error) {
+func (b loadBackend) SealWithout(ctx context.Context, id string, v *wire.Version, o content.Omission) ([]byte, error) {
 	layout, err := b.currentLayout(ctx)
 	if err != nil {
 		return nil, err
@@ -30,5 +28,5 @@ func (b loadBackend) UntitledSeal(ctx context.Context, id string, v *wire.Versio
 	if err != nil {
 		return nil, err
 	}
-	return b.sealer.UntitledSeal(blob)
+	return b.sealer.SealWithout(blob, o)
 }

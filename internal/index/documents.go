@@ -14,7 +14,7 @@ type document struct{ content, digest uint64 }
 type documents struct {
 	names names.Table
 	byKey map[uint64]document
-	// partlyRetracted has the whole records of the few that have retracted chunks, or a title to erase.
+	// partlyRetracted has the whole records of the few that have retracted chunks, or some of their label to erase.
 	partlyRetracted map[blobstore.Slot]*wire.Version
 }
 

@@ -8,27 +8,31 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// An erasure is the part of a blob that no node is to keep: all of it, some chunks and perhaps its title, or nothing.
+// An erasure is the part of a blob that no node is to keep: all of it, some chunks and perhaps some of its label, or nothing.
 type erasure struct {
 	whole  bool
 	chunks []uint32
-	// untitledSeal is set if the title is to go. See content.Blob.Untitled.
-	untitledSeal []byte
+	label  *wire.LabelErasure
 }
 
 // partOf returns what is to be erased of a live version, which may be nil.
 func partOf(version *wire.Version) erasure {
-	return erasure{chunks: version.GetRetractedChunks(), untitledSeal: version.GetTitleCheck().GetUntitledSeal()}
+	return erasure{chunks: version.GetRetractedChunks(), label: version.GetLabelErasure()}
 }
 
-// parts counts the chunks, and the title as one more.
-func (e erasure) parts() int { return len(e.chunks) + min(1, len(e.untitledSeal)) }
+// parts measures how much that is. It rises with each chunk, title or value that is added.
+func (e erasure) parts() int {
+	if e.label.GetTitle() {
+		return len(e.chunks) + len(e.label.Values) + 1
+	}
+	return len(e.chunks) + len(e.label.GetValues())
+}
 
 func (e erasure) none() bool { return !e.whole && e.parts() == 0 }
 
-// isDone reports whether a blob lacks the chunks and the title already.
+// isDone reports whether a blob lacks all of that already.
 func (e erasure) isDone(blob content.Blob) bool {
-	return blob.AreBlank(e.chunks) && (len(e.untitledSeal) == 0 || blob.Title() == "")
+	return blob.AreBlank(e.chunks) && blob.Lacks(content.OmissionOf(e.label))
 }
 
 // erasable alone decides what text may be erased from a disk, or left out of a copy. It is given a blob, the

@@ -154,7 +154,7 @@ func (c *reclaimer) identify(blobs []blobstore.Held) (docs []string, identified 
 
 // judge makes garbage of what is due to be erased. It returns the blobs that are live and have nothing more to lose.
 func (c *reclaimer) judge(blobs []blobstore.Held, docs []string, read *reading) (live []blobstore.Held, err error) {
-	toBlank, toUntitle := map[blobstore.Slot][]uint32{}, map[blobstore.Slot][]byte{}
+	toBlank, labels := map[blobstore.Slot][]uint32{}, map[blobstore.Slot]*wire.LabelErasure{}
 	for i, held := range blobs {
 		version := read.versions[docs[i]]
 		found := erasable(held, version, read.now)
@@ -169,12 +169,12 @@ func (c *reclaimer) judge(blobs []blobstore.Held, docs []string, read *reading) 
 			c.drop(held)
 		case !due.none():
 			toBlank[held.Slot] = due.chunks
-			if len(due.untitledSeal) > 0 {
-				toUntitle[held.Slot] = due.untitledSeal
+			if due.label != nil {
+				labels[held.Slot] = due.label
 			}
 		}
 	}
-	return live, errors.Join(c.blobs.Blank(c.ctx, toBlank), c.blobs.Untitle(c.ctx, toUntitle))
+	return live, errors.Join(c.blobs.Blank(c.ctx, toBlank), c.blobs.EraseLabels(c.ctx, labels))
 }
 
 func (c *reclaimer) isBlank(held blobstore.Held, e erasure) bool {

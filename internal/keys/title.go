@@ -4,6 +4,7 @@ import (
 	"path"
 	"strings"
 
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -28,3 +29,10 @@ func TitleUnchecked(doc string, v *wire.Version) bool {
 
 // FileTitle returns what a file is called in place of a withheld title: its name, without folders or an extension.
 func FileTitle(doc string) string { return strings.TrimSuffix(path.Base(doc), path.Ext(doc)) }
+
+// WithheldValues returns the values of metadata that a document must be served and filtered without. Until they have
+// been compared with its retracted text, and while that can't be done, those are all that could be a sentence of it.
+func WithheldValues(doc string, v *wire.Version) fingerprint.Values {
+	unknown := InDebt(v) || TitleUnchecked(doc, v) || IsForgotten(v) && len(v.GetRetractedChunks()) > 0
+	return fingerprint.Values{Exact: string(v.GetWithheldValues()), Phrases: unknown && !v.GetRetracted() && !IsCopy(doc)}
+}

@@ -143,10 +143,12 @@ type Version struct {
 	RetractedTitles []byte `protobuf:"bytes,71,opt,name=retracted_titles,json=retractedTitles,proto3" json:"retracted_titles,omitempty"`
 	// The same for the titles that may have.
 	DoubtedTitles []byte `protobuf:"bytes,72,opt,name=doubted_titles,json=doubtedTitles,proto3" json:"doubted_titles,omitempty"`
-	// The fingerprint.Values of this version's metadata that have retracted text. They are stored, but not served.
+	// The fingerprint.Values of this version's metadata that have retracted text. They are not served.
 	WithheldValues []byte `protobuf:"bytes,73,opt,name=withheld_values,json=withheldValues,proto3" json:"withheld_values,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What index nodes are to erase of its content's label.
+	LabelErasure  *LabelErasure `protobuf:"bytes,74,opt,name=label_erasure,json=labelErasure,proto3" json:"label_erasure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -431,6 +433,75 @@ func (x *Version) GetWithheldValues() []byte {
 	return nil
 }
 
+func (x *Version) GetLabelErasure() *LabelErasure {
+	if x != nil {
+		return x.LabelErasure
+	}
+	return nil
+}
+
+// Index nodes can't seal, so a gateway tells them the seal of what is to remain. A later erasure covers the earlier one.
+type LabelErasure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Title bool                   `protobuf:"varint,1,opt,name=title,proto3" json:"title,omitempty"`
+	// Some fingerprint.Values.
+	Values        []byte `protobuf:"bytes,2,opt,name=values,proto3" json:"values,omitempty"`
+	Seal          []byte `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelErasure) Reset() {
+	*x = LabelErasure{}
+	mi := &file_picket_wire_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelErasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelErasure) ProtoMessage() {}
+
+func (x *LabelErasure) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelErasure.ProtoReflect.Descriptor instead.
+func (*LabelErasure) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LabelErasure) GetTitle() bool {
+	if x != nil {
+		return x.Title
+	}
+	return false
+}
+
+func (x *LabelErasure) GetValues() []byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *LabelErasure) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 // A retraction whose text is not marked yet. Its content is not erased until it is.
 type Debt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -443,7 +514,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_picket_wire_records_proto_msgTypes[1]
+	mi := &file_picket_wire_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +526,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[1]
+	mi := &file_picket_wire_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +539,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Debt) GetId() string {
@@ -496,7 +567,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_picket_wire_records_proto_msgTypes[2]
+	mi := &file_picket_wire_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +579,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[2]
+	mi := &file_picket_wire_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +592,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Transfer) GetTo() string {
@@ -547,8 +618,6 @@ type TitleCheck struct {
 	Retracted bool `protobuf:"varint,2,opt,name=retracted,proto3" json:"retracted,omitempty"`
 	// The retracted text is gone, so that can't be told. The title is withheld, and kept.
 	Doubted bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
-	// With retracted, the seal of the content's label without the title, which lets index nodes erase it.
-	UntitledSeal []byte `protobuf:"bytes,3,opt,name=untitled_seal,json=untitledSeal,proto3" json:"untitled_seal,omitempty"`
 	// The revision that stored this, if it came after the retraction.
 	Written       uint64 `protobuf:"varint,4,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -557,7 +626,7 @@ type TitleCheck struct {
 
 func (x *TitleCheck) Reset() {
 	*x = TitleCheck{}
-	mi := &file_picket_wire_records_proto_msgTypes[3]
+	mi := &file_picket_wire_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +638,7 @@ func (x *TitleCheck) String() string {
 func (*TitleCheck) ProtoMessage() {}
 
 func (x *TitleCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[3]
+	mi := &file_picket_wire_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +651,7 @@ func (x *TitleCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleCheck.ProtoReflect.Descriptor instead.
 func (*TitleCheck) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TitleCheck) GetRetractedChunks() uint32 {
@@ -606,13 +675,6 @@ func (x *TitleCheck) GetDoubted() bool {
 	return false
 }
 
-func (x *TitleCheck) GetUntitledSeal() []byte {
-	if x != nil {
-		return x.UntitledSeal
-	}
-	return nil
-}
-
 func (x *TitleCheck) GetWritten() uint64 {
 	if x != nil {
 		return x.Written
@@ -634,7 +696,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_picket_wire_records_proto_msgTypes[4]
+	mi := &file_picket_wire_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +708,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[4]
+	mi := &file_picket_wire_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +721,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Placement) GetGeneration() uint64 {
@@ -695,7 +757,7 @@ type RawWrite struct {
 
 func (x *RawWrite) Reset() {
 	*x = RawWrite{}
-	mi := &file_picket_wire_records_proto_msgTypes[5]
+	mi := &file_picket_wire_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +769,7 @@ func (x *RawWrite) String() string {
 func (*RawWrite) ProtoMessage() {}
 
 func (x *RawWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[5]
+	mi := &file_picket_wire_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +782,7 @@ func (x *RawWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawWrite.ProtoReflect.Descriptor instead.
 func (*RawWrite) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RawWrite) GetEntries() []*RawWrite_Entry {
@@ -756,7 +818,7 @@ type PermissionCommand struct {
 
 func (x *PermissionCommand) Reset() {
 	*x = PermissionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[6]
+	mi := &file_picket_wire_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +830,7 @@ func (x *PermissionCommand) String() string {
 func (*PermissionCommand) ProtoMessage() {}
 
 func (x *PermissionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[6]
+	mi := &file_picket_wire_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +843,7 @@ func (x *PermissionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionCommand.ProtoReflect.Descriptor instead.
 func (*PermissionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PermissionCommand) GetRequest() []byte {
@@ -837,7 +899,7 @@ type PermissionResult struct {
 
 func (x *PermissionResult) Reset() {
 	*x = PermissionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +911,7 @@ func (x *PermissionResult) String() string {
 func (*PermissionResult) ProtoMessage() {}
 
 func (x *PermissionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +924,7 @@ func (x *PermissionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionResult.ProtoReflect.Descriptor instead.
 func (*PermissionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PermissionResult) GetChanged() []bool {
@@ -896,7 +958,7 @@ type PermissionPin struct {
 
 func (x *PermissionPin) Reset() {
 	*x = PermissionPin{}
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +970,7 @@ func (x *PermissionPin) String() string {
 func (*PermissionPin) ProtoMessage() {}
 
 func (x *PermissionPin) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +983,7 @@ func (x *PermissionPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin.ProtoReflect.Descriptor instead.
 func (*PermissionPin) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PermissionPin) GetClosed() bool {
@@ -972,7 +1034,7 @@ type VersionCommand struct {
 
 func (x *VersionCommand) Reset() {
 	*x = VersionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1046,7 @@ func (x *VersionCommand) String() string {
 func (*VersionCommand) ProtoMessage() {}
 
 func (x *VersionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1059,7 @@ func (x *VersionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand.ProtoReflect.Descriptor instead.
 func (*VersionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VersionCommand) GetPuts() []*VersionCommand_Put {
@@ -1082,7 +1144,7 @@ type VersionResult struct {
 
 func (x *VersionResult) Reset() {
 	*x = VersionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1156,7 @@ func (x *VersionResult) String() string {
 func (*VersionResult) ProtoMessage() {}
 
 func (x *VersionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1169,7 @@ func (x *VersionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionResult.ProtoReflect.Descriptor instead.
 func (*VersionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VersionResult) GetVersions() []uint64 {
@@ -1141,7 +1203,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1215,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1228,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyRecord) GetHash() []byte {
@@ -1216,7 +1278,7 @@ type KeptVersion struct {
 
 func (x *KeptVersion) Reset() {
 	*x = KeptVersion{}
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1290,7 @@ func (x *KeptVersion) String() string {
 func (*KeptVersion) ProtoMessage() {}
 
 func (x *KeptVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1303,7 @@ func (x *KeptVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptVersion.ProtoReflect.Descriptor instead.
 func (*KeptVersion) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeptVersion) GetCopy() string {
@@ -1268,7 +1330,7 @@ type HoldRecords struct {
 
 func (x *HoldRecords) Reset() {
 	*x = HoldRecords{}
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1342,7 @@ func (x *HoldRecords) String() string {
 func (*HoldRecords) ProtoMessage() {}
 
 func (x *HoldRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1355,7 @@ func (x *HoldRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecords.ProtoReflect.Descriptor instead.
 func (*HoldRecords) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HoldRecords) GetHolds() []*HoldRecord {
@@ -1315,7 +1377,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1389,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1402,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HoldRecord) GetReason() string {
@@ -1379,7 +1441,7 @@ type PurgeRecord struct {
 
 func (x *PurgeRecord) Reset() {
 	*x = PurgeRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1453,7 @@ func (x *PurgeRecord) String() string {
 func (*PurgeRecord) ProtoMessage() {}
 
 func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1466,7 @@ func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecord.ProtoReflect.Descriptor instead.
 func (*PurgeRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PurgeRecord) GetAuthor() string {
@@ -1454,7 +1516,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1528,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1541,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{16}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveRecord) GetLast() uint64 {
@@ -1510,7 +1572,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1584,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1597,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{17}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupRecord) GetHost() string {
@@ -1586,7 +1648,7 @@ type RawWrite_Entry struct {
 
 func (x *RawWrite_Entry) Reset() {
 	*x = RawWrite_Entry{}
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1660,7 @@ func (x *RawWrite_Entry) String() string {
 func (*RawWrite_Entry) ProtoMessage() {}
 
 func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1673,7 @@ func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawWrite_Entry.ProtoReflect.Descriptor instead.
 func (*RawWrite_Entry) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{5, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *RawWrite_Entry) GetKey() []byte {
@@ -1656,7 +1718,7 @@ type PermissionPin_Wish struct {
 
 func (x *PermissionPin_Wish) Reset() {
 	*x = PermissionPin_Wish{}
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1730,7 @@ func (x *PermissionPin_Wish) String() string {
 func (*PermissionPin_Wish) ProtoMessage() {}
 
 func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1743,7 @@ func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_Wish.ProtoReflect.Descriptor instead.
 func (*PermissionPin_Wish) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{8, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *PermissionPin_Wish) GetSource() string {
@@ -1746,7 +1808,7 @@ type VersionCommand_Put struct {
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1820,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1833,7 @@ func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Put.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Put) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *VersionCommand_Put) GetId() string {
@@ -1894,7 +1956,7 @@ type VersionCommand_CopyOf struct {
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1968,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1981,7 @@ func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_CopyOf.ProtoReflect.Descriptor instead.
 func (*VersionCommand_CopyOf) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *VersionCommand_CopyOf) GetId() string {
@@ -1966,7 +2028,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2040,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2053,7 @@ func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retention.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retention) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *VersionCommand_Retention) GetId() string {
@@ -2049,7 +2111,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2123,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2136,7 @@ func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Seen.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Seen) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 3}
 }
 
 func (x *VersionCommand_Seen) GetId() string {
@@ -2123,7 +2185,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2197,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2210,7 @@ func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Note.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Note) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 4}
 }
 
 func (x *VersionCommand_Note) GetId() string {
@@ -2198,7 +2260,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2272,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2285,7 @@ func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Withdraw.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Withdraw) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 5}
 }
 
 func (x *VersionCommand_Withdraw) GetId() string {
@@ -2265,7 +2327,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2339,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2352,7 @@ func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retract.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retract) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 6}
 }
 
 func (x *VersionCommand_Retract) GetId() string {
@@ -2324,7 +2386,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2398,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2411,7 @@ func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Expire.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 7}
 }
 
 func (x *VersionCommand_Expire) GetIds() []string {
@@ -2370,7 +2432,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xaf\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xef\n" +
 	"\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -2413,27 +2475,31 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"titleCheck\x12)\n" +
 	"\x10retracted_titles\x18G \x01(\fR\x0fretractedTitles\x12%\n" +
 	"\x0edoubted_titles\x18H \x01(\fR\rdoubtedTitles\x12'\n" +
-	"\x0fwithheld_values\x18I \x01(\fR\x0ewithheldValues\"?\n" +
+	"\x0fwithheld_values\x18I \x01(\fR\x0ewithheldValues\x12>\n" +
+	"\rlabel_erasure\x18J \x01(\v2\x19.picket.wire.LabelErasureR\flabelErasure\"?\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x0eORIGIN_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
 	"\vORIGIN_FILE\x10\x02B\n" +
 	"\n" +
 	"\b_expiresB\x11\n" +
-	"\x0f_source_version\"F\n" +
+	"\x0f_source_version\"P\n" +
+	"\fLabelErasure\x12\x14\n" +
+	"\x05title\x18\x01 \x01(\bR\x05title\x12\x16\n" +
+	"\x06values\x18\x02 \x01(\fR\x06values\x12\x12\n" +
+	"\x04seal\x18\x03 \x01(\fR\x04seal\"F\n" +
 	"\x04Debt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"6\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
-	"\bpassages\x18\x02 \x03(\aR\bpassages\"\xae\x01\n" +
+	"\bpassages\x18\x02 \x03(\aR\bpassages\"\x8f\x01\n" +
 	"\n" +
 	"TitleCheck\x12)\n" +
 	"\x10retracted_chunks\x18\x01 \x01(\rR\x0fretractedChunks\x12\x1c\n" +
 	"\tretracted\x18\x02 \x01(\bR\tretracted\x12\x18\n" +
-	"\adoubted\x18\x05 \x01(\bR\adoubted\x12#\n" +
-	"\runtitled_seal\x18\x03 \x01(\fR\funtitledSeal\x12\x18\n" +
-	"\awritten\x18\x04 \x01(\x04R\awritten\"U\n" +
+	"\adoubted\x18\x05 \x01(\bR\adoubted\x12\x18\n" +
+	"\awritten\x18\x04 \x01(\x04R\awrittenJ\x04\b\x03\x10\x04\"U\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2590,69 +2656,71 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(*Version)(nil),                  // 1: picket.wire.Version
-	(*Debt)(nil),                     // 2: picket.wire.Debt
-	(*Transfer)(nil),                 // 3: picket.wire.Transfer
-	(*TitleCheck)(nil),               // 4: picket.wire.TitleCheck
-	(*Placement)(nil),                // 5: picket.wire.Placement
-	(*RawWrite)(nil),                 // 6: picket.wire.RawWrite
-	(*PermissionCommand)(nil),        // 7: picket.wire.PermissionCommand
-	(*PermissionResult)(nil),         // 8: picket.wire.PermissionResult
-	(*PermissionPin)(nil),            // 9: picket.wire.PermissionPin
-	(*VersionCommand)(nil),           // 10: picket.wire.VersionCommand
-	(*VersionResult)(nil),            // 11: picket.wire.VersionResult
-	(*KeyRecord)(nil),                // 12: picket.wire.KeyRecord
-	(*KeptVersion)(nil),              // 13: picket.wire.KeptVersion
-	(*HoldRecords)(nil),              // 14: picket.wire.HoldRecords
-	(*HoldRecord)(nil),               // 15: picket.wire.HoldRecord
-	(*PurgeRecord)(nil),              // 16: picket.wire.PurgeRecord
-	(*MoveRecord)(nil),               // 17: picket.wire.MoveRecord
-	(*BackupRecord)(nil),             // 18: picket.wire.BackupRecord
-	(*RawWrite_Entry)(nil),           // 19: picket.wire.RawWrite.Entry
-	(*PermissionPin_Wish)(nil),       // 20: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 21: picket.wire.VersionCommand.Put
-	(*VersionCommand_CopyOf)(nil),    // 22: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 23: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 24: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 25: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 26: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 27: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 28: picket.wire.VersionCommand.Expire
-	(*Point)(nil),                    // 29: picket.wire.Point
+	(*LabelErasure)(nil),             // 2: picket.wire.LabelErasure
+	(*Debt)(nil),                     // 3: picket.wire.Debt
+	(*Transfer)(nil),                 // 4: picket.wire.Transfer
+	(*TitleCheck)(nil),               // 5: picket.wire.TitleCheck
+	(*Placement)(nil),                // 6: picket.wire.Placement
+	(*RawWrite)(nil),                 // 7: picket.wire.RawWrite
+	(*PermissionCommand)(nil),        // 8: picket.wire.PermissionCommand
+	(*PermissionResult)(nil),         // 9: picket.wire.PermissionResult
+	(*PermissionPin)(nil),            // 10: picket.wire.PermissionPin
+	(*VersionCommand)(nil),           // 11: picket.wire.VersionCommand
+	(*VersionResult)(nil),            // 12: picket.wire.VersionResult
+	(*KeyRecord)(nil),                // 13: picket.wire.KeyRecord
+	(*KeptVersion)(nil),              // 14: picket.wire.KeptVersion
+	(*HoldRecords)(nil),              // 15: picket.wire.HoldRecords
+	(*HoldRecord)(nil),               // 16: picket.wire.HoldRecord
+	(*PurgeRecord)(nil),              // 17: picket.wire.PurgeRecord
+	(*MoveRecord)(nil),               // 18: picket.wire.MoveRecord
+	(*BackupRecord)(nil),             // 19: picket.wire.BackupRecord
+	(*RawWrite_Entry)(nil),           // 20: picket.wire.RawWrite.Entry
+	(*PermissionPin_Wish)(nil),       // 21: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 22: picket.wire.VersionCommand.Put
+	(*VersionCommand_CopyOf)(nil),    // 23: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 24: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 25: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 26: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 27: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 28: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 29: picket.wire.VersionCommand.Expire
+	(*Point)(nil),                    // 30: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
-	2,  // 1: picket.wire.Version.debts:type_name -> picket.wire.Debt
-	3,  // 2: picket.wire.Version.transfers:type_name -> picket.wire.Transfer
-	4,  // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
-	1,  // 4: picket.wire.Debt.version:type_name -> picket.wire.Version
-	19, // 5: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
-	6,  // 6: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	20, // 7: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	21, // 8: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	27, // 9: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	28, // 10: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	6,  // 11: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	24, // 12: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	25, // 13: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	26, // 14: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	23, // 15: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	15, // 16: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 17: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	29, // 18: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	22, // 19: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	15, // 20: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	16, // 21: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	1,  // 22: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	3,  // 23: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 1: picket.wire.Version.debts:type_name -> picket.wire.Debt
+	4,  // 2: picket.wire.Version.transfers:type_name -> picket.wire.Transfer
+	5,  // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
+	2,  // 4: picket.wire.Version.label_erasure:type_name -> picket.wire.LabelErasure
+	1,  // 5: picket.wire.Debt.version:type_name -> picket.wire.Version
+	20, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	7,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
+	21, // 8: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	22, // 9: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	28, // 10: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	29, // 11: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	7,  // 12: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	25, // 13: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	26, // 14: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	27, // 15: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	24, // 16: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	16, // 17: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 18: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	30, // 19: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	23, // 20: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	16, // 21: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	17, // 22: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	1,  // 23: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	4,  // 24: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -2662,20 +2730,20 @@ func file_picket_wire_records_proto_init() {
 	}
 	file_picket_wire_store_proto_init()
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[9].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[15].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[18].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[20].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[10].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[16].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[19].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[21].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[22].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[27].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -173,7 +173,7 @@ func adopt(theirs, ours *wire.Version) *wire.Version {
 		}
 		return v
 	}
-	if ours.TitleCheck.GetRetracted() {
+	if v.LabelErasure = ours.LabelErasure; ours.TitleCheck.GetRetracted() {
 		v.TitleCheck = ours.TitleCheck
 	} else if v.TitleCheck.GetRetracted() {
 		v.TitleCheck = nil // the title is withheld, and a gateway's own check lets the index erase it

@@ -35,8 +35,9 @@ type document struct {
 func forgetRevisions(version *wire.Version) {
 	version.Written, version.ExpiryWritten, version.FirstWritten = 0, 0, 0
 	version.RetractedAt = min(version.RetractedAt, 1) // it also says that there has been a retraction
+	version.LabelErasure = nil
 	if check := version.TitleCheck; check != nil {
-		check.Written, check.UntitledSeal = 0, nil
+		check.Written = 0
 	}
 }
 

@@ -176,8 +176,8 @@ func (x *index) fetch(ctx context.Context, layout *fanout.Layout, e *entry) erro
 		return fmt.Errorf("the document %q: %w", keys.Name(e.key), err)
 	}
 	// A title that is only withheld may be innocent. The record withholds it after a restore too.
-	if len(e.blob) > 0 && version.TitleCheck.GetRetracted() {
-		e.blob = content.Blob(e.blob).Untitled(version.TitleCheck.GetUntitledSeal())
+	if len(e.blob) > 0 {
+		e.blob = content.Blob(e.blob).Erased(version.LabelErasure)
 	}
 	return nil
 }

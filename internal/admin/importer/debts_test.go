@@ -152,3 +152,19 @@ func TestOnlyReinstateBringsRetractedTextBack(t *testing.T) {
 		})
 	}
 }
+
+func TestNoNumberOfRetractionsLetsMetadataRepeatOne(t *testing.T) {
+	s := newSite(t)
+	for i := range 40 {
+		require.NoError(t, s.putByHand("a", true, fmt.Sprint("v", i)))
+		require.NoError(t, s.Retract("a"))
+	}
+	_, err := s.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{{
+		Id: "a", Reinstate: true, Chunks: []*picketv1.Chunk{{Text: prose("last")}},
+		Metadata: map[string]string{"summary": prose("v3"), "note": "Issued by the Leeds office"},
+	}}})
+	require.NoError(t, err)
+	listed, err := s.ListDocuments(t.Context(), nil)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"note": "Issued by the Leeds office"}, listed.Documents[0].Content.Metadata)
+}

@@ -14,12 +14,12 @@ type Title struct {
 	TitleInstead string
 	// TitleChanged is a revision of the version store since which that has been as it is.
 	TitleChanged uint64
-	// WithheldValues is the values of its metadata that repeat retracted text.
+	// WithheldValues is the values of its metadata that repeat retracted text, or may.
 	WithheldValues fingerprint.Values
 }
 
 func titleOf(doc []byte, v *wire.Version) Title {
-	values := fingerprint.Values(v.WithheldValues)
+	values := keys.WithheldValues(string(doc), v)
 	if !keys.TitleWithheld(string(doc), v) {
 		return Title{TitleChanged: v.TitleCheck.GetWritten(), WithheldValues: values}
 	}

@@ -12,7 +12,6 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/validate"
 	"larkmoor.example/picket/internal/wire"
@@ -83,11 +82,11 @@ func (s *Service) FetchDocuments(ctx context.Context, req *picketv1.FetchDocumen
 				return err
 			}
 			if keys.TitleWithheld(id, version) {
-				blob = blob.Untitled(nil)
+				blob = blob.Untitled()
 			}
 			size.Add(int64(blob.PlainSize()))
 			stored.Content = blob.Document()
-			fingerprint.Values(version.GetWithheldValues()).RemoveFrom(stored.Content)
+			keys.WithheldValues(id, version).RemoveFrom(stored.Content)
 			return nil
 		})
 	}

@@ -16,6 +16,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/refusal"
@@ -42,8 +43,8 @@ type Backend interface {
 	// Content returns what is left of a version. A chunk that has been erased is empty.
 	// The error is ErrErased if nothing is left.
 	Content(ctx context.Context, id string, v *wire.Version) (*picketv1.Document, error)
-	// UntitledSeal returns the seal with which index nodes can erase a version's title.
-	UntitledSeal(ctx context.Context, id string, v *wire.Version) ([]byte, error)
+	// SealWithout returns the seal with which index nodes can erase some of a version's label.
+	SealWithout(ctx context.Context, id string, v *wire.Version, o content.Omission) ([]byte, error)
 	// Write commits a client's command to the version store, and returns its token.
 	Write(ctx context.Context, req Request, cmd *wire.VersionCommand) (string, error)
 	// Search is the API's.

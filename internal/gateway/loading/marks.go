@@ -94,34 +94,7 @@ func (d *debtor) notes(ctx context.Context, older bool) (notes []*wire.VersionCo
 		notes = slices.Concat(d.payEarlier(ctx), d.settleInherited(ctx))
 	}
 	notes = append(notes, d.payLatest(ctx)...)
-	notes = append(notes, d.titleNotes(ctx)...)
-	return append(notes, d.metadataNotes()...)
-}
-
-// metadataNotes withholds the values that have marked text. Whatever has marked some has read the content.
-func (d *debtor) metadataNotes() []*wire.VersionCommand_Note {
-	if d.v.Retracted {
-		return nil
-	}
-	values := fingerprint.Marks(d.v.Marks).InMetadata(d.latest)
-	if len(values) == 0 {
-		return nil
-	}
-	return []*wire.VersionCommand_Note{{Id: d.id, Number: d.v.Number, Learned: &wire.Version{WithheldValues: values}}}
-}
-
-func (d *debtor) titleNotes(ctx context.Context) (notes []*wire.VersionCommand_Note) {
-	if !keys.TitleUnchecked(d.id, d.v) {
-		return nil
-	}
-	// Until its debts are paid, a title that is in doubt stays unchecked.
-	if doc, err := d.content(ctx); err == nil && (len(d.v.Debts) == 0 || !judgeTitle(doc, d.v, nil, true).Doubted) {
-		note := &wire.VersionCommand_Note{Id: d.id, Number: d.v.Number, Learned: &wire.Version{}}
-		if d.checkTitle(ctx, d.id, d.v, doc, note.Learned); note.Learned.TitleCheck != nil {
-			notes = append(notes, note)
-		}
-	}
-	return notes
+	return append(notes, d.labelNotes(ctx)...)
 }
 
 func (d *debtor) content(ctx context.Context) (*picketv1.Document, error) {
@@ -197,8 +170,17 @@ func (d *debtor) settleInherited(ctx context.Context) []*wire.VersionCommand_Not
 	maps.DeleteFunc(owed, func(id string, contents []uint64) bool {
 		return slices.ContainsFunc(contents, func(content uint64) bool { return keys.Owes(others.of[id], content) })
 	})
-	if err != nil || len(owed) == 0 {
+	isSettled := func(id string, _ *wire.Version) bool { return owed[id] != nil }
+	if err != nil || len(owed) == 0 || d.readMarks(ctx, others, isSettled) != nil {
 		return nil
+	}
+	if !d.v.Retracted { // its metadata must be compared with those marks
+		if _, err := d.content(ctx); err != nil {
+			return nil
+		}
+		for id := range owed {
+			d.v.Marks = fingerprint.Union(d.v.Marks, others.of[id].GetMarks())
+		}
 	}
 	return []*wire.VersionCommand_Note{{Id: d.id, Inherits: slices.Sorted(maps.Keys(owed))}}
 }

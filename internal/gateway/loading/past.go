@@ -38,7 +38,7 @@ func (s Service) recall(ctx context.Context, stored records, ids []string, curre
 		}
 		d := s.newDebtor(id, v)
 		if p.debtors = append(p.debtors, d); keys.InDebt(v) {
-			p.notes = slices.Concat(p.notes, d.payEarlier(ctx), d.payLatest(ctx))
+			p.notes = slices.Concat(p.notes, d.payEarlier(ctx), d.payLatest(ctx), d.valueNotes())
 		}
 		marks := fingerprint.Marks(v.GetMarks())
 		if id == ids[0] && v.GetLiftPending() && !v.Retracted && stored.marksRead[id] {

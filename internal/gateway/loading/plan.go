@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -89,15 +90,19 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 // manyPages is how many retractions a document may have had before a plain put stops reading its marks.
 const manyPages = 32
 
-// needsMarks says whose marks a request must read. A plain put with reinstate needs them only to lift some. In a
-// document that a program retracts and puts without end, that would get ever slower, so it is left to a later put.
+// needsMarks says whose marks a request must read. A plain put with reinstate needs them only to lift some, unless
+// its metadata could repeat a sentence. In a document that a program retracts and puts without end, that would get
+// ever slower, so it is left to a later put.
 func needsMarks(req *picketv1.PutDocumentsRequest) func(string, *wire.Version) bool {
-	onlyLifts := map[string]bool{}
+	onlyLifts := map[string]*picketv1.Document{}
 	for _, doc := range req.GetDocuments() {
-		onlyLifts[doc.GetId()] = req.GetLoad() == nil && doc.GetReinstate() && doc.ExpectedVersion == nil
+		if req.GetLoad() == nil && doc.GetReinstate() && doc.ExpectedVersion == nil {
+			onlyLifts[doc.GetId()] = doc
+		}
 	}
 	return func(id string, v *wire.Version) bool {
-		return !req.GetLoad().GetOnlyExpiries() && (!onlyLifts[id] || v.MarkPages <= manyPages)
+		doc, suspect := onlyLifts[id], fingerprint.Values{Exact: string(v.WithheldValues), Phrases: true}
+		return !req.GetLoad().GetOnlyExpiries() && (doc == nil || v.MarkPages <= manyPages || suspect.AnyIn(doc))
 	}
 }
 

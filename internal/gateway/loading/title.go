@@ -49,23 +49,6 @@ func rememberTitle(v *wire.Version, doc *picketv1.Document, check *wire.TitleChe
 	}
 }
 
-// checkTitle adds the check of a stored version's title to what has been learned of it. If it can't, the title stays
-// withheld, and is checked later.
-func (s Service) checkTitle(ctx context.Context, id string, v *wire.Version, doc *picketv1.Document, learned *wire.Version) {
-	if !keys.TitleUnchecked(id, v) {
-		return
-	}
-	check := judgeStoredTitle(doc, v)
-	if check.Retracted {
-		var err error
-		if check.UntitledSeal, err = s.Backend.UntitledSeal(ctx, id, v); err != nil {
-			return
-		}
-	}
-	learned.TitleCheck = check
-	rememberTitle(learned, doc, check)
-}
-
 // retractedTitleOf returns the marks of a superseded version's title, if it repeats that version's retracted chunks.
 func retractedTitleOf(doc *picketv1.Document, v *wire.Version) fingerprint.Marks {
 	if keys.WhollyRetracted(v) || !judgeTitle(doc, v, nil, false).Retracted {

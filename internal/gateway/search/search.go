@@ -157,7 +157,7 @@ func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again b
 	}
 	for i, c := range v.winners {
 		title, metadata := labelOf(c, v.versions[i])
-		if !c.Opened || !s.where.Matches(metadata, v.versions[i].WithheldValues.OutOfLists(c.Lists)) {
+		if !c.Opened || !s.passesFilter(c, metadata, v.versions[i].WithheldValues) {
 			c.DropDocument()
 			again = true
 			continue

@@ -2,12 +2,15 @@ package search
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/metadata"
 )
 
 // A shard indexes a document again when its title is withheld or cleared. Until it has, its matches, scores and
@@ -17,12 +20,26 @@ import (
 const titleTimeout = 2 * time.Second
 
 // labelOf returns the title and metadata that may be shown of an opened candidate.
-func labelOf(c *fanout.Candidate, version mirror.Version) (title string, metadata map[string]string) {
-	metadata = version.WithheldValues.OutOf(c.Metadata)
+func labelOf(c *fanout.Candidate, version mirror.Version) (title string, shown map[string]string) {
+	shown = version.WithheldValues.OutOf(c.Metadata)
 	if version.TitleWithheld {
-		return "", content.MetadataWithout(c.Title, metadata)
+		return "", content.MetadataWithout(c.Title, shown)
 	}
-	return c.Title, metadata
+	return c.Title, shown
+}
+
+// passesFilter applies the filter to what may be shown of a candidate's metadata. A value that is only in doubt is
+// probably innocent, so its document passes no clause on that key, not even one that excludes.
+func (s *search) passesFilter(c *fanout.Candidate, shown map[string]string, withheld fingerprint.Values) bool {
+	if withheld.Phrases {
+		doubted := fingerprint.Values{Phrases: true}
+		for _, clause := range s.where {
+			if doubted.Has(c.Metadata[clause.Key]) || slices.ContainsFunc(metadata.Items(c.Lists[clause.Key]), doubted.Has) {
+				return false
+			}
+		}
+	}
+	return s.where.Matches(shown, withheld.OutOfLists(c.Lists))
 }
 
 // dropIfTitleIsStale drops a candidate whose shard had not heard of the last change to its title.

@@ -9,6 +9,7 @@ import (
 
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/lab/planted"
+	"larkmoor.example/picket/internal/wire"
 )
 
 // A gap is the bytes of a file between two live records.
@@ -20,9 +21,9 @@ func (d *Store) Blank(ctx context.Context, chunks map[Slot][]uint32) error {
 	return rewrite(ctx, d, chunks, content.Blob.Blank)
 }
 
-// Untitle is Blank for titles. It takes the seal of each blob's label without its title.
-func (d *Store) Untitle(ctx context.Context, seals map[Slot][]byte) error {
-	return rewrite(ctx, d, seals, content.Blob.Untitled)
+// EraseLabels is Blank for titles and metadata.
+func (d *Store) EraseLabels(ctx context.Context, erasures map[Slot]*wire.LabelErasure) error {
+	return rewrite(ctx, d, erasures, content.Blob.Erased)
 }
 
 // rewrite replaces each of some blobs that edit changes, given the blob's argument.

@@ -155,5 +155,5 @@ func (s *Shard) canRevive(u Update, at place) bool {
 			return false
 		}
 	}
-	return seg.key(at.slot) == u.content() && seg.untitled(at.slot) == u.untitled()
+	return seg.key(at.slot) == u.content() && seg.omission(at.slot) == u.omission()
 }

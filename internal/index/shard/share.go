@@ -226,7 +226,7 @@ func (h *handover) match(segments []*segment) (others []ranked) {
 func (s *Shard) hasSameRows(own *segment, slot uint32, copied *segment, to uint32) bool {
 	have, rows := own.rowsOf(slot), copied.rowsOf(to)
 	if own.key(slot) != copied.key(to) || have.End-have.Start != rows.End-rows.Start ||
-		own.untitled(slot) != copied.untitled(to) {
+		own.omission(slot) != copied.omission(to) {
 		return false
 	}
 	for row := rows.Start; row < rows.End; row++ {

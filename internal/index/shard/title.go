@@ -2,14 +2,16 @@ package shard
 
 import (
 	"slices"
+	"strconv"
 
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/metadata"
 )
 
 // A row's words are those of its chunk and of its document's title, unless the title is withheld. When that changes,
-// the document gets new rows, as a new version does, and the old ones are erased.
+// or which of its metadata is withheld, the document gets new rows, as a new version does, and the old ones are erased.
 
 // untitledTerm is among the metadata of a slot whose rows were made without the title. So merges, restarts and copies
 // keep that fact with the rows. No filter can name it, since its key is not UTF-8.
@@ -22,6 +24,35 @@ func (c *catalog) untitled(slot uint32) bool {
 	return column != nil && slices.Contains(c.termsOf(slot), column.numbers.start)
 }
 
+// withheldField is that of a like term, whose value stands for the metadata that the slot's terms were made without.
+var withheldField = metadata.FieldOf([]byte("\xffwithheld"))
+
+// An omission tells what rows were made without. It is zero for nearly all.
+type omission struct {
+	title  bool
+	values metadata.Value
+}
+
+func (u Update) omission() omission {
+	o := omission{title: u.untitled()}
+	if values := keys.WithheldValues(u.Doc, u.Version); values != (fingerprint.Values{}) {
+		o.values = metadata.ValueOf(strconv.AppendBool([]byte(values.Exact), values.Phrases))
+	}
+	return o
+}
+
+func (c *catalog) omission(slot uint32) omission {
+	o := omission{title: c.untitled(slot)}
+	if column := c.dictionary.find(withheldField); column != nil {
+		for _, number := range c.termsOf(slot) {
+			if column.numbers.start <= number && number < column.numbers.end {
+				o.values = c.dictionary.values[number]
+			}
+		}
+	}
+	return o
+}
+
 // readIndexed returns what is indexed of an update's content, and the terms of its metadata.
 func (s *Shard) readIndexed(u Update) (content.Blob, []metadata.Term, error) {
 	blob, err := s.source.Read(u.content())
@@ -29,9 +60,14 @@ func (s *Shard) readIndexed(u Update) (content.Blob, []metadata.Term, error) {
 		return nil, nil, err
 	}
 	terms := make([]metadata.Term, 0, 16)
-	if u.untitled() {
-		blob, terms = blob.Untitled(nil), append(terms, untitledTerm)
+	o := u.omission()
+	if o.title {
+		terms = append(terms, untitledTerm)
 	}
+	if o.values != (metadata.Value{}) {
+		terms = append(terms, metadata.Term{Field: withheldField, Value: o.values})
+	}
+	blob = blob.Without(content.Omission{Title: o.title, Values: keys.WithheldValues(u.Doc, u.Version)}, nil)
 	return blob, blob.AppendTerms(terms), nil
 }
 

@@ -68,7 +68,7 @@ func (s *Shard) updateInPlace(updates []Update) (arrivals []ranked) {
 		}
 		d := s.doc(key)
 		seg := s.byNumber[d.segment]
-		if seg != nil && seg.id(d.slot) == u.Version.Content && seg.untitled(d.slot) == u.untitled() {
+		if seg != nil && seg.id(d.slot) == u.Version.Content && seg.omission(d.slot) == u.omission() {
 			s.setRetractions(key, u.Version)
 			seg.slots[d.slot].expires.Store(u.expires())
 			seg.noteChange(d.slot)

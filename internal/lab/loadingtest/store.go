@@ -16,6 +16,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/gateway/export"
 	"larkmoor.example/picket/internal/gateway/loading"
@@ -194,6 +195,7 @@ func (s *Store) ListDocuments(
 			if keys.TitleWithheld(id, v) {
 				doc.Content.Title = ""
 			}
+			doc.Content.Metadata = keys.WithheldValues(id, v).OutOf(doc.Content.Metadata)
 		}
 		resp.Documents = append(resp.Documents, doc)
 	}
@@ -211,7 +213,9 @@ func (b backend) Read(_ context.Context, req *wire.GetRequest) (*wire.GetRespons
 	return &wire.GetResponse{Position: view.Position, Ops: ops}, err
 }
 
-func (backend) UntitledSeal(context.Context, string, *wire.Version) ([]byte, error) { return nil, nil }
+func (backend) SealWithout(context.Context, string, *wire.Version, content.Omission) ([]byte, error) {
+	return nil, nil
+}
 
 func (b backend) Content(ctx context.Context, id string, asked *wire.Version) (*picketv1.Document, error) {
 	found, err := b.Read(ctx, &wire.GetRequest{Keys: [][]byte{keys.VersionKey(id)}})
@@ -230,10 +234,10 @@ func (b backend) Content(ctx context.Context, id string, asked *wire.Version) (*
 }
 
 // without returns some content with the chunks at some positions empty.
-func (s *Store) without(id string, content uint64, positions []uint32) *picketv1.Document {
+func (s *Store) without(id string, contentID uint64, positions []uint32) *picketv1.Document {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	doc := s.content[content]
+	doc := s.content[contentID]
 	remains := &picketv1.Document{Id: id, Title: doc.Title, Metadata: doc.Metadata, Chunks: slices.Clone(doc.Chunks)}
 	for _, position := range positions {
 		remains.Chunks[position] = &picketv1.Chunk{}

@@ -89,6 +89,7 @@ func (w *writer) learn(v, learned *wire.Version) {
 	v.Marks = fingerprint.Union(v.Marks, learned.Marks)
 	v.WithheldValues = fingerprint.Union(v.WithheldValues, learned.WithheldValues)
 	w.noteTitle(v, learned)
+	noteErasure(v, learned.LabelErasure)
 }
 
 // withdraw leaves a retracted document retracted.

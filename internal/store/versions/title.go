@@ -21,3 +21,11 @@ func (w *writer) noteTitle(v, learned *wire.Version) {
 	v.TitleCheck, v.RetractedTitles = check, fingerprint.Union(v.RetractedTitles, learned.RetractedTitles)
 	v.DoubtedTitles = fingerprint.Union(v.DoubtedTitles, learned.DoubtedTitles)
 }
+
+// noteErasure takes an erasure only if it covers the stored one. Its seal is then right whichever a replica has applied.
+func noteErasure(v *wire.Version, e *wire.LabelErasure) {
+	old := v.LabelErasure
+	if e != nil && (e.Title || !old.GetTitle()) && len(fingerprint.Marks(old.GetValues()).Without(e.Values)) == 0 {
+		v.LabelErasure = e
+	}
+}
