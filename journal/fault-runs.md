@@ -129,7 +129,7 @@ The failing seed was not run again. One short run reported that `WhoSaw` lacked 
 [the trail had aged out early](audit-trail.md#a-trail-that-aged-out-early).
 No run with real power losses has followed the changes to the stores.
 
-The last checker also found one test weaker than it was: a revocation is behind one bulk write at most only within 10 s of another small write. After a quiet spell it can be behind 256 KiB of them.
+The last checker also found one test weaker than it was: a revocation is behind one bulk write at most only within 10 s of another small write. After a quiet spell it could be behind 256 KiB of them, and is now [behind two](stores-under-load.md#loading).
 
 Seed 735 of the simulation reported an acknowledged write that "took effect at 0". Nothing was lost: the model had read only through revision 5, because of gaps in the replicas' history, and its
 postponed check came due in a blackout, when no replica was up to have a gap. My first mend, waiting for replicas to be up, failed too, since they then wait for their witnesses.

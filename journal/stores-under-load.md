@@ -21,7 +21,17 @@ undone most of the regression, and the rules that came since added nothing that 
 first change takes a round trip and two syncs, about 5 ms, off each write of 28. In a profile of one replica, the reads that the second spares were
 a tenth of applying. Gateways, index nodes and the permission store's leader are now each 75 to 85% busy, so no single change would gain much more.
 
-The price of the first: after 10 s without a small write, the first revocation can be behind 256 KiB of a load, which is two of its writes and not one.
+The price of the first: after 10 s without a small write, the first revocation can be behind two of a load's writes and not one.
+At first the only bound was 256 KiB, which I took for two writes. It was several, so it is now two as well.
+
+| bulk writes ahead of a revocation | runs | permissions: ms a write; revocation's median, worst | versions: the same |
+| --- | --: | --- | --- |
+| one, as in 0.1.1 | 6 | 13.7–22.6; 13–25, 139 | 7.1–12.7; 5–13, 96 |
+| **two** | 3 | 14.2–17.7; 29–35, 193 | 8.5–11.2; 17–22, 85 |
+| 256 KiB | 6 | 12.3–19.6; 46–68, 248 | 7.2–10.8; 41–71, 161 |
+
+That is `BenchmarkCorpus` with 1,000 writes, changed to have three replicas in one process on four cores, and a small write every 400 ms, each of which counted as the first after a quiet spell.
+The variants ran in turn. The machine was shared, so the rates are noisy. For the same CPU a write, one at a time took 5 to 10% longer than either of the others, and a real network would add to that.
 
 **Typed** loads at about 160,000 chunks a second, before and after, and the stores are 30% busy. The gateways set the pace: Zstandard is 35% of Picket's
 CPU there, and the kernel and the tunnel take about as much as Picket. Huffman coding alone would save a sixth of Picket's, and

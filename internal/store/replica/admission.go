@@ -15,7 +15,7 @@ import (
 // A reader needs a moment with none arriving to close a pair of revisions.
 const unstampedEvery = 5
 
-// quietBulkShare is the share of a page that bulk writes may fill in the log while no small writes come:
+// quietBulkShare is the share of a page that two bulk writes may fill in the log while no small writes come:
 // about 6,000 changes. A load's next write is then replicated while the last one is applied.
 const quietBulkShare = 4
 
@@ -49,7 +49,7 @@ func NewWrite(encoded []byte, reply func(*wire.Outcome, error)) (*Write, error) 
 func (w *Write) Bulk() bool { return w.bulk }
 
 // admission is a leader's writes. Bulk ones enter the log one at a time while there are small ones, so a
-// revocation is behind one of them at most. The host bounds how many there are.
+// revocation is behind one of them at most, or two after a quiet spell. The host bounds how many there are.
 type admission struct {
 	small, bulk []*Write
 	unstamped   []*Write   // small ones, awaiting their batch
@@ -152,11 +152,10 @@ func (r *Replica) takeTurns() []*Write {
 // hasRoomFor reports whether a bulk write may join those that are in the log and not yet applied.
 func (r *Replica) hasRoomFor(next *Write) bool {
 	r.unapplied = slices.DeleteFunc(r.unapplied, func(w *Write) bool { return w.index <= r.applied })
-	size := len(next.encoded)
-	for _, w := range r.unapplied {
-		size += len(w.encoded)
+	if len(r.unapplied) != 1 {
+		return len(r.unapplied) == 0
 	}
-	return len(r.unapplied) == 0 || r.ticks >= r.quietAt && size <= r.cfg.PageBytes/quietBulkShare
+	return r.ticks >= r.quietAt && len(r.unapplied[0].encoded)+len(next.encoded) <= r.cfg.PageBytes/quietBulkShare
 }
 
 // propose appends entries to a leader's log, and reports whether Raft took them.

@@ -77,6 +77,8 @@ func TestALoadOverlapsItsWritesWhileNoSmallOnesCome(t *testing.T) {
 	require.Equal(t, 2, s.bulkAheadOfSmall(room*2/5))
 	s.tick(smallWriteTicks)
 	require.Equal(t, 1, s.bulkAheadOfSmall(room*3/5))
+	s.tick(smallWriteTicks)
+	require.Equal(t, 2, s.bulkAheadOfSmall(0), "however small they are")
 }
 
 func TestADeposedLeaderDoesNotAnswerWithAnothersEntry(t *testing.T) {
