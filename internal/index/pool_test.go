@@ -125,3 +125,36 @@ func TestASearchThatNobodyWaitsForStops(t *testing.T) {
 		}
 	})
 }
+
+func TestAPausedSearchThatNobodyWaitsForStopsAtItsNextTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const others, patience = 6, 20 * time.Millisecond
+		p := sleepingPool(t)
+		for i := range others {
+			go func() { _, _ = timeSearch(t.Context(), p, fmt.Sprint("auditor", i), time.Second) }()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		took, err := timeSearch(ctx, p, "ana", time.Second)
+		require.Equal(t, errAbandoned, err)
+		require.LessOrEqual(t, took, patience+others*turnLength)
+	})
+}
+
+func TestEverySearchOfAFloodIsAnsweredOrRefusedAsOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, answers := sleepingPool(t), make(chan error, queueSize)
+		body, _ := (&wire.ShardSearchRequest{Time: 100}).MarshalVT()
+		shed := 0
+		for range queueSize {
+			if !p.admit(t.Context(), body, func(_ []byte, err error) { answers <- err }) {
+				require.Equal(t, p.overload, <-answers, "at once")
+				shed++
+			}
+		}
+		require.InDelta(t, queueSize/5, queueSize-shed, 10, "one user has a quarter as many places as are left free")
+		for range queueSize - shed {
+			require.NoError(t, <-answers)
+		}
+	})
+}

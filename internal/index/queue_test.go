@@ -111,13 +111,16 @@ func TestFewSearchesArePausedAtOnce(t *testing.T) {
 }
 
 func TestSearchesAreShedOnceTheyWouldWaitTooLong(t *testing.T) {
-	q := newScriptedQueue(nil)
-	require.True(t, q.add("portal/ana"))
-	q.all.children["portal"].children["ana"].cost.Set(longestWait / 10)
-	for range queueSize {
-		q.add("portal/ana")
+	for cores, admitted := range map[int]int{1: 11, 4: 41} {
+		q := newScriptedQueue(nil)
+		q.cores = cores
+		require.True(t, q.add("portal/ana"))
+		q.all.children["portal"].children["ana"].cost.Set(longestWait / 10)
+		for range queueSize {
+			q.add("portal/ana")
+		}
+		require.Equal(t, admitted, q.all.waiting)
 	}
-	require.Equal(t, 11, q.all.waiting)
 }
 
 func TestTheQueueIsBoundedHoweverManyCall(t *testing.T) {

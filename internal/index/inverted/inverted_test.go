@@ -181,6 +181,19 @@ func TestALongSearchYieldsAndCanBeStopped(t *testing.T) {
 	require.Equal(t, 3, collected)
 }
 
+func TestEffortAddsUpBetweenYields(t *testing.T) {
+	var spent int
+	var yieldedAt []int
+	effort := &Effort{Yield: func() bool {
+		yieldedAt = append(yieldedAt, spent)
+		return len(yieldedAt) < 3
+	}}
+	for spent = 1; spent <= 1000; spent++ {
+		effort.Spend(effortPerYield / 100)
+	}
+	require.Equal(t, []int{100, 200, 300}, yieldedAt)
+}
+
 func TestTiersHoldTheLowestLots(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
 	x, chunks := shuffled(t, random, "", 3000, 3000)

@@ -114,14 +114,18 @@ func (w world) randomQuery() *query {
 }
 
 func TestAgreesWithNaiveTwin(t *testing.T) {
-	for seed := range uint64(30) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range uint64(60) {
+		seed, tuning := run/2, small
+		if run%2 == 1 {
+			tuning.largePostings = 2000 // so that even new segments' postings go to the disk
+		}
+		t.Run(fmt.Sprint(seed, "-", tuning.largePostings), func(t *testing.T) {
 			t.Parallel()
 			space := embed.DefaultSpace
 			if seed >= 24 {
 				space = longSpace
 			}
-			twin := newTwinIn(t, space, seed, small)
+			twin := newTwinIn(t, space, seed, tuning)
 			w := world{twin, 20 << (seed % 4), 3 + int(seed%3)*40, 3 + int(seed%5)*3, seed%7 < 3}
 			found, best := 0, 0
 			search := func() {

@@ -17,15 +17,17 @@ func (w *twin) await(passes func(Stats) bool) {
 	require.Eventually(w.t, func() bool { return passes(w.shard.Stats()) }, 20*time.Second, time.Millisecond)
 }
 
-// awaitWords waits for all postings, and checks searches by words.
+// awaitWords waits for all postings, and checks searches by words. Until then those may be refused, but never wrong.
 func (w *twin) awaitWords() {
 	w.t.Helper()
-	w.await(func(s Stats) bool { return w.shard.hasWords() && s.WordlessRows == 0 && !s.Merging && s.PutOff == "" })
-	require.True(w.t, w.shard.WithWords(func() {
+	check := func() {
 		for range 20 {
 			w.checkWords(w.query(100, "user:ana"))
 		}
-	}))
+	}
+	w.shard.WithWords(check)
+	w.await(func(s Stats) bool { return w.shard.hasWords() && s.WordlessRows == 0 && !s.Merging && s.PutOff == "" })
+	require.True(w.t, w.shard.WithWords(check))
 }
 
 func TestAMergeWaitsForRoom(t *testing.T) {
@@ -61,6 +63,7 @@ func TestAMergeThatCannotWriteIsNotMadeInMemory(t *testing.T) {
 	w.await(func(s Stats) bool { return s.PutOff != "" })
 	require.Contains(t, w.shard.Stats().PutOff, "not a directory")
 	require.Equal(t, 10, w.shard.Stats().Segments)
+	require.Equal(t, 400, w.count("user:ana"))
 
 	require.NoError(t, os.Remove(obstacle))
 	w.awaitWords()
