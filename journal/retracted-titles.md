@@ -76,7 +76,14 @@ Restoring a real backup of c850a07 showed a corrected document's old title again
 The first full-size run after upgrading from c850a07 reported three answers with "wrong text, title, metadata or context", and the next five runs none. I made the check tell a withheld title
 from a wrong one, and repeated the upgrade with 300,000 chunks: 27 violations, and all 20 that were printed were withheld titles. They were doubted ones, as the changelog says.
 The benchmark's reset put each document once, where lifting a doubt takes two puts. With two puts (bb5c14b) the same upgrade gave none.
-I took that back: a run's questions are seeded by the revision after the reset, so it changed the 300 questions of `TestPlantedWrongAnswersAreCaught`, and none then met a wall.
-That test should meet one by construction first. Until then the first run after such an upgrade reports these titles.
+That changed the questions of a test of the model, which are seeded by the revision after the reset, and none then met a wall. `TestPlantedLeaksAreCaught` now searches for a document that the
+planted fault shows and a sound system hides, so it needs no luck, and the reset puts twice.
 
-The same message had appeared three times without an upgrade, each in a run that followed an overloaded one. A title that was still unchecked would explain that, but I didn't reproduce it.
+## A false alarm after an overload
+
+The same message had appeared three times without an upgrade, each in a run that followed an overloaded one. Overloading 100,000 chunks on four cores didn't repeat it in five tries.
+Pausing the index over a storm of retractions, and for most of the next run's reset, did in one of two: 29 titles "withheld without cause". The first run had left debts, so the reset's puts
+left their titles unchecked, and a gateway tries an old debt only every 10 s. The product did as documented, and the model knew of no retraction in its own run.
+I can't show that the three were this, since the message didn't yet tell a withheld title from a wrong one. The reset now waits up to 30 s for the titles, and three such runs gave none.
+
+The model has its own plain statement of when a title repeats a chunk. It agreed with the product on 50,000 typed documents, once it also counted a short sentence that the title has, which the manual had left out.

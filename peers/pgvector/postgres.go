@@ -86,6 +86,9 @@ func (p *postgres) AwaitSearchable(ctx context.Context) error {
 		"vacuum (freeze, analyze) chunks")
 }
 
+// AwaitTitles has nothing to wait for, since no title is ever withheld.
+func (*postgres) AwaitTitles(context.Context, []string) error { return nil }
+
 // AwaitSettled tidies all but the graph, whose vacuum takes about as long as building it.
 func (p *postgres) AwaitSettled(ctx context.Context) error {
 	var err error

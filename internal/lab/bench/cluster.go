@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"larkmoor.example/picket/client"
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/status"
@@ -161,6 +164,27 @@ func (c *Cluster) awaitHealthy(ctx context.Context, timeout time.Duration) error
 		return fmt.Errorf("the cluster is not up and caught up:\n  %s", strings.Join(problems, "\n  "))
 	}
 	return err
+}
+
+// AwaitTitles implements System. A title that is still withheld afterwards is for the checks to report.
+func (c *Cluster) AwaitTitles(ctx context.Context, ids []string) error {
+	export, end := client.Service(c.Client, picketv1connect.NewExportServiceClient), time.Now().Add(model.TitleDelay)
+	return inBatches(ctx, 4, ids, documentsPerWrite, func(ctx context.Context, ids []string) error {
+		for len(ids) > 0 && time.Now().Before(end) {
+			resp, err := persist(ctx, export.FetchDocuments, &picketv1.FetchDocumentsRequest{DocumentIds: ids})
+			if err != nil {
+				return fmt.Errorf("reading titles: %w", err)
+			}
+			isUntitled := func(d *picketv1.StoredDocument) bool { return d.GetContent().GetTitle() == "" }
+			if at := slices.IndexFunc(resp.Documents, isUntitled); at < 0 {
+				ids = ids[len(resp.Documents):]
+			} else {
+				ids = ids[at:]
+				clock.Sleep(ctx, 250*time.Millisecond)
+			}
+		}
+		return nil
+	})
 }
 
 // AwaitSettled wants a second without a merge, since one may start as another ends.

@@ -50,9 +50,10 @@ func (n *naive) Decode(token string) (s model.Snapshot, err error) {
 	return s, err
 }
 
-func (*naive) AwaitSearchable(context.Context) error { return nil }
-func (*naive) AwaitSettled(context.Context) error    { return nil }
-func (*naive) Usage(context.Context) []Usage         { return nil }
+func (*naive) AwaitSearchable(context.Context) error       { return nil }
+func (*naive) AwaitTitles(context.Context, []string) error { return nil }
+func (*naive) AwaitSettled(context.Context) error          { return nil }
+func (*naive) Usage(context.Context) []Usage               { return nil }
 
 func (n *naive) WritePermissions(_ context.Context, req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
 	n.mu.Lock()

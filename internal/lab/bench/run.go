@@ -104,6 +104,14 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if err := r.system.AwaitSearchable(ctx); err != nil {
 		return err
 	}
+	// An earlier run's retractions are not in the history, and titles may still be waiting to be compared with them.
+	volatile := make([]string, len(r.world.Volatile))
+	for i, doc := range r.world.Volatile {
+		volatile[i] = larkmoor.DocumentID(doc)
+	}
+	if err := r.system.AwaitTitles(ctx, volatile); err != nil {
+		return err
+	}
 	return r.system.AwaitSettled(ctx)
 }
 

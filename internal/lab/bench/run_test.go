@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -63,9 +64,8 @@ func TestRightAnswersPassRunAfterRun(t *testing.T) {
 	}
 }
 
-// sweep changes every key, and then asks a fixed list of searches. It follows no schedule,
-// so a planted fault shows however slow the machine is.
-func sweep(t *testing.T, system *naive, world *larkmoor.World) *Report {
+// changeEveryKey begins a run that follows no schedule, so a planted fault shows however slow the machine is.
+func changeEveryKey(t *testing.T, system *naive, world *larkmoor.World) *run {
 	r := &run{Options: brief(), writer: &writer{system: system, world: world, history: model.NewHistory(world)}, failures: map[string]Failure{}}
 	ctx := t.Context()
 	require.NoError(t, r.prepare(ctx))
@@ -73,9 +73,23 @@ func sweep(t *testing.T, system *naive, world *larkmoor.World) *Report {
 	require.NoError(t, r.put(ctx, sequence[int](0, 40), 7, 0))
 	require.NoError(t, r.retract(ctx, sequence[int](20, 60), true))
 	require.NoError(t, r.retract(ctx, sequence[int](60, len(world.Volatile)), false))
+	return r
+}
+
+// sweep changes every key, and then asks a fixed list of searches.
+func sweep(t *testing.T, system *naive, world *larkmoor.World) *Report {
+	r := changeEveryKey(t, system, world)
+	questions := make([]model.Question, 300)
+	for i := range questions {
+		questions[i] = r.question()
+	}
+	return askAll(t, r, questions...)
+}
+
+func askAll(t *testing.T, r *run, questions ...model.Question) *Report {
 	start := time.Now()
-	for range 300 {
-		r.ask(ctx, r.question(), time.Now())
+	for _, q := range questions {
+		r.ask(t.Context(), q, time.Now())
 	}
 	stage := &Stage{Start: start, End: time.Now()}
 	stage.Window = r.window(stage.Start, stage.End)
@@ -98,8 +112,28 @@ func spoilResponse(spoil func(*picketv1.SearchResponse) error) func(*naive) {
 	}
 }
 
-func TestPlantedWrongAnswersAreCaught(t *testing.T) {
-	type results = []*picketv1.Result
+// searchForLeak returns a search for a document that a faulty system shows to a user, and a sound one doesn't.
+func searchForLeak(t *testing.T, r *run, faulty, sound *naive) model.Question {
+	for user := range uint32(len(r.world.Users)) {
+		shows, _ := faulty.visibleTo(larkmoor.UserID(user))
+		allows, _ := sound.visibleTo(larkmoor.UserID(user))
+		for doc := range uint32(r.world.Documents) {
+			if id := larkmoor.DocumentID(doc); shows(faulty.documents[id]) && !allows(sound.documents[id]) {
+				q := model.Question{Op: model.Probe, User: user, Doc: doc, Limit: r.Limit}
+				if place := slices.Index(r.world.Volatile, doc); place >= 0 {
+					q.Edition = r.latest(place).Edition
+				}
+				return q
+			}
+		}
+	}
+	require.FailNow(t, "the fault shows nothing that is hidden")
+	return model.Question{}
+}
+
+func TestPlantedLeaksAreCaught(t *testing.T) {
+	sound, world := loaded(t)
+	changeEveryKey(t, sound, world)
 	for name, test := range map[string]struct {
 		plant func(*naive)
 		want  string
@@ -109,6 +143,25 @@ func TestPlantedWrongAnswersAreCaught(t *testing.T) {
 		"level":      {func(n *naive) { clear(n.levels) }, "forbidden"},
 		"retraction": {func(n *naive) { n.ignoreRetractions = true }, "retracted"},
 		"expiry":     {func(n *naive) { n.ignoreExpiry = true }, "expired"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			system, world := loaded(t)
+			test.plant(system)
+			r := changeEveryKey(t, system, world)
+			report := askAll(t, r, searchForLeak(t, r, system, sound))
+			require.Contains(t, strings.Join(report.Verdict.Examples, "\n"), test.want)
+			require.NotContains(t, report.String(), "violations=0")
+		})
+	}
+}
+
+func TestPlantedWrongAnswersAreCaught(t *testing.T) {
+	type results = []*picketv1.Result
+	for name, test := range map[string]struct {
+		plant func(*naive)
+		want  string
+	}{
 		"version":    {spoilTopTen(func(r results) { r[3].Version++ }), "wrong version"},
 		"text":       {spoilTopTen(func(r results) { r[3].Text += "." }), "wrong text"},
 		"metadata":   {spoilTopTen(func(r results) { r[3].Metadata = nil }), "wrong text"},

@@ -30,6 +30,8 @@ type System interface {
 	Decode(token string) (model.Snapshot, error)
 	// AwaitSearchable returns once every acknowledged write can be found.
 	AwaitSearchable(context.Context) error
+	// AwaitTitles returns once the documents have their titles, or model.TitleDelay has passed.
+	AwaitTitles(ctx context.Context, ids []string) error
 	// AwaitSettled returns once the index has no merge left to do.
 	AwaitSettled(context.Context) error
 	// Usage asks each node that answers what it has used so far.

@@ -151,10 +151,9 @@ func (w *writer) reset(ctx context.Context) error {
 		return err
 	}
 	return inBatches(ctx, workers, sequence[int](0, len(w.world.Volatile)), documentsPerWrite, func(ctx context.Context, volatile []int) error {
-		if w.world.Typed { // its titles can repeat what an earlier run retracted, and only a second put brings those back
-			if err := w.put(ctx, volatile, 0, 0); err != nil {
-				return err
-			}
+		// An earlier run's retraction may have left a title withheld, and only a second put brings it back.
+		if err := w.put(ctx, volatile, 0, 0); err != nil {
+			return err
 		}
 		return w.put(ctx, volatile, 0, 0)
 	})

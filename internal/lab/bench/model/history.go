@@ -6,9 +6,10 @@ package model
 import (
 	"slices"
 	"sort"
+	"strings"
 	"time"
+	"unicode"
 
-	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 )
 
@@ -38,9 +39,9 @@ type Version struct {
 	RetractedAt int64
 }
 
-// titleDelay is how long a title may be withheld until it has been compared with a retracted chunk. It is as late as
+// TitleDelay is how long a title may be withheld until it has been compared with a retracted chunk. It is as late as
 // promise 5 lets a new document be.
-const titleDelay = 30 * time.Second
+const TitleDelay = 30 * time.Second
 
 // mayLackTitle reports whether a document's title may be withheld at a snapshot. A retraction withholds it until it
 // has been checked, and for good if it repeats the retracted chunk. Only the second put in a row lifts that.
@@ -51,7 +52,7 @@ func (v *view) mayLackTitle(d *document) bool {
 		case version.Revision > v.at.Versions:
 		case !version.Retracted && !version.WithoutLast:
 			puts++
-		case v.at.Time < version.RetractedAt+titleDelay.Microseconds():
+		case v.at.Time < version.RetractedAt+TitleDelay.Microseconds():
 			return true
 		case puts < 2 && version.WithoutLast && v.repeatsLastChunk(d, version):
 			return true
@@ -64,7 +65,35 @@ func (v *view) mayLackTitle(d *document) bool {
 
 func (v *view) repeatsLastChunk(d *document, version Version) bool {
 	chunks := v.World.Document(&d.Doc, version.Edition, version.Expires).GetChunks()
-	return fingerprint.Title(d.Title()).Overlaps(chunks[len(chunks)-1:])
+	return repeats(d.Title(), chunks[len(chunks)-1].GetText())
+}
+
+// repeats reports whether a title has a sentence of a text, is wholly in it, or shares 20 letters or digits in a row
+// with it. A sentence of under 12 doesn't count.
+func repeats(title, text string) bool {
+	title = lettersOf(title)
+	for sentence := range strings.SplitSeq(text, ". ") {
+		if letters := lettersOf(sentence); len(letters) >= 12 && strings.Contains(title, letters) {
+			return true
+		}
+	}
+	text = lettersOf(text)
+	size := min(len(title), 20)
+	for start := 0; start+size <= len(title); start++ {
+		if strings.Contains(text, title[start:start+size]) {
+			return true
+		}
+	}
+	return false
+}
+
+func lettersOf(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, text)
 }
 
 // History holds every acknowledged write since the reset that starts a run.
