@@ -125,9 +125,8 @@ five replicas of each store, 20 shards of three and three gateways, each on its 
 | 38288b9 | 30 | 30 | Passed |
 | bb5c14b | 7 | 6107 | Passed, run by a checker who wrote none of the code |
 
-The failing seed was not run again. One short run reported that `WhoSaw` lacked a response after a `clone` fault, which none of these four repeated:
+The failing seed [failed again](#seed-528751-again). One short run reported that `WhoSaw` lacked a response after a `clone` fault, which none of these four repeated:
 [the trail had aged out early](audit-trail.md#a-trail-that-aged-out-early).
-No run with real power losses has followed the changes to the stores.
 
 The last checker also found one test weaker than it was: a revocation is behind one bulk write at most only within 10 s of another small write. After a quiet spell it could be behind 256 KiB of them, and is now [behind two](stores-under-load.md#loading).
 
@@ -136,3 +135,38 @@ postponed check came due in a blackout, when no replica was up to have a gap. My
 My second, waiting while any replica wasn't ready, was too weak: it postponed checks that had no gap to excuse them, and a store's going back dropped them.
 A check now waits only if a running replica has a gap at the acknowledgment, as at first. It runs as soon as the model has read that far. Its store can't go back before then,
 and the run fails if it is still waiting at the end.
+
+## Power losses after the stores' batching
+
+`docs/reliability.md` has the three runs at c0051bb. They shared one cluster, which grew past 700,000 chunks. The last two had `staging_epoch` 3s and
+`log_keep` 300. To cut every node at once, all were first stopped by signal, most within 40 ms of each other.
+
+A model that had written none of the product ran throw-away recorders beside them, for what `picket chaos` doesn't check. They are not in the repository.
+
+| check | observations | wrong |
+| --- | --: | --: |
+| `wait_for_index`; ids that differ only in case, normal form or an invisible character | 10,246 each | 0 |
+| damaged tokens; requests past a limit; repeated request ids, also with another body | 5,123 each | 0 |
+| request ids repeated after all three runs, up to 32 minutes old. The whole hour was not tried | 1,000 | 0 |
+| reads of held versions | 582 | 0 |
+| keyword answers over 400,000 chunks, the same to the last bit after documents full of their words were hidden in seven ways | 17,883 | 0 |
+| hybrid scores, likewise. 489 answers had other chunks, as `docs/search.md` allows | 10,755 | 0 |
+| `WhoSaw` has the last four answers with results of each of 48 chains | 192 | 0 |
+| terms of 20 purged documents in postings files, after the receipts and a power loss. Before, all were there | 60 | 0 |
+
+`/readyz` never disagreed with searches for as long as a second. The recorder got no answer while clocks were apart. `audit verify` found nothing in 656,573 responses,
+and exited with 3 for the gateways' crashes. The recorder was wrong once: it waited for a put's token, and expected a grant that it had not named.
+
+As a control, `ack-before-sync` was planted, and the permission store lost power once. It went back from revision 1,439 to 280, and the run failed.
+The store put itself on hold before it served, and no search was answered afterwards. It went on taking writes under its new history id, as it should.
+The checker isn't told of that, and reported 224 reused revisions.
+
+A request id of one store's write is taken for a write to the other, if the first store is silent for 100 ms. Repeats of both are then refused. That is not mended.
+
+## Seed 528751 again
+
+At c0051bb it failed with three violations, and none was a leak or a loss.
+
+- Two plain puts of new text to one document were refused for want of `reinstate`, over two minutes after its last retraction. So were ten more, over 13 minutes,
+  which the model excused or were repeats. That is the symptom that 7002a1f was meant to end, then in nine puts. The cause is not known.
+- `copy remove` was killed after it had retired a node. The node exited cleanly, and the rig, which learns of that only when a repeat succeeds, counted a crash.
