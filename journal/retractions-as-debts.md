@@ -21,10 +21,14 @@ marks to the next version itself, and a put can only name marks to lift. Index n
 A debt becomes *forgotten* only when every index node has answered that it lacks the content. It affects 0.1.0's whole retractions, c850a07's overflows, a document
 that is retracted after its file's content was erased, and a debt that a backup caught.
 
-At first nothing ended that state, so every nightly change to such a document needed an operator. Simply letting `reinstate` end it
-failed an old test: the next file had the retracted clause again. So a load that reinstates makes it *forgiven*. Current files then pass,
-stale files and plain puts don't, and the text that was held back meanwhile is marked, as c850a07 did. A file with a new date and
-retracted text that Picket never saw again does pass. That is what the operator vouches for.
+| what ends that state | verdict |
+| --- | --- |
+| Nothing | Every nightly change to such a document needs an operator, for ever |
+| Any load with `reinstate` | The next file had the retracted clause again, and an old test failed |
+| The same, but stale files and plain puts stay held back (*forgiven*, bb5c14b) | Removed. A copy with a fresh date served the clause, and nobody had said so |
+| A flag that says only that, `--reinstate-unknown` | Chosen. `reinstate` lifts only the text that it brings, and the store has one state less |
+
+Text that was held back meanwhile is marked, so it stays out after that flag too.
 
 My first version held back too much. In the paused-shard script, 2 of 8 documents lost a clause that their correction had
 reinstated. I saw two races that would do that, and closed both: marks that were taken before the correction could land after it,

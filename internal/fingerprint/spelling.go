@@ -1,6 +1,8 @@
 package fingerprint
 
 import (
+	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -19,8 +21,45 @@ func spellings(chunks []*picketv1.Chunk) (others [][]*picketv1.Chunk) {
 	if mended, changed := rewritten(chunks, ungarbled); changed {
 		chunks, others = mended, append(others, mended)
 	}
-	for _, respell := range []func(string) string{unaccented, withoutAccentedLetters} {
+	for _, respell := range []func(string) string{unaccented, withoutAccentedLetters, umlautsSpeltOut} {
 		if other, changed := rewritten(chunks, respell); changed {
+			others = append(others, other)
+		}
+	}
+	return append(others, guessesAtLost(chunks)...)
+}
+
+var umlauts = strings.NewReplacer("ä", "ae", "ö", "oe", "ü", "ue", "å", "aa", "ø", "oe", "Ä", "Ae", "Ö", "Oe", "Ü", "Ue", "Å", "Aa", "Ø", "Oe")
+
+func umlautsSpeltOut(text string) string {
+	if isASCII(text) {
+		return text
+	}
+	if spelt := umlauts.Replace(text); spelt != text {
+		return unaccented(spelt)
+	}
+	return text
+}
+
+// lost finds the characters that a decoder gave up on, each with the figure beside it, if there is one.
+var lost = regexp.MustCompile(`(\d ?)?\x{fffd}+( ?\d)?`)
+
+// guessesAtLost returns readings in which U+FFFD is what it most often stands for: a currency's sign beside a figure,
+// and otherwise a vowel. A digest can only be met exactly, so each is tried.
+func guessesAtLost(chunks []*picketv1.Chunk) (others [][]*picketv1.Chunk) {
+	if !slices.ContainsFunc(chunks, func(c *picketv1.Chunk) bool { return strings.Contains(c.GetText(), "\ufffd") }) {
+		return nil
+	}
+	for _, guess := range "€£¥aeiou" {
+		other, changed := rewritten(chunks, func(text string) string {
+			return lost.ReplaceAllStringFunc(text, func(found string) string {
+				if strings.ContainsFunc(found, isDigit) != isWideCurrency(guess) {
+					return found
+				}
+				return lost.ReplaceAllString(found, "${1}"+string(guess)+"${2}")
+			})
+		})
+		if changed {
 			others = append(others, other)
 		}
 	}
@@ -126,12 +165,12 @@ func unaccented(text string) string {
 func withoutAccentedLetters(text string) string { return without(isAccented, text) }
 
 // without leaves out some characters, none of which is ASCII.
-func without(lost func(rune) bool, text string) string {
+func without(isLost func(rune) bool, text string) string {
 	if isASCII(text) {
 		return text
 	}
 	return strings.Map(func(r rune) rune {
-		if lost(r) {
+		if isLost(r) {
 			return -1
 		}
 		return r

@@ -86,3 +86,20 @@ func TestSpellingsHoldBackNothingElse(t *testing.T) {
 	positions, _ := Mark(chunks("Hail is free of charge. "+shared), chunks("Fire. "+shared)).Find(chunks("Fire. " + shared))
 	require.Empty(t, positions)
 }
+
+func TestAnUmlautIsFoundSpeltOut(t *testing.T) {
+	const umlauts, speltOut = "Herr Müller of Åre was paid in Köln.", "Herr Mueller of Aare was paid in Koeln."
+	requireFound(t, Mark(chunks(umlauts), nil), speltOut)
+	requireFound(t, Mark(chunks(speltOut), nil), umlauts)
+}
+
+func TestALostCharacterStandsForWhatItMayHaveBeen(t *testing.T) {
+	for whole, damaged := range map[string]string{
+		"The payment to Zoe was approved.":         "The payment to Zo\ufffd was approved.",
+		"The payment of €500 was approved.":        "The payment of \ufffd\ufffd\ufffd500 was approved.",
+		"The payment of 500 £ went to Zoë Müller.": "The payment of 500 \ufffd went to Zo\ufffd M\ufffdller.",
+	} {
+		requireFound(t, Mark(chunks(whole), nil), damaged)
+		requireFound(t, Mark(chunks(damaged), nil), whole)
+	}
+}

@@ -71,7 +71,7 @@ func Inherit(id string, v *wire.Version, fromID string, from *wire.Version) {
 	v.LiftPending = v.LiftPending && fromID == id // nobody has reinstated another document's text
 	v.Marks, v.MarkPages = fingerprint.Union(v.Marks, from.Marks), max(v.MarkPages, from.MarkPages)
 	v.RetractedTitles = fingerprint.Union(v.RetractedTitles, from.RetractedTitles)
-	v.DoubtedTitles, v.Forgiven = fingerprint.Union(v.DoubtedTitles, from.DoubtedTitles), v.Forgiven || from.Forgiven
+	v.DoubtedTitles = fingerprint.Union(v.DoubtedTitles, from.DoubtedTitles)
 	v.Forgotten, v.RetractedAt = v.Forgotten || IsForgotten(from), max(v.RetractedAt, from.RetractedAt)
 	for _, debt := range from.Debts {
 		if debt.Id != id || fromID == id { // a document knows its own debts best

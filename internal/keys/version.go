@@ -24,7 +24,7 @@ func Unmarked(v *wire.Version) bool { return RetractedExtent(v) > v.GetMarked() 
 // HasRetractions reports whether text has been retracted from this version or an earlier one, and not reinstated.
 func HasRetractions(v *wire.Version) bool {
 	return RetractedExtent(v) > 0 || v.GetMarkPages() > 0 || len(v.GetMarks()) > 0 || len(v.GetRetractedTitles()) > 0 ||
-		len(v.GetDoubtedTitles()) > 0 || len(v.GetDebts()) > 0 || IsForgotten(v) || v.GetForgiven()
+		len(v.GetDoubtedTitles()) > 0 || len(v.GetDebts()) > 0 || IsForgotten(v)
 }
 
 // Retract withdraws some chunks of a version, or all of it if none are given. SortRetracted must follow.

@@ -121,8 +121,6 @@ type Version struct {
 	Forgotten bool `protobuf:"varint,18,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// The last release dropped its marks for their number. That counts as forgotten.
 	Overflowed bool `protobuf:"varint,60,opt,name=overflowed,proto3" json:"overflowed,omitempty"`
-	// It was forgotten, and an operator has since let its source's current files bring new text.
-	Forgiven bool `protobuf:"varint,31,opt,name=forgiven,proto3" json:"forgiven,omitempty"`
 	// The text that its file has lost to other files.
 	Transfers []*Transfer `protobuf:"bytes,29,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	// It is on legal hold.
@@ -345,13 +343,6 @@ func (x *Version) GetForgotten() bool {
 func (x *Version) GetOverflowed() bool {
 	if x != nil {
 		return x.Overflowed
-	}
-	return false
-}
-
-func (x *Version) GetForgiven() bool {
-	if x != nil {
-		return x.Forgiven
 	}
 	return false
 }
@@ -1800,10 +1791,10 @@ type VersionCommand_Put struct {
 	Lifted []byte `protobuf:"bytes,13,opt,name=lifted,proto3" json:"lifted,omitempty"`
 	// How many of the document's debts the gateway couldn't pay. If some have been paid since, it has more to lift.
 	Debts uint32 `protobuf:"varint,14,opt,name=debts,proto3" json:"debts,omitempty"`
-	// What the document has forgotten becomes forgiven.
-	Forgives      bool `protobuf:"varint,15,opt,name=forgives,proto3" json:"forgives,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The operator lifts the retractions that the document has forgotten.
+	LiftsForgotten bool `protobuf:"varint,15,opt,name=lifts_forgotten,json=liftsForgotten,proto3" json:"lifts_forgotten,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VersionCommand_Put) Reset() {
@@ -1934,9 +1925,9 @@ func (x *VersionCommand_Put) GetDebts() uint32 {
 	return 0
 }
 
-func (x *VersionCommand_Put) GetForgives() bool {
+func (x *VersionCommand_Put) GetLiftsForgotten() bool {
 	if x != nil {
-		return x.Forgives
+		return x.LiftsForgotten
 	}
 	return false
 }
@@ -2432,7 +2423,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xef\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xd9\n" +
 	"\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -2462,8 +2453,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tforgotten\x18\x12 \x01(\bR\tforgotten\x12\x1e\n" +
 	"\n" +
 	"overflowed\x18< \x01(\bR\n" +
-	"overflowed\x12\x1a\n" +
-	"\bforgiven\x18\x1f \x01(\bR\bforgiven\x123\n" +
+	"overflowed\x123\n" +
 	"\ttransfers\x18\x1d \x03(\v2\x15.picket.wire.TransferR\ttransfers\x12\x12\n" +
 	"\x04held\x18\x19 \x01(\bR\x04held\x12#\n" +
 	"\rfirst_written\x18\x1a \x01(\x04R\ffirstWritten\x12!\n" +
@@ -2483,7 +2473,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vORIGIN_FILE\x10\x02B\n" +
 	"\n" +
 	"\b_expiresB\x11\n" +
-	"\x0f_source_version\"P\n" +
+	"\x0f_source_versionJ\x04\b\x1f\x10 \"P\n" +
 	"\fLabelErasure\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\bR\x05title\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\fR\x06values\x12\x12\n" +
@@ -2534,7 +2524,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
-	"\x06target\x18\x04 \x01(\fR\x06target\"\xbf\x0f\n" +
+	"\x06target\x18\x04 \x01(\fR\x06target\"\xcc\x0f\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -2545,7 +2535,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05notes\x18\a \x03(\v2 .picket.wire.VersionCommand.NoteR\x05notes\x12F\n" +
 	"\vwithdrawals\x18\b \x03(\v2$.picket.wire.VersionCommand.WithdrawR\vwithdrawals\x12C\n" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
-	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\x90\x04\n" +
+	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\x9d\x04\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -2563,8 +2553,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\acopy_of\x18\v \x01(\v2\".picket.wire.VersionCommand.CopyOfR\x06copyOf\x12\x1a\n" +
 	"\binherits\x18\f \x03(\tR\binherits\x12\x16\n" +
 	"\x06lifted\x18\r \x01(\fR\x06lifted\x12\x14\n" +
-	"\x05debts\x18\x0e \x01(\rR\x05debts\x12\x1a\n" +
-	"\bforgives\x18\x0f \x01(\bR\bforgivesB\x13\n" +
+	"\x05debts\x18\x0e \x01(\rR\x05debts\x12'\n" +
+	"\x0flifts_forgotten\x18\x0f \x01(\bR\x0eliftsForgottenB\x13\n" +
 	"\x11_expected_version\x1ae\n" +
 	"\x06CopyOf\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +

@@ -112,18 +112,6 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.Forgiven {
-		i--
-		if m.Forgiven {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf8
-	}
 	if m.LiftPending {
 		i--
 		if m.LiftPending {
@@ -1110,9 +1098,9 @@ func (m *VersionCommand_Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Forgives {
+	if m.LiftsForgotten {
 		i--
-		if m.Forgives {
+		if m.LiftsForgotten {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2380,9 +2368,6 @@ func (m *Version) SizeVT() (n int) {
 	if m.LiftPending {
 		n += 3
 	}
-	if m.Forgiven {
-		n += 3
-	}
 	if m.Overflowed {
 		n += 3
 	}
@@ -2720,7 +2705,7 @@ func (m *VersionCommand_Put) SizeVT() (n int) {
 	if m.Debts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Debts))
 	}
-	if m.Forgives {
+	if m.LiftsForgotten {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3937,26 +3922,6 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LiftPending = bool(v != 0)
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forgiven", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Forgiven = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overflowed", wireType)
@@ -6284,7 +6249,7 @@ func (m *VersionCommand_Put) UnmarshalVT(dAtA []byte) error {
 			}
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forgives", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LiftsForgotten", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6301,7 +6266,7 @@ func (m *VersionCommand_Put) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Forgives = bool(v != 0)
+			m.LiftsForgotten = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -237,6 +237,8 @@ type WritePermissionsRequest struct {
 	ExpectedSourceNote []byte `protobuf:"bytes,11,opt,name=expected_source_note,json=expectedSourceNote,proto3,oneof" json:"expected_source_note,omitempty"`
 	// Optional: names the export that a load in several requests brings, in up to 64 bytes. With source_note, that
 	// becomes the source's latest. Without, the request fails as OVERTAKEN unless it still is.
+	// Loads whose ids differ only after a "/" may run side by side. An earlier one then fails only if it would resume
+	// a user, raise a clearance or move something.
 	ExportId      string `protobuf:"bytes,12,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1088,9 +1090,11 @@ type Load struct {
 	// Writes no version, and only brings forward the expiries of documents that are stored.
 	OnlyExpiries bool `protobuf:"varint,4,opt,name=only_expiries,json=onlyExpiries,proto3" json:"only_expiries,omitempty"`
 	// The documents are older than some that the source has loaded, so they postpone no expiry.
-	Stale         bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	// With reinstate_through, also lifts for good the retractions whose text was erased without fingerprints.
+	ReinstateUnknown bool `protobuf:"varint,6,opt,name=reinstate_unknown,json=reinstateUnknown,proto3" json:"reinstate_unknown,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -1154,6 +1158,13 @@ func (x *Load) GetOnlyExpiries() bool {
 func (x *Load) GetStale() bool {
 	if x != nil {
 		return x.Stale
+	}
+	return false
+}
+
+func (x *Load) GetReinstateUnknown() bool {
+	if x != nil {
+		return x.ReinstateUnknown
 	}
 	return false
 }
@@ -3073,13 +3084,14 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
 	"\bbased_on\x18\x03 \x01(\tR\abasedOn\x12#\n" +
-	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\x9c\x01\n" +
+	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xc9\x01\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x12+\n" +
 	"\x11reinstate_through\x18\x03 \x01(\tR\x10reinstateThrough\x12#\n" +
 	"\ronly_expiries\x18\x04 \x01(\bR\fonlyExpiries\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\"\x92\x02\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\x12+\n" +
+	"\x11reinstate_unknown\x18\x06 \x01(\bR\x10reinstateUnknown\"\x92\x02\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +
 	"\vheld_chunks\x18\x02 \x03(\rR\n" +

@@ -24,6 +24,8 @@ type loader struct {
 	*session
 	input     *input
 	reinstate bool
+	// reinstateUnknown is Options.ReinstateUnknown.
+	reinstateUnknown bool
 	// onlyExpiries is set once the import has failed, and may do no more than restrict.
 	onlyExpiries bool
 	// done is by the items' order. Each batch touches only its own.
@@ -181,7 +183,7 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 		},
 	}
 	if l.reinstate {
-		req.Load.ReinstateThrough = l.input.began
+		req.Load.ReinstateThrough, req.Load.ReinstateUnknown = l.input.began, l.reinstateUnknown
 	}
 	for _, e := range entries {
 		if kind.files {

@@ -348,7 +348,7 @@ func TestWhatTheReleaseImportedKeepsItsIDsAndRetractions(t *testing.T) {
 	s.serves("hb/home/water.md water", "hb/home/moved.md moves", "hb/part.md fine")
 	require.Contains(t, s.rows(), "doc:hb/home/moved.md,blocked,user:ben")
 
-	// The text was erased before it could be marked, but the files have shown it since.
+	// The text was erased before it could be marked, so any new text may be it.
 	s.write("hb/part.md", "fine", "unknown")
 	s.write("hb/renamed.md", "w1")
 	_, err := s.try(importer.Options{Reinstate: true}, "hb")
@@ -356,5 +356,5 @@ func TestWhatTheReleaseImportedKeepsItsIDsAndRetractions(t *testing.T) {
 	s.write("hb/part.md", "fine", "bad", "new")
 	s.write("hb/renamed.md", "w1", "w2")
 	s.load("hb")
-	s.serves("hb/home/water.md water", "hb/home/moved.md moves", "hb/part.md fine new", "hb/renamed.md w1")
+	s.serves("hb/home/water.md water", "hb/home/moved.md moves", "hb/part.md fine", "hb/renamed.md w1")
 }

@@ -84,8 +84,8 @@ func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set) ([]age.Stal
 	if load = load.Without(stale); len(load.Files) == 0 {
 		return stale, nil
 	}
-	// Imports of one source may run side by side, so they share an id, which the source's next sync ends.
-	l.exportID = "after " + string(age.DigestOf(note.Whole))
+	// Imports of one source may run side by side, so their ids share a beginning, which the source's next sync ends.
+	l.exportID = "after " + string(age.DigestOf(note.Whole)) + "/" + string(load.Digest)
 	note.History = note.After(load, now)
 	return stale, l.saveNote(ctx, current, note)
 }

@@ -94,7 +94,7 @@ func TestAnOldFileThatWasNeverLoadedIsStaleToo(t *testing.T) {
 	require.ErrorContains(t, err, `text that is in "hb/main.md"`)
 }
 
-func TestForgottenTextNeedsAnOperatorOnce(t *testing.T) {
+func TestReinstateLiftsOnlyTheTextThatItBringsToAForgottenDocument(t *testing.T) {
 	const id = "hb/a.md"
 	s := newSite(t)
 	s.asRelease(id, id, "fine", "bad")
@@ -106,18 +106,42 @@ func TestForgottenTextNeedsAnOperatorOnce(t *testing.T) {
 	s.serves(id + " fine")
 	_, err := s.try(importer.Options{Reinstate: true}, "hb")
 	require.NoError(t, err)
+	reinstated := s.live()[id].GetVersion()
 	s.load("hb")
+	s.serves(id + " fine good")
+	require.Equal(t, reinstated, s.live()[id].GetVersion(), "an unchanged file needs no operator")
 
-	for _, night := range []string{"second", "third"} {
-		s.write(id, "fine", "good", night)
-		s.load("hb")
-		s.serves(id + " fine good " + night)
-	}
 	require.ErrorContains(t, s.putByHand(id, false, "fine", "bad"), "needs reinstate")
-	s.write(id, "fine", "bad")
-	s.backdate(id)
+	s.write(id, "fine", "good", "bad")
 	for range 2 {
 		s.load("hb")
-		s.serves(id + " fine")
+		s.serves(id + " fine good")
 	}
+
+	s.write(id, "fine", "good", "second")
+	_, err = s.try(importer.Options{ReinstateUnknown: true}, "hb")
+	require.NoError(t, err)
+	s.write(id, "fine", "good", "third", "bad")
+	s.load("hb")
+	s.serves(id + " fine good third")
+}
+
+func TestAFileThatComesBackHasTakenNoTextThatWasRetractedFromIt(t *testing.T) {
+	s := newSite(t)
+	one, other := append(paragraphs("a", 7), "shared"), append(paragraphs("b", 7), "shared")
+	s.write("hb/keep.md", "k")
+	s.write("hb/a.md", one...)
+	s.write("hb/b.md", other...)
+	s.load("hb")
+	require.NoError(t, s.Retract("hb/a.md", 7))
+	s.remove("hb/a.md")
+	s.load("hb")
+	s.write("hb/a.md", append(one, "more")...)
+	s.remove("hb/b.md")
+	s.load("hb")
+	s.write("hb/b.md", other...)
+	_, err := s.try(importer.Options{AsOf: time.Now()}, "hb")
+	require.NoError(t, err)
+	holder, _ := s.holder("shared")
+	require.Equal(t, "hb/b.md", holder)
 }

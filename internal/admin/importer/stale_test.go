@@ -206,23 +206,35 @@ func TestASyncThatStallsGrantsNothingAfterALaterOne(t *testing.T) {
 	w.holds(tuesday)
 }
 
-func TestAnImportThatStallsGrantsNothingAfterALaterSync(t *testing.T) {
-	for _, later := range list("sync", "import") {
-		w := newWorld(t)
-		w.write = func(req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
-			if len(req.Changes) > 0 {
-				w.write = nil
-				w.accepts(later, w.named("tue.csv", day, tuesday...))
-			}
-			return w.store.WritePermissions(t.Context(), req)
+// importStalling imports some rows, and runs a later load just before they are written.
+func (w *world) importStalling(rows []string, later string, laterRows []string) error {
+	w.write = func(req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
+		if len(req.Changes) > 0 {
+			w.write = nil
+			w.accepts(later, w.named("tue.csv", day, laterRows...))
 		}
-		if later == "import" { // these may run side by side
-			w.accepts("import", w.named("mon.csv", 2*day, monday...))
-			continue
-		}
-		require.Error(t, w.run("import", time.Time{}, w.named("mon.csv", 2*day, monday...)))
-		w.holds(tuesday)
+		return w.store.WritePermissions(w.t.Context(), req)
 	}
+	return w.run("import", noDate, w.named("mon.csv", 2*day, rows...))
+}
+
+func TestAnImportThatStallsUndoesNothingOfALaterLoad(t *testing.T) {
+	for _, later := range list("sync", "import") {
+		for _, row := range monday[1:4] {
+			w := newWorld(t)
+			require.Error(t, w.importStalling(append(list(row), everyDay...), later, tuesday), row)
+			w.holds(tuesday)
+		}
+	}
+	w := newWorld(t)
+	require.Error(t, w.importStalling(monday[:1], "sync", tuesday))
+	w.holds(tuesday)
+}
+
+func TestImportsOfOneSourceMayRunSideBySide(t *testing.T) {
+	w, own := newWorld(t), list("group:claims,member,user:ana", "doc:agenda,parent,folder:open")
+	require.NoError(t, w.importStalling(own, "import", tuesday))
+	w.holds(slices.Concat(tuesday, own))
 }
 
 func TestTheLastReleasesNoteStillDatesItsSource(t *testing.T) {

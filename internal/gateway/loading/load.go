@@ -88,13 +88,12 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 			next.RetractedAt, next.RetractedSketch = v.RetractedAt, v.RetractedSketch
 		}
 	}
-	l.past = l.recall(ctx, l.stored, l.ids, !l.GetStale())
+	l.past = l.recall(ctx, l.stored, l.ids)
 	reinstates, err := l.mayReinstate()
 	switch {
 	case err != nil:
 	case reinstates:
-		// Reinstating a whole document says nothing of the old text, since even its correction must.
-		l.put.Forgives = !next.Retracted && l.past.isForgotten()
+		l.put.LiftsForgotten = l.GetReinstateUnknown() && l.past.isForgotten()
 		next.Retracted = false
 		l.past.reinstate(l.put, slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)))
 	case !next.Retracted:
@@ -115,7 +114,7 @@ func (l *load) heldChunks(ctx context.Context) ([]uint32, error) {
 	suspects, err := l.past.suspects(ctx, l.doc, l.next.Digest)
 	held := union(slices.Concat(marked, suspects), reworded(l.past.marks, l.doc))
 	if l.past.isForgotten() && !l.past.inDebt && len(suspects) > 0 {
-		// Whoever forgives the document vouches only for the text that it has then.
+		// Whoever lifts the unknown text vouches only for what the file has then.
 		l.next.Marks = fingerprint.Mark(partition(&wire.Version{RetractedChunks: held}, l.doc.GetChunks())).Without(l.past.marks)
 	}
 	// What was retracted by its position stays so. What a load held back is judged again, since a debt may be paid.
@@ -159,7 +158,7 @@ func (l *load) mayReinstate() (bool, error) {
 func (l *load) unchanged(ctx context.Context) (bool, error) {
 	latest, next := l.latest, l.next
 	switch {
-	case latest == nil, latest.Retracted, next.Retracted, latest.Chunks != next.Chunks, len(l.put.Lifted) > 0, l.put.Forgives,
+	case latest == nil, latest.Retracted, next.Retracted, latest.Chunks != next.Chunks, len(l.put.Lifted) > 0, l.put.LiftsForgotten,
 		!slices.Equal(latest.RetractedChunks, next.RetractedChunks), !equal(latest.Expires, next.Expires),
 		latest.TitleCheck.GetRetracted() && !next.TitleCheck.GetRetracted(),
 		latest.TitleCheck.GetDoubted() && !next.TitleCheck.GetDoubted(),

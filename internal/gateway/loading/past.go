@@ -20,8 +20,6 @@ type past struct {
 	// unknown says that some retracted text has no marks, so that any new text might be it.
 	// inDebt says that some of that may yet be marked.
 	unknown, inDebt bool
-	// current says that the new text is a source's word, and from no stale file.
-	current bool
 	// notes pay the debts that could be paid meanwhile.
 	notes []*wire.VersionCommand_Note
 	// debtors is the records, as they will be after the notes.
@@ -29,8 +27,8 @@ type past struct {
 }
 
 // recall reads the past of the first of some documents, which inherits from the others.
-func (s Service) recall(ctx context.Context, stored records, ids []string, current bool) *past {
-	p := &past{current: current}
+func (s Service) recall(ctx context.Context, stored records, ids []string) *past {
+	p := &past{}
 	for _, id := range ids {
 		v := stored.of[id]
 		if keys.InDebt(v) {
@@ -47,15 +45,15 @@ func (s Service) recall(ctx context.Context, stored records, ids []string, curre
 		}
 		p.marks = fingerprint.Union(marks, p.marks)
 		p.inDebt = p.inDebt || keys.InDebt(v)
-		p.unknown = p.unknown || p.hasUnknownText(v)
+		p.unknown = p.unknown || hasUnknownText(v)
 	}
 	p.lifted = p.lifted.Without(p.marks) // what another document has retracted stays so
 	return p
 }
 
 // hasUnknownText reports whether new text might be some that a record has no marks of.
-func (p *past) hasUnknownText(v *wire.Version) bool {
-	return keys.InDebt(v) || keys.IsForgotten(v) || v.GetForgiven() && !p.current
+func hasUnknownText(v *wire.Version) bool {
+	return keys.InDebt(v) || keys.IsForgotten(v)
 }
 
 func (p *past) isForgotten() bool {
@@ -79,7 +77,7 @@ func (p *past) suspects(ctx context.Context, doc *picketv1.Document, digest []by
 	var harmless []*picketv1.Chunk
 	for i, d := range p.debtors {
 		// What another document serves says nothing of this one's unknown text.
-		if d.v == nil || keys.WhollyRetracted(d.v) || i > 0 && !p.hasUnknownText(d.v) {
+		if d.v == nil || keys.WhollyRetracted(d.v) || i > 0 && !hasUnknownText(d.v) {
 			continue
 		}
 		stored := doc

@@ -141,7 +141,7 @@ func (s Service) planPut(
 		put.Unscreened = true
 		return step{put: put}, nil
 	}
-	p := s.recall(ctx, stored, ids, false)
+	p := s.recall(ctx, stored, ids)
 	put.Revives = p.reinstate(put, doc.GetChunks())
 	put.Lifted, put.Version.LiftPending = p.lifted, latest.MarkPages > 0 && !stored.marksRead[doc.GetId()]
 	if !doc.GetReinstate() && !put.Revives {

@@ -1,6 +1,7 @@
 package loading
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -81,12 +82,21 @@ func (p *past) screenTitle(ctx context.Context, doc *picketv1.Document, next *wi
 		_, next.RetractedTitles = title.Find(next.RetractedTitles)
 		_, next.DoubtedTitles = title.Find(next.DoubtedTitles)
 	}
+	unknown = unknown && (p.inDebt || !p.hasClearedTitle(doc, next.Digest))
 	switch next.TitleCheck = judgeTitle(doc, next, p.marks, unknown); {
 	case next.TitleCheck.Retracted:
 		rememberTitle(next, doc, next.TitleCheck)
 	case p.inDebt && (next.TitleCheck.Doubted || !unknown):
 		next.TitleCheck = nil // it is checked once the debt is paid
 	}
+}
+
+// hasClearedTitle reports whether a document's title is already served beside its unknown text. digest may be nil.
+func (p *past) hasClearedTitle(doc *picketv1.Document, digest []byte) bool {
+	return slices.ContainsFunc(p.debtors, func(d *debtor) bool {
+		isSame := len(digest) > 0 && bytes.Equal(digest, d.v.GetDigest()) || d.latest != nil && d.latest.GetTitle() == doc.GetTitle()
+		return isSame && hasUnknownText(d.v) && !d.v.Retracted && !keys.TitleWithheld(d.id, d.v)
+	})
 }
 
 // screenPutTitle is screenTitle for a plain put. Every correction of a retracted version says reinstate, so that lifts

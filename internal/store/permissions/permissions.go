@@ -28,8 +28,9 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err == nil && len(req.SourceNote) > 0 && tx.Revision() != 0 {
 		err = saveNote(tx, &req)
 	}
+	overtaken := false
 	if err == nil && req.ExportId != "" {
-		err = followExport(tx, &req)
+		overtaken, err = followExport(tx, &req)
 	}
 	if err != nil || len(req.Changes) == 0 {
 		return nil, err
@@ -40,7 +41,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	}
 	w := &writer{
 		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, protocol2: tx.Protocol() < 3,
-		tree: newTree(k), groups: map[string][]string{},
+		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken,
 	}
 	result, err := w.write()
 	if cmd.DocumentsUnchecked && refusal.ReasonOf(err) == refusal.Unknown && slices.ContainsFunc(w.unknown, isDocument) {
@@ -58,6 +59,8 @@ type writer struct {
 	// protocol2 says that the last release logged the entry. Other replicas may have applied it under
 	// that release, so the rules that came since must not apply.
 	protocol2 bool
+	// overtaken says that a later load of the request's source runs beside it.
+	overtaken bool
 	// carrying is set while a carried slot is saved. That lifts nothing, whoever the caller is.
 	carrying bool
 
@@ -129,6 +132,10 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	}
 	if !allowed {
 		w.fail(errNoRight(before.describe()))
+		return false
+	}
+	if w.overtaken && mayUndoALoad(before, after) {
+		w.fail(errOvertaken(w.req.Source))
 		return false
 	}
 	if deferred {

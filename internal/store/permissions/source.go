@@ -3,6 +3,7 @@ package permissions
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -25,14 +26,34 @@ func saveNote(tx store.Txn, req *picketv1.WritePermissionsRequest) error {
 	return tx.Set(key, req.SourceNote)
 }
 
-// followExport refuses the rest of a load that has stalled while its source began a later one.
-func followExport(tx store.Txn, req *picketv1.WritePermissionsRequest) error {
+// followExport refuses the rest of a load that has stalled while its source began a later export.
+// It reports whether a later load that may run beside it has begun.
+func followExport(tx store.Txn, req *picketv1.WritePermissionsRequest) (overtaken bool, _ error) {
 	if len(req.SourceNote) > 0 {
-		return tx.Set(keys.ExportKey(req.Source), []byte(req.ExportId))
+		return false, tx.Set(keys.ExportKey(req.Source), []byte(req.ExportId))
 	}
 	latest, _, err := tx.Get(keys.ExportKey(req.Source))
-	if err == nil && string(latest) != req.ExportId {
-		return refusal.New(connect.CodeFailedPrecondition, refusal.Overtaken, "the source %q has begun to load another export", req.Source)
+	theirs, _, _ := strings.Cut(string(latest), "/")
+	if ours, _, _ := strings.Cut(req.ExportId, "/"); err == nil && theirs != ours {
+		return true, errOvertaken(req.Source)
 	}
-	return err
+	return string(latest) != req.ExportId, err
+}
+
+func errOvertaken(source string) error {
+	return refusal.New(connect.CodeFailedPrecondition, refusal.Overtaken, "the source %q has begun to load another export", source)
+}
+
+// mayUndoALoad reports whether a change could reopen what a load of the same source has closed, which leaves no pin.
+func mayUndoALoad(before, after *slot) bool {
+	switch before.fact.Relation {
+	case keys.Suspended:
+		return before.present && !after.present
+	case keys.Level:
+		return !before.fact.Restricts() && after.strength() > before.strength()
+	case keys.Parent:
+		return before.present && !after.sameFact(before)
+	default:
+		return false
+	}
 }

@@ -8,13 +8,12 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// Retracted text is in one of four states, and the store carries each from a version to the next, whatever a put says.
+// Retracted text is in one of three states, and the store carries each from a version to the next, whatever a put says.
 //
 //	state      stored as                            ends
 //	a debt     Version.marked, then Version.debts   with a note that brings its marks, or says that it is gone
 //	marked     pages under keys.MarksPrefix         with a put that reinstates that very text
-//	forgotten  Version.forgotten                    with a load that reinstates, which makes it forgiven
-//	forgiven   Version.forgiven                     never, but it holds back nothing that a current file brings
+//	forgotten  Version.forgotten                    with a load that says reinstate_unknown
 
 // passOn gives all of a document's restrictions in this store to a place that its file has moved to, or was split or
 // merged into. If that is stored already, its file may be unchanged, and then no load would name the old id.
@@ -64,8 +63,8 @@ func (w *writer) carryOver(p *wire.VersionCommand_Put, latest *wire.Version) {
 		w.inherit(p.Id, next, from)
 	}
 	next.RetractedTitles, next.DoubtedTitles, next.Transfers = retracted, doubted, latest.Transfers
-	if p.Forgives {
-		next.Forgotten, next.Forgiven = false, true
+	if p.LiftsForgotten {
+		next.Forgotten = false
 	}
 	if len(p.Lifted) > 0 {
 		w.lift(p.Id, next, p.Lifted)

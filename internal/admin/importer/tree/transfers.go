@@ -105,7 +105,8 @@ func (m *matcher) gains(arrivals []string, had map[string]fingerprint.Passages) 
 	gained := map[string]fingerprint.Passages{}
 	for _, id := range arrivals {
 		if own := m.stored[id].GetSketch(); !renamed[id] && m.ownLikeness(id) < 1 {
-			gained[id] = m.files[id].passages.Without(had[id].Union(fingerprint.ParsePassages(own)))
+			known := had[id].Union(fingerprint.ParsePassages(own)).Union(fingerprint.RetractedPassages(own))
+			gained[id] = m.files[id].passages.Without(known)
 		}
 	}
 	return gained
