@@ -177,6 +177,18 @@ func (c *madeCorpus) makeAhead(updates []Update) {
 	makers.Wait()
 }
 
+// churn leaves the shard as a running one is, with half of the movable claims away from their rows.
+func (c *madeCorpus) churn(b *testing.B, s *Shard) {
+	var moves larkmoor.Changes
+	for _, move := range c.Moves[:len(c.Moves)/2] {
+		moves = append(moves, move.Changes(true)...)
+	}
+	require.NoError(b, s.ApplyRules(opsOf(moves...)))
+	for len(s.view.Load().tree.grafted) > 64 {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
 // openTyped loads a shard, which has the folders of all the shards' claims.
 func openTyped(b *testing.B) (*madeCorpus, *Shard) {
 	claims := larkmoor.DefaultClaims(typedShards * *corpusRows)
@@ -218,6 +230,7 @@ func openTyped(b *testing.B) (*madeCorpus, *Shard) {
 	for time.Sleep(time.Second); s.Stats().Merging; {
 		time.Sleep(100 * time.Millisecond)
 	}
+	c.churn(b, s)
 	size := 0
 	for _, p := range s.view.Load().parts {
 		size += sectionOf[*words](p.segment).index.Load().Size()

@@ -80,14 +80,9 @@ func (r Relationship) Change(on bool) *picketv1.PermissionChange {
 
 // Principals names a user's principals at the start, for benchmarks of a shard alone.
 func (w *World) Principals(user uint32) []string {
-	found := []Principal{UserPrincipal(user)}
+	found, toggled := []Principal{UserPrincipal(user)}, w.toggledGroups()
 	for i := 0; i < len(found); i++ {
-		groups := slices.Clone(w.MemberOf[found[i]])
-		for _, t := range w.Toggles {
-			if t.On && t.Relation == Member && t.Subject == found[i] {
-				groups = append(groups, Principal(t.Object))
-			}
-		}
+		groups := slices.Concat(w.MemberOf[found[i]], toggled[found[i]])
 		found = append(found, slices.DeleteFunc(groups, func(g Principal) bool { return slices.Contains(found, g) })...)
 	}
 	names := make([]string, len(found))
@@ -95,6 +90,17 @@ func (w *World) Principals(user uint32) []string {
 		names[i] = p.String()
 	}
 	return names
+}
+
+// listToggledGroups returns the groups that each principal is in at the start by a toggle.
+func (w *World) listToggledGroups() map[Principal][]Principal {
+	groups := map[Principal][]Principal{}
+	for _, t := range w.Toggles {
+		if t.On && t.Relation == Member {
+			groups[t.Subject] = append(groups[t.Subject], Principal(t.Object))
+		}
+	}
+	return groups
 }
 
 func folderName(folder uint32) string { return "folder:f" + strconv.Itoa(int(folder)) }

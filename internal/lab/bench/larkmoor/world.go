@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync"
 )
 
 // The range of Config.Chunks.
@@ -58,6 +59,8 @@ type World struct {
 	templates  []Vector
 	byKind     [Kinds][]uint32
 	askers     [Kinds]Weighted
+	// toggledGroups is listToggledGroups, made once.
+	toggledGroups func() map[Principal][]Principal
 
 	departments      []uint8 // by user
 	departmentTopics Weighted
@@ -78,6 +81,7 @@ func New(config Config) (*World, error) {
 		return nil, errors.New("the typed workload needs claims")
 	}
 	w := &World{Config: config}
+	w.toggledGroups = sync.OnceValue(w.listToggledGroups)
 	for left := config.Chunks; left > 0; w.Documents++ {
 		w.lastLength = min(left, w.drawLength(uint32(w.Documents)))
 		left -= w.lastLength
