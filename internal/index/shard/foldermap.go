@@ -18,17 +18,15 @@ type group struct {
 type folderMap struct {
 	order    *order
 	occupied positionSet // positions that have groups
-	first    []uint32    // by rank in occupied: where its groups start
-	groups   []mappedGroup
-	// breaks counts the groups whose rows don't follow the previous one's.
-	breaks int
+	// pieces has all the rows in the order of their positions, in as few runs as that allows, and then an empty run.
+	pieces []run
+	// starts says where among the pieces each occupied position's rows begin, by its rank, and where the last ones end.
+	starts []pieceRow
+	groups int
 }
 
-type mappedGroup struct {
-	rows run
-	// until is the first later group whose rows don't follow on from this one's.
-	until uint32
-}
+// A pieceRow is a row in one of a folderMap's pieces.
+type pieceRow struct{ piece, row uint32 }
 
 func newFolderMap(groups []group, o *order) *folderMap {
 	var pace pacer
@@ -38,84 +36,90 @@ func newFolderMap(groups []group, o *order) *folderMap {
 		positions[i] = o.position(g.folder)
 		size = max(size, positions[i]+1)
 	}
-	m := &folderMap{order: o, groups: make([]mappedGroup, len(groups))}
-	m.occupied = newPositionSet(positions, int(size))
-	m.first = make([]uint32, m.occupied.below(size)+1)
-	rank := func(g group) uint32 {
+	m := &folderMap{order: o, occupied: newPositionSet(slices.Clone(positions), int(size)), groups: len(groups)}
+	sorted, first := m.sortByPosition(groups, positions)
+	m.starts = make([]pieceRow, len(first))
+	for rank := range len(first) - 1 {
 		pace.step(1)
-		return m.occupied.below(o.position(g.folder))
-	}
-	for _, g := range groups {
-		m.first[rank(g)]++
-	}
-	for i := 1; i < len(m.first); i++ {
-		m.first[i] += m.first[i-1]
-	}
-	for i := len(groups) - 1; i >= 0; i-- {
-		next := &m.first[rank(groups[i])]
-		*next--
-		m.groups[*next].rows = groups[i].rows
-	}
-	until := len(groups)
-	for i := len(groups) - 1; i >= 0; i-- {
-		m.groups[i].until = uint32(until)
-		if i > 0 && m.groups[i-1].rows.End != m.groups[i].rows.Start {
-			until = i
-			m.breaks++
+		own := sorted[first[rank]:first[rank+1]]
+		m.pieces = appendRun(m.pieces, own[0])
+		m.starts[rank] = pieceRow{uint32(len(m.pieces) - 1), own[0].Start}
+		for _, rows := range own[1:] {
+			m.pieces = appendRun(m.pieces, rows)
 		}
 	}
+	m.starts[len(first)-1].piece = uint32(len(m.pieces))
+	m.pieces = append(m.pieces, run{})
 	return m
 }
 
-func (m *folderMap) folders() int { return len(m.first) - 1 }
+// sortByPosition returns the rows of some groups, and where those of each rank start among them, and end.
+func (m *folderMap) sortByPosition(groups []group, positions []uint32) (sorted []run, first []uint32) {
+	var pace pacer
+	sorted, first = make([]run, len(groups)), make([]uint32, m.occupied.below(m.occupied.size)+1)
+	for _, position := range positions {
+		pace.step(1)
+		first[m.occupied.below(position)]++
+	}
+	for i := 1; i < len(first); i++ {
+		first[i] += first[i-1]
+	}
+	for i, g := range slices.Backward(groups) {
+		pace.step(1)
+		next := &first[m.occupied.below(positions[i])]
+		*next--
+		sorted[*next] = g.rows
+	}
+	return sorted, first
+}
+
+func (m *folderMap) folders() int { return len(m.starts) - 1 }
+
+// breaks counts the groups whose rows don't follow those of the group before.
+func (m *folderMap) breaks() int { return max(0, len(m.pieces)-2) }
 
 // appendRuns appends the rows of the folders in sorted spans of positions.
 func (m *folderMap) appendRuns(runs []run, positions []span) []run {
 	if few := m.occupied.sparse; m.occupied.dense == nil && len(few) < len(positions) {
 		for rank, position := range few {
 			if covers(positions, position) {
-				runs = m.appendGroups(runs, span{m.first[rank], m.first[rank+1]})
+				runs = m.appendBetween(runs, m.starts[rank], m.starts[rank+1])
 			}
 		}
 		return runs
 	}
 	// Each of these loops is so tight that its cache misses overlap.
-	var groups [64]span
-	for some := range slices.Chunk(positions, len(groups)) {
-		for i, s := range some {
-			groups[i] = span{m.first[m.occupied.below(s.start)], m.first[m.occupied.below(s.end)]}
+	var ranks [128]span
+	var from, to [len(ranks)]pieceRow
+	for some := range slices.Chunk(positions, len(ranks)) {
+		n := 0
+		for _, s := range some {
+			ranks[n] = span{m.occupied.below(s.start), m.occupied.below(s.end)}
+			n += int((ranks[n].start - ranks[n].end) >> 31) // unless it is empty
+		}
+		for i, r := range ranks[:n] {
+			from[i], to[i] = m.starts[r.start], m.starts[r.end]
 		}
 		var touched uint32
-		for _, g := range groups[:len(some)] {
-			touched |= m.groups[max(g.end, 1)-1].until
+		for i := range n {
+			touched |= m.pieces[from[i].piece].End | m.pieces[to[i].piece].End
 		}
 		runtime.KeepAlive(touched)
-		for _, g := range groups[:len(some)] {
-			runs = m.appendGroups(runs, g)
+		for i := range n {
+			runs = m.appendBetween(runs, from[i], to[i])
 		}
 	}
 	return runs
 }
 
-func (m *folderMap) appendGroups(runs []run, groups span) []run {
-	for at, end := groups.start, groups.end; at < end; {
-		next := min(end, m.groups[at].until)
-		runs = append(runs, run{Start: m.groups[at].rows.Start, End: m.groups[next-1].rows.End})
-		at = next
+// appendBetween appends the rows from one up to a later one.
+func (m *folderMap) appendBetween(runs []run, from, to pieceRow) []run {
+	if from.piece == to.piece {
+		return append(runs, run{Start: from.row, End: to.row})
 	}
-	return runs
-}
-
-// nearlyAllIn reports whether a few spans of positions hold seven eighths of the groups.
-func (m *folderMap) nearlyAllIn(positions []span) bool {
-	if len(positions) > m.breaks/8 {
-		return false // counting would cost about as much as it could save
-	}
-	groups := uint32(0)
-	for _, s := range positions {
-		groups += m.first[m.occupied.below(s.end)] - m.first[m.occupied.below(s.start)]
-	}
-	return int(groups) >= len(m.groups)-len(m.groups)/8
+	runs = append(runs, run{Start: from.row, End: m.pieces[from.piece].End})
+	runs = append(runs, m.pieces[from.piece+1:to.piece]...)
+	return appendRun(runs, run{Start: m.pieces[to.piece].Start, End: to.row})
 }
 
 func covers(sorted []span, position uint32) bool {

@@ -103,6 +103,6 @@ func groupsOf(seg *segment) (groups []group) {
 func (seg *segment) scattered() bool {
 	const slack = 16
 	m, docs := seg.index.byFolder, int(seg.size())
-	strays := len(m.groups) - m.folders() // about two for each document that moved
-	return strays > slack+docs/12 || m.breaks-2*strays > slack+m.folders()/4 || seg.regranted > slack+docs/2
+	strays := m.groups - m.folders() // about two for each document that moved
+	return strays > slack+docs/12 || m.breaks()-2*strays > slack+m.folders()/4 || seg.regranted > slack+docs/2
 }

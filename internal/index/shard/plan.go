@@ -30,9 +30,6 @@ func (q *searcher) selected(runs []run) []run {
 // than those in walled folders, and those that byViewer leaves out.
 func (q *searcher) reachable(byViewer *postings) []run {
 	p := q.part
-	if p.byFolder.breaks >= manyRuns && p.byFolder.nearlyAllIn(q.open) {
-		return q.wholePart()
-	}
 	runs := p.byFolder.appendRuns(q.set.runs[:0], q.open)
 	q.lists = byViewer.appendLists(q.lists[:0], &q.principals)
 	if q.wide(runs) {

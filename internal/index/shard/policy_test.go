@@ -22,7 +22,7 @@ func (m *model) add(rows int) {
 	m.segments = append(m.segments, &segment{
 		sections: []section{newWords(&m.Shard, inverted.Empty(0))},
 		catalog:  &catalog{entries: []entry{{}, {rows: uint32(rows)}}}, liveRows: rows,
-		index: index{byFolder: &folderMap{first: []uint32{0}}},
+		index: index{byFolder: &folderMap{starts: []pieceRow{{}}}},
 	})
 	slices.SortFunc(m.segments, func(a, b *segment) int { return b.liveRows - a.liveRows })
 	m.most = max(m.most, len(m.segments))
