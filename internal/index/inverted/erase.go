@@ -209,14 +209,14 @@ func (e *eraser) eraseFrom(l *list) (empty bool) {
 	}
 	for runs := e.runs; len(runs) > 0; {
 		for window := runs[0].Start / windowRows; ; window++ {
-			blankAmong(e, l.short[l.starts[window]:l.starts[window+1]], window*windowRows)
+			blankAmong(e, l.Postings[l.Starts[window]:l.Starts[window+1]], window*windowRows)
 			if runs = nearest.SkipTo(runs, (window+1)*windowRows); len(runs) == 0 || runs[0].Start >= (window+1)*windowRows {
 				break
 			}
 		}
 	}
-	for window := range uint32(len(l.starts) - 1) {
-		for _, short := range l.short[l.starts[window]:l.starts[window+1]] {
+	for window := range uint32(len(l.Starts) - 1) {
+		for _, short := range l.Postings[l.Starts[window]:l.Starts[window+1]] {
 			if p := rowPosting(short); p.posting() != 0 && !e.rows.Has(window*windowRows+p.row()) {
 				return false
 			}

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"larkmoor.example/picket/internal/index/kernel"
@@ -47,6 +49,8 @@ type Index struct {
 	// terms.
 	directory []uint64
 	columns
+	// shortest has a length for each group that none of its rows is below, but for erased ones.
+	shortest []uint8
 
 	file *segfile.File // nil if it is in the heap
 	// users counts those that have acquired it, and its maker until the first Release.
@@ -91,7 +95,10 @@ func (c *columns) laterArrays(directory []uint64) [][]byte {
 }
 
 func newIndex(body []byte, directory []uint64, c columns) *Index {
-	x := &Index{body: body, directory: directory, columns: c}
+	x := &Index{body: body, directory: directory, columns: c, shortest: make([]uint8, groupsOf(c.Rows()))}
+	for group := range x.shortest {
+		x.shortest[group] = uint8(slices.Min(c.lengths[group*groupRows:][:groupRows]))
+	}
 	x.users.Store(1)
 	return x
 }
@@ -190,8 +197,8 @@ func (x *Index) wording(row uint32) keyword.Wording {
 	return x.body[x.wordingEnds[row]:x.wordingEnds[row+1]]
 }
 
-func (x *Index) groupLengths() []kernel.RowBytes {
-	return segfile.Values[kernel.RowBytes](segfile.Bytes(x.lengths))
+func (x *Index) groupLengths() kernel.Lengths {
+	return kernel.Lengths{Rows: segfile.Values[kernel.RowBytes](segfile.Bytes(x.lengths)), Shortest: x.shortest}
 }
 
 func (x *Index) entries() []byte { return x.body[x.wordingsSize()+pairsSize(x.Rows()):] }
@@ -201,6 +208,30 @@ func (x *Index) buckets() int    { return len(x.directory) - 2 }
 func bucketOf(term keyword.Term, buckets int) int {
 	bucket, _ := bits.Mul64(uint64(term), uint64(buckets))
 	return int(bucket)
+}
+
+// touchEntries loads the first entry of each term's bucket, in a loop so tight that the cache misses overlap.
+func (x *Index) touchEntries(terms []keyword.QueryTerm) {
+	var touched byte
+	for i := range terms {
+		if at := x.directory[bucketOf(terms[i].Term, x.buckets())]; at < uint64(len(x.body)) {
+			touched += x.body[at]
+		}
+	}
+	runtime.KeepAlive(touched)
+}
+
+// Postings counts those of a query's terms. It is zero if no row can match.
+func (x *Index) Postings(terms []keyword.QueryTerm) (postings int) {
+	x.touchEntries(terms)
+	for _, t := range terms {
+		count := x.Count(t.Term)
+		if count == 0 && t.Required {
+			return 0
+		}
+		postings += count
+	}
+	return postings
 }
 
 // list returns a term's list, which may be empty.

@@ -14,7 +14,7 @@ const (
 	postingBits = 4
 	postingMask = keyword.Postings - 1
 	groupRows   = kernel.WordGroupRows
-	windowRows  = 1 << (16 - postingBits)
+	windowRows  = kernel.WindowRows
 	// denseShare makes a list dense if one row in so many has its term. From there on, adding up all the rows in SIMD
 	// is quicker than adding its postings one by one.
 	denseShare = 12
@@ -56,10 +56,9 @@ type list struct {
 	form  form
 
 	nibbles []kernel.Nibbles
-	// starts says where each window's postings start in short. Those are the low halves of rowPostings.
-	starts []uint32
-	short  []uint16
-	plain  []rowPosting
+	// The postings of a windowed list are the low halves of rowPostings.
+	kernel.Windowed
+	plain []rowPosting
 }
 
 func openList(encoded []byte, rows int) list {
@@ -70,7 +69,7 @@ func openList(encoded []byte, rows int) list {
 		l.nibbles = segfile.Values[kernel.Nibbles](rest)
 	case windowed:
 		size := 4 * (windowsOf(rows) + 1)
-		l.starts, l.short = segfile.Values[uint32](rest[:size]), segfile.Values[uint16](rest[size:])
+		l.Starts, l.Postings = segfile.Values[uint32](rest[:size]), segfile.Values[uint16](rest[size:])
 	case plain:
 		l.plain = segfile.Values[rowPosting](rest)
 	}
@@ -113,33 +112,6 @@ func nibbleOf(row uint32) (at uint32, shift uint8) {
 	return row/groupRows*half + row%half, uint8(row/half%2) * postingBits
 }
 
-// guess returns about where a row's posting is in short, and the bounds of its window.
-func (l *list) guess(row uint32) (at, start, end uint32) {
-	start, end = l.starts[row/windowRows], l.starts[row/windowRows+1]
-	return start + (end-start)*(row%windowRows)/windowRows, start, end
-}
-
-// from returns the postings of a windowed list from a row to the end of its window.
-func (l *list) from(row uint32) []uint16 {
-	at, start, end := l.guess(row)
-	short, first := l.short[:end], uint16(row<<postingBits)
-	if row%windowRows == 0 {
-		return short[start:]
-	}
-	// Terms come in bursts, so the guess may be far out. It is mended eight postings at a time.
-	for at > start && short[at-1] >= first {
-		at = max(at, start+8) - 8
-	}
-	for at+8 < end && short[at+7] < first {
-		at += 8
-	}
-	before := uint32(0)
-	for _, p := range short[at:min(at+8, end)] {
-		before += (uint32(p) - uint32(first)) >> 31
-	}
-	return short[at+before:]
-}
-
 // plainFrom returns the postings from a row on.
 func plainFrom(postings []rowPosting, row uint32) []rowPosting {
 	if len(postings) == 0 || postings[0].row() >= row {
@@ -156,7 +128,7 @@ func (l *list) at(row uint32) keyword.Posting {
 		at, shift := nibbleOf(row)
 		return keyword.Posting(segfile.Bytes(l.nibbles)[at] >> shift & postingMask)
 	case windowed:
-		if rest := l.from(row); len(rest) > 0 && uint32(rest[0]>>postingBits) == row%windowRows {
+		if rest := l.From(row); len(rest) > 0 && uint32(rest[0]>>postingBits) == row%windowRows {
 			return keyword.Posting(rest[0] & postingMask)
 		}
 	case plain:
@@ -177,7 +149,7 @@ func (l *list) appendRun(to []rowPosting, r Run) []rowPosting {
 	case windowed:
 		for row := r.Start; row < r.End; row = row&^(windowRows-1) + windowRows {
 			window := pack(row&^(windowRows-1), 0)
-			for _, short := range l.from(row) {
+			for _, short := range l.From(row) {
 				p := window | rowPosting(short)
 				if p.row() >= r.End {
 					break

@@ -2,9 +2,11 @@ package inverted
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"larkmoor.example/picket/internal/index/kernel"
+	"larkmoor.example/picket/internal/index/nearest"
 	"larkmoor.example/picket/internal/keyword"
 )
 
@@ -35,6 +37,9 @@ type Collect func(row uint32, points keyword.Points) (least keyword.Points)
 //  4. If the query has phrases, or words that earn by standing together, it reads the row's wording. Then it
 //     offers the row to the caller.
 type Searcher struct {
+	// Prepare, if it is set, is told of some rows before they are offered, so that it can load what it will need.
+	Prepare func(rows []uint32)
+
 	index   *Index
 	scorer  *keyword.Scorer
 	collect Collect
@@ -44,6 +49,7 @@ type Searcher struct {
 	terms    []searchTerm  // those that the index has
 	required []*searchTerm // those that step 1 uses, the rarest first
 	pairs    []keyword.PairHash
+	dense    []kernel.Dense // the lists and tables of the terms that have that form
 
 	// How step 2 is set up, for the points that were wanted at the time.
 	scaledFor keyword.Points
@@ -56,7 +62,10 @@ type Searcher struct {
 	postings  []keyword.Posting // by number in the query
 	promising []promisingRow
 	pending   []pendingRow
+	rows      []uint32
+	narrowed  []Run
 	sampled   []rowPosting
+	touched   uint32 // keeps alive the loads that only fill the cache
 }
 
 type searchTerm struct {
@@ -82,23 +91,24 @@ func (s *Searcher) Search(
 	if !s.openTerms() {
 		return
 	}
+	runs = s.withPostings(runs)
 	for row, size := uint32(0), firstBatch; len(runs) > 0 && !effort.stopped; size = min(2*size, batchGroups) {
 		if runs, row = s.fill(runs, row, size); len(s.groups) == 0 {
-			return
+			break
 		}
 		s.skipPlainLists()
 		if s.keepRequired() {
-			s.keepPromising()
-			s.offerPromising()
+			s.offerPromising(s.keepPromising())
 		}
 	}
+	s.offerPending()
 }
 
 // openTerms reports whether any row can match.
 func (s *Searcher) openTerms() bool {
 	query := s.scorer.Terms
 	s.postings = append(s.postings[:0], make([]keyword.Posting, len(query))...)
-	s.terms, s.required, s.scaledFor = s.terms[:0], s.required[:0], -1
+	s.terms, s.required, s.dense, s.scaledFor = s.terms[:0], s.required[:0], s.dense[:0], -1
 	s.pairs = s.scorer.PhrasePairs()
 	s.usual = s.scorer.MeanLength()
 	for i := range query {
@@ -115,8 +125,12 @@ func (s *Searcher) openTerms() bool {
 		s.terms = append(s.terms, t)
 	}
 	for i := range s.terms {
+		t := &s.terms[i]
+		if t.form == dense {
+			s.dense = append(s.dense, kernel.Dense{Nibbles: t.nibbles, Table: &t.table})
+		}
 		// A term that nearly every row has would rule out too few.
-		if t := &s.terms[i]; query[t.number].Required && t.count < s.index.Rows()-s.index.Rows()/4 {
+		if query[t.number].Required && t.count < s.index.Rows()-s.index.Rows()/4 {
 			s.required = append(s.required, t)
 		}
 	}
@@ -130,7 +144,35 @@ func (s *Searcher) openTerms() bool {
 
 func (s *Searcher) finish() {
 	clear(s.terms)
+	clear(s.dense)
 	s.index, s.scorer, s.effort, s.collect = nil, nil, nil, nil
+}
+
+// groupsPerPosting is how many groups of rows take as long as finding one posting's row among the runs.
+const groupsPerPosting = 16
+
+// withPostings narrows the runs to the rows that have a term, if those are very few.
+func (s *Searcher) withPostings(runs []Run) []Run {
+	postings := 0
+	for i := range s.terms {
+		postings += s.terms[i].count
+	}
+	if postings > s.index.Rows()/groupRows/groupsPerPosting || postings > nearest.CountRows(runs)/groupRows/groupsPerPosting {
+		return runs
+	}
+	s.sampled, s.narrowed = s.sampled[:0], s.narrowed[:0]
+	for i := range s.terms {
+		s.sampled = s.terms[i].appendRun(s.sampled, Run{End: uint32(s.index.Rows())})
+	}
+	slices.Sort(s.sampled)
+	next := uint32(0)
+	for _, p := range s.sampled {
+		if runs = nearest.SkipTo(runs, p.row()); len(runs) > 0 && p.row() >= max(next, runs[0].Start) {
+			next = p.row() + 1
+			s.narrowed = append(s.narrowed, Run{Start: p.row(), End: next})
+		}
+	}
+	return s.narrowed
 }
 
 // skipPlainLists drops the postings before the batch, so that the rest are soon found.
@@ -159,17 +201,20 @@ func (s *Searcher) keepRequired() bool {
 	return true
 }
 
-// keepPromising is step 2.
-func (s *Searcher) keepPromising() {
+// keepPromising is step 2. It returns the places in the batch of the groups that have rows left.
+func (s *Searcher) keepPromising() []uint8 {
 	if s.scaledFor != s.least {
 		s.scale()
 	}
 	s.clearSums()
 	for i := range s.terms {
-		s.effort.Spend(s.add(&s.terms[i].list, &s.terms[i].table) / postingsPerEffort)
+		if t := &s.terms[i]; t.form != dense {
+			s.effort.Spend(s.addSparse(&t.list, &t.table) / postingsPerEffort)
+		}
 	}
-	kernel.KeepReaching(s.masks, s.sums[:], s.index.groupLengths(), s.groups, &s.cuts)
-	s.effort.Spend(len(s.groups))
+	kernel.AddDense(s.sums[:], s.dense, s.groups)
+	s.effort.Spend(len(s.groups) + 3*len(s.dense)*len(s.groups)/postingsPerEffort)
+	return kernel.KeepReaching(&s.room.reached, s.masks, s.sums[:], s.index.groupLengths(), s.groups, &s.cuts)
 }
 
 // scale chooses the unit of the sums, and says which sums can have the points that are wanted.
@@ -186,10 +231,11 @@ func (s *Searcher) scale() {
 			t.table[p] = uint8(float32(t.atMost[p])/s.unit + 1)
 		}
 	}
-	s.cuts.Usual = uint8(s.usual)
+	var cuts kernel.NibbleTable
 	for class, stretch := range s.stretch {
-		s.cuts.ByClass[class] = uint8(max(float32(s.least)/s.unit/stretch, 1))
+		cuts[class] = uint8(max(float32(s.least)/s.unit/stretch, 1))
 	}
+	s.cuts.Set(uint8(s.usual), cuts)
 }
 
 // A promisingRow is a row below a bound on its points, so that sorting them sorts by the bounds.
@@ -199,19 +245,18 @@ func (p promisingRow) row() uint32           { return uint32(p) }
 func (p promisingRow) bound() keyword.Points { return keyword.Points(p >> 32) }
 
 // offerPromising is steps 3 and 4. The best rows go first, so that the least points rise past the others.
-func (s *Searcher) offerPromising() {
+// Once some points are wanted, rows wait for those of later batches, so that more of their cache misses overlap.
+func (s *Searcher) offerPromising(reached []uint8) {
 	s.promising = s.promising[:0]
-	for row, sum := range s.rows {
-		bound := keyword.Points(math.MaxInt32) // a sum that has saturated bounds nothing
-		if sum < math.MaxUint8 {
-			bound = 1 + keyword.Points(float32(sum)*s.unit*s.stretch[s.cuts.Class(uint8(s.index.lengths[row]))])
+	for _, i := range reached {
+		for mask := s.masks[i]; mask != 0; mask &= mask - 1 {
+			bit := uint32(bits.TrailingZeros64(mask)) % groupRows
+			s.promising = append(s.promising, s.promise(s.groups[i]*groupRows+bit, s.sums[i][bit]))
 		}
-		s.promising = append(s.promising, promisingRow(bound)<<32|promisingRow(row))
 	}
 	if len(s.promising) > rowsAtOnce && len(s.promising) <= mostSorted {
 		slices.Sort(s.promising)
 	}
-	s.pending = s.pending[:0]
 	for _, p := range slices.Backward(s.promising) {
 		if p.bound() >= s.least {
 			s.score(p.row())
@@ -220,7 +265,18 @@ func (s *Searcher) offerPromising() {
 			s.offerPending()
 		}
 	}
-	s.offerPending()
+	if s.least == 0 {
+		s.offerPending()
+	}
+}
+
+// promise bounds a row's points by its sum.
+func (s *Searcher) promise(row uint32, sum uint8) promisingRow {
+	bound := keyword.Points(math.MaxInt32) // a sum that has saturated bounds nothing
+	if sum < math.MaxUint8 {
+		bound = 1 + keyword.Points(float32(sum)*s.unit*s.stretch[s.cuts.Class(uint8(s.index.lengths[row]))])
+	}
+	return promisingRow(bound)<<32 | promisingRow(row)
 }
 
 // score leaves a row pending if it may have enough points.
@@ -237,6 +293,7 @@ func (s *Searcher) score(row uint32) {
 // offerPending finishes the pending rows, the best first.
 func (s *Searcher) offerPending() {
 	s.touchWordings(s.pending)
+	s.prepare(s.pending)
 	slices.SortFunc(s.pending, func(a, b pendingRow) int { return int(b.sum.AtMost() - a.sum.AtMost()) })
 	for _, p := range s.pending {
 		if p.sum.AtMost() < s.least || s.effort.stopped {
@@ -252,6 +309,18 @@ func (s *Searcher) offerPending() {
 		}
 	}
 	s.pending = s.pending[:0]
+}
+
+// prepare leaves out the rows of a phrase, most of which will lack it.
+func (s *Searcher) prepare(pending []pendingRow) {
+	if s.Prepare == nil || s.scorer.HasPhrases() {
+		return
+	}
+	s.rows = s.rows[:0]
+	for _, p := range pending {
+		s.rows = append(s.rows, p.row)
+	}
+	s.Prepare(s.rows)
 }
 
 // touchWordings loads the wordings that some rows need, in loops so tight that the cache misses overlap.

@@ -12,7 +12,8 @@ var (
 	multiply = multiplyPortable
 	between  = betweenPortable
 
-	addNibbles   = addNibblesPortable
+	addDense     = addDensePortable
+	listAddends  = listAddendsPortable
 	keepPresent  = keepPresentPortable
 	keepSummed   = keepSummedPortable
 	keepReaching = keepReachingPortable

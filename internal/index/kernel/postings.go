@@ -13,23 +13,34 @@ const (
 type (
 	// RowBytes has a byte for each row of a group.
 	RowBytes = [WordGroupRows]uint8
+	// RowSums has a byte for each row of the most groups.
+	RowSums = [MostGroups * WordGroupRows]uint8
 	// Nibbles has four bits for each row of a group: the low half of byte i is row i's, and the high half row i+32's.
 	Nibbles = [WordGroupRows / 2]uint8
 	// A NibbleTable has a byte for each value of four bits.
 	NibbleTable = [16]uint8
 )
 
-// AddNibbles adds to sums[i] what the table has for each row of nibbles[groups[i]].
-func AddNibbles(sums []RowBytes, nibbles []Nibbles, groups []uint32, table *NibbleTable) {
-	addNibbles(sums[:len(groups)], nibbles, groups, table)
+// A Dense list has a posting for every row.
+type Dense struct {
+	Nibbles []Nibbles
+	// Table has what each posting adds to a sum.
+	Table *NibbleTable
 }
 
-func addNibblesPortable(sums []RowBytes, nibbles []Nibbles, groups []uint32, table *NibbleTable) {
-	for i, group := range groups {
-		sum := &sums[i]
-		for row, both := range &nibbles[group] {
-			sum[row] = AddSaturated(sum[row], table[both&15])
-			sum[row+len(Nibbles{})] = AddSaturated(sum[row+len(Nibbles{})], table[both>>4])
+// AddDense adds to sums[i] what some lists have for each row of groups[i].
+func AddDense(sums []RowBytes, lists []Dense, groups []uint32) {
+	addDense(sums[:len(groups)], lists, groups)
+}
+
+func addDensePortable(sums []RowBytes, lists []Dense, groups []uint32) {
+	for _, l := range lists {
+		for i, group := range groups {
+			sum := &sums[i]
+			for row, both := range &l.Nibbles[group] {
+				sum[row] = AddSaturated(sum[row], l.Table[both&15])
+				sum[row+len(Nibbles{})] = AddSaturated(sum[row+len(Nibbles{})], l.Table[both>>4])
+			}
 		}
 	}
 }
@@ -73,29 +84,51 @@ func AddSaturated(a, b uint8) uint8 {
 
 // Cuts say what sum a row must reach, by its length.
 type Cuts struct {
-	// Usual is the length from which a row is in class 0. Each two less are one class more, up to 15.
-	Usual uint8
-	// ByClass must not rise.
-	ByClass NibbleTable
+	usual    uint8
+	byClass  NibbleTable
+	byLength [256]uint8
+}
+
+// Set takes the length from which a row is in class 0. Each two less are one class more, up to 15. The cuts must not
+// rise with the class.
+func (c *Cuts) Set(usual uint8, byClass NibbleTable) {
+	c.usual, c.byClass = usual, byClass
+	for length := range c.byLength {
+		c.byLength[length] = byClass[c.Class(uint8(length))]
+	}
 }
 
 // Class returns the class of a length.
-func (c *Cuts) Class(length uint8) int { return min(15, (max(0, int(c.Usual)-int(length))+1)/2) }
+func (c *Cuts) Class(length uint8) int { return min(15, (max(0, int(c.usual)-int(length))+1)/2) }
 
-// KeepReaching clears the bits of masks[i] whose rows' sums in sums[i] are below the cuts for lengths[groups[i]].
-// There are MostGroups groups at most.
-func KeepReaching(masks []uint64, sums, lengths []RowBytes, groups []uint32, cuts *Cuts) {
-	keepReaching(masks[:len(groups)], sums[:len(groups)], lengths, groups, cuts)
+// Lengths are those of a segment's rows.
+type Lengths struct {
+	Rows []RowBytes
+	// Shortest has the least of each group, which spares reading the others in most groups.
+	Shortest []uint8
 }
 
-func keepReachingPortable(masks []uint64, sums, lengths []RowBytes, groups []uint32, cuts *Cuts) {
+// Reached lists the places in a batch of the groups that still have rows.
+type Reached = [MostGroups]uint8
+
+// KeepReaching finds the rows of masks[i] whose sums in sums[i] reach the cuts for their lengths in groups[i]. It
+// returns each i that has any, and leaves those rows in its mask. There are MostGroups groups at most.
+func KeepReaching(room *Reached, masks []uint64, sums []RowBytes, lengths Lengths, groups []uint32, cuts *Cuts) []uint8 {
+	return keepReaching(room, masks[:len(groups)], sums[:len(groups)], lengths, groups, cuts)
+}
+
+func keepReachingPortable(room *Reached, masks []uint64, sums []RowBytes, lengths Lengths, groups []uint32, cuts *Cuts) []uint8 {
+	reached := room[:0]
 	for i, group := range groups {
 		var reaching uint64
 		for row, sum := range &sums[i] {
-			if sum >= cuts.ByClass[15] && sum >= cuts.ByClass[cuts.Class(lengths[group][row])] {
+			if sum >= cuts.byLength[lengths.Rows[group][row]] {
 				reaching |= 1 << row
 			}
 		}
-		masks[i] &= reaching
+		if masks[i] &= reaching; masks[i] != 0 {
+			reached = append(reached, uint8(i))
+		}
 	}
+	return reached
 }

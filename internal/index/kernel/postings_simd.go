@@ -2,31 +2,83 @@
 
 package kernel
 
-import "simd/archsimd"
+import (
+	"runtime"
+	"simd/archsimd"
+	"slices"
+)
 
 // These loops wait for memory, and have no AVX-512 form.
 
 func inBothLanes(table *NibbleTable) archsimd.Uint8x32 {
-	var both [32]uint8
-	*(*NibbleTable)(both[:16]), *(*NibbleTable)(both[16:]) = *table, *table
-	return archsimd.LoadUint8x32(&both)
+	lane := archsimd.LoadUint8x16(table)
+	return archsimd.BroadcastUint8x32(0).SetLo(lane).SetHi(lane)
 }
 
-func addNibbles(sums []RowBytes, nibbles []Nibbles, groups []uint32, table *NibbleTable) {
+// halves returns the bytes of a group's first 32 rows, and those of the others.
+func halves(rows *RowBytes) (first, second *[32]uint8) {
+	return (*[32]uint8)(rows[:32]), (*[32]uint8)(rows[32:])
+}
+
+// addDense takes four lists at a time, since memory serves four streams over twice as fast as one.
+func addDense(sums []RowBytes, lists []Dense, groups []uint32) {
 	if active == portable {
-		addNibblesPortable(sums, nibbles, groups, table)
+		addDensePortable(sums, lists, groups)
 		return
 	}
-	values, mask, sixteenth := inBothLanes(table), archsimd.BroadcastInt8x32(15), archsimd.BroadcastUint16x16(1<<12)
+	for some := range slices.Chunk(lists, 4) {
+		if len(some) == 1 {
+			addOneDense(sums, some[0], groups)
+			continue
+		}
+		idle := Dense{some[0].Nibbles, new(NibbleTable)}
+		four := [4]Dense{idle, idle, idle, idle}
+		copy(four[:], some)
+		addFourDense(sums, &four, groups)
+	}
+}
+
+func addOneDense(sums []RowBytes, list Dense, groups []uint32) {
+	values, mask, sixteenth := inBothLanes(list.Table), archsimd.BroadcastInt8x32(15), archsimd.BroadcastUint16x16(1<<12)
 	sums = sums[:len(groups)]
 	for i, group := range groups {
-		both := archsimd.LoadUint8x32(&nibbles[group]).AsInt8x32()
-		low, high := both.And(mask), both.AsUint16x16().MulHigh(sixteenth).AsInt8x32().And(mask)
-		first, second := (*[32]uint8)(sums[i][:32]), (*[32]uint8)(sums[i][32:])
-		archsimd.LoadUint8x32(first).AddSaturated(values.PermuteOrZeroGrouped(low)).Store(first)
-		archsimd.LoadUint8x32(second).AddSaturated(values.PermuteOrZeroGrouped(high)).Store(second)
+		both := archsimd.LoadUint8x32(&list.Nibbles[group])
+		first, second := halves(&sums[i])
+		addLow(archsimd.LoadUint8x32(first), values, both, mask).Store(first)
+		addLow(archsimd.LoadUint8x32(second), values, shifted(both, sixteenth), mask).Store(second)
 	}
 	archsimd.ClearAVXUpperBits()
+}
+
+func addFourDense(sums []RowBytes, lists *[4]Dense, groups []uint32) {
+	mask, sixteenth := archsimd.BroadcastInt8x32(15), archsimd.BroadcastUint16x16(1<<12)
+	valuesA, valuesB := inBothLanes(lists[0].Table), inBothLanes(lists[1].Table)
+	valuesC, valuesD := inBothLanes(lists[2].Table), inBothLanes(lists[3].Table)
+	listA := lists[0].Nibbles
+	listB, listC, listD := lists[1].Nibbles[:len(listA)], lists[2].Nibbles[:len(listA)], lists[3].Nibbles[:len(listA)]
+	sums = sums[:len(groups)]
+	for i, group := range groups {
+		a, b := archsimd.LoadUint8x32(&listA[group]), archsimd.LoadUint8x32(&listB[group])
+		c, d := archsimd.LoadUint8x32(&listC[group]), archsimd.LoadUint8x32(&listD[group])
+		first, second := halves(&sums[i])
+		sum := addLow(addLow(archsimd.LoadUint8x32(first), valuesA, a, mask), valuesB, b, mask)
+		addLow(addLow(sum, valuesC, c, mask), valuesD, d, mask).Store(first)
+		a, b, c, d = shifted(a, sixteenth), shifted(b, sixteenth), shifted(c, sixteenth), shifted(d, sixteenth)
+		sum = addLow(addLow(archsimd.LoadUint8x32(second), valuesA, a, mask), valuesB, b, mask)
+		addLow(addLow(sum, valuesC, c, mask), valuesD, d, mask).Store(second)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+// addLow adds the value of each byte's low four bits.
+func addLow(sums, values, postings archsimd.Uint8x32, fourBits archsimd.Int8x32) archsimd.Uint8x32 {
+	return sums.AddSaturated(values.PermuteOrZeroGrouped(postings.AsInt8x32().And(fourBits)))
+}
+
+// shifted has each byte's high four bits as its low ones. It multiplies, since a shift would bring an SSE instruction
+// (journal/sse-in-the-scan.md).
+func shifted(postings archsimd.Uint8x32, sixteenth archsimd.Uint16x16) archsimd.Uint8x32 {
+	return postings.AsUint16x16().MulHigh(sixteenth).AsUint8x32()
 }
 
 func keepPresent(masks []uint64, nibbles []Nibbles, groups []uint32) {
@@ -61,30 +113,38 @@ func keepSummed(masks []uint64, sums []RowBytes) {
 	archsimd.ClearAVXUpperBits()
 }
 
-func keepReaching(masks []uint64, sums, lengths []RowBytes, groups []uint32, cuts *Cuts) {
+func keepReaching(room *Reached, masks []uint64, sums []RowBytes, lengths Lengths, groups []uint32, cuts *Cuts) []uint8 {
 	if active == portable {
-		keepReachingPortable(masks, sums, lengths, groups, cuts)
-		return
+		return keepReachingPortable(room, masks, sums, lengths, groups, cuts)
 	}
-	byClass, lowest := inBothLanes(&cuts.ByClass), archsimd.BroadcastUint8x32(cuts.ByClass[15])
-	usual, last, zero := archsimd.BroadcastUint8x32(cuts.Usual), archsimd.BroadcastUint8x32(15), archsimd.BroadcastUint8x32(0)
 	masks, sums = masks[:len(groups)], sums[:len(groups)]
-	// Neither loop has a branch that depends on the sums, so the cache misses of the second overlap.
-	var open [MostGroups]uint8 // the groups whose lengths must be read
-	n := 0
-	for i := range sums {
-		first, second := archsimd.LoadUint8x32Slice(sums[i][:32]), archsimd.LoadUint8x32Slice(sums[i][32:])
-		mask := masks[i] & (reaching(first, lowest) | reaching(second, lowest)<<32)
-		masks[i], open[n%MostGroups] = mask, uint8(i)
-		n += int((mask | -mask) >> 63)
+	// No loop has a branch that depends on the sums, so the cache misses overlap.
+	var n uint64
+	for i, group := range groups {
+		first, second := halves(&sums[i])
+		lowest := archsimd.LoadUint8x32(&sameBytes[cuts.byLength[lengths.Shortest[group]]])
+		room[uint8(n)] = uint8(i)
+		n += -reaching(archsimd.LoadUint8x32(first).Max(archsimd.LoadUint8x32(second)), lowest) >> 63
 	}
-	for _, i := range open[:n] {
-		first, second := archsimd.LoadUint8x32Slice(sums[i][:32]), archsimd.LoadUint8x32Slice(sums[i][32:])
-		length := &lengths[groups[i]]
-		firstClass := usual.SubSaturated(archsimd.LoadUint8x32Slice(length[:32])).Average(zero).Min(last)
-		secondClass := usual.SubSaturated(archsimd.LoadUint8x32Slice(length[32:])).Average(zero).Min(last)
-		masks[i] &= reaching(first, byClass.PermuteOrZeroGrouped(firstClass.AsInt8x32())) |
-			reaching(second, byClass.PermuteOrZeroGrouped(secondClass.AsInt8x32()))<<32
+	open, touched := room[:n], uint8(0)
+	for _, i := range open {
+		touched += lengths.Rows[groups[i]][0]
+	}
+	runtime.KeepAlive(touched)
+
+	byClass, usual := inBothLanes(&cuts.byClass), archsimd.BroadcastUint8x32(cuts.usual)
+	last, zero := archsimd.BroadcastUint8x32(15), archsimd.BroadcastUint8x32(0)
+	n = 0
+	for _, i := range open {
+		first, second := halves(&sums[i])
+		firstLengths, secondLengths := halves(&lengths.Rows[groups[i]])
+		firstClass := usual.SubSaturated(archsimd.LoadUint8x32(firstLengths)).Average(zero).Min(last)
+		secondClass := usual.SubSaturated(archsimd.LoadUint8x32(secondLengths)).Average(zero).Min(last)
+		mask := masks[i] & (reaching(archsimd.LoadUint8x32(first), byClass.PermuteOrZeroGrouped(firstClass.AsInt8x32())) |
+			reaching(archsimd.LoadUint8x32(second), byClass.PermuteOrZeroGrouped(secondClass.AsInt8x32()))<<32)
+		masks[i], room[uint8(n)] = mask, i
+		n += (mask | -mask) >> 63
 	}
 	archsimd.ClearAVXUpperBits()
+	return room[:n]
 }

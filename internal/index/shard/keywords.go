@@ -82,9 +82,11 @@ func (q *searcher) wordSearcher() *inverted.Searcher {
 // best returns exactly the best matches of those with at least so many points, in order.
 func (w wordSearch) best(limit int, least keyword.Points) matches {
 	best := make(matches, 0, limit)
+	w.postings.Prepare = w.filter.Prepare
+	defer func() { w.postings.Prepare = nil }()
 	for i := range w.view.parts {
 		w.part = &w.view.parts[i]
-		w.searchRuns(w.plan(), least, func(row uint32, points keyword.Points) keyword.Points {
+		w.searchRuns(w.planWords(), least, func(row uint32, points keyword.Points) keyword.Points {
 			m := w.matchAt(uint32(i), row, points)
 			full := len(best) == limit
 			w.effort.Spend(askingEffort)
@@ -105,6 +107,22 @@ func (w wordSearch) best(limit int, least keyword.Points) matches {
 	}
 	best.sort()
 	return best
+}
+
+// fewPostings cost less to put to the rule one by one than a plan does.
+const fewPostings = 48
+
+// planWords is plan, for a search of the current part's postings.
+func (w wordSearch) planWords() []run {
+	x := w.part.segment.words().acquire()
+	defer x.Release()
+	switch postings := x.Postings(w.scorer.Terms); {
+	case postings > fewPostings, w.within.set:
+		return w.plan()
+	case postings > 0 && w.resolveWhere():
+		return w.wholePart()
+	}
+	return nil
 }
 
 // searchRuns searches the postings of the current part.

@@ -212,7 +212,7 @@ func (q *searcher) applyRule(rule folderRule) {
 
 // prepare loads what allows will read about some rows, in loops so tight that the cache misses overlap.
 func (q *searcher) prepare(rows []uint32) {
-	p, slots := q.part, make([]uint32, 0, 8)
+	p, slots := q.part, make([]uint32, 0, 16)
 	for _, row := range rows {
 		slots = append(slots, p.slotOf(row))
 	}
