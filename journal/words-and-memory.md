@@ -39,6 +39,9 @@ The machine was busy on other cores. Each figure is the change in the mean of 8,
 | One dense list as four streams, from the quarters of a batch | +6% | +4% | +11% | no |
 | Planning a granted subtree whole, though a quarter of it is closed | +1% | 0 | +4% | no |
 
+The call for samples takes 460 µs, with a p99 of 1.9 ms. Holding its lists against a bitmap of the plan's groups saved 21%, and overlapping its misses 10% more.
+It is one call in 21, so I left out the 90 lines.
+
 ## The most that two larger designs could gain
 
 I timed each with the work faked away, before building either.
