@@ -10,7 +10,6 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -36,10 +35,6 @@ const (
 	quickWrite = 64 << 10
 	// keptBuffer is the largest write buffer that a link holds on to.
 	keptBuffer = 1 << 20
-	// A link that hears nothing for missedHeartbeats heartbeats is dead. They are
-	// counted, not timed, so waking from a pause doesn't blame the peer.
-	heartbeat        = time.Second
-	missedHeartbeats = 5
 )
 
 type kind uint8
@@ -118,7 +113,7 @@ func decodeError(body []byte) error {
 type link struct {
 	socket *socket
 	conn   io.ReadWriter // TLS, over socket
-	// heard and spoke say that bytes have come and gone since the last heartbeat was due.
+	// heard and spoke say that bytes have come and gone since the last pulse.
 	heard, spoke atomic.Bool
 	// corked is set while the reader works through frames that came together. It flushes after the last, so
 	// what they cause to be sent leaves together too.
@@ -213,13 +208,13 @@ func (l *link) queue(f frame) error {
 }
 
 // run hands each frame to receive until the connection fails.
-func (l *link) run(under *socket, conn io.ReadWriter, receive func(frame)) error {
+func (l *link) run(under *socket, conn io.ReadWriter, life liveness, receive func(frame)) error {
 	l.socket, l.conn = under, conn
 	done := make(chan struct{})
 	defer close(done)
 	defer under.Close()
 	go l.keepWriting()
-	go l.watch(done)
+	go l.watch(life, done)
 	reader := bufio.NewReaderSize(noticingReader{conn, &l.heard}, 32<<10)
 	for {
 		f, err := readFrame(reader)
@@ -236,26 +231,6 @@ func (l *link) run(under *socket, conn io.ReadWriter, receive func(frame)) error
 		if !more && l.corked.Swap(false) {
 			l.reads++
 			l.flush()
-		}
-	}
-}
-
-func (l *link) watch(done <-chan struct{}) {
-	defer l.socket.Close()
-	ticker := time.NewTicker(heartbeat)
-	defer ticker.Stop()
-	for silent := 0; silent < missedHeartbeats; silent++ {
-		select {
-		case <-ticker.C:
-		case <-done:
-			return
-		}
-		if !l.spoke.Load() {
-			_ = l.send(frame{kind: kindHeartbeat}) // a full backlog speaks for itself
-		}
-		l.spoke.Store(false)
-		if l.heard.Swap(false) {
-			silent = -1
 		}
 	}
 }

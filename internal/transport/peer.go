@@ -287,7 +287,8 @@ func (p *Peer) run(ctx context.Context, l *dialled) {
 	pause := redialPause
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = under.Close() })
-		err, pause = l.run(under, conn, func(f frame) { p.receive(l, f) }), 0
+		life := &callerLiveness{awaitsReply: func() bool { return p.awaitsReply(l) }}
+		err, pause = l.run(under, conn, life, func(f frame) { p.receive(l, f) }), 0
 	}
 	if cause := context.Cause(ctx); cause != nil {
 		err = cause
@@ -308,6 +309,12 @@ func (p *Peer) run(ctx context.Context, l *dialled) {
 	for _, c := range failed {
 		c.done(nil, err)
 	}
+}
+
+func (p *Peer) awaitsReply(l *dialled) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return l.pending > 0
 }
 
 // receive runs on the goroutine that set l.remote, so it reads that without the lock.

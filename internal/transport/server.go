@@ -134,7 +134,7 @@ func (s *Server) serve(raw *connlimit.Conn) {
 	raw.Exempt()
 	c.caller = IdentityOf(conn.ConnectionState().PeerCertificates[0])
 	ctx = context.WithValue(ctx, callerKey{}, c.caller)
-	_ = c.run(under, conn, func(f frame) { c.receive(ctx, f) }) // the caller sees the failure, and dials again
+	_ = c.run(under, conn, new(serverLiveness), func(f frame) { c.receive(ctx, f) }) // the caller sees the failure, and dials again
 }
 
 func (s *Server) track(c *session) (forget func()) {
