@@ -20,7 +20,7 @@ type Client struct {
 	// that a fence must not wait behind.
 	quick []*quickLink
 	bulk  []*transport.Peer
-	// reader is the replica that last answered a read first.
+	// reader is the replica that the next read asks first.
 	reader  atomic.Int32
 	witness Witness
 	// beginRound has the replicas polled soon: see ShareRounds.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -44,13 +45,22 @@ func hedged[T any](ctx context.Context, c *Client, pause, limit time.Duration, a
 		case <-next:
 		case r := <-replies:
 			if r.err == nil {
-				c.reader.Store(int32(r.replica))
+				c.keepReading(r.replica)
 				return r.value, r.replica, nil
 			}
 			failed, err = failed+1, r.err
 		}
 	}
 	return value, 0, readError(ctx, err)
+}
+
+// keepReading has the next read go to a replica that has just answered, unless that is the leader, whose machine
+// is the busiest.
+func (c *Client) keepReading(replica int) {
+	if leader, term, _ := c.knownLeader(); term != 0 && replica == leader && c.Replicas() > 1 {
+		replica = (leader + 1 + rand.IntN(c.Replicas()-1)) % c.Replicas()
+	}
+	c.ReadFrom(replica)
 }
 
 func readError(ctx context.Context, err error) error {

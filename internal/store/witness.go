@@ -97,8 +97,8 @@ func (w *Witness) Accept(history, revision, term uint64) bool {
 	return term <= seen.Term && revision <= w.seen.Revision || planted.On(planted.NoWitnesses)
 }
 
-// mostSkippedPolls leaves a poll a little more often than the heartbeat that a quiet connection would need.
-const mostSkippedPolls = 2
+// mostSkippedPolls leaves a poll every 8 s, which is a little more often than an idle connection's heartbeat.
+const mostSkippedPolls = 31
 
 // pollIsDue takes one of the witness's regular turns to poll. While reads go on showing later writes of the same
 // leader, they keep the witness up to date and the store has not gone back, so most turns are passed up.

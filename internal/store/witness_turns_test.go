@@ -15,14 +15,16 @@ func TestAWitnessPollsLessOnlyWhileReadsAdvance(t *testing.T) {
 		w.Accept(history, revision, term)
 		return w.pollIsDue()
 	}
-	var due []bool
-	for revision := range uint64(6) {
-		due = append(due, turn(1, 11+revision, 2))
+	var due []uint64
+	for n := range uint64(70) {
+		if turn(1, 11+n, 2) {
+			due = append(due, n)
+		}
 	}
-	require.Equal(t, []bool{false, false, true, false, false, true}, due)
+	require.Equal(t, []uint64{mostSkippedPolls, 2*mostSkippedPolls + 1}, due)
 
-	require.True(t, turn(1, 16, 2), "the store stands still")
+	require.True(t, turn(1, 80, 2), "the store stands still")
 	require.True(t, turn(1, 12, 2), "it has gone back")
-	require.True(t, turn(1, 20, 3), "another leader may have used the revisions again")
-	require.True(t, turn(2, 20, 2), "so may another history")
+	require.True(t, turn(1, 90, 3), "another leader may have used the revisions again")
+	require.True(t, turn(2, 90, 2), "so may another history")
 }
