@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	probeTicks = int(250 * time.Millisecond / tick)
+	// A shard has a turn to be probed every probeTicks. It takes one turn for each probeSharers of its replicas, so its
+	// probes don't grow with them.
+	probeTicks   = int(250 * time.Millisecond / tick)
+	probeSharers = 3
 	// A replica is stale if it lacks what another of its shard had this many probes ago.
 	staleProbes = 2
 )
@@ -57,22 +60,22 @@ func NewWith(config func() *cluster.Config, dial func(name string) Peer, sealer 
 // Run keeps track of which replicas answer and how fresh they are, until ctx ends.
 func (x *Index) Run(ctx context.Context) {
 	defer x.close()
-	shards, ticks := x.probe(true), 0
+	shards, ticks := x.probe(0), 0
 	clock.Every(ctx, tick, func() {
 		x.self.noteTick()
 		countSilence(shards)
 		if ticks++; ticks%probeTicks == 0 {
-			shards = x.probe(ticks%(staleProbes*probeTicks) == 0)
+			shards = x.probe(ticks / probeTicks)
 			x.usage.decay()
 		}
 	})
 }
 
-// probe probes and returns the shards that the configuration lists now.
-func (x *Index) probe(refresh bool) (shards []*shard) {
+// probe gives a turn to the shards that the configuration lists now, and returns them.
+func (x *Index) probe(turn int) (shards []*shard) {
 	for _, number := range x.config().Shards() {
 		s := x.shard(number)
-		s.probe(refresh)
+		s.probe(turn)
 		shards = append(shards, s)
 	}
 	return shards

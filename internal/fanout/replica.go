@@ -33,6 +33,12 @@ type replica struct {
 
 func (r *replica) up() bool { return r.unanswered.Load() < silentProbes }
 
+// inDoubt reports whether the replica is probed at every turn, so that it is found down or ready as soon in a shard
+// of any size.
+func (r *replica) inDoubt() bool {
+	return r.silent() || r.unanswered.Load() > 0 || r.unready.Load() || r.progress.Load() == nil
+}
+
 // decayLatency makes a replica seem a little quicker, so that one that was slow is tried again.
 func (r *replica) decayLatency() {
 	for i := range r.routes {

@@ -29,7 +29,9 @@ type shard struct {
 	large *semaphore.Weighted
 }
 
-func (s *shard) probe(refresh bool) {
+func (s *shard) probe(turn int) {
+	turns := max(1, (len(s.replicas)+probeSharers-1)/probeSharers)
+	due, refresh := turn%turns == 0, turn%(staleProbes*turns) == 0
 	if refresh {
 		s.freshest.Store(s.nextFreshest)
 		s.nextFreshest = nil
@@ -39,11 +41,13 @@ func (s *shard) probe(refresh bool) {
 		if p := r.progress.Load(); refresh && r.up() && revisionSum(p) > revisionSum(s.nextFreshest) {
 			s.nextFreshest = p
 		}
-		if r.unanswered.Load() < silentProbes {
-			r.unanswered.Add(1)
-		}
 		r.decayLatency()
-		s.ping(r)
+		if due || r.inDoubt() {
+			if r.unanswered.Load() < silentProbes {
+				r.unanswered.Add(1)
+			}
+			s.ping(r)
+		}
 	}
 }
 

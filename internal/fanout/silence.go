@@ -17,7 +17,7 @@ import (
 // ticks at which some other shard is answering count towards a stall: otherwise the fault may well be here.
 const (
 	tick = 10 * time.Millisecond
-	// pingTicks is the silence after which a shard's replicas are pinged.
+	// pingTicks is the silence after which a replica is pinged.
 	pingTicks   = 2
 	silentTicks = 3
 	// loneStall is the least silence that stalls a shard of one replica. It is divided among
@@ -92,20 +92,22 @@ func countSilence(shards []*shard) {
 }
 
 func (s *shard) countSilence(othersAnswer bool) {
-	suspect := false
+	fellSilent := false
 	for _, r := range s.replicas {
 		if r.silence.owed.Load() == 0 {
 			r.silence.end()
 			continue
 		}
-		if r.silence.ticks.Add(1) >= pingTicks {
-			suspect = true
+		ticks := r.silence.ticks.Add(1)
+		if ticks >= pingTicks {
+			s.ping(r)
 		}
+		fellSilent = fellSilent || ticks == silentTicks
 		if othersAnswer && r.silence.blamed.Add(1) >= s.stallTicks(r) {
 			r.silence.stalled.Store(true)
 		}
 	}
-	if suspect {
+	if fellSilent { // the others may have stopped too, which shows only if they owe an answer
 		for _, r := range s.replicas {
 			s.ping(r)
 		}
