@@ -183,7 +183,7 @@ func (g *gathering) askNext(c *call, now time.Duration) {
 	queued := r.queue(c.via, c.method, c.body, callTimeout, func(resp []byte, err error) {
 		route.inFlight.Add(-1)
 		if err == nil && c.method == wire.MethodSearch {
-			route.usual.Add(time.Since(sent), slowest)
+			route.answered(time.Since(sent))
 		}
 		answers.put(answer{c, i, resp, err})
 	})

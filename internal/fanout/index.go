@@ -64,6 +64,9 @@ func (x *Index) Run(ctx context.Context) {
 	clock.Every(ctx, tick, func() {
 		x.self.noteTick()
 		countSilence(shards)
+		for _, s := range shards {
+			s.cool()
+		}
 		if ticks++; ticks%probeTicks == 0 {
 			shards = x.probe(ticks / probeTicks)
 			x.usage.decay()

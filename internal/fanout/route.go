@@ -33,6 +33,11 @@ const (
 	// mostSharers bounds the calls that go to one replica in order to share a write. More would save
 	// little, and would queue there while other replicas idle.
 	mostSharers = 8
+	// A route is warm for warmTicks after searches have overlapped on it, which is within the 40 ms for which TCP delays
+	// acknowledging their reply. A call then carries that acknowledgment. So an idle, warm route counts as taking
+	// warmPercent of its time, and a busy gateway keeps to as few replicas as its load needs.
+	warmTicks   = 3
+	warmPercent = 70
 )
 
 // A Peer is a *transport.Peer, except in tests.
@@ -49,6 +54,23 @@ type route struct {
 	unsent atomic.Int32
 	// usual is the time that its searches take.
 	usual clock.Mean
+	// warmth is how many more ticks it is warm for.
+	warmth atomic.Int32
+}
+
+// answered notes the reply to a search that no longer counts as in flight.
+func (r *route) answered(took time.Duration) {
+	r.usual.Add(took, slowest)
+	if r.inFlight.Load() > 0 {
+		r.warmth.Store(warmTicks)
+	}
+}
+
+// cool is called at every tick.
+func (r *route) cool() {
+	if r.warmth.Load() > 0 {
+		r.warmth.Add(-1)
+	}
 }
 
 // wait stands for how long a call would take there. It is under 1<<32.
@@ -56,6 +78,9 @@ func (r *route) wait() int64 {
 	if unsent := r.unsent.Load(); unsent > 0 && unsent < mostSharers {
 		return 0
 	}
-	usual := max(r.usual.Get(), time.Millisecond)
-	return int64(min(r.inFlight.Load(), 1<<14)+doubling) * usual.Microseconds()
+	usual, inFlight := max(r.usual.Get(), time.Millisecond), r.inFlight.Load()
+	if inFlight == 0 && r.warmth.Load() > 0 {
+		usual = usual * warmPercent / 100
+	}
+	return int64(min(inFlight, 1<<14)+doubling) * usual.Microseconds()
 }

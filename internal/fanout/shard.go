@@ -51,6 +51,14 @@ func (s *shard) probe(turn int) {
 	}
 }
 
+func (s *shard) cool() {
+	for _, r := range s.replicas {
+		for i := range r.routes {
+			r.routes[i].cool()
+		}
+	}
+}
+
 func revisionSum(p *wire.Progress) uint64 { return p.GetVersions() + p.GetPermissions() }
 
 // ping asks a replica for its progress, unless it has yet to answer the last ping.

@@ -53,3 +53,29 @@ func TestNoHedgeGoesToAReplicaThatIsAsSlow(t *testing.T) {
 	s.replicas[1].unanswered.Store(silentProbes)
 	require.False(t, s.mayHedge(lightRoute, 0b01, token.Pair{}, 50*time.Millisecond))
 }
+
+func TestAGatewayKeepsToAsFewReplicasAsItsLoadNeeds(t *testing.T) {
+	s := &shard{replicas: []*replica{{}, {}, {}, {}}}
+	for _, r := range s.replicas {
+		r.routes[lightRoute].usual.Set(4 * time.Millisecond)
+	}
+	warm := &s.replicas[2].routes[lightRoute]
+	warm.usual.Set(5 * time.Millisecond)
+	warm.inFlight.Store(1)
+	warm.answered(5 * time.Millisecond)
+	warm.inFlight.Store(0)
+	require.Equal(t, 2, s.choose(lightRoute, 0, token.Pair{}), "it is nearly as quick")
+
+	warm.inFlight.Store(1)
+	require.NotEqual(t, 2, s.choose(lightRoute, 0, token.Pair{}), "it is busy")
+
+	warm.inFlight.Store(0)
+	warm.usual.Set(7 * time.Millisecond)
+	require.NotEqual(t, 2, s.choose(lightRoute, 0, token.Pair{}), "it is much slower")
+
+	warm.usual.Set(5 * time.Millisecond)
+	for range warmTicks {
+		s.cool()
+	}
+	require.NotEqual(t, 2, s.choose(lightRoute, 0, token.Pair{}), "TCP has acknowledged its reply by now")
+}

@@ -103,3 +103,17 @@ func TestAPutDoesNotWaitLongForAPausedShard(t *testing.T) {
 		})
 	}
 }
+
+func TestPingsGrowNeitherWithReplicasNorWithOneThatIsPaused(t *testing.T) {
+	for _, replicas := range []int{3, 12} {
+		runScript(t, 2, replicas, func(s *script) {
+			pause(s.nodes[0][0])
+			change(s.nodes[0], func(n *fakeNode) { clear(n.calls) })
+			time.Sleep(10 * time.Second)
+			pings := 0
+			change(s.nodes[0], func(n *fakeNode) { pings += n.calls[wire.MethodProgress] })
+			require.LessOrEqual(s.t, pings, 10*4*probeSharers+replicas)
+			require.False(s.t, s.shard(0).replicas[0].up())
+		})
+	}
+}
