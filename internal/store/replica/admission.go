@@ -110,6 +110,7 @@ func (r *Replica) admit() {
 		entries[i], w.index = &wire.LogEntry{Command: w.encoded}, r.log.Last().Index+uint64(i)+1
 	}
 	r.proposed = append(r.proposed, writes...)
+	r.batches++
 	if !writes[0].bulk {
 		r.smallIndex = writes[0].index
 	}

@@ -77,3 +77,52 @@ func TestADeposedLeaderSendsWaitingWritesElsewhere(t *testing.T) {
 	s.deliver(1, raftFrom(1, raftpb.MsgHeartbeat, s.Leading()+1, &raftpb.Message{}))
 	require.Equal(t, &result{err: ErrNotLeader}, waiting)
 }
+
+// newBusyLeader returns a leader of five that has had many writes, and whose followers have all of its log.
+func newBusyLeader(t *testing.T) (_ *script, last uint64) {
+	s := newScript(t, 5)
+	s.hearAll(0, nil)
+	s.lead()
+	for range busyBatches + 2 {
+		for from := 1; from < 5; from++ {
+			s.deliver(from, s.ack(from, s.log.Last().Index))
+		}
+		_, out := s.offer(false)
+		require.Len(t, out, 4, "nobody rests until the leader is busy")
+	}
+	for from := 1; from < 5; from++ {
+		s.deliver(from, s.ack(from, s.log.Last().Index))
+	}
+	s.tick(1)
+	return s, s.log.Last().Index
+}
+
+func TestABusyLeaderLetsItsSlowestFollowerRest(t *testing.T) {
+	s, last := newBusyLeader(t)
+	_, out := s.offer(false)
+	require.Empty(t, appendsTo(1, out))
+	require.Len(t, out, 3)
+
+	s.offer(false)
+	require.Empty(t, s.deliver(2, s.ack(2, last+1)))
+	out = s.deliver(4, s.ack(4, last+1))
+	require.Equal(t, []appended{{2, last + 1, true}}, appendsTo(1, out), "both batches, in one message")
+	require.Equal(t, last, out[0].raft.GetIndex())
+	require.Equal(t, []appended{{1, last + 1, true}}, appendsTo(2, out))
+	require.Empty(t, appendsTo(3, out), "it has yet to answer")
+
+	s.sent = nil
+	s.tick(1)
+	require.Equal(t, appended{1, last + 1, true}, appendsTo(3, s.sent)[0], "a rest ends with the tick")
+	s.tick(1)
+	_, out = s.offer(true)
+	require.Len(t, out, 4, "the leader is no longer busy")
+}
+
+func TestALargeAppendWaitsForNothing(t *testing.T) {
+	s, _ := newBusyLeader(t)
+	s.sent = nil
+	s.write(&wire.Command{Stamp: &wire.Point{}, Body: make([]byte, mostJoinedBytes)})
+	s.settle()
+	require.Len(t, s.sent, 4)
+}

@@ -28,12 +28,11 @@ const maxLogBytes = 1 << 30
 
 // consensus is what the replica knows of Raft.
 type consensus struct {
-	leader       uint64 // its Raft id, or 0
-	leaderSeen   int    // the last tick with a leader in sight
-	leading      uint64 // the term that this replica leads, or 0
-	committed    uint64 // and in this replica's log
-	standAt      int    // the tick at which to stand for election
-	acknowledged acknowledgment
+	leader     uint64 // its Raft id, or 0
+	leaderSeen int    // the last tick with a leader in sight
+	leading    uint64 // the term that this replica leads, or 0
+	committed  uint64 // and in this replica's log
+	standAt    int    // the tick at which to stand for election
 
 	// A replica serves once it has applied readIndex, which it asks for at askAt.
 	serving   bool
@@ -102,6 +101,8 @@ func (r *Replica) onRaft(from *peer, encoded []byte) {
 		if !r.reachesMinLog(r.log.Last()) || r.stopAsked {
 			return
 		}
+	case raftpb.MsgAppResp:
+		from.unanswered, from.stored = false, m.GetIndex()
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= r.node.BasicStatus().GetTerm() {
 			r.leaderSeen = r.ticks

@@ -67,6 +67,7 @@ type Replica struct {
 	// node is nil until the start-up rule is met, and again once stopping.
 	node *raft.RawNode
 	consensus
+	outbox
 	incarnations
 	startup
 	losses
@@ -266,6 +267,7 @@ func (r *Replica) Tick() {
 	r.feed.Tick()
 	r.feed.SetInDoubt(r.starting && r.emptyMajority())
 	r.greetAll()
+	r.tickOutbox()
 	r.tickConsensus()
 	r.tickTransfers()
 }
@@ -278,7 +280,7 @@ func (r *Replica) Settle() {
 	r.admit()
 	r.drain()
 	r.catchUp()
-	r.sendCommits()
+	r.sendAppends()
 	r.applyNext()
 	r.rehearseNext()
 	r.compact()

@@ -92,6 +92,7 @@ func (r *Replica) learnOf(p *peer, heard rosterEntry) {
 // believe begins to hear a peer's incarnation. From here on nothing that its earlier ones said is heard or counted.
 func (r *Replica) believe(p *peer, incarnation uint64) {
 	r.drain() // what Raft has prepared is for the earlier incarnation
+	r.sendAppend(p)
 	replaced := p.incarnation != 0
 	p.incarnation, p.challenge, p.knowsUs = incarnation, r.nonce(), false
 	p.honoured, p.kept, p.confirmed, p.barrier = p.kept, 0, false, nil

@@ -50,8 +50,7 @@ type peer struct {
 	barrier        *wire.EntryID
 	readingHistory bool
 	pin            *pin
-	// commitNotice is an append without entries that has yet to be sent, or nil.
-	commitNotice *raftpb.Message
+	appends
 }
 
 type startup struct {

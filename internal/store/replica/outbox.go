@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// For each batch, Raft sends every follower the entries and then their commit, and the follower acknowledges both.
+// Messages cost a busy replica more than applying does, so the leader joins a follower's appends into one, and
+// messages that say nothing new are left out. None of that can be unsafe, since the network may delay or lose any message.
+//
+// A busy leader of five also lets one follower rest: its append waits to be joined with the next. The other three
+// are one more than a commit needs, so a slow one still delays nothing.
+
+const (
+	// A leader is busy if it proposed busyBatches batches in the last tick.
+	busyBatches = 3
+	// mostJoinedBytes is the size from which an append is worth its message.
+	mostJoinedBytes = 32 << 10
+)
+
+// An outbox is what a replica knows of the messages that it may leave out or hold back.
+type outbox struct {
+	// acknowledged is what a follower last told its leader.
+	acknowledged acknowledgment
+	// batches counts a leader's proposals in this tick, and busy says that the last tick had many.
+	batches int
+	busy    bool
+}
+
+// An acknowledgment is what a follower has told its leader, and at which tick.
+type acknowledgment struct {
+	term, index uint64
+	tick        int
+}
+
+// appends is what a leader has for one follower.
+type appends struct {
+	// unsent is the append that waits, or nil, and unsentBytes is the size of its entries.
+	unsent      *raftpb.Message
+	unsentBytes int
+	// unanswered says that entries have been sent since the follower last answered any, with stored as its last index.
+	unanswered bool
+	stored     uint64
+}
+
+// dispatch sends one of Raft's messages, unless it can do without. An append waits for sendAppends, since the
+// leader may be about to make another.
+func (r *Replica) dispatch(m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgApp {
+		r.queueAppend(r.peer(m.GetTo()), m)
+	} else if !r.repeatsAcknowledgment(m) {
+		r.sendRaft(m)
+	}
+}
+
+// queueAppend joins an append to the one that waits, if it continues that.
+func (r *Replica) queueAppend(to *peer, m *raftpb.Message) {
+	earlier := to.unsent
+	switch {
+	case earlier == nil:
+	case earlier.GetTerm() == m.GetTerm() && earlier.GetIndex()+uint64(len(earlier.Entries)) == m.GetIndex():
+		m.Index, m.LogTerm = earlier.Index, earlier.LogTerm
+	default:
+		r.sendAppend(to)
+	}
+	for _, entry := range m.Entries {
+		to.unsentBytes += len(entry.Data)
+	}
+	m.Entries = slices.Concat(to.unsent.GetEntries(), m.Entries)
+	if to.unsent = m; to.unsentBytes >= mostJoinedBytes {
+		r.sendAppend(to)
+	}
+}
+
+func (r *Replica) sendAppend(to *peer) {
+	if m := to.unsent; m != nil {
+		to.unsent, to.unsentBytes = nil, 0
+		to.unanswered = to.unanswered || len(m.Entries) > 0
+		r.sendRaft(m)
+	}
+}
+
+// sendAppends sends the appends that wait, but for a resting follower's.
+func (r *Replica) sendAppends() {
+	resting := r.resting()
+	for _, p := range r.peers {
+		if p != resting {
+			r.sendAppend(p)
+		}
+	}
+}
+
+// resting returns the follower whose append can wait, or nil. It is one that has yet to answer the last,
+// or else the one that is furthest behind.
+func (r *Replica) resting() (slowest *peer) {
+	if !r.busy || r.stopAsked || len(r.peers) <= r.majority() {
+		return nil
+	}
+	for _, p := range r.peers {
+		if p.unsent != nil && (slowest == nil || p.slowerThan(slowest)) {
+			slowest = p
+		}
+	}
+	return slowest
+}
+
+func (p *peer) slowerThan(other *peer) bool {
+	if p.unanswered != other.unanswered {
+		return p.unanswered
+	}
+	return p.stored < other.stored
+}
+
+// tickOutbox sees that no append waits for longer than a tick.
+func (r *Replica) tickOutbox() {
+	r.busy, r.batches = r.batches >= busyBatches, 0
+	for _, p := range r.peers {
+		r.sendAppend(p)
+	}
+}
+
+// repeatsAcknowledgment reports whether a message acknowledges just what the last one did, in the same tick.
+// If that one was lost, the leader asks again after its next heartbeat, in a later tick.
+func (r *Replica) repeatsAcknowledgment(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgAppResp || m.GetReject() {
+		return false
+	}
+	last := r.acknowledged
+	r.acknowledged = acknowledgment{term: m.GetTerm(), index: m.GetIndex(), tick: r.ticks}
+	return r.acknowledged == last
+}
