@@ -7,8 +7,8 @@ import (
 
 const (
 	// pacePerGateway is the gap that a replica asks of each gateway's rounds, for each gateway that is busy.
-	// So it answers about 670 rounds a second at most, until the gap is as long as gateways allow.
-	pacePerGateway = 1500 * time.Microsecond
+	// So it answers about 500 rounds a second at most, until the gap is as long as gateways allow.
+	pacePerGateway = 2 * time.Millisecond
 	// A gateway is busy if it has polled busyPolls times within the last paceWindow.
 	paceWindow = 200 * time.Millisecond
 	busyPolls  = 10

@@ -146,7 +146,7 @@ func (r *rounds) begin(now time.Duration) []poll {
 	next := newRound(r.ranking.order(), r.waiting, now)
 	next.lateAt = now + r.trip.Get()*latePercent/100 + leastGap
 	r.undecided = append(r.undecided, next)
-	r.notBefore = now + max(leastGap, r.trip.Get()/overlap, r.pace)
+	r.notBefore = r.gapEnd(now)
 	r.shared = len(r.waiting) > 1
 	r.waiting, r.hurried = nil, false
 	if now < r.surveyUntil || now >= r.nextSurvey {
@@ -154,6 +154,17 @@ func (r *rounds) begin(now time.Duration) []poll {
 		return next.ask(len(next.unasked), now)
 	}
 	return next.ask(r.cfg.majority(r.store), now)
+}
+
+// gapEnd returns when the round after one that begins now may begin. It needs r.mu.
+func (r *rounds) gapEnd(now time.Duration) time.Duration {
+	least := max(leastGap, r.trip.Get()/overlap)
+	if r.pace <= least {
+		return now + least
+	}
+	// Paced rounds begin at multiples of the pace. The two stores' then begin together, and a caller who needs
+	// both waits once, not for the later of two.
+	return now.Truncate(r.pace) + r.pace
 }
 
 // waitsInVain reports whether the gap would delay a caller and save the store nothing that it needs:

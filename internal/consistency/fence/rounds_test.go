@@ -293,3 +293,18 @@ func TestEveryStampCoversTheWritesAcknowledgedBeforeIt(t *testing.T) {
 		require.Empty(t, s.rounds[token.Permissions].undecided)
 	}
 }
+
+func TestPacedRoundsOfBothStoresBeginTogether(t *testing.T) {
+	s := newFakeStore()
+	s.pace = 6 * ms
+	var ended [2][]time.Duration
+	for step := range 400 {
+		for _, store := range token.Stores {
+			if step >= 5*int(store) { // the second store's first round is at some other time
+				s.Stamp(store, func(token.Point, error) { ended[store] = append(ended[store], s.now) })
+			}
+		}
+		s.pass(ms / 3)
+	}
+	require.Equal(t, ended[0][len(ended[0])-200:], ended[1][len(ended[1])-200:])
+}
