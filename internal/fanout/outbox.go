@@ -13,7 +13,7 @@ import (
 // longestGap. A lone caller finds none, and so waits for nothing. journal/shared-writes.md has the figures.
 const (
 	gapPerCall = 150 * time.Microsecond
-	longestGap = 4 * time.Millisecond
+	longestGap = 6 * time.Millisecond
 )
 
 // An outbox sends the calls of searches. A write costs both ends far more than its bytes do, so searches that
