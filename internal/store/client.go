@@ -25,6 +25,8 @@ type Client struct {
 	witness Witness
 	// beginRound has the replicas polled soon: see ShareRounds.
 	beginRound func()
+	// writing counts the calls of Write that are under way.
+	writing atomic.Int32
 
 	mu sync.Mutex
 	// What polls have shown: the newest point, and who leads the newest term.

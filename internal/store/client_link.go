@@ -58,6 +58,19 @@ func (c *Client) sendRiders() {
 	}
 }
 
+// commandGap is about how far apart the commands are of writes that have shared a stamp.
+const commandGap = 200 * time.Microsecond
+
+// sendCommand sends a command that has been queued. Unless it is the only write under way, it first lets the others
+// of its stamp catch up. They then share a packet and the leader's batch, and their answers share packets too.
+func (c *Client) sendCommand(command transport.Call) {
+	if c.writing.Load() > 1 {
+		time.AfterFunc(commandGap, command.Flush)
+	} else {
+		command.Flush()
+	}
+}
+
 // riding is a Poller whose polls for a request are riders. Those that are never sent never end.
 type riding struct {
 	*Client

@@ -43,6 +43,8 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 		id, _ := (&wire.Command{RequestId: requestID}).MarshalVT()
 		encoded = append(encoded, id...)
 	}
+	c.writing.Add(1)
+	defer c.writing.Add(-1)
 	riders := &riding{Client: c}
 	defer riders.settled.Store(true)
 	replicas := PollAhead(riders, requestID, pollTimeout)
@@ -132,7 +134,7 @@ func (c *Client) offer(ctx context.Context, command []byte, ahead *Ahead) (*wire
 		c.bulk[leader].Go(wire.MethodWrite, encoded, attemptLimit, hear)
 		c.sendRiders()
 	} else {
-		c.quick[leader].Go(wire.MethodWrite, encoded, attemptLimit, hear)
+		c.sendCommand(c.quick[leader].Queue(wire.MethodWrite, encoded, attemptLimit, hear))
 		c.beginRound()
 	}
 	watch := time.NewTicker(watchEvery)

@@ -56,3 +56,31 @@ func (b *batch) release() {
 	b.mu.Unlock()
 	b.link.flush()
 }
+
+// Together runs do, which must be quick. The replies that are made meanwhile leave afterwards, in one write to each caller.
+func (s *Server) Together(do func()) {
+	s.heldMu.Lock()
+	s.holders++
+	s.heldMu.Unlock()
+	do()
+	s.heldMu.Lock()
+	held := s.held
+	s.holders, s.held = s.holders-1, nil
+	s.heldMu.Unlock()
+	for _, l := range held {
+		l.flush()
+	}
+}
+
+// flushReply sends a reply that has been queued, or leaves that to Together.
+func (s *Server) flushReply(l *link) {
+	s.heldMu.Lock()
+	holding := s.holders > 0
+	if holding {
+		s.held = append(s.held, l)
+	}
+	s.heldMu.Unlock()
+	if !holding {
+		l.flush()
+	}
+}

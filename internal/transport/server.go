@@ -49,6 +49,11 @@ type Server struct {
 	mu sync.Mutex
 	// sessions holds the open connections, and whether each has been asked to redial.
 	sessions map[*session]bool
+
+	heldMu sync.Mutex
+	// holders counts the calls of Together that are under way, and held has the links that they must flush.
+	holders int
+	held    []*link
 }
 
 // NewServer returns a server that requires a certificate from config.ClientCAs.
@@ -315,7 +320,7 @@ func (c *session) replyTo(m Method, id uint64) Reply {
 			c.hangUp()
 		}
 		if with == nil || with.answered() {
-			c.flush()
+			c.server.flushReply(c.link)
 		}
 	}
 }

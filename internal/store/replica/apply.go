@@ -76,7 +76,13 @@ func (r *Replica) applyNext() {
 
 // apply runs off the loop, and answers the writes that the entries carry. It counts the keys that they change.
 func (r *Replica) apply(s *state.State, entries []*raftpb.Entry, writes []*Write) (ops int, _ error) {
+	var answers sharedAnswers
+	defer answers.give(r)
 	for _, entry := range entries {
+		if answers.bytes += len(entry.Data); answers.bytes > mostSharingBytes {
+			answers.give(r)
+			answers.bytes = len(entry.Data)
+		}
 		effect, err := r.applyEntry(s, entry)
 		if err != nil {
 			for _, w := range writes {
@@ -89,13 +95,40 @@ func (r *Replica) apply(s *state.State, entries []*raftpb.Entry, writes []*Write
 		if outcome := effect.Outcome; outcome != nil {
 			outcome.Term = r.feed.TermOf(outcome.Point.Revision)
 		}
-		r.feed.Served(effect.RequestID)
+		due := answer{Effect: effect}
 		if len(writes) > 0 && writes[0].index == entry.GetIndex() {
-			writes[0].reply(effect.Outcome, effect.Rejection)
-			writes[0], writes = nil, writes[1:]
+			due.write, writes[0], writes = writes[0], nil, writes[1:]
 		}
+		answers.due = append(answers.due, due)
 	}
 	return ops, nil
+}
+
+// mostSharingBytes bounds the entries whose answers wait for each other. So a small write waits for no large one.
+const mostSharingBytes = 2 << 10
+
+// sharedAnswers holds the answers to a few small writes that are applied in a row, which then share their packets.
+type sharedAnswers struct {
+	due   []answer
+	bytes int
+}
+
+// An answer is for those who await an entry's request, and for its write if this replica proposed it.
+type answer struct {
+	state.Effect
+	write *Write
+}
+
+func (a *sharedAnswers) give(r *Replica) {
+	r.cfg.Together(func() {
+		for _, due := range a.due {
+			r.feed.Served(due.RequestID)
+			if due.write != nil {
+				due.write.reply(due.Outcome, due.Rejection)
+			}
+		}
+	})
+	a.due = a.due[:0]
 }
 
 func (r *Replica) applyEntry(s *state.State, entry *raftpb.Entry) (state.Effect, error) {

@@ -49,6 +49,8 @@ type Config struct {
 	HistoryKeep time.Duration // 0: for ever
 	LogKeep     uint64        // entries; 0: a default
 	PageBytes   int           // of transfers, scans and batches; 0: a default
+	// Together runs a function that answers several callers, so that their replies can share packets. nil: it is just run.
+	Together func(answer func())
 }
 
 // A Replica is one incarnation of a store's replica.
@@ -91,6 +93,9 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	if cfg.PageBytes == 0 {
 		cfg.PageBytes = 1 << 20
+	}
+	if cfg.Together == nil {
+		cfg.Together = func(answer func()) { answer() }
 	}
 	log, err := raftlog.Open(cfg.Disk, len(cfg.Voters))
 	if err != nil {
