@@ -21,7 +21,6 @@ import (
 // balancer is the connect.HTTPClient that chooses gateways.
 type balancer struct {
 	gateways      []*gateway
-	transport     *http.Transport
 	authorization atomic.Pointer[[]string]
 	// readKey, if set, reads the key again from where it came.
 	readKey     func() (string, error)
@@ -32,6 +31,8 @@ type balancer struct {
 
 // policy is how a kind of call treats failure.
 type policy struct {
+	// Each kind has its own connections, and its own turns to make more. So no flood of searches holds up a revocation.
+	transport          *http.Transport
 	retryFor, patience time.Duration
 	// Only a write carries a basis, and is repeated under overload: repeated reads would add to it.
 	isWrite bool
@@ -43,15 +44,22 @@ func newBalancer(config Config) (*balancer, error) {
 	if len(config.URLs) == 0 {
 		return nil, errors.New("client: Config.URLs names no gateway")
 	}
-	transport, err := newTransport(config)
+	reads, err := newTransport(config)
+	if err != nil {
+		return nil, err
+	}
+	writes, err := newTransport(config)
 	if err != nil {
 		return nil, err
 	}
 	patience := cmp.Or(max(config.Patience, 0), 20*time.Millisecond)
 	b := &balancer{
-		transport: transport,
-		read:      policy{retryFor: cmp.Or(config.RetryFor, 2*time.Second), patience: patience, lingers: !config.GRPC},
-		write:     policy{retryFor: cmp.Or(config.RetryFor, 30*time.Second), patience: patience + time.Second, isWrite: true},
+		read: policy{
+			transport: reads, retryFor: cmp.Or(config.RetryFor, 2*time.Second), patience: patience, lingers: !config.GRPC,
+		},
+		write: policy{
+			transport: writes, retryFor: cmp.Or(config.RetryFor, 30*time.Second), patience: patience + time.Second, isWrite: true,
+		},
 	}
 	b.setKey(config.Key)
 	for _, text := range config.URLs {
@@ -59,7 +67,7 @@ func newBalancer(config Config) (*balancer, error) {
 		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 			return nil, fmt.Errorf("client: the URL %q must look like https://host:port", text)
 		}
-		b.gateways = append(b.gateways, &gateway{url: parsed, transport: transport})
+		b.gateways = append(b.gateways, &gateway{url: parsed, probes: writes})
 	}
 	return b, nil
 }

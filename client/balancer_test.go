@@ -43,7 +43,7 @@ func TestAGatewayThatWasSilentForAMomentIsAvoidedForAMoment(t *testing.T) {
 		silent.silent.Store(true)
 		failing.failing.Store(true)
 		for _, g := range b.gateways {
-			g.transport = lateTransport(20 * time.Millisecond)
+			g.probes = lateTransport(20 * time.Millisecond)
 			g.probe()
 		}
 		time.Sleep(50 * time.Millisecond)

@@ -181,7 +181,7 @@ func (c *call) send(call context.Context, gateway int, req *http.Request) {
 		ctx, done = lingering(withShortQueue(call))
 		defer done()
 	}
-	resp, err := c.gateways[gateway].send(ctx, req, c.body) //nolint:bodyclose // it is in memory
+	resp, err := c.gateways[gateway].send(ctx, c.transport, req, c.body) //nolint:bodyclose // it is in memory
 	// An attempt that outlived its call may have sat through a pause, which says nothing of the gateway's speed now.
 	if err == nil && resp.StatusCode == http.StatusOK && call.Err() == nil &&
 		req.URL.Path == picketv1connect.SearchServiceSearchProcedure {

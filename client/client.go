@@ -92,7 +92,10 @@ func Service[T any](c *Client, newClient func(connect.HTTPClient, string, ...con
 }
 
 // Close releases idle connections.
-func (c *Client) Close() { c.balancer.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.balancer.read.transport.CloseIdleConnections()
+	c.balancer.write.transport.CloseIdleConnections()
+}
 
 // Reason returns the machine-readable reason of a refusal, such as
 // "NO_MAJORITY", or "" for any other error.

@@ -22,8 +22,9 @@ const (
 
 // gateway is what a Client knows of one gateway.
 type gateway struct {
-	url       *url.URL
-	transport http.RoundTripper
+	url *url.URL
+	// probes carries the health checks, which must not wait behind reads.
+	probes http.RoundTripper
 
 	inFlight atomic.Int64
 	// heard is when it last answered anything, as a time since start.
@@ -62,14 +63,16 @@ func (g *gateway) cost() time.Duration {
 
 // send makes one attempt. It reads the whole response, so that a gateway that
 // stalls halfway through is a failed attempt like any other.
-func (g *gateway) send(ctx context.Context, original *http.Request, body []byte) (*http.Response, error) {
+func (g *gateway) send(
+	ctx context.Context, via http.RoundTripper, original *http.Request, body []byte,
+) (*http.Response, error) {
 	defer g.inFlight.Add(-1)
 	req := original.WithContext(ctx)
 	req.URL, req.Host = g.url.JoinPath(original.URL.Path), ""
 	req.ContentLength = int64(len(body))
 	req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	req.Body = io.NopCloser(bytes.NewReader(body))
-	resp, err := g.transport.RoundTrip(req)
+	resp, err := via.RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +127,7 @@ func (g *gateway) ready() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	req := &http.Request{Method: http.MethodGet, URL: g.url.JoinPath("/readyz"), Header: http.Header{}}
-	resp, err := g.transport.RoundTrip(req.WithContext(withEndForDials(ctx)))
+	resp, err := g.probes.RoundTrip(req.WithContext(withEndForDials(ctx)))
 	if err != nil {
 		return false
 	}
