@@ -48,7 +48,12 @@ func (s *shard) majorityHolds(blobs []content.Blob) bool {
 	}
 	body, answers := encode(req), make(chan bool, len(s.voters))
 	for _, r := range s.voters {
-		r.send(lightRoute, wire.MethodHolds, body, confirmTimeout, func(resp []byte, err error) {
+		// On the stage's connection, the call carries TCP's acknowledgment of its reply. But it waits behind no content.
+		via := stageRoute
+		if r.routes[stageRoute].inFlight.Load() > 0 {
+			via = lightRoute
+		}
+		r.send(via, wire.MethodHolds, body, confirmTimeout, func(resp []byte, err error) {
 			answers <- err == nil && countHeld(resp) == len(blobs)
 		})
 	}

@@ -105,7 +105,10 @@ func (x *Index) stage(ctx context.Context, l *Layout, home int, req *wire.StageR
 func beginStaging(s *shard, body []byte, replies chan<- stageReply) *staging {
 	st := &staging{shard: s, began: time.Now()}
 	for _, r := range s.voters {
+		route := &r.routes[stageRoute]
+		route.inFlight.Add(1)
 		r.send(stageRoute, wire.MethodStage, body, stageTimeout, func(_ []byte, err error) {
+			route.inFlight.Add(-1)
 			replies <- stageReply{st, err}
 		})
 	}
