@@ -24,6 +24,7 @@
 // stores' clocks are not all wrong in the same way.
 //
 //	store/replica/consensus.go         Raft
+//	store/replica/outbox.go            its messages, which are joined, delayed or left out only as a network might
 //	store/raftlog/raftlog.go           the log, synced before it is acknowledged
 //	store/replica/startup.go           the rule for starting
 //	store/replica/stop.go              its exception, a clean stop

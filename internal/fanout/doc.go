@@ -11,8 +11,8 @@
 // puts each have a route of their own (route.go), so that they hold up nobody else.
 //
 // Messages cost more than their bytes, so searches that overlap share their writes to a replica, and the replica
-// answers them in one write too. Sends are up to 4 ms apart, by the load (outbox.go). A lone caller's calls leave at
-// once, and so do hedges and a search's later rounds.
+// answers them in one write too. Sends are up to 6 ms apart, by the load (outbox.go), and a busy gateway keeps to as
+// few replicas as it needs (route.go). A lone caller's calls leave at once, and so do hedges and a search's later rounds.
 // A call that its gateway no longer waits for is cancelled, and the replica skips it.
 //
 // # Hedging

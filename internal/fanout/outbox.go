@@ -10,7 +10,7 @@ import (
 )
 
 // Sends are a gap apart. It is gapPerCall for each call that a search usually finds under way when it begins, up to
-// longestGap. A lone caller finds none, and so waits for nothing. journal/shared-writes.md has the figures.
+// longestGap. A lone caller finds none, and so waits for nothing. journal/shared-writes.md and fewer-packets.md have the figures.
 const (
 	gapPerCall = 150 * time.Microsecond
 	longestGap = 6 * time.Millisecond
