@@ -25,6 +25,7 @@ type balancer struct {
 	// readKey, if set, reads the key again from where it came.
 	readKey     func() (string, error)
 	read, write policy
+	reads       *readQueue
 	// basis is the last one that a gateway sent.
 	basis atomic.Pointer[string]
 }
@@ -54,6 +55,7 @@ func newBalancer(config Config) (*balancer, error) {
 	}
 	patience := cmp.Or(max(config.Patience, 0), 20*time.Millisecond)
 	b := &balancer{
+		reads: newReadQueue(cmp.Or(max(config.MaxReads, 0), readsPerGateway*len(config.URLs))),
 		read: policy{
 			transport: reads, retryFor: cmp.Or(config.RetryFor, 2*time.Second), patience: patience, lingers: !config.GRPC,
 		},
@@ -112,6 +114,13 @@ func (b *balancer) Do(req *http.Request) (*http.Response, error) {
 	body, err := readBody(req.Body, req.ContentLength)
 	if err != nil {
 		return nil, err
+	}
+	if !b.policyOf(req.URL.Path).isWrite {
+		leave, err := b.reads.enter(req.Context())
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
 	}
 	req.Header["Authorization"] = *b.authorization.Load()
 	// Never sent. It lets net/http repeat a call whose idle connection had just been closed.

@@ -14,7 +14,6 @@ import (
 	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/refusal"
 )
 
 const (
@@ -99,10 +98,6 @@ func (c *call) run() (*http.Response, error) {
 // final records an outcome, and reports whether the caller should get it.
 func (c *call) final(got *outcome) bool {
 	c.attempts[got.gateway].running = false
-	if errors.Is(got.err, errCrowded) && c.gateways[got.gateway].silence(0) < longestQueue { // it is busy, not gone
-		got.err = refusal.Overloaded("%v; nothing was done", errCrowded)
-		return true
-	}
 	if got.err == nil && c.learnBasis(got.resp) {
 		c.attempts[got.gateway].tried = now()-c.began > max(c.retryFor, leastRebasing)
 		c.failure = outcome{err: errOvertaken}
@@ -178,7 +173,7 @@ func (c *call) send(call context.Context, gateway int, req *http.Request) {
 	began, ctx := now(), call
 	if c.lingers {
 		var done func()
-		ctx, done = lingering(withShortQueue(call))
+		ctx, done = lingering(call)
 		defer done()
 	}
 	resp, err := c.gateways[gateway].send(ctx, c.transport, req, c.body) //nolint:bodyclose // it is in memory

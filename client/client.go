@@ -52,6 +52,10 @@ type Config struct {
 	// health check, before a read is also sent to another. The default is 20 ms:
 	// raise it above twice the round trip. Writes wait a second longer.
 	Patience time.Duration
+	// MaxReads bounds the reads under way, and the rest wait for up to a second. If many
+	// keep waiting, the cluster is overloaded: fewer are then sent at a time, the newest
+	// first, and the oldest are refused. The default is 256 for each gateway.
+	MaxReads int
 }
 
 // Client calls a cluster. It is safe for concurrent use, and one is enough.

@@ -33,7 +33,7 @@ func TestReadsThatFindNoConnectionAreRefusedAsOverload(t *testing.T) {
 		defer cancel()
 		var refused atomic.Int32
 		var searches sync.WaitGroup
-		for range 100 {
+		for range readsPerGateway + 100 {
 			searches.Go(func() {
 				_, err := c.Search(ctx, &picketv1.SearchRequest{})
 				if connect.CodeOf(err) == connect.CodeResourceExhausted && Reason(err) == "OVERLOAD" {
@@ -42,7 +42,7 @@ func TestReadsThatFindNoConnectionAreRefusedAsOverload(t *testing.T) {
 			})
 		}
 		searches.Wait()
-		require.EqualValues(t, 100-parallelDials, refused.Load())
+		require.EqualValues(t, 100, refused.Load())
 	})
 }
 

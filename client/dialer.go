@@ -5,16 +5,10 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"time"
 )
 
-const (
-	// parallelDials bounds the connections that are being made to one gateway.
-	parallelDials = 8
-	// longestQueue is how long a read waits for its turn to dial, while every connection is busy. The gateway can't
-	// see that queue to shed it. Unbounded, it grows until each read is sent just as its caller gives up.
-	longestQueue = time.Second
-)
+// parallelDials bounds the connections that are being made to one gateway.
+const parallelDials = 8
 
 type dialFunc func(ctx context.Context, network, addr string) (net.Conn, error)
 
@@ -29,16 +23,10 @@ func fewAtATime(dial dialFunc) dialFunc {
 		entry, _ := turnsByAddr.LoadOrStore(addr, make(chan struct{}, parallelDials))
 		turns := entry.(chan struct{})
 		ended, _ := ctx.Value(callEndedKey{}).(<-chan struct{})
-		var tooLate <-chan time.Time
-		if ctx.Value(shortQueueKey{}) != nil {
-			tooLate = time.After(longestQueue)
-		}
 		select {
 		case turns <- struct{}{}:
 			defer func() { <-turns }()
 			return dial(ctx, network, addr)
-		case <-tooLate:
-			return nil, errCrowded
 		case <-ended:
 			return nil, errCallEnded
 		case <-ctx.Done():
@@ -47,17 +35,7 @@ func fewAtATime(dial dialFunc) dialFunc {
 	}
 }
 
-var (
-	errCallEnded = errors.New("the call ended before its connection was made")
-	errCrowded   = errors.New("every connection to the gateway is busy")
-)
-
-type shortQueueKey struct{}
-
-// withShortQueue has a request fail with errCrowded after longestQueue.
-func withShortQueue(ctx context.Context) context.Context {
-	return context.WithValue(ctx, shortQueueKey{}, true)
-}
+var errCallEnded = errors.New("the call ended before its connection was made")
 
 type callEndedKey struct{}
 

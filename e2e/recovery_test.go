@@ -154,7 +154,7 @@ func TestOverloadIsShedAndRevocationsGetThrough(t *testing.T) {
 	defer flood.Wait()
 	defer stop()
 	var answered, shed atomic.Int64
-	flooder := c.Client(client.Config{RetryFor: -1, Patience: time.Minute})
+	flooder := c.Client(client.Config{RetryFor: -1, Patience: time.Minute, MaxReads: 2000}) // only the gateway sheds
 	for range 2000 {
 		flood.Go(func() {
 			for ctx.Err() == nil {

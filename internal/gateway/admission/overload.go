@@ -57,6 +57,8 @@ type overload struct {
 	bestBusy float64
 	// quickest is the least mean time of a period of this overload, and target what the mean is steered to.
 	quickest, target time.Duration
+	// adjusted is when CatchUp last made an adjustment.
+	adjusted time.Time
 }
 
 // shed makes room in the queue of a caller that overloads the lane, and leaves it long enough to count as a backlog.
@@ -67,6 +69,22 @@ func (l *Lane) shed(a *account) {
 	}
 	for a.backlog.overloads && len(a.queue) > longest {
 		a.dequeue(0, false)
+	}
+}
+
+// CatchUp makes the adjustments against overload that have come due, for a lane that Regulate doesn't run.
+// Call it before each Open.
+func (l *Lane) CatchUp() {
+	const enough = 10 * time.Second // to undo any overload
+	now := time.Now()
+	l.mu.Lock()
+	elapsed := min(now.Sub(l.overload.adjusted), enough).Truncate(adjustEvery)
+	if elapsed > 0 {
+		l.overload.adjusted = now
+	}
+	l.mu.Unlock()
+	for ago := elapsed - adjustEvery; ago >= 0; ago -= adjustEvery {
+		l.controlOverload(now.Add(-ago))
 	}
 }
 

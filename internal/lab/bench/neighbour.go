@@ -83,6 +83,7 @@ func (r *run) newNeighbour(ctx context.Context) (*neighbour, error) {
 		return nil, fmt.Errorf("making the neighbour's key: %w", err)
 	}
 	n.config.Key = key.Secret
+	n.config.MaxReads = 1 << 20 // a bad neighbour's client sheds nothing
 	if n.client, err = client.New(n.config); err != nil {
 		return nil, err
 	}
