@@ -62,7 +62,11 @@ func (w *Witness) Attest(req *wire.PollRequest) (*wire.PollRequest, func(*wire.P
 		if testified != w.testified {
 			return false
 		}
+		before := w.seen
 		w.hear(named, resp)
+		if resp.GetBatch() != nil && w.seen != before && w.seen.Term == before.GetTerm() { // it is a read too
+			w.advanced = true
+		}
 		return true
 	}
 }

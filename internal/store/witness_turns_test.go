@@ -28,3 +28,17 @@ func TestAWitnessPollsLessOnlyWhileReadsAdvance(t *testing.T) {
 	require.True(t, turn(1, 90, 3), "another leader may have used the revisions again")
 	require.True(t, turn(2, 90, 2), "so may another history")
 }
+
+func TestAPollThatBringsChangesCountsAsARead(t *testing.T) {
+	var w Witness
+	w.Recall(&wire.Point{History: 1, Revision: 10, Term: 2})
+	turn := func(revision, term uint64, batch *wire.Batch) bool {
+		_, hear := w.Attest(&wire.PollRequest{})
+		hear(&wire.PollResponse{Point: &wire.Point{History: 1, Revision: revision}, PointTerm: term, Batch: batch})
+		return w.pollIsDue()
+	}
+	require.False(t, turn(11, 2, &wire.Batch{}))
+	require.True(t, turn(12, 2, nil), "the witness's own poll")
+	require.True(t, turn(12, 2, &wire.Batch{}), "the store stands still")
+	require.True(t, turn(13, 3, &wire.Batch{}), "another leader")
+}

@@ -24,7 +24,9 @@ const (
 	// slowestTrip is the most that one reply adds to a mean.
 	slowestTrip = 50 * time.Millisecond
 	// surveyInterval is how often a round polls every replica, which keeps their ranking up to date.
+	// Paced rounds do so only once in surveyRounds, so that surveys don't grow with the gateways either.
 	surveyInterval = 100 * time.Millisecond
+	surveyRounds   = 50
 	// clockSurvey is how long all rounds do so after a majority's clocks have disagreed.
 	clockSurvey = 5 * time.Second
 )
@@ -150,7 +152,7 @@ func (r *rounds) begin(now time.Duration) []poll {
 	r.shared = len(r.waiting) > 1
 	r.waiting, r.hurried = nil, false
 	if now < r.surveyUntil || now >= r.nextSurvey {
-		r.nextSurvey = now + surveyInterval
+		r.nextSurvey = now + max(surveyInterval, surveyRounds*r.pace)
 		return next.ask(len(next.unasked), now)
 	}
 	return next.ask(r.cfg.majority(r.store), now)

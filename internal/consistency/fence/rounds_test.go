@@ -224,7 +224,7 @@ func TestBusyRoundsKeepTheStoresPace(t *testing.T) {
 		s.pace = pace
 		s.load(100, ms/4)
 		took, polls := s.load(4000, ms/4)
-		require.InDelta(t, 3*rounds+2*10, sum(polls), 10)
+		require.InDelta(t, 3*rounds+2*min(10, rounds/surveyRounds), sum(polls), 10)
 		require.LessOrEqual(t, took[0], time.Second/time.Duration(rounds)+2*ms)
 	}
 }
