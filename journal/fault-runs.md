@@ -127,6 +127,8 @@ five replicas of each store, 20 shards of three and three gateways, each on its 
 
 The failing seed [failed again](#seed-528751-again). One short run reported that `WhoSaw` lacked a response after a `clone` fault, which none of these four repeated:
 [the trail had aged out early](audit-trail.md#a-trail-that-aged-out-early).
+With that mended, seed 2 broke no rule of the audit in 3m30s on four cores. It **failed** on a serving copy that had been removed and had exited with 0, over a second before the rig
+read that it was retired. The rig now looks in `cluster.json` before it calls a clean exit a crash, and the seed then passed.
 
 The last checker also found one test weaker than it was: a revocation is behind one bulk write at most only within 10 s of another small write. After a quiet spell it could be behind 256 KiB of them, and is now [behind two](stores-under-load.md#loading).
 

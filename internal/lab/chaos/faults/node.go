@@ -58,6 +58,9 @@ func (n *node) supervise(process *supervise.Process) {
 	err := process.Wait()
 	if err == nil {
 		time.Sleep(restartDelay) // a node may learn that it is retired before the rig does
+		if n.rig.hasRetired(n.Name) {
+			return
+		}
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
