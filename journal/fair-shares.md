@@ -124,7 +124,27 @@ key took 5 to 65 ms. The small clusters hold 30,000 chunks in 2 shards, and are 
 | 4 cores, 500 | 8.7 | **18** | 17 | | **89** |
 | 32 cores, 3,000, at 1M chunks | 15 | 30 | 29 | 21 | **109** |
 
-## One queue and one regulator: unfinished
+## One queue and one regulator lost
 
-Users of one key now share an index node in turns (978e481), but not a gateway. A single fair queue with one regulator, in place of the two controllers, failed two tests of the
-model (5bf7b99), and a hybrid was begun (34a7bc3). Both are on the branch `fair`, with an overflow of the client's calls onto HTTP/2. None is on main.
+A single fair queue with one regulator, in place of the two controllers, is on the branch `fair-one` (5fa5f94). Beside `--neighbour all` the honest key's p99 was 89 to 122 ms,
+and in overload nothing was answered inside 80 ms. So the controllers stay. The branch `fair` has a hybrid (34a7bc3), which orders a key's queue by what each user has
+under way. Its tests fail, and none of it was taken.
+
+## Users of one key
+
+Index nodes share a key's time between its users in turns (978e481). At a gateway, all of a key's searches stood in one queue, so one user who sent 10,000 at once
+had the others refused.
+
+A search now goes first through one more `Lane`, in which each user of each key is a caller with a fixed share of 64. Nothing regulates it. A flood waits there, and only
+64 of it reach the key's queue. Terms count as work, so a pasted page costs 26, where it had cost 1. `TestOneUsersFloodHoldsUpNoOtherUserOfTheKey` fails without the lane.
+
+| option | why not |
+| --- | --- |
+| Order the key's queue by user | The queue is empty until 512 are at work, and by then the others wait for the processors |
+| No bound while a user is alone | The next user would find the key's queue full already |
+
+The price is that a program which always asks as one user has 64 searches at work on a gateway, and not 512, and its overload is refused after 2 s, and not shed.
+
+Beside `--paste one-user` I could measure no gain. With 3M chunks in 20 shards on six busy cores, at 150 searches a second, the others' p99 was 81, 83, 91 and 110 ms with the
+lane, and 40, 54, 82 and 96 without. The index's CPU for the same work moved from 13 to 21 ms between those runs, and the two low figures came with the two lowest of those.
+Thirty pastes a second are one or two at a time, so the bound is hardly reached. It is there for when they pile up.

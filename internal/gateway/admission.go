@@ -27,10 +27,17 @@ const (
 	reportCost          = 8
 	// largeRead is the cost above which a read takes its turn among the large ones.
 	largeRead = 10
+	// usersShare is the most that one user's searches may cost at a time, by one credential. So many plain ones keep
+	// a gateway busy, so a program that always asks as one user loses little.
+	usersShare = 64
 )
 
 // lanes share nothing, so no flood of one kind holds up a revocation, or the revoking of the flood's key.
-type lanes struct{ reads, large, documents, reports, puts, changes, bulk, queries, control *admission.Lane }
+type lanes struct {
+	reads, large, documents, reports, puts, changes, bulk, queries, control *admission.Lane
+	// users is the lane that a search goes through first. It is not regulated.
+	users *admission.Lane
+}
 
 func newLanes() *lanes {
 	const unbounded = 1 << 29
@@ -40,6 +47,10 @@ func newLanes() *lanes {
 	// A large search computes for long, so the same happens with more than about one for each processor.
 	largeCost := readCost / 8
 	return &lanes{
+		// One user can't hold more than half of the open reads.
+		users: admission.NewLane(admission.Limits{
+			Name: "searches for this user", Open: 4096, Busy: unbounded, Cost: unbounded, Share: usersShare, Timeout: readTimeout,
+		}),
 		reads: admission.NewLane(admission.Limits{
 			Name: "reads", Open: 8192, Bytes: 2 * maxRequest,
 			Busy: 512, Cost: readCost, Share: readCost, Least: 2, Headroom: 5, Timeout: readTimeout, Backlog: 256,
@@ -102,9 +113,12 @@ func (l *lanes) regulate(ctx context.Context) {
 }
 
 // beginSearch returns once a search of some cost may work.
-func (l *lanes) beginSearch(ctx context.Context, cost int) error {
+func (l *lanes) beginSearch(ctx context.Context, user string, cost int) error {
 	ticket := ticketOf(ctx)
 	ticket.MarkSearch()
+	if err := ticket.AwaitUser(ctx, l.users, user, cost); err != nil {
+		return err
+	}
 	if cost > largeRead {
 		return ticket.BeginIn(ctx, l.large, cost)
 	}

@@ -30,8 +30,8 @@ func (h searchHost) Presented(tokens []string) (token.Token, error) { return h.p
 
 func (h searchHost) Layout(ctx context.Context) (*fanout.Layout, error) { return h.currentLayout(ctx) }
 
-func (h searchHost) Admit(ctx context.Context, chunks int) (fanout.Caller, error) {
-	return indexCaller(ctx), h.lanes.beginSearch(ctx, 1+(chunks-1)/resultsPerCost)
+func (h searchHost) Admit(ctx context.Context, user string, chunks int) (fanout.Caller, error) {
+	return indexCaller(ctx), h.lanes.beginSearch(ctx, user, 1+(chunks-1)/resultsPerCost)
 }
 
 func (searchHost) Charge(ctx context.Context, bytes int) error { return charge(ctx, bytes) }

@@ -1,4 +1,4 @@
-// Package admission shares a gateway fairly between credentials.
+// Package admission shares a gateway fairly between credentials, and between the users of each.
 //
 // Requests of one kind go through one Lane, and kinds share nothing. A request gets a
 // Ticket when its header has been read, and goes through these states:
@@ -106,6 +106,8 @@ type Ticket struct {
 	turn chan bool
 	// guest is its place in a second lane, if it has one.
 	guest atomic.Pointer[Ticket]
+	// user is its place among the requests for its user, if it has one.
+	user atomic.Pointer[Ticket]
 }
 
 // NewLane returns an empty lane.
@@ -206,7 +208,7 @@ func (t *Ticket) Begin(ctx context.Context, itsCost int) error {
 // BeginIn is Begin in another lane, for a request that has turned out to be large. So its caller's small requests
 // don't queue behind it, and Regulate can slow the large ones alone. End and Close then apply to both lanes.
 func (t *Ticket) BeginIn(ctx context.Context, other *Lane, itsCost int) (err error) {
-	t.End()
+	t.endInLanes()
 	guest := t.guest.Load()
 	if guest == nil {
 		if guest, err = other.Open(t.Caller()); err != nil {
@@ -215,6 +217,18 @@ func (t *Ticket) BeginIn(ctx context.Context, other *Lane, itsCost int) (err err
 		t.guest.Store(guest)
 	}
 	return guest.Begin(ctx, itsCost)
+}
+
+// AwaitUser returns once the user whom the request asks for has room for it, in a lane where each user of each caller
+// is a caller. It comes at most once, before Begin or BeginIn. So however much one user asks, only that user's share
+// of it reaches the queue in which the caller's other users wait. End and Close then apply to that lane too.
+func (t *Ticket) AwaitUser(ctx context.Context, users *Lane, user string, itsCost int) error {
+	place, err := users.Open(t.Caller() + "\x00" + user)
+	if err != nil {
+		return err
+	}
+	t.user.Store(place)
+	return place.Begin(ctx, itsCost)
 }
 
 // MarkSearch says that the request is a search. Regulate protects the callers that search, and goes by how long
@@ -313,6 +327,13 @@ func (a *account) dequeue(i int, admitted bool) {
 
 // End makes a request merely open again. It does nothing to one that has not begun.
 func (t *Ticket) End() {
+	t.endInLanes()
+	if place := t.user.Load(); place != nil {
+		place.End()
+	}
+}
+
+func (t *Ticket) endInLanes() {
 	if guest := t.guest.Load(); guest != nil {
 		guest.End()
 	}
@@ -352,6 +373,9 @@ func (t *Ticket) rest(took time.Duration) {
 func (t *Ticket) Close() {
 	if guest := t.guest.Swap(nil); guest != nil {
 		guest.Close()
+	}
+	if place := t.user.Swap(nil); place != nil {
+		place.Close()
 	}
 	t.lane.mu.Lock()
 	defer t.lane.mu.Unlock()

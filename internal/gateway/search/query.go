@@ -44,8 +44,15 @@ func (s *Service) parse(ctx context.Context, req *picketv1.SearchRequest) (q que
 	return q, err
 }
 
-// work counts the chunks that the search must read. A shard also passes over each result of the earlier pages.
-func (q *query) work() int { return q.limit*(1+2*int(q.context)) + len(q.page.Contents)/4 }
+// work counts the chunks that the search must read. A shard also passes over each result of the earlier pages, and
+// each term that is weighed costs about as much as a result.
+func (q *query) work() int {
+	work := q.limit*(1+2*int(q.context)) + len(q.page.Contents)/4
+	if q.keywords != nil {
+		work += len(q.keywords.terms.Terms)
+	}
+	return work
+}
 
 func (q *query) forShards(hints mirror.Hints, time int64) *wire.ShardSearchRequest {
 	req := &wire.ShardSearchRequest{

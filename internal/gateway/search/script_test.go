@@ -179,11 +179,13 @@ func pairAt(revision uint64) token.Pair {
 	return token.Pair{{History: 1, Revision: revision}, {History: 2, Revision: revision}}
 }
 
-func (*script) Presented([]string) (token.Token, error)           { return token.Token{}, nil }
-func (s *script) Layout(context.Context) (*fanout.Layout, error)  { return s.layout, nil }
-func (*script) Admit(context.Context, int) (fanout.Caller, error) { return fanout.Caller{}, nil }
-func (*script) Charge(context.Context, int) error                 { return nil }
-func (s *script) AwaitMirror(_ context.Context, pair token.Pair)  { s.mirrorAt(pair) }
+func (*script) Presented([]string) (token.Token, error)          { return token.Token{}, nil }
+func (s *script) Layout(context.Context) (*fanout.Layout, error) { return s.layout, nil }
+func (*script) Admit(context.Context, string, int) (fanout.Caller, error) {
+	return fanout.Caller{}, nil
+}
+func (*script) Charge(context.Context, int) error                { return nil }
+func (s *script) AwaitMirror(_ context.Context, pair token.Pair) { s.mirrorAt(pair) }
 
 func (s *script) BeginFence() Fence {
 	s.mu.Lock()

@@ -43,7 +43,7 @@ func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv
 	if err := s.prepare(ctx, req); err != nil {
 		return nil, err
 	}
-	caller, err := s.Host.Admit(ctx, s.work())
+	caller, err := s.Host.Admit(ctx, s.user, s.work())
 	if err != nil {
 		return nil, err
 	}

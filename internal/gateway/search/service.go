@@ -24,8 +24,8 @@ type Host interface {
 	Presented(tokens []string) (token.Token, error)
 	// Layout returns the shards to ask.
 	Layout(ctx context.Context) (*fanout.Layout, error)
-	// Admit returns once a search that reads so many chunks may work, and describes it to the index.
-	Admit(ctx context.Context, chunks int) (fanout.Caller, error)
+	// Admit returns once a user's search that reads so many chunks may work, and describes it to the index.
+	Admit(ctx context.Context, user string, chunks int) (fanout.Caller, error)
 	// Charge counts bytes of content on their way out, and may refuse to hold them.
 	Charge(ctx context.Context, bytes int) error
 
