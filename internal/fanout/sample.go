@@ -34,9 +34,17 @@ func (x *Index) Sample(
 	return s
 }
 
-// Draw returns each term's sample, and whether no shard that answers could change any. recheck must drop each of the
-// candidates that the user may not see. They have no scores, and last only until it returns.
-func (s *Sampling) Draw(recheck func([]*Candidate)) (samples []keyword.Sample, settled bool) {
+// A Rechecker says which sampled chunks the user may see.
+type Rechecker interface {
+	// Warm is told of the documents that Recheck is about to be asked of.
+	Warm(n int, doc func(i int) string)
+	// Recheck must drop the candidate if the user may not see it. It has no score, and lasts only for the call.
+	Recheck(*Candidate)
+}
+
+// Draw returns each term's sample, and whether no shard that answers could change any. With a nil Rechecker it takes
+// the shards' word.
+func (s *Sampling) Draw(recheck Rechecker) (samples []keyword.Sample, settled bool) {
 	samples, settled = s.ofSlice.draw(recheck)
 	switch s.widened = settled && !keyword.Suffices(samples); {
 	case !s.widened:

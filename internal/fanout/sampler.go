@@ -17,28 +17,43 @@ import (
 type sampler struct {
 	search *Search
 	slice  keyword.Slice
-	// By source: its latest lists, one for each term, and whether the last draw needed more than they had.
-	lists [][]*wire.Sample
+	// By source: its latest lists, and whether the last draw needed more than they had.
+	lists []*wire.Samples
 	short []bool
 	// lost says that it needed more from a shard that no longer answers.
 	lost bool
-	// byLot has every source's chunks for each term, in the order of their lots.
-	byLot [][]sampled
-	batch []*Candidate
+	// chunks has every source's chunks. byLot has, for each term, the places there of its own, in the order of their lots.
+	chunks []sampled
+	byLot  [][]uint32
+	// pending has the places of the chunks that are to be rechecked next.
+	pending []uint32
 }
 
-// A sampled chunk is one that a shard has put in a term's list.
+// A sampled chunk is one that a shard has put in the list of one term or more.
 type sampled struct {
-	lot           keyword.Lot
-	source, place int32
+	lot keyword.Lot
+	// place is the one that it has in its source's lists.
+	place  uint32
+	source uint16
+	length keyword.Length
+	// verdict is that of the current draw.
+	verdict sampleVerdict
 }
+
+type sampleVerdict uint8
+
+const (
+	unchecked sampleVerdict = iota
+	allowed
+	forbidden
+)
 
 func (s *Sampling) newSampler(ctx context.Context, slice keyword.Slice) *sampler {
 	search := s.index.newSearch(ctx, s.layout.bySlice[slice], s.query, s.need)
 	n := len(search.sources)
 	return &sampler{
-		search: search, slice: slice, lists: make([][]*wire.Sample, n), short: slices.Repeat([]bool{true}, n),
-		byLot: make([][]sampled, len(s.query.SampleTerms)),
+		search: search, slice: slice, lists: make([]*wire.Samples, n), short: slices.Repeat([]bool{true}, n),
+		byLot: make([][]uint32, len(s.query.SampleTerms)),
 	}
 }
 
@@ -58,9 +73,7 @@ func (s *sampler) topUp(ctx context.Context) {
 	for i, from := range asked {
 		from.err = calls[i].err
 	}
-	for term := range s.byLot {
-		s.byLot[term] = s.appendSampled(s.byLot[term][:0], term)
-	}
+	s.merge()
 }
 
 func (s *sampler) call(i, ask int) call {
@@ -72,8 +85,7 @@ func (s *sampler) call(i, ask int) call {
 	acceptProgress := c.accept
 	c.accept = func(encoded []byte) error {
 		var resp wire.ShardSearchResponse
-		if resp.UnmarshalVT(encoded) != nil || len(resp.Samples) != len(terms) ||
-			slices.ContainsFunc(resp.Samples, uneven) {
+		if resp.UnmarshalVT(encoded) != nil || !resp.Samples.Valid(len(terms)) {
 			return errMalformed
 		}
 		err := acceptProgress(encoded)
@@ -85,67 +97,108 @@ func (s *sampler) call(i, ask int) call {
 	return c
 }
 
-func uneven(s *wire.Sample) bool {
-	n := len(s.Documents)
-	return len(s.Contents) != n || len(s.Chunks) != n || len(s.Lengths) != n
-}
-
-// appendSampled appends every shard's chunks for a term, in the order of their lots.
-func (s *sampler) appendSampled(all []sampled, term int) []sampled {
-	for i, lists := range s.lists {
-		if lists == nil {
-			continue
-		}
-		all = slices.Grow(all, len(lists[term].Documents))
-		for place, doc := range lists[term].Documents {
-			all = append(all, sampled{keyword.LotOf(doc, lists[term].Chunks[place]), int32(i), int32(place)})
+// merge sets chunks and byLot from the sources' lists.
+func (s *sampler) merge() {
+	chunks, listed := 0, 0
+	for _, l := range s.lists {
+		chunks, listed = chunks+len(l.GetContents()), listed+len(l.GetLists())
+	}
+	s.chunks = make([]sampled, 0, chunks)
+	for i, l := range s.lists {
+		for place := range uint32(len(l.GetContents())) {
+			lot := keyword.LotOf(l.Document(place), l.Chunks[place])
+			s.chunks = append(s.chunks, sampled{lot: lot, place: place, source: uint16(i), length: keyword.Length(l.Lengths[place])})
 		}
 	}
-	slices.SortFunc(all, func(a, b sampled) int { return cmp.Compare(a.lot, b.lot) })
-	return all
+	all := make([]uint32, 0, listed)
+	for term := range s.byLot {
+		start, first := len(all), uint32(0)
+		for _, l := range s.lists {
+			if l == nil {
+				continue
+			}
+			for _, place := range l.Of(term) {
+				all = append(all, first+place)
+			}
+			first += uint32(len(l.Contents))
+		}
+		s.byLot[term] = all[start:]
+		slices.SortFunc(s.byLot[term], func(a, b uint32) int { return cmp.Compare(s.chunks[a].lot, s.chunks[b].lot) })
+	}
+	s.pending = make([]uint32, 0, chunks)
 }
 
-// draw is Sampling.Draw for the slice.
-func (s *sampler) draw(recheck func([]*Candidate)) (samples []keyword.Sample, settled bool) {
+// draw is Sampling.Draw for the slice. It rechecks a chunk once, however many lists have it.
+func (s *sampler) draw(recheck Rechecker) (samples []keyword.Sample, settled bool) {
+	for i := range s.chunks {
+		s.chunks[i].verdict = unchecked
+	}
+	// A chunk that fails leaves room in its samples for others, which must be rechecked in their turn.
+	for samples = s.fill(); recheck != nil && s.anyFails(recheck); {
+		samples = s.fill()
+	}
 	clear(s.short)
 	s.lost = false
-	samples = keyword.NewSamples(len(s.byLot))
-	for term, all := range s.byLot {
-		sample := &samples[term]
-		for left := all; len(left) > 0 && sample.Size < sample.Full; {
-			some := left[:min(len(left), sample.Full-sample.Size)]
-			batch := s.candidates(term, some)
-			recheck(batch)
-			for i, e := range some {
-				if !batch[i].dropped {
-					sample.Add(e.lot, keyword.Length(s.lists[e.source][term].Lengths[e.place]))
-				}
-			}
-			left = left[len(some):]
-		}
-		for _, e := range all {
-			from := &s.search.sources[e.source]
-			if int(e.place) == from.asked-1 && sample.Wants(e.lot) {
-				s.short[e.source], s.lost = from.err == nil, s.lost || from.err != nil
-			}
+	for i, l := range s.lists {
+		if from := &s.search.sources[i]; l != nil && endsTooSoon(l, from.asked, samples) {
+			s.short[i], s.lost = from.err == nil, s.lost || from.err != nil
 		}
 	}
 	return samples, !slices.Contains(s.short, true)
 }
 
-// candidates returns some sampled chunks, in memory that its next call uses again.
-func (s *sampler) candidates(term int, some []sampled) []*Candidate {
-	for len(s.batch) < len(some) {
-		c := s.search.candidates.take()
-		c.document = s.search.documents.take()
-		s.batch = append(s.batch, c)
+// fill makes the samples of the chunks that have not failed. Those that are yet to be rechecked become pending.
+func (s *sampler) fill() []keyword.Sample {
+	samples := keyword.NewSamples(len(s.byLot))
+	s.pending = s.pending[:0]
+	for term, places := range s.byLot {
+		sample := &samples[term]
+		for i := 0; i < len(places) && sample.Size < sample.Full; i++ {
+			c := &s.chunks[places[i]]
+			if c.verdict == unchecked {
+				c.verdict, s.pending = allowed, append(s.pending, places[i])
+			}
+			if c.verdict == allowed {
+				sample.Add(c.lot, c.length)
+			}
+		}
 	}
-	for i, e := range some {
-		list, c := s.lists[e.source][term], s.batch[i]
-		c.Key = content.Key{Doc: list.Documents[e.place], ID: list.Contents[e.place]}
-		c.Chunk, c.source, c.dropped = list.Chunks[e.place], &s.search.sources[e.source], false
+	return samples
+}
+
+// anyFails rechecks the pending chunks.
+func (s *sampler) anyFails(recheck Rechecker) (failed bool) {
+	// So many are warmed together that their cache misses overlap, and so few that they stay in the nearest caches.
+	const atOnce = 128
+	candidate := &Candidate{document: &document{}}
+	for some := range slices.Chunk(s.pending, atOnce) {
+		recheck.Warm(len(some), func(i int) string {
+			c := &s.chunks[some[i]]
+			return s.lists[c.source].Document(c.place)
+		})
+		for _, at := range some {
+			c := &s.chunks[at]
+			l := s.lists[c.source]
+			candidate.Key = content.Key{Doc: l.Document(c.place), ID: l.Contents[c.place]}
+			candidate.Chunk, candidate.source, candidate.dropped = l.Chunks[c.place], &s.search.sources[c.source], false
+			if recheck.Recheck(candidate); candidate.dropped {
+				c.verdict, failed = forbidden, true
+			}
+		}
 	}
-	return s.batch[:len(some)]
+	return failed
+}
+
+// endsTooSoon reports whether one of a shard's lists was cut off, where a sample has room for what may come next.
+func endsTooSoon(l *wire.Samples, asked int, samples []keyword.Sample) bool {
+	for term := range samples {
+		if list := l.Of(term); len(list) >= asked {
+			if last := list[asked-1]; samples[term].Wants(keyword.LotOf(l.Document(last), l.Chunks[last])) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // complete reports whether the last draw was from every partition of the slice.

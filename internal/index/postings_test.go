@@ -34,7 +34,7 @@ func TestANodeWithoutPostingsSearchesByVectorAndRefusesWords(t *testing.T) {
 	})
 	byWords := func() (int, error) {
 		req := &wire.ShardSearchRequest{
-			Keywords: &wire.Keywords{Text: "text", Weights: keyword.Parse("text").Weigh(nil)},
+			Keywords: &wire.Keywords{Query: keyword.Parse("text").Encode(keyword.Parse("text").Weigh(nil))},
 			Limit:    10, Floor: -2, Principals: [][]byte{[]byte("user:ana")},
 		}
 		var resp wire.ShardSearchResponse

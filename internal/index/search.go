@@ -35,7 +35,7 @@ type findings struct {
 	ceiling float32
 	// withText is the first of the hits, which bring their passages.
 	withText []shard.Hit
-	samples  []*wire.Sample
+	samples  *wire.Samples
 	progress *wire.Progress
 
 	brief       bool

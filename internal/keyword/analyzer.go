@@ -47,6 +47,8 @@ type analyzed struct {
 	reading
 	// second is the other way to read the text, and is nearly always empty.
 	second reading
+	// skipped counts the words that a skim has left out of the reading.
+	skipped int
 }
 
 // An analyzer splits texts into terms. It is large, and worth reusing.
@@ -54,7 +56,6 @@ type analyzer struct {
 	// These remember recent words, since stemming one takes as long as the rest of the work on fifty.
 	known   [1 << 13][4]knownWord
 	unusual map[string]meaning
-	touched uint64 // keeps alive the loads that only fill the cache
 	// ambiguous says that the current text may have a second reading.
 	ambiguous bool
 }
@@ -67,9 +68,10 @@ const maxStemmed = 40
 
 const softHyphen = '\u00ad'
 
-func (a *analyzer) analyze(text string, into *analyzed) {
+// analyze skims the text, unless skimmer is nil.
+func (a *analyzer) analyze(text string, skimmer *Skimmer, into *analyzed) {
 	a.ambiguous = false
-	into.words = a.appendWords(into.words[:0], text)
+	into.words, into.skipped = a.appendWords(into.words[:0], text, skimmer)
 	into.findOccurrences()
 	into.second = reading{into.second.words[:0], into.second.occurrences[:0]}
 	if a.ambiguous {
@@ -95,11 +97,18 @@ func (r *reading) findOccurrences() {
 	r.occurrences = occurrences
 }
 
-func (a *analyzer) appendWords(ws []word, text string) []word {
+func (a *analyzer) appendWords(ws []word, text string, skimmer *Skimmer) (_ []word, skipped int) {
 	for at := 0; at < len(text); {
 		if !mayStartWord[text[at]] {
 			at++
 			continue
+		}
+		if skimmer != nil {
+			if end, count := skimmer.skip(ws, text, at); count > 0 {
+				ws = append(ws, word{meaning: unread, start: int32(at), end: int32(end)})
+				at, skipped = end, skipped+count-1
+				continue
+			}
 		}
 		spelling, length := readShort(text[at:])
 		ws = slices.Grow(ws, 1)[:len(ws)+1] // appending a word would copy it before it is written
@@ -122,7 +131,7 @@ func (a *analyzer) appendWords(ws []word, text string) []word {
 			at++ // what ends a short word starts none
 		}
 	}
-	return ws
+	return ws, skipped
 }
 
 // settleLast drops the last word if it has no meaning, or else joins it to its neighbors. It returns where to read on.
@@ -192,14 +201,21 @@ func meaningOf(folded string, spaceless bool) meaning {
 		spaceless: spaceless,
 	}
 	m.term = Term(m.exact)
-	if digits == 0 && !spaceless && len(folded) <= maxStemmed {
-		env := snowballstem.NewEnv(folded)
-		english.Stem(env)
-		m.term = Term(xxh3.HashString(env.Current()))
+	if digits == 0 && !spaceless {
+		m.term = Term(xxh3.HashString(stemOf(folded)))
 	}
 	m.code = codeOf(m.term, m.exact)
 	if stop := stopWords[folded]; stop != 0 {
 		m.code, m.stop = code{stem: stop}, true
 	}
 	return m
+}
+
+func stemOf(folded string) string {
+	if len(folded) > maxStemmed {
+		return folded
+	}
+	env := snowballstem.NewEnv(folded)
+	english.Stem(env)
+	return env.Current()
 }

@@ -64,21 +64,6 @@ func (a *analyzer) setOf(spelling shortWord) *[4]knownWord {
 	return &a.known[(high^low)%uint64(len(a.known))]
 }
 
-// warm loads what recall will read for the words of a text, in a loop so tight that the cache misses overlap.
-func (a *analyzer) warm(text string) {
-	var sets [64]*[4]knownWord
-	for at := 0; at < len(text); {
-		n := 0
-		for ; n < len(sets) && at < len(text); n++ {
-			spelling, length := readShort(text[at:])
-			sets[n], at = a.setOf(spelling), at+length+1
-		}
-		for _, set := range sets[:n] {
-			a.touched += set[0].spelling.first + set[1].spelling.second + uint64(set[1].digits)
-		}
-	}
-}
-
 // recall returns the meaning of a short word, which the text has in any case.
 func (a *analyzer) recall(spelling shortWord, text string) *meaning {
 	set := a.setOf(spelling)

@@ -9,8 +9,8 @@
 // rechecked. So no count ever leaves a shard. The weights come from samples, each chunk of which is rechecked:
 //
 //  1. Every chunk has a Lot, a number that depends on nothing but its document's id and its position.
-//  2. A term's sample is the SampleSize chunks with the lowest lots among those that hold the term and that the user
-//     may see. The lower the last lot, the commoner the term. A sample that is not full is an exact count.
+//  2. A term's sample is up to SampleSize chunks, those with the lowest lots among those that hold the term and that
+//     the user may see. The lower the last lot, the commoner the term. A sample that is not full is an exact count.
 //  3. Shards propose chunks in the order of their lots. The gateway rechecks each one as it does a result, and goes
 //     back for more until no shard can have a lower lot.
 //  4. Samples are drawn from one Slice of the documents, which the query's terms choose. If those samples show that

@@ -168,7 +168,7 @@ func TestALongQueryIsCutToItsWeightiestWords(t *testing.T) {
 		words = append(words, fmt.Sprintf("w%cq", 'a'+i))
 	}
 	q := Parse(strings.Join(words, " "))
-	samples := NewSamples(len(q.Sampled()))
+	samples := slices.Repeat([]Sample{{Full: SampleSize}}, len(q.Sampled())) // so that these counts are exact
 	// The phrase's words and the identifier are the commonest, and each later word is rarer than the one before.
 	counts := []int{31, 31, 31, 31, 0}
 	for i := range 20 {

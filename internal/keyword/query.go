@@ -42,6 +42,8 @@ type QueryTerm struct {
 	// follower is the term after it, if there is one. They stand together where a wording has these two stems in turn.
 	follower           Term
 	lastStem, nextStem byte
+	// spelling is its first word, as the query has it.
+	spelling string
 }
 
 // Parse never fails. A quotation mark without a partner is punctuation, and a text without words matches nothing.
@@ -170,6 +172,7 @@ func appendQueryTerms(terms []QueryTerm, text string, all []word, quoted bool) [
 	for _, o := range queryOccurrences(all) {
 		ws := all[o.first : o.last+1]
 		t := QueryTerm{Term: o.term, Required: quoted, loose: !quoted, identifier: isCode(ws)}
+		t.spelling = text[ws[0].start:ws[0].end]
 		t.stop = len(ws) == 1 && ws[0].stop && !written.namesSomething(int(o.first))
 		if !t.stop {
 			if previous >= 0 {

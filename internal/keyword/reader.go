@@ -28,25 +28,21 @@ func (r *Reader) Close() {
 }
 
 // Read makes a chunk the current one. It keeps the strings until the next call.
-func (r *Reader) Read(title, text string) {
+func (r *Reader) Read(title, text string) { r.read(title, text, nil) }
+
+func (r *Reader) read(title, text string, skimmer *Skimmer) {
 	if title != r.title {
-		r.analyze(title, &r.ofTitle)
+		r.analyze(title, nil, &r.ofTitle)
 		if len(r.ofTitle.words) > maxTitleWords {
-			r.analyze(title[:r.ofTitle.words[maxTitleWords-1].end], &r.ofTitle)
+			r.analyze(title[:r.ofTitle.words[maxTitleWords-1].end], nil, &r.ofTitle)
 		}
 	}
 	r.title, r.text = title, text
-	r.analyze(text, &r.ofText)
-}
-
-// ReadCold is Read for a goroutine that reads only a few chunks between other work, and so finds nothing in its caches.
-func (r *Reader) ReadCold(title, text string) {
-	r.warm(text)
-	r.Read(title, text)
+	r.analyze(text, skimmer, &r.ofText)
 }
 
 // Length is that of the chunk's text.
-func (r *Reader) Length() Length { return lengthOf(len(r.ofText.words)) }
+func (r *Reader) Length() Length { return lengthOf(len(r.ofText.words) + r.ofText.skipped) }
 
 // Terms yields each occurrence of a term in the chunk and its title.
 func (r *Reader) Terms(yield func(Term, Tally) bool) {

@@ -9,11 +9,12 @@ import (
 )
 
 const (
-	// SampleSize is how many chunks a full sample has, unless the query is very long. It gives a count to within about
+	// SampleSize is how many chunks a full sample has, in a query of a few words. It gives a count to within about
 	// a fifth, and so a weight to within about a twentieth.
 	SampleSize = 32
-	// mostSampled bounds the chunks in all of a query's samples.
-	mostSampled = 64 * SampleSize
+	// With more words each weight matters less, so a query's samples share usuallySampled chunks, down to smallSample
+	// each. They never have over mostSampled in all. See journal/a-gateways-cost-of-words.md.
+	usuallySampled, smallSample, mostSampled = 6 * SampleSize, 8, 64 * SampleSize
 )
 
 // AnyChunk is a term that every chunk has. Its sample gives the number of visible chunks, and their mean length.
@@ -73,7 +74,10 @@ func (q *Query) Sampled() []Term {
 }
 
 // SampleSizeFor returns the size of a full sample, where so many terms are sampled.
-func SampleSizeFor(terms int) int { return min(SampleSize, mostSampled/max(1, terms)) }
+func SampleSizeFor(terms int) int {
+	terms = max(1, terms)
+	return min(SampleSize, max(smallSample, usuallySampled/terms), mostSampled/terms)
+}
 
 // NewSamples returns an empty sample for each of so many terms.
 func NewSamples(terms int) []Sample {

@@ -1,6 +1,9 @@
 package keyword
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // The formula is BM25 with the usual k1 for passages, in which the title is one more occurrence. It has three additions.
 const (
@@ -63,20 +66,34 @@ func (q *Query) Scorer(weights Weights) *Scorer {
 	if len(weights) != 1+len(q.Terms) || weights[0] == 0 {
 		return nil
 	}
-	s := &Scorer{Query: &Query{phrases: q.phrases}, mean: Length(weights[0])}
+	kept, keptWeights := q.cut(weights)
+	s := &Scorer{Query: kept, mean: Length(weights[0])}
 	// The conversions keep a compiler from fusing two roundings into one, as some machines could and others not.
 	mean := float32(s.mean.Words())
 	for l := range s.damping {
 		s.damping[l] = saturation * (1 - lengthPull + float32(lengthPull*(float32(Length(l).Words())/mean)))
 	}
-	var kept []float32
+	boosted := make([]float32, len(kept.Terms))
+	for i := range kept.Terms {
+		boosted[i] = kept.Terms[i].boost() * float32(keptWeights[i])
+	}
+	s.shareOut(boosted)
+	return s
+}
+
+// cut returns the query with only the terms that weigh something, and their weights.
+func (q *Query) cut(weights Weights) (kept *Query, keptWeights []byte) {
+	count := len(q.Terms) - bytes.Count(weights[1:], []byte{0})
+	if count == len(q.Terms) {
+		return q, weights[1:]
+	}
+	kept, keptWeights = &Query{Terms: make([]QueryTerm, 0, count), phrases: q.phrases}, make([]byte, 0, count)
 	for i, t := range q.Terms {
 		if weights[1+i] > 0 {
-			s.Terms, kept = append(s.Terms, t), append(kept, float32(t.boost()*float32(weights[1+i])))
+			kept.Terms, keptWeights = append(kept.Terms, t), append(keptWeights, weights[1+i])
 		}
 	}
-	s.shareOut(kept)
-	return s
+	return kept, keptWeights
 }
 
 func (t *QueryTerm) boost() float32 {

@@ -380,9 +380,8 @@ func (x *Clause) GetNegated() bool {
 
 type Keywords struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Text  string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
-	// The keyword.Weights of the text's terms.
-	Weights []byte `protobuf:"bytes,2,opt,name=weights,proto3" json:"weights,omitempty"`
+	// From keyword.Query.Encode: the terms that are kept, with their weights, and the phrases.
+	Query []byte `protobuf:"bytes,6,opt,name=query,proto3" json:"query,omitempty"`
 	// With a vector, a chunk that is this similar needs none of the words.
 	MinSimilarity float32 `protobuf:"fixed32,3,opt,name=min_similarity,json=minSimilarity,proto3" json:"min_similarity,omitempty"`
 	// A wording has led to a chunk that lacks a phrase, so the text must be read to make sure.
@@ -421,16 +420,9 @@ func (*Keywords) Descriptor() ([]byte, []int) {
 	return file_picket_wire_index_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Keywords) GetText() string {
+func (x *Keywords) GetQuery() []byte {
 	if x != nil {
-		return x.Text
-	}
-	return ""
-}
-
-func (x *Keywords) GetWeights() []byte {
-	if x != nil {
-		return x.Weights
+		return x.Query
 	}
 	return nil
 }
@@ -449,32 +441,38 @@ func (x *Keywords) GetReadText() bool {
 	return false
 }
 
-// The visible chunks that have a term, from the lowest keyword.Lot up. The fields run side by side.
-type Sample struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Documents []string               `protobuf:"bytes,1,rep,name=documents,proto3" json:"documents,omitempty"`
-	Contents  []uint64               `protobuf:"fixed64,2,rep,packed,name=contents,proto3" json:"contents,omitempty"`
-	Chunks    []uint32               `protobuf:"varint,3,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
-	// A keyword.Length for each.
-	Lengths       []byte `protobuf:"bytes,4,opt,name=lengths,proto3" json:"lengths,omitempty"`
+// For each of some terms, a list of the visible chunks that have it, from the lowest keyword.Lot up. It is flat, so
+// that decoding it takes a few allocations however many chunks it has.
+type Samples struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These run side by side, and have each chunk once. Its document's id is the stretch of names up to its name_ends,
+	// and its length is a keyword.Length.
+	NameEnds []uint32 `protobuf:"varint,1,rep,packed,name=name_ends,json=nameEnds,proto3" json:"name_ends,omitempty"`
+	Contents []uint64 `protobuf:"fixed64,2,rep,packed,name=contents,proto3" json:"contents,omitempty"`
+	Chunks   []uint32 `protobuf:"varint,3,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
+	Lengths  []byte   `protobuf:"bytes,4,opt,name=lengths,proto3" json:"lengths,omitempty"`
+	Names    string   `protobuf:"bytes,5,opt,name=names,proto3" json:"names,omitempty"`
+	// The lists, one after another, as places in those. Each ends at its list_ends.
+	Lists         []uint32 `protobuf:"varint,6,rep,packed,name=lists,proto3" json:"lists,omitempty"`
+	ListEnds      []uint32 `protobuf:"varint,7,rep,packed,name=list_ends,json=listEnds,proto3" json:"list_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Sample) Reset() {
-	*x = Sample{}
+func (x *Samples) Reset() {
+	*x = Samples{}
 	mi := &file_picket_wire_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Sample) String() string {
+func (x *Samples) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Sample) ProtoMessage() {}
+func (*Samples) ProtoMessage() {}
 
-func (x *Sample) ProtoReflect() protoreflect.Message {
+func (x *Samples) ProtoReflect() protoreflect.Message {
 	mi := &file_picket_wire_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -486,35 +484,56 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Sample.ProtoReflect.Descriptor instead.
-func (*Sample) Descriptor() ([]byte, []int) {
+// Deprecated: Use Samples.ProtoReflect.Descriptor instead.
+func (*Samples) Descriptor() ([]byte, []int) {
 	return file_picket_wire_index_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Sample) GetDocuments() []string {
+func (x *Samples) GetNameEnds() []uint32 {
 	if x != nil {
-		return x.Documents
+		return x.NameEnds
 	}
 	return nil
 }
 
-func (x *Sample) GetContents() []uint64 {
+func (x *Samples) GetContents() []uint64 {
 	if x != nil {
 		return x.Contents
 	}
 	return nil
 }
 
-func (x *Sample) GetChunks() []uint32 {
+func (x *Samples) GetChunks() []uint32 {
 	if x != nil {
 		return x.Chunks
 	}
 	return nil
 }
 
-func (x *Sample) GetLengths() []byte {
+func (x *Samples) GetLengths() []byte {
 	if x != nil {
 		return x.Lengths
+	}
+	return nil
+}
+
+func (x *Samples) GetNames() string {
+	if x != nil {
+		return x.Names
+	}
+	return ""
+}
+
+func (x *Samples) GetLists() []uint32 {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+func (x *Samples) GetListEnds() []uint32 {
+	if x != nil {
+		return x.ListEnds
 	}
 	return nil
 }
@@ -763,8 +782,8 @@ type ShardSearchResponse struct {
 	SameCovers bool `protobuf:"varint,3,opt,name=same_covers,json=sameCovers,proto3" json:"same_covers,omitempty"`
 	// If above zero, the list may be short, and no chunk that it lacks scores more than this.
 	Ceiling float32 `protobuf:"fixed32,21,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	// One for each of the request's sample_terms.
-	Samples       []*Sample `protobuf:"bytes,20,rep,name=samples,proto3" json:"samples,omitempty"`
+	// It has a list for each of the request's sample_terms.
+	Samples       *Samples `protobuf:"bytes,22,opt,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,7 +846,7 @@ func (x *ShardSearchResponse) GetCeiling() float32 {
 	return 0
 }
 
-func (x *ShardSearchResponse) GetSamples() []*Sample {
+func (x *ShardSearchResponse) GetSamples() *Samples {
 	if x != nil {
 		return x.Samples
 	}
@@ -1751,17 +1770,19 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bfield_hi\x18\x01 \x01(\x06R\afieldHi\x12\x19\n" +
 	"\bfield_lo\x18\x02 \x01(\x06R\afieldLo\x12\x1c\n" +
 	"\tintervals\x18\x03 \x03(\x06R\tintervals\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"\x82\x01\n" +
-	"\bKeywords\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
-	"\aweights\x18\x02 \x01(\fR\aweights\x12%\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"v\n" +
+	"\bKeywords\x12\x14\n" +
+	"\x05query\x18\x06 \x01(\fR\x05query\x12%\n" +
 	"\x0emin_similarity\x18\x03 \x01(\x02R\rminSimilarity\x12\x1b\n" +
-	"\tread_text\x18\x04 \x01(\bR\breadTextJ\x04\b\x05\x10\x06\"t\n" +
-	"\x06Sample\x12\x1c\n" +
-	"\tdocuments\x18\x01 \x03(\tR\tdocuments\x12\x1a\n" +
+	"\tread_text\x18\x04 \x01(\bR\breadTextJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x05\x10\x06\"\xbd\x01\n" +
+	"\aSamples\x12\x1b\n" +
+	"\tname_ends\x18\x01 \x03(\rR\bnameEnds\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x06R\bcontents\x12\x16\n" +
 	"\x06chunks\x18\x03 \x03(\rR\x06chunks\x12\x18\n" +
-	"\alengths\x18\x04 \x01(\fR\alengths\"V\n" +
+	"\alengths\x18\x04 \x01(\fR\alengths\x12\x14\n" +
+	"\x05names\x18\x05 \x01(\tR\x05names\x12\x14\n" +
+	"\x05lists\x18\x06 \x03(\rR\x05lists\x12\x1b\n" +
+	"\tlist_ends\x18\a \x03(\rR\blistEnds\"V\n" +
 	"\bChunkRef\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -1781,7 +1802,7 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x16\n" +
 	"\x06covers\x18\x03 \x01(\fR\x06covers\x12/\n" +
 	"\x13permissions_history\x18\x04 \x01(\x06R\x12permissionsHistory\x12)\n" +
-	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\"\xea\x01\n" +
+	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\"\xf1\x01\n" +
 	"\x13ShardSearchResponse\x126\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x16.picket.wire.CandidateR\n" +
@@ -1789,8 +1810,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bprogress\x18\x02 \x01(\v2\x15.picket.wire.ProgressR\bprogress\x12\x1f\n" +
 	"\vsame_covers\x18\x03 \x01(\bR\n" +
 	"sameCovers\x12\x18\n" +
-	"\aceiling\x18\x15 \x01(\x02R\aceiling\x12-\n" +
-	"\asamples\x18\x14 \x03(\v2\x13.picket.wire.SampleR\asamples\"h\n" +
+	"\aceiling\x18\x15 \x01(\x02R\aceiling\x12.\n" +
+	"\asamples\x18\x16 \x01(\v2\x14.picket.wire.SamplesR\asamplesJ\x04\b\x14\x10\x15\"h\n" +
 	"\x0fProgressRequest\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x17\n" +
@@ -1864,7 +1885,7 @@ var file_picket_wire_index_proto_goTypes = []any{
 	(*Selection)(nil),           // 1: picket.wire.Selection
 	(*Clause)(nil),              // 2: picket.wire.Clause
 	(*Keywords)(nil),            // 3: picket.wire.Keywords
-	(*Sample)(nil),              // 4: picket.wire.Sample
+	(*Samples)(nil),             // 4: picket.wire.Samples
 	(*ChunkRef)(nil),            // 5: picket.wire.ChunkRef
 	(*Candidate)(nil),           // 6: picket.wire.Candidate
 	(*Progress)(nil),            // 7: picket.wire.Progress
@@ -1893,7 +1914,7 @@ var file_picket_wire_index_proto_depIdxs = []int32{
 	2,  // 3: picket.wire.Selection.where:type_name -> picket.wire.Clause
 	6,  // 4: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
 	7,  // 5: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
-	4,  // 6: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Sample
+	4,  // 6: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
 	5,  // 7: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
 	13, // 8: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
 	23, // 9: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch

@@ -73,20 +73,23 @@ func openPicket(c *corpus, dir string) (system, error) {
 	return system{"Picket", func(words []string, group string) (int, error) {
 		text, principals := strings.Join(words, " "), [][]byte{[]byte("group:" + group)}
 		req := &wire.ShardSearchRequest{Principals: principals, Limit: 10, Floor: -2}
-		req.Keywords = &wire.Keywords{Text: text, Weights: weigh(s, keyword.Parse(text), principals)}
+		query := keyword.Parse(text)
+		req.Keywords = &wire.Keywords{Query: query.Encode(weigh(s, query, principals))}
 		return len(s.Search(req)), nil
 	}}, nil
 }
 
 func weigh(s *shard.Shard, query *keyword.Query, principals [][]byte) keyword.Weights {
-	req := &wire.ShardSearchRequest{Principals: principals, Limit: keyword.SampleSize}
+	req := &wire.ShardSearchRequest{Principals: principals}
 	for _, term := range query.Sampled() {
 		req.SampleTerms = append(req.SampleTerms, uint64(term))
 	}
 	samples := keyword.NewSamples(len(req.SampleTerms))
-	for i, list := range s.Sample(req) {
-		for j, doc := range list.Documents {
-			samples[i].Add(keyword.LotOf(doc, list.Chunks[j]), keyword.Length(list.Lengths[j]))
+	req.Limit = uint32(keyword.SampleSizeFor(len(samples)))
+	lists := s.Sample(req)
+	for i := range samples {
+		for _, at := range lists.Of(i) {
+			samples[i].Add(keyword.LotOf(lists.Document(at), lists.Chunks[at]), keyword.Length(lists.Lengths[at]))
 		}
 	}
 	return query.Weigh(samples)

@@ -22,9 +22,11 @@ import (
 // keywords is the part of a query that keyword and hybrid search add.
 type keywords struct {
 	terms *keyword.Query
-	// request has the weights once scorer is set.
+	// request has the query, and weights and skimmer are set, once scorer is.
 	request  *wire.Keywords
+	weights  keyword.Weights
 	scorer   *keyword.Scorer
+	skimmer  *keyword.Skimmer
 	sampling *fanout.Sampling
 	// unweighed says that the samples never settled, so all the terms weigh the same.
 	unweighed bool
@@ -64,7 +66,7 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 	}
 	minSimilarity := cmp.Or(req.MinSimilarity, keyword.MinSimilarity(s.Space.Dimensions))
 	q.keywords = &keywords{
-		terms: keyword.Parse(req.Text), request: &wire.Keywords{Text: req.Text, MinSimilarity: minSimilarity},
+		terms: keyword.Parse(req.Text), request: &wire.Keywords{MinSimilarity: minSimilarity},
 		confirmed: make(map[*fanout.Candidate]places, q.limit),
 	}
 	if q.keywords.terms.Identifiers() > keyword.MaxIdentifiers {
@@ -93,7 +95,8 @@ func (s *Service) modeOf(req *picketv1.SearchRequest) picketv1.SearchMode {
 
 func (q *query) useWeights(weights keyword.Weights) {
 	k := q.keywords
-	k.request.Weights, k.scorer = weights, k.terms.Scorer(weights)
+	k.weights, k.scorer, k.request.Query = weights, k.terms.Scorer(weights), k.terms.Encode(weights)
+	k.skimmer = keyword.NewSkimmer(k.scorer.Query)
 }
 
 // needsSamples reports whether the query has terms that are yet to be weighed.
@@ -112,11 +115,10 @@ func (s *search) askForSamples(ctx context.Context, time int64) {
 // the shards see those weights: weightsAreStale rechecks the samples before a score can be returned.
 func (s *search) guessAndAsk(ctx context.Context, time int64) {
 	k := s.keywords
-	trust := func([]*fanout.Candidate) {}
-	samples, settled := k.sampling.Draw(trust)
+	samples, settled := k.sampling.Draw(nil)
 	if !settled { // the user may see too little of the slice
 		k.sampling.TopUp(ctx)
-		samples, settled = k.sampling.Draw(trust)
+		samples, settled = k.sampling.Draw(nil)
 	}
 	if settled && k.sampling.Complete() {
 		s.useWeights(k.terms.Weigh(samples))
@@ -134,7 +136,7 @@ func (s *search) weighAndAsk(ctx context.Context) error {
 		err := s.Host.AtSnapshot(ctx, s.bound, s.user, func(snap *mirror.Snapshot) {
 			hints := snap.Hints()
 			sameHints, s.hints, time = hints.Equal(s.hints), hints, snap.Token.Time
-			samples, settled = k.sampling.Draw(func(batch []*fanout.Candidate) { k.recheckSampled(snap, batch) })
+			samples, settled = k.sampling.Draw(sampleRechecker{k, snap})
 		})
 		switch {
 		case err != nil:
@@ -166,8 +168,8 @@ func (s *search) weightsAreStale(snap *mirror.Snapshot, hints mirror.Hints) bool
 	if k == nil || k.sampling == nil || k.unweighed || k.reweighed == maxReweighs {
 		return false
 	}
-	samples, settled := k.sampling.Draw(func(batch []*fanout.Candidate) { k.recheckSampled(snap, batch) })
-	return !settled || !hints.Equal(s.hints) || !bytes.Equal(k.terms.Weigh(samples), k.request.Weights)
+	samples, settled := k.sampling.Draw(sampleRechecker{k, snap})
+	return !settled || !hints.Equal(s.hints) || !bytes.Equal(k.terms.Weigh(samples), k.weights)
 }
 
 func (s *search) reweigh(ctx context.Context) error {
@@ -176,18 +178,21 @@ func (s *search) reweigh(ctx context.Context) error {
 	return s.weighAndAsk(ctx)
 }
 
-func (k *keywords) recheckSampled(snap *mirror.Snapshot, batch []*fanout.Candidate) {
-	snap.Warm(len(batch), func(i int) string { return batch[i].Doc })
-	for _, c := range batch {
-		if version, ok := snap.Recheck(c.Doc, access.Chunk{Content: c.ID, Position: c.Chunk}); ok {
-			k.dropIfTitleIsStale(snap, c, version)
-			continue
-		}
-		if latest, ok := snap.Latest(c.Doc); ok && latest.Content == c.ID {
-			c.DropChunk()
-		} else {
-			dropDocument(snap, c)
-		}
+// A sampleRechecker is a fanout.Rechecker for one snapshot.
+type sampleRechecker struct {
+	keywords *keywords
+	snap     *mirror.Snapshot
+}
+
+func (r sampleRechecker) Warm(n int, doc func(i int) string) { r.snap.Warm(n, doc) }
+
+func (r sampleRechecker) Recheck(c *fanout.Candidate) {
+	if version, ok := r.snap.Recheck(c.Doc, access.Chunk{Content: c.ID, Position: c.Chunk}); ok {
+		r.keywords.dropIfTitleIsStale(r.snap, c, version)
+	} else if latest, ok := r.snap.Latest(c.Doc); ok && latest.Content == c.ID {
+		c.DropChunk()
+	} else {
+		dropDocument(r.snap, c)
 	}
 }
 
@@ -203,19 +208,28 @@ func (s *search) confirmWords(c *fanout.Candidate, title string) (confirmed, mat
 	}
 	r := keyword.NewReader()
 	defer r.Close()
-	r.ReadCold(title, c.Text)
+	k.skimmer.Read(r, title, c.Text)
+	if confirmed, _ = s.scoreAgain(c, r); !confirmed {
+		r.Read(title, c.Text)
+		if confirmed, matches = s.scoreAgain(c, r); !confirmed {
+			return false, matches
+		}
+	}
+	inTitle, inText := k.scorer.Matches(r)
+	k.confirmed[c] = places{title, inTitle, inText}
+	return true, true
+}
+
+// scoreAgain is confirmWords for the reader's chunk.
+func (s *search) scoreAgain(c *fanout.Candidate, r *keyword.Reader) (confirmed, matches bool) {
+	k := s.keywords
 	points, matches := k.scorer.Score(r)
 	score := points.Score()
 	if len(s.vector) > 0 {
 		score = k.scorer.Fuse(points, c.Similarity)
 		matches = matches || !k.terms.HasPhrases() && c.Similarity >= k.request.MinSimilarity
 	}
-	if !matches || score != c.Score {
-		return false, matches
-	}
-	inTitle, inText := k.scorer.Matches(r)
-	k.confirmed[c] = places{title, inTitle, inText}
-	return true, true
+	return matches && score == c.Score, matches
 }
 
 // startReadingText has the shards confirm phrases from text, and reports whether that is new. Their wordings are

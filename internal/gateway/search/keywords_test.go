@@ -21,33 +21,32 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 	}
 	resp, r := &wire.ShardSearchResponse{Progress: progress}, keyword.NewReader()
 	defer r.Close()
-	for range req.SampleTerms {
-		resp.Samples = append(resp.Samples, &wire.Sample{})
-	}
-	for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
-		f := n.states[n.indexed][doc]
-		for chunk := range uint32(len(f.scores)) {
-			if n.layout.Home(doc) != n.number {
-				break
-			}
-			r.Read("", chunkName(doc, chunk))
-			has := map[uint64]bool{uint64(keyword.AnyChunk): true}
-			for term := range r.Terms {
-				has[uint64(term)] = true
-			}
-			for i, s := range resp.Samples {
-				if has[req.SampleTerms[i]] {
-					s.Documents, s.Contents = append(s.Documents, doc), append(s.Contents, f.blob.Key().ID)
-					s.Chunks, s.Lengths = append(s.Chunks, chunk), append(s.Lengths, byte(r.Length()))
-				}
-			}
-			if k := req.Keywords; k != nil {
-				if points, ok := keyword.Parse(k.Text).Scorer(k.Weights).Score(r); ok {
-					c := &wire.Candidate{Document: doc, Content: f.blob.Key().ID, Chunk: chunk, Score: points.Score()}
-					resp.Candidates = append(resp.Candidates, c)
-				}
+	eachChunk := func(do func(doc string, content uint64, chunk uint32)) {
+		for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
+			f := n.states[n.indexed][doc]
+			for chunk := uint32(0); int(chunk) < len(f.scores) && n.layout.Home(doc) == n.number; chunk++ {
+				r.Read("", chunkName(doc, chunk))
+				do(doc, f.blob.Key().ID, chunk)
 			}
 		}
+	}
+	samples := wire.NewSamplesBuilder(0)
+	for _, term := range req.SampleTerms {
+		eachChunk(func(doc string, content uint64, chunk uint32) {
+			if keyword.Term(term) == keyword.AnyChunk || r.Has(keyword.Term(term)) {
+				samples.Add(doc, content, chunk, byte(r.Length()))
+			}
+		})
+		samples.EndList()
+		resp.Samples = samples.Samples()
+	}
+	if k := req.Keywords; k != nil {
+		eachChunk(func(doc string, content uint64, chunk uint32) {
+			if points, ok := keyword.DecodeScorer(k.Query).Score(r); ok {
+				c := &wire.Candidate{Document: doc, Content: content, Chunk: chunk, Score: points.Score()}
+				resp.Candidates = append(resp.Candidates, c)
+			}
+		})
 	}
 	slices.SortStableFunc(resp.Candidates, func(a, b *wire.Candidate) int { return cmp.Compare(b.Score, a.Score) })
 	if req.Keywords != nil && n.onKeywords != nil {

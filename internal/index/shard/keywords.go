@@ -60,7 +60,7 @@ type wordSearch struct {
 // searchWords is SearchYielding for a request with keywords, once the searcher has started.
 func (q *searcher) searchWords(keywords *wire.Keywords, yield func() bool) (hits []Hit, ceiling float32) {
 	w := wordSearch{
-		searcher: q, scorer: keyword.Parse(keywords.Text).Scorer(keywords.Weights),
+		searcher: q, scorer: keyword.DecodeScorer(keywords.Query),
 		postings: q.wordSearcher(), effort: &inverted.Effort{Yield: yield},
 	}
 	switch {

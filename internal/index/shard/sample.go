@@ -23,7 +23,7 @@ func (d drawn) compare(lot keyword.Lot) int { return cmp.Compare(d.lot, lot) }
 
 // Sample returns, for each of the request's terms, the chunks with the lowest lots among those of its slice
 // that have the term and that the hints let the user see. Package keyword says what they are for.
-func (s *Shard) Sample(req *wire.ShardSearchRequest) []*wire.Sample {
+func (s *Shard) Sample(req *wire.ShardSearchRequest) *wire.Samples {
 	lowest := make([][]drawn, len(req.SampleTerms))
 	if v := s.acquire(); v != nil {
 		defer v.release()
@@ -36,20 +36,18 @@ func (s *Shard) Sample(req *wire.ShardSearchRequest) []*wire.Sample {
 			q.drawFromPart(lowest)
 		}
 	}
-	samples := make([]*wire.Sample, len(lowest))
-	for i, list := range lowest {
-		n := len(list)
-		sample := &wire.Sample{
-			Documents: make([]string, n), Contents: make([]uint64, n),
-			Chunks: make([]uint32, n), Lengths: make([]byte, n),
-		}
-		for j, d := range list {
-			sample.Documents[j], sample.Contents[j] = d.key.Doc, d.key.ID
-			sample.Chunks[j], sample.Lengths[j] = d.chunk, byte(d.length)
-		}
-		samples[i] = sample
+	room := 0
+	for _, list := range lowest {
+		room += len(list)
 	}
-	return samples
+	b := wire.NewSamplesBuilder(room)
+	for _, list := range lowest {
+		for _, d := range list {
+			b.Add(d.key.Doc, d.key.ID, d.chunk, byte(d.length))
+		}
+		b.EndList()
+	}
+	return b.Samples()
 }
 
 // drawFromPart brings each term's list up to date with the current part.

@@ -94,12 +94,13 @@ func (c *madeCorpus) typedSearch(s *Shard, q larkmoor.TypedQuery, i uint64) type
 	for j, term := range query.Sampled() {
 		drawn.SampleTerms, drawn.Limit = append(drawn.SampleTerms, uint64(term)), uint32(samples[j].Full)
 	}
-	for j, list := range s.Sample(drawn) {
-		for k, doc := range list.Documents {
-			samples[j].Add(keyword.LotOf(doc, list.Chunks[k]), keyword.Length(list.Lengths[k]))
+	lists := s.Sample(drawn)
+	for j := range samples {
+		for _, at := range lists.Of(j) {
+			samples[j].Add(keyword.LotOf(lists.Document(at), lists.Chunks[at]), keyword.Length(lists.Lengths[at]))
 		}
 	}
-	req.Keywords = &wire.Keywords{Text: q.Text, Weights: query.Weigh(samples), MinSimilarity: 0.625}
+	req.Keywords = &wire.Keywords{Query: query.Encode(query.Weigh(samples)), MinSimilarity: 0.625}
 	return typedSearch{q, drawn, req}
 }
 

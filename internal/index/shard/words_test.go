@@ -42,8 +42,8 @@ func (w *twin) checkWords(q *query) {
 	}
 	terms := keyword.Parse(text)
 	req := proto.CloneOf(q.ShardSearchRequest)
-	req.Keywords, req.Floor = &wire.Keywords{Text: text, Weights: terms.Weigh(nil), MinSimilarity: 0.2}, -2
-	scorer, r := terms.Scorer(req.Keywords.Weights), keyword.NewReader()
+	req.Keywords, req.Floor = &wire.Keywords{Query: terms.Encode(terms.Weigh(nil)), MinSimilarity: 0.2}, -2
+	scorer, r := terms.Scorer(terms.Weigh(nil)), keyword.NewReader()
 	defer r.Close()
 
 	var byWords, fused, holders []Hit
@@ -91,10 +91,12 @@ func (w *twin) checkWords(q *query) {
 		return cmp.Compare(keyword.LotOf(a.Key.Doc, a.Chunk), keyword.LotOf(b.Key.Doc, b.Chunk))
 	})
 	req.SampleTerms = []uint64{uint64(keyword.Parse("w2").Terms[0].Term)}
-	sample := w.shard.Sample(req)[0]
-	require.Len(w.t, sample.Documents, min(len(holders), int(q.Limit)))
-	for i, h := range holders[:len(sample.Documents)] {
-		require.Equal(w.t, []any{h.Key.ID, h.Chunk}, []any{sample.Contents[i], sample.Chunks[i]})
+	samples := w.shard.Sample(req)
+	require.Len(w.t, samples.Of(0), min(len(holders), int(q.Limit)))
+	for i, at := range samples.Of(0) {
+		want := holders[i]
+		require.Equal(w.t, []any{want.Key.Doc, want.Key.ID, want.Chunk},
+			[]any{samples.Document(at), samples.Contents[at], samples.Chunks[at]})
 	}
 }
 
@@ -241,7 +243,8 @@ func TestALargeShardReadsFewVectorsForAHybridSearch(t *testing.T) {
 	w.fill("d", 100, in("f"))
 	w.awaitMerges()
 	req := w.query(30, "user:ana").ShardSearchRequest
-	req.Keywords, req.Floor = &wire.Keywords{Text: "w1", Weights: keyword.Parse("w1").Weigh(nil), MinSimilarity: 0.9}, -2
+	terms := keyword.Parse("w1")
+	req.Keywords, req.Floor = &wire.Keywords{Query: terms.Encode(terms.Weigh(nil)), MinSimilarity: 0.9}, -2
 	all := w.shard.Search(req)
 	require.Len(t, all, 30)
 	w.checkCeiling(req, all)
@@ -264,8 +267,8 @@ func TestHybridSearchFindsChunksThatLeadNeitherByWordsNorByVector(t *testing.T) 
 	for i := range searches {
 		q, text := w.query(10, "user:ana"), fmt.Sprint("w", 1+i%3)
 		terms := keyword.Parse(text)
-		q.Keywords, q.Floor = &wire.Keywords{Text: text, Weights: terms.Weigh(nil), MinSimilarity: 2}, -2
-		scorer := terms.Scorer(q.Keywords.Weights)
+		q.Keywords, q.Floor = &wire.Keywords{Query: terms.Encode(terms.Weigh(nil)), MinSimilarity: 2}, -2
+		scorer := terms.Scorer(terms.Weigh(nil))
 		var scores []float32
 		for _, h := range w.visible(q) {
 			title, text, _ := w.source.Text(h.Key, h.Chunk)

@@ -1,0 +1,94 @@
+package keyword
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A gateway sends the shards a query that it has parsed, weighed and cut. So a pasted page is analysed once, and not
+// once by each shard, and only the terms that it keeps are sent. The encoding is never stored.
+//
+//	query  = mean length:1 terms:2 term... phrase...
+//	term   = hash:8 follower:2 weight:1 flags:1 its last stem:1 the next stem:1
+//	phrase = words:4 size of its wording:4 exact:8... wording
+//
+// A follower is a place among the terms, counted from 1, or else 0.
+const encodedHead, encodedTerm, encodedPhraseHead = 3, 14, 8
+
+const (
+	flagRequired = 1 << iota
+	flagLoose
+	flagStop
+	flagIdentifier
+)
+
+var le = binary.LittleEndian
+
+// Encode returns what DecodeScorer makes the query's Scorer for some weights from. They must be the query's own.
+func (q *Query) Encode(weights Weights) []byte {
+	kept, keptWeights := q.cut(weights)
+	b := le.AppendUint16(append(make([]byte, 0, encodedHead+encodedTerm*len(kept.Terms)), weights[0]), uint16(len(kept.Terms)))
+	for i, t := range kept.Terms {
+		var flags byte
+		for bit, set := range [...]bool{t.Required, t.loose, t.stop, t.identifier} {
+			if set {
+				flags |= 1 << bit
+			}
+		}
+		b = le.AppendUint16(le.AppendUint64(b, uint64(t.Term)), uint16(1+kept.find(t.follower)))
+		b = append(b, keptWeights[i], flags, t.lastStem, t.nextStem)
+	}
+	for _, p := range q.phrases {
+		b = le.AppendUint32(le.AppendUint32(b, uint32(len(p.exact))), uint32(len(p.wording)))
+		for _, exact := range p.exact {
+			b = le.AppendUint64(b, exact)
+		}
+		b = append(b, p.wording...)
+	}
+	return b
+}
+
+// DecodeScorer returns nil if the bytes are not from Encode.
+func DecodeScorer(b []byte) *Scorer {
+	if len(b) < encodedHead {
+		return nil
+	}
+	count, rest := int(le.Uint16(b[1:])), b[encodedHead:]
+	if count > MaxTerms || len(rest) < count*encodedTerm {
+		return nil
+	}
+	q, weights := &Query{Terms: make([]QueryTerm, count)}, append(make(Weights, 0, 1+count), b[0])
+	for i := range q.Terms {
+		own := rest[i*encodedTerm:]
+		follower, flags := int(le.Uint16(own[8:])), own[11]
+		q.Terms[i] = QueryTerm{
+			Term: Term(le.Uint64(own)), lastStem: own[12], nextStem: own[13],
+			Required: flags&flagRequired != 0, loose: flags&flagLoose != 0,
+			stop: flags&flagStop != 0, identifier: flags&flagIdentifier != 0,
+		}
+		if 0 < follower && follower <= count {
+			q.Terms[i].follower = Term(le.Uint64(rest[(follower-1)*encodedTerm:]))
+		}
+		weights = append(weights, own[10])
+	}
+	var ok bool
+	if q.phrases, ok = decodePhrases(rest[count*encodedTerm:]); !ok {
+		return nil
+	}
+	return q.Scorer(weights)
+}
+
+func decodePhrases(b []byte) (phrases []phrase, ok bool) {
+	for len(b) >= encodedPhraseHead {
+		words, size := int(le.Uint32(b)), int(le.Uint32(b[4:]))
+		if b = b[encodedPhraseHead:]; words == 0 || len(b) < 8*words+size {
+			return nil, false
+		}
+		p := phrase{exact: make([]uint64, words), wording: slices.Clone(b[8*words:][:size])}
+		for i := range p.exact {
+			p.exact[i] = le.Uint64(b[8*i:])
+		}
+		phrases, b = append(phrases, p), b[8*words+size:]
+	}
+	return phrases, len(b) == 0
+}
