@@ -13,8 +13,8 @@ const (
 	exactRows = 256
 	// fewRows are cheaper to score than to make a query ready for their sketches.
 	fewRows = 32
-	// yieldCost is how many blocks a search reads before it lets other goroutines run.
-	yieldCost = 16 << 10
+	// yieldCost is how many blocks a search reads before it lets others run.
+	yieldCost = 4 << 10
 )
 
 // A Searcher runs one search at a time over any number of segments, and keeps its scratch for the next.
@@ -75,7 +75,7 @@ func (s *Searcher) start(k int, minScore float32) {
 }
 
 // Search adds one segment's rows to the result, under the given tag. It returns false if it stopped at
-// Filter.MostRefusals. The next call must then search that segment again, under the same tag.
+// Filter.MostRefusals or Filter.Yield. Any next call must then search that segment again, under the same tag.
 func (s *Searcher) Search(seg *Segment, filter nearest.Filter, tag uint32) (complete bool) {
 	rows, groups := extent(filter.Runs)
 	if s.top.k == 0 || rows == 0 {
@@ -154,6 +154,10 @@ func (e *Engine) codeCost() int { return 1 + e.slices/6 }
 func (s *Searcher) maybeYield() {
 	if cost := s.cost(); cost >= s.yieldAt {
 		s.yieldAt = cost + yieldCost
-		runtime.Gosched()
+		if s.filter.Yield == nil {
+			runtime.Gosched()
+		} else if !s.filter.Yield() {
+			s.stopped = true
+		}
 	}
 }

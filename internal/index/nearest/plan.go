@@ -13,6 +13,7 @@ const (
 	scoreCost        = 12 // one row by its code
 	checkCost        = 40 // one row against the filter
 	directionCost    = 3
+	yieldCost        = 200_000 // between two calls of Filter.Yield
 )
 
 // jumpRows is how many rows cost as much to scan as it does to jump to another run.

@@ -39,7 +39,7 @@ func (s *Searcher) score(rows []uint32) {
 				least = s.top.least()
 			}
 		}
-		s.spent += len(part) * scoreCost
+		s.spend(len(part) * scoreCost)
 	}
 	s.admit()
 }

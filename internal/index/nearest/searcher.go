@@ -24,6 +24,7 @@ type Searcher struct {
 	walk            walk
 	visible         int // rows in the filters so far
 	spent           int // the cost so far
+	yieldAt         int // the cost at which to yield next
 	rowTileCost     int // tests raise it, to walk the cells of small segments
 
 	// The current call of Search.
@@ -54,13 +55,13 @@ func (s *Searcher) Start(q *Vector, k int, minScore float32) {
 }
 
 func (s *Searcher) start(rotated Vector, k int, minScore float32) {
-	s.visible, s.spent, s.stopped = 0, 0, false
+	s.visible, s.spent, s.yieldAt, s.stopped = 0, 0, yieldCost, false
 	s.query.set(&rotated)
 	s.top.reset(max(k, 0), minScore)
 }
 
 // Search adds one segment's rows to the result, under the given tag. It returns false if it stopped at
-// Filter.MostRefusals. The next call must then search that segment again, under the same tag.
+// Filter.MostRefusals or Filter.Yield. Any next call must then search that segment again, under the same tag.
 func (s *Searcher) Search(seg *Segment, filter Filter, tag uint32) (complete bool) {
 	if !s.stopped {
 		s.found.reset()
@@ -78,6 +79,13 @@ func (s *Searcher) Search(seg *Segment, filter Filter, tag uint32) (complete boo
 		s.visible = visible
 	}
 	return !s.stopped
+}
+
+// spend adds to the cost so far, and yields if that is due.
+func (s *Searcher) spend(cost int) {
+	if s.spent += cost; s.spent >= s.yieldAt && s.filter.Yield != nil && !s.stopped {
+		s.yieldAt, s.stopped = s.spent+yieldCost, !s.filter.Yield()
+	}
 }
 
 // Hits returns the result, best first. It is valid until the next Start.

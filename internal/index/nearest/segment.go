@@ -42,6 +42,8 @@ type Filter struct {
 	// MostRefusals, unless it is 0, ends a search once Allow has refused this many rows, beyond three for each that it
 	// has allowed. The caller can then narrow the runs for less than the search would cost.
 	MostRefusals int
+	// Yield may be nil. It is called after every 0.2 ms or so of work, and ends the search if it returns false.
+	Yield func() bool
 }
 
 // Segment is a set of rows that only Erase changes. Any number of searches may read it at once.

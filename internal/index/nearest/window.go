@@ -121,7 +121,7 @@ func (s *Searcher) scanWindow() {
 	if w.walking {
 		w.addHalves(s.seg.cells.halves.tiles, &b.tileList, start)
 	}
-	s.spent += len(w.tiles)*scanCost + w.pieces*pieceCost/2 + (len(b.tiles)-int(start))*survivorCost
+	s.spend(len(w.tiles)*scanCost + w.pieces*pieceCost/2 + (len(b.tiles)-int(start))*survivorCost)
 	if len(b.parts) > firstPart {
 		s.firstLook(start, b.parts[firstPart:], len(w.tiles))
 	}

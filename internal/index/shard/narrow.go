@@ -28,10 +28,10 @@ func (q *searcher) searchPart(tag uint32) {
 	q.scan(q.allowedRows(), tag, 0)
 }
 
-// scan hands runs to the engine, and reports whether it got through them.
+// scan hands runs to the engine, and reports whether it got through them, or need not.
 func (q *searcher) scan(runs []run, tag uint32, mostRefusals int) bool {
 	q.filter.Runs, q.filter.MostRefusals = runs, mostRefusals
-	return q.engine.search(q.part.segment.vectors, q.filter, tag)
+	return q.abandoned || q.engine.search(q.part.segment.vectors, q.filter, tag) || q.abandoned
 }
 
 // dropHidden sets q.slots to the documents in the runs that are not known to be hidden, and counts them.

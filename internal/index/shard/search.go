@@ -31,7 +31,7 @@ func (s *Shard) Search(req *wire.ShardSearchRequest) []Hit {
 	return hits
 }
 
-// SearchYielding is Search, but a long one by words calls yield after every 0.2 ms or so of work. If that returns false,
+// SearchYielding is Search, but a long one calls yield after every 0.2 ms or so of work. If that returns false,
 // it stops, and its hits are of no use. If ceiling is above zero, it has left out hits that score no more than that.
 func (s *Shard) SearchYielding(req *wire.ShardSearchRequest, yield func() bool) (hits []Hit, ceiling float32) {
 	byWordsAlone := req.Keywords != nil && len(req.Vector) == 0
@@ -48,8 +48,9 @@ func (s *Shard) SearchYielding(req *wire.ShardSearchRequest, yield func() bool) 
 
 	q.start(v, req)
 	defer q.finish()
+	q.yield = yield
 	if req.Keywords != nil {
-		return q.searchWords(req.Keywords, yield)
+		return q.searchWords(req.Keywords, q.goOn)
 	}
 	return q.capPerDocument(q.nearest), 0
 }
@@ -61,6 +62,9 @@ func (q *searcher) nearest(limit int) []Hit {
 	for i := range v.parts {
 		q.part = &v.parts[i]
 		q.searchPart(uint32(i))
+	}
+	if q.abandoned {
+		return nil
 	}
 	return q.hitsOf(q.engine.Hits())
 }
@@ -86,6 +90,9 @@ type searcher struct {
 	req  *wire.ShardSearchRequest
 	view *view
 	part *part // being searched
+
+	yield     func() bool // may be nil
+	abandoned bool        // yield has returned false
 
 	principals, closed, skipped hashSet
 	wallsOnly                   hashSet  // the groups of which the user has the walls, and no grants
@@ -116,9 +123,15 @@ type searcher struct {
 
 func newSearcher(s *Shard) *searcher {
 	q := &searcher{shard: s}
-	q.filter = nearest.Filter{Allow: q.allows, Prepare: q.prepare}
+	q.filter = nearest.Filter{Allow: q.allows, Prepare: q.prepare, Yield: q.goOn}
 	q.engine = s.engine.newSearcher(q)
 	return q
+}
+
+// goOn lets other searches run, and reports whether this one is still wanted.
+func (q *searcher) goOn() bool {
+	q.abandoned = q.abandoned || q.yield != nil && !q.yield()
+	return !q.abandoned
 }
 
 func (q *searcher) prefetchOriginals(rows []nearest.Hit) { q.shard.source.Prefetch(q.hitsOf(rows)) }
@@ -161,7 +174,7 @@ func (q *searcher) finish() {
 	q.view, q.req, q.part, q.filter.Runs, q.tooHigh = nil, nil, nil, nil, nil
 	clear(q.lists[:cap(q.lists)])
 	clear(q.conditions[:cap(q.conditions)])
-	q.full = nil
+	q.full, q.yield, q.abandoned = nil, nil, false
 }
 
 // chunkKey is as unlikely to be another's as the random content id that it is made from.
