@@ -41,6 +41,32 @@ func scanAVX2(tiles []Tile, list []uint32, t *Table, out []Sums) {
 	archsimd.ClearAVXUpperBits()
 }
 
+func streamAVX2(s *Streamer, groups []Group, t *Table, cut int8) (live int) {
+	n := (*[8][32]int8)(unsafe.Pointer(&t.nibbles))
+	lo0, lo1 := archsimd.LoadInt8x32(&n[0]), archsimd.LoadInt8x32(&n[1])
+	lo2, lo3 := archsimd.LoadInt8x32(&n[2]), archsimd.LoadInt8x32(&n[3])
+	hi0, hi1 := archsimd.LoadInt8x32(&n[4]), archsimd.LoadInt8x32(&n[5])
+	hi2, hi3 := archsimd.LoadInt8x32(&n[6]), archsimd.LoadInt8x32(&n[7])
+	mask, sixteenth := archsimd.BroadcastInt8x32(15), archsimd.BroadcastUint16x16(1<<12)
+	tiles := regard[Tile](groups)
+	out := regard[[TileRows]int8](s.sums[:])[:len(tiles)]
+	for i := range tiles {
+		a := &tiles[i]
+		sum := lookup32(lo0, hi0, mask, sixteenth, &a[0]).Add(lookup32(lo1, hi1, mask, sixteenth, &a[2]))
+		sum = sum.Add(lookup32(lo2, hi2, mask, sixteenth, &a[4])).Add(lookup32(lo3, hi3, mask, sixteenth, &a[6]))
+		sum.GetLo().Add(sum.GetHi()).Store(&out[i])
+	}
+	// The loop above leaves no register for the cut.
+	cuts := archsimd.BroadcastInt8x32(cut)
+	for i := range s.sums[:len(groups)] {
+		first := archsimd.LoadInt8x32Slice(s.sums[i][:32]).Greater(cuts).ToBits()
+		second := archsimd.LoadInt8x32Slice(s.sums[i][32:]).Greater(cuts).ToBits()
+		live = s.keep(live, uint8(i), uint64(first)|uint64(second)<<32)
+	}
+	archsimd.ClearAVXUpperBits()
+	return live
+}
+
 func addHalfAVX2(sums, more []Sums) {
 	pairs, others, zero := regard[[32]int8](sums), regard[[32]uint8](more), archsimd.BroadcastUint8x32(128)
 	least := archsimd.BroadcastInt8x32(-math.MaxInt8)

@@ -47,6 +47,27 @@ func scanAVX512(tiles []Tile, list []uint32, t *Table, out []Sums) {
 	archsimd.ClearAVXUpperBits()
 }
 
+func streamAVX512(s *Streamer, groups []Group, t *Table, cut int8) (live int) {
+	n := (*[4][64]int8)(unsafe.Pointer(&t.nibbles))
+	lo0, lo1 := archsimd.LoadInt8x64(&n[0]), archsimd.LoadInt8x64(&n[1])
+	hi0, hi1 := archsimd.LoadInt8x64(&n[2]), archsimd.LoadInt8x64(&n[3])
+	mask, sixteenth := archsimd.BroadcastInt8x64(15), archsimd.BroadcastUint16x32(1<<12)
+	even, odd := archsimd.LoadUint64x8(&evenQuarters), archsimd.LoadUint64x8(&oddQuarters)
+	cuts, out := archsimd.BroadcastInt8x64(cut), s.sums[:len(groups)]
+	for i := range groups {
+		g := &groups[i]
+		a := lookup64(lo0, hi0, mask, sixteenth, &g[0][0]).Add(lookup64(lo1, hi1, mask, sixteenth, &g[0][4]))
+		b := lookup64(lo0, hi0, mask, sixteenth, &g[1][0]).Add(lookup64(lo1, hi1, mask, sixteenth, &g[1][4]))
+		c := lookup64(lo0, hi0, mask, sixteenth, &g[2][0]).Add(lookup64(lo1, hi1, mask, sixteenth, &g[2][4]))
+		d := lookup64(lo0, hi0, mask, sixteenth, &g[3][0]).Add(lookup64(lo1, hi1, mask, sixteenth, &g[3][4]))
+		sums := fold64(fold64(a, b, even, odd), fold64(c, d, even, odd), even, odd)
+		sums.Store(&out[i])
+		live = s.keep(live, uint8(i), sums.Greater(cuts).ToBits())
+	}
+	archsimd.ClearAVXUpperBits()
+	return live
+}
+
 // aboveAVX512 stays out of its caller, which also runs on processors without these instructions.
 //
 //go:noinline

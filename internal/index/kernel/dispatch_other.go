@@ -7,6 +7,7 @@ func supported() level { return portable }
 var (
 	dots     = dotsPortable
 	scan     = scanPortable
+	stream   = streamPortable
 	addHalf  = addHalfPortable
 	above    = abovePortable
 	multiply = multiplyPortable

@@ -50,6 +50,17 @@ func scan(tiles []Tile, list []uint32, t *Table, out []Sums) {
 	}
 }
 
+func stream(s *Streamer, groups []Group, t *Table, cut int8) int {
+	switch active {
+	case avx512:
+		return streamAVX512(s, groups, t, cut)
+	case avx2:
+		return streamAVX2(s, groups, t, cut)
+	default:
+		return streamPortable(s, groups, t, cut)
+	}
+}
+
 func above(p *Picker, sums [][groupRows]int8, cuts [][GroupTiles]byte, pending [][8]byte) int {
 	switch active {
 	case avx512:

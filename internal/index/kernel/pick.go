@@ -24,12 +24,15 @@ func (m Mask) Bits() uint16 { return le.Uint16(m[:]) }
 
 var le = binary.LittleEndian
 
-// Picker is the scratch of Sift and Pick.
-type Picker struct {
-	// The groups that have rows left to write: those rows, and the groups' places in the call.
+// liveGroups are the groups that have rows left to write: those rows, and the groups' places in the call.
+type liveGroups struct {
 	masks  [pickGroups]uint64
 	places [pickGroups]uint8
+}
 
+// Picker is the scratch of Sift and Pick.
+type Picker struct {
+	liveGroups
 	survivors [PickTiles]Survivor
 	positions [PickTiles * TileRows]uint32
 }
@@ -85,8 +88,8 @@ func (p *Picker) Pick(list []uint32, sums []Sums, cuts []byte, pending []Mask) [
 }
 
 // keep lists a group after so many others if it has any rows, and returns how many are then listed.
-func (p *Picker) keep(live int, place uint8, mask uint64) int {
-	p.masks[uint8(live)], p.places[uint8(live)] = mask, place
+func (g *liveGroups) keep(live int, place uint8, mask uint64) int {
+	g.masks[uint8(live)], g.places[uint8(live)] = mask, place
 	if mask != 0 {
 		live++
 	}
@@ -94,20 +97,25 @@ func (p *Picker) keep(live int, place uint8, mask uint64) int {
 }
 
 func abovePortable(p *Picker, sums [][groupRows]int8, cuts [][GroupTiles]byte, pending [][8]byte) (live int) {
-	const (
-		ones = 0x0101010101010101
-		tops = 0x80 * ones
-	)
 	for i := range sums {
-		row, mask := (*[groupRows]byte)(unsafe.Pointer(&sums[i])), uint64(0)
-		for r := 0; r < groupRows; r += 8 {
-			// Eight lanes at once: sum > cut exactly when (sum+128) + (127-cut) carries out of its byte.
-			x := le.Uint64(row[r:]) ^ tops
-			y := uint64(127-int(int8(cuts[i][r/TileRows]))) * ones
-			carries := (x&y | (x|y)&(x&^tops+y&^tops)) & tops
-			mask |= carries >> 7 * 0x0102040810204080 >> 56 << r
+		var mask uint64
+		for row := 0; row < groupRows; row += 8 {
+			mask |= aboveEight(&sums[i], row, int8(cuts[i][row/TileRows]))
 		}
 		live = p.keep(live, uint8(i), mask&le.Uint64(pending[i][:]))
 	}
 	return live
+}
+
+// aboveEight returns a bit, in its place, for each of eight rows from first on whose sum exceeds cut.
+func aboveEight(sums *[groupRows]int8, first int, cut int8) uint64 {
+	const (
+		ones = 0x0101010101010101
+		tops = 0x80 * ones
+	)
+	// A sum exceeds the cut exactly when (sum+128) + (127-cut) carries out of its byte.
+	x := le.Uint64((*[groupRows]byte)(unsafe.Pointer(sums))[first:]) ^ tops
+	y := uint64(127-int(cut)) * ones
+	carries := (x&y | (x|y)&(x&^tops+y&^tops)) & tops
+	return carries >> 7 * 0x0102040810204080 >> 56 << first
 }

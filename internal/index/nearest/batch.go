@@ -91,7 +91,7 @@ func (s *Searcher) firstEdge(tiles int) int {
 // It reports whether edge made no difference.
 func (s *Searcher) pick(start int32, parts []part, cuts *cutTable, edge int) (all bool) {
 	b, end := &s.batch, parts[len(parts)-1].end
-	all = s.cuts.set(parts, start, cuts, s.top.kthScore, edge)
+	all = s.cuts.set(parts, start, cuts, s.aim(), edge)
 	b.picked = append(b.picked, s.picker.Pick(b.tiles[start:end], b.sums[start:end], s.cuts[:], b.pending[start:end])...)
 	return all
 }

@@ -3,6 +3,7 @@ package nearest
 // Costs, in about nanoseconds with cold caches. Only their ratios matter.
 const (
 	rowTileCost      = 9  // a tile in row order, with its share of scoring
+	streamTileCost   = 4  // one that is streamed, without its scoring
 	cellTileCost     = 11 // the same in cell order
 	filteredTileCost = 14 // and where most of the picked rows turn out to be outside the filter
 	pieceCost        = 80 // finding a region's piece of a cell, and starting to read it
@@ -15,6 +16,9 @@ const (
 	directionCost    = 3
 	yieldCost        = 200_000 // between two calls of Filter.Yield
 )
+
+// streamSaving is the part of its cost in row order, one in so many, that streaming saves a row.
+const streamSaving = 3
 
 // jumpRows is how many rows cost as much to scan as it does to jump to another run.
 const jumpRows = 96

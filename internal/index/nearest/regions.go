@@ -32,15 +32,18 @@ func (s *Searcher) divide() (rows, rowCost int) {
 	}
 	s.regions, s.unwalked = s.regions[:0], s.unwalked[:0]
 	for runs := s.filter.Runs; len(runs) > 0; {
-		r, n, end, jumps := region{first: runs[0].Start / stripeRows}, 0, uint32(0), 0
+		r, n, end, jumps, streamed := region{first: runs[0].Start / stripeRows}, 0, uint32(0), 0, 0
 		for r.end = r.first; n < len(runs) && runs[n].Start/stripeRows <= r.end+gap; n++ {
 			r.rows += runs[n].rows()
+			if runs[n].rows() >= longRun {
+				streamed += runs[n].rows()
+			}
 			jumps += int(min(runs[n].Start-end, jumpRows))
 			end = runs[n].End
 			r.end = (end + stripeRows - 1) / stripeRows
 		}
 		r.runs, runs = runs[:n], runs[n:]
-		r.rowCost, r.share = (r.rows+jumps)/tileRows*s.rowTileCost, float32(r.end-r.first)/stripes
+		r.rowCost, r.share = (r.rows+jumps-streamed/streamSaving)/tileRows*s.rowTileCost, float32(r.end-r.first)/stripes
 		s.regions = append(s.regions, r)
 		rows, rowCost = rows+r.rows, rowCost+r.rowCost
 	}

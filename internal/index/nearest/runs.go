@@ -11,8 +11,10 @@ func (s *Searcher) scanRuns(sheet *sheet, runs []Run) {
 	s.begin(sheet, false)
 	s.window.openPart(wholeRows)
 	for _, run := range runs {
-		s.addRun(run)
+		s.addLongRun(run)
 	}
+	s.scanWindow()
+	s.scoreDoubtful()
 	s.finish()
 }
 

@@ -17,6 +17,8 @@ type Searcher struct {
 	cuts            cuts
 	picker          kernel.Picker
 	batch           batch
+	stream          stream
+	steps           float32 // how far the aim is above the kth score
 	contenders      []contender
 	asking          [8]uint32
 	dots            [scoreRows]int32
@@ -56,6 +58,7 @@ func (s *Searcher) Start(q *Vector, k int, minScore float32) {
 
 func (s *Searcher) start(rotated Vector, k int, minScore float32) {
 	s.visible, s.spent, s.yieldAt, s.stopped = 0, 0, yieldCost, false
+	s.steps = 0
 	s.query.set(&rotated)
 	s.top.reset(max(k, 0), minScore)
 }
