@@ -57,6 +57,31 @@ func TestARepeatGetsTheSameTokenWhicheverSecretItsGatewayUses(t *testing.T) {
 	require.Equal(t, meanwhile, answer(1, "meanwhile"))
 }
 
+func TestARepeatGetsItsFirstAnswerThoughBothStoresHaveServedItsID(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	put, revoke := docs(doc("memo", "flood")), changes("-doc:memo viewer user:ana")
+	s.share("ana", doc("memo", "hail"))
+	put.RequestId, revoke.RequestId = "reused", "reused"
+	firstPut, err := s.PutDocuments(s.ctx(), put)
+	require.NoError(t, err)
+	refused(t, errorOf(s.WritePermissions(s.ctx(), revoke)), connect.CodeInvalidArgument, "request_id")
+
+	c.Pause(c.Role(cluster.Versions)...)
+	firstRevoke, err := s.WritePermissions(s.ctx(), revoke)
+	require.NoError(t, err)
+	c.Resume(c.Role(cluster.Versions)...)
+	c.WaitReady()
+
+	secondPut, err := s.PutDocuments(s.ctx(), put)
+	require.NoError(t, err)
+	require.Equal(t, firstPut.GetToken(), secondPut.GetToken())
+	secondRevoke, err := s.WritePermissions(s.ctx(), revoke)
+	require.NoError(t, err)
+	require.Equal(t, firstRevoke.GetToken(), secondRevoke.GetToken())
+	put.Documents[0].Title = "another body"
+	refused(t, errorOf(s.PutDocuments(s.ctx(), put)), connect.CodeInvalidArgument, "request_id")
+}
+
 // signerOf returns the place in the operator's file of the secret that signed a token.
 func signerOf(t *testing.T, c *rig.Cluster, text string) int {
 	secrets, err := c.GatewaySecrets()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -69,10 +70,24 @@ func (g *gateway) newWrite(ctx context.Context, s token.Store, req writeRequest)
 		return nil, err
 	}
 	w.takeStamp(brief)
-	if err := check.Refusal(brief); err != nil {
-		return nil, err
+	if used := check.Refusal(brief); used != nil {
+		// Both stores may have served the id, if one was silent. Then this store's receipt decides.
+		if own, err := w.hasReceipt(ctx); !own {
+			return nil, cmp.Or(err, used)
+		}
 	}
 	return w, nil
+}
+
+// hasReceipt reports whether the write's own store has served its request id.
+func (w *write) hasReceipt(ctx context.Context) (bool, error) {
+	latest, err := w.follower.Fence(ctx, w.store)
+	if err != nil {
+		return false, err
+	}
+	req := &wire.GetRequest{RequestId: w.command.RequestId, Author: w.command.Author, AtLeast: latest.Revision}
+	resp, err := w.Stores[w.store].Get(ctx, req)
+	return resp.GetRequestIdUsed(), err
 }
 
 // takeStamp leaves the command unstamped if the other store doesn't answer before ctx ends.
