@@ -73,6 +73,31 @@ func TestTextIsNotErasedUntilAGatewayHasMarkedIt(t *testing.T) {
 	s.put(doc("policy", rightClause))
 }
 
+func TestADebtIsPaidFromACopyThatWasMadeAfterTheRetraction(t *testing.T) {
+	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 3, StoreReplicas: 1, Gateways: 1}})
+	s.share("ana", doc("policy", steadyClause, wrongClause))
+	index := c.Replicas(0)
+	rig.Eventually(t, "every replica has the document", func() bool { return len(holders(c, wrongClause)) == 3 })
+	c.Kill(index...)
+	_, err := s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{
+		Retractions: []*pb.Retraction{{DocumentId: "policy", ExpectedVersion: new(uint64(1)), Chunks: []uint32{1}}},
+	})
+	require.NoError(t, err)
+	c.Kill("gateway-0")
+	c.Wipe(index[1:]...)
+	c.Start(index...)
+	rig.Eventually(t, "the new disks have the document", func() bool { return len(holders(c, steadyClause)) == 3 })
+
+	t.Log("only the new copies answer when a gateway is back")
+	c.Kill(index[0])
+	c.Start("gateway-0")
+	s.put(correction("policy", steadyClause))
+	c.Start(index[0])
+	c.WaitReady()
+	s.put(doc("policy", steadyClause, rightClause))
+	s.needsReinstate("policy", steadyClause, wrongClause)
+}
+
 func TestMarksAndDebtsSurviveARestoreAndACatchUp(t *testing.T) {
 	t.Parallel()
 	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()

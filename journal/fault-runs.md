@@ -163,12 +163,14 @@ As a control, `ack-before-sync` was planted, and the permission store lost power
 The store put itself on hold before it served, and no search was answered afterwards. It went on taking writes under its new history id, as it should.
 The checker isn't told of that, and reported 224 reused revisions.
 
-A request id of one store's write is taken for a write to the other, if the first store is silent for 100 ms. Repeats of both are then refused. That is not mended.
+A request id of one store's write is taken for a write to the other, if the first store is silent for 100 ms. Repeats of both were then refused. Now a write's own receipt wins.
 
 ## Seed 528751 again
 
 At c0051bb it failed with three violations, and none was a leak or a loss.
 
 - Two plain puts of new text to one document were refused for want of `reinstate`, over two minutes after its last retraction. So were ten more, over 13 minutes,
-  which the model excused or were repeats. That is the symptom that 7002a1f was meant to end, then in nine puts. The cause is not known.
-- `copy remove` was killed after it had retired a node. The node exited cleanly, and the rig, which learns of that only when a repeat succeeds, counted a crash.
+  which the model excused or were repeats. That is the symptom that 7002a1f was meant to end, then in nine puts.
+  The cause was another: [new copies lacked text that had no fingerprints yet](retractions-as-debts.md#copies-that-lacked-the-text).
+- `copy remove` was killed after it had retired a node. The node exited cleanly, and the rig counted a crash, since it had not followed `cluster.json` within a second.
+  It now reads that file after a clean exit, and excuses the exit only if the node is retired there.

@@ -37,6 +37,23 @@ names the debts that it saw.
 
 What c850a07 forgot in the paused-shard case left no trace in the record, so no migration can close it.
 
+## Copies that lacked the text
+
+Seed 528751 failed at c0051bb as it had before 7002a1f, for another cause. The version store's history showed no unpaid debt. Five documents
+had become *forgotten*, one of them 17 minutes before the model could object. Each time a chunk had been retracted, never a whole document, and
+four times a `copy add` had ended within a second. Nodes erased nothing that a debt named, but they left retracted chunks out of new copies,
+marked or not. A gateway that asked such a copy first took the text for erased, though the voters had it.
+
+| option | verdict |
+| --- | --- |
+| The gateway asks on until a copy has the text | Not built. `marked` is a count, so it can't tell which blank chunks have marks. And voters that are replaced one by one would lose the text |
+| Copy a retracted chunk until it is marked | Chosen. A node then blanks only marked text, whichever way it does so. The cost is one more disk with the text, until the usual erasure |
+
+Reading the other ways to *forgotten* found one more. "Every index node has answered" counted the nodes in the gateway's own `cluster.json`, which may
+lack a new shard, or change during the fetch. Neither now counts as an answer.
+
+A debt of a whole or superseded version is still never copied. It is forgotten if every disk that has it is lost or moved before any gateway reads it.
+
 ## Marks without end
 
 The benchmark's hottest documents are retracted and put again with new text several times a second. With marks in the record,

@@ -153,7 +153,7 @@
 //	fingerprint/values.go         the values of metadata that are withheld too, once the text is marked
 //
 // No later version brings retracted text back unasked. A retraction is a debt until a gateway has marked its
-// text. Meanwhile its content isn't erased, and all new text in its document counts as retracted.
+// text. Meanwhile it isn't erased or left out of a copy, and all new text in its document counts as retracted.
 //
 //	store/versions/marks.go       the states of retracted text, and what carries them to a new version or place
 //	keys/marks.go                 debts, and the pages of marks

@@ -191,7 +191,8 @@ func (x *Index) FetchRemains(ctx context.Context, l *Layout, key content.Key, na
 	return x.fetch(ctx, l, key, named, nil, func(content.Blob) bool { return true })
 }
 
-// ErrAbsent ends a fetch that every index node has answered.
+// ErrAbsent ends a fetch that every index node has answered. A host whose cluster.json
+// lacks a shard, or changes meanwhile, can't know that.
 var ErrAbsent = refusal.Unavailable(refusal.Unreachable, "no index node has the document's content")
 
 // A blobFetch is the search for one copy of a version's content.
@@ -230,7 +231,7 @@ func (x *Index) fetch(
 	switch {
 	case f.overload != nil:
 		return nil, f.overload
-	case f.lacking == len(x.config().ByRole(cluster.Index)):
+	case l.Whole() && x.IsCurrent(l) && f.lacking == len(l.config.ByRole(cluster.Index)):
 		return nil, ErrAbsent
 	case f.badSeal:
 		return nil, refusal.Unavailable(refusal.WrongSecret, "the document's content doesn't match its seal: "+

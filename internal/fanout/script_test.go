@@ -163,7 +163,9 @@ func (p *fakePeer) Queue(m wire.Method, body []byte, _ time.Duration, done func(
 		var req wire.FetchRequest
 		_ = req.UnmarshalVT(body)
 		reply = &wire.FetchResponse{NextSize: uint64(len(p.blob))}
-		if req.MaxBytes == 0 {
+		if p.blob == nil {
+			reply = &wire.FetchResponse{Items: [][]byte{nil}}
+		} else if req.MaxBytes == 0 {
 			reply, large = &wire.FetchResponse{Items: [][]byte{p.blob}}, 1
 		}
 	}

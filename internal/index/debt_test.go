@@ -24,3 +24,16 @@ func TestContentStaysWhileItsRetractionIsADebt(t *testing.T) {
 	w.save("earlier", &wire.Version{Number: 2, Content: 1, Chunks: 1, Retracted: true, Marked: 2})
 	w.eventually(func() bool { return !w.holds(name, latest) && !w.holds(name, earlier) })
 }
+
+func TestAChunkIsCopiedWhileItsRetractionIsADebt(t *testing.T) {
+	w := newWorld(t)
+	key, markClause := w.putWithClause("a", shard0...)
+	w.save("a", &wire.Version{Number: 1, Content: key.ID, Chunks: 2, RetractedChunks: []uint32{1}})
+	w.place(0, 1)
+	w.requireFinds(everyone, "a")
+	for _, name := range shard1 {
+		require.True(t, w.onDisk(name, "clause of a"), "a gateway that asked %s would take the text for erased", name)
+	}
+	markClause()
+	w.awaitErased(everyone, "clause of a")
+}

@@ -35,7 +35,7 @@ func (e erasure) isDone(blob content.Blob) bool {
 	return blob.AreBlank(e.chunks) && blob.Lacks(content.OmissionOf(e.label))
 }
 
-// erasable alone decides what text may be erased from a disk, or left out of a copy. It is given a blob, the
+// erasable alone decides what text may be erased from a disk, once it has been marked. It is given a blob, the
 // record of its document (nil if there is none), and the history and staging epoch of the revision with that record.
 func erasable(blob blobstore.Held, version *wire.Version, now blobstore.Tag) erasure {
 	if version == nil || version.Content != blob.Slot.ID {
@@ -47,4 +47,13 @@ func erasable(blob blobstore.Held, version *wire.Version, now blobstore.Tag) era
 		return erasure{whole: true}
 	}
 	return partOf(version)
+}
+
+// leftOutOfCopies returns the chunks that a new copy of a live version, which may be nil, is made without.
+// Text that is yet to be marked is copied, and erased later: a gateway marks it from whichever copy answers first.
+func leftOutOfCopies(version *wire.Version) []uint32 {
+	if keys.Unmarked(version) {
+		return nil
+	}
+	return version.GetRetractedChunks()
 }

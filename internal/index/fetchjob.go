@@ -206,7 +206,7 @@ func (j *fetchJob) askUsualVoter() {
 	slots, tag, _ := j.plan()
 	turn := j.usualVoter.Load()
 	voter := voters[(int(turn)+j.Node.Replica)%len(voters)]
-	j.copyFrom(voter.Name, j.stillWanted(slots, tag), tag, usualVoterTimeout)
+	j.copyFrom(voter.Name, j.stillWanted(slots), tag, usualVoterTimeout)
 	if left, _, _ := j.plan(); len(left) > 0 {
 		j.usualVoter.CompareAndSwap(turn, turn+1)
 	}
@@ -254,7 +254,7 @@ func (j *fetchJob) gather(names []string, slots []blobstore.Slot, tag blobstore.
 	return missing
 }
 
-// fetch copies blobs from one node, without their retracted chunks.
+// fetch copies blobs from one node, without the retracted chunks that have been marked.
 func (j *fetchJob) fetch(name string, slots []blobstore.Slot, tag blobstore.Tag) {
 	if len(slots) == 0 {
 		return
@@ -265,16 +265,16 @@ func (j *fetchJob) fetch(name string, slots []blobstore.Slot, tag blobstore.Tag)
 		}
 		defer j.urgent.Release(1)
 	}
-	j.copyFrom(name, j.stillWanted(slots, tag), tag, j.timeout)
+	j.copyFrom(name, j.stillWanted(slots), tag, j.timeout)
 }
 
 // stillWanted leaves out what has been retracted or superseded while the job waited.
-func (j *fetchJob) stillWanted(slots []blobstore.Slot, now blobstore.Tag) (wanted []*wire.Slot) {
+func (j *fetchJob) stillWanted(slots []blobstore.Slot) (wanted []*wire.Slot) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	for _, slot := range slots {
 		if j.missing.all[slot] != nil {
-			blank := erasable(blobstore.Held{Slot: slot}, j.documents.partlyRetracted[slot], now).chunks
+			blank := leftOutOfCopies(j.documents.partlyRetracted[slot])
 			wanted = append(wanted, &wire.Slot{Document: slot.Doc, Content: slot.ID, Blank: blank})
 		}
 	}

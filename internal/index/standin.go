@@ -112,8 +112,8 @@ func (r *replica) committed(peer string, slots []*wire.Slot) (live []*wire.Slot,
 	}
 	for i, doc := range docs {
 		slot, version := fromWire(slots[i]), read.versions[doc]
-		if e := erasable(blobstore.Held{Slot: slot}, version, read.now); version.GetContent() == slot.ID && !e.whole {
-			live = append(live, &wire.Slot{Document: slot.Doc, Content: slot.ID, Blank: e.chunks})
+		if version.GetContent() == slot.ID && !erasable(blobstore.Held{Slot: slot}, version, read.now).whole {
+			live = append(live, &wire.Slot{Document: slot.Doc, Content: slot.ID, Blank: leftOutOfCopies(version)})
 		}
 	}
 	return live, read.now, nil
