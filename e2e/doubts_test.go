@@ -52,6 +52,9 @@ func TestABackupThatCatchesADebtOpensNothingAndLosesNoTitle(t *testing.T) {
 
 	require.Contains(t, load(rightClause, "--reinstate"), rightClause)
 	require.Equal(t, "Motor wording", s.titleOf("innocent"))
+	const early = "Storms are covered from the first day."
+	require.NotContains(t, load(early), early, "reinstate lifts only the text that it brings")
+	require.Contains(t, load(rightClause, "--reinstate-unknown"), rightClause)
 	const later = "Hail is covered too, up to the limit."
 	require.Contains(t, load(later), later)
 	require.Equal(t, "Motor wording", s.titleOf("innocent"))
