@@ -40,8 +40,10 @@ func (s *Searcher) addLongRun(run Run) {
 		end := run.Start + uint32(min(run.rows(), windowRows))
 		switch cut := s.signCuts().at(s.aim()); {
 		case cut < streamCut:
-			s.addRun(Run{run.Start, end})
-			s.scanWindow()
+			// A full window may raise the cut enough. A short one would only score rows that a full one spares.
+			if s.addRun(Run{run.Start, end}); len(s.window.tiles) >= s.window.limit {
+				s.scanWindow()
+			}
 		case run.Start%tileRows != 0:
 			end = uint32(tilesFor(int(run.Start)) * tileRows)
 			s.addRun(Run{run.Start, end})
