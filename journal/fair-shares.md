@@ -147,4 +147,5 @@ The price is that a program which always asks as one user has 64 searches at wor
 
 Beside `--paste one-user` I could measure no gain. With 3M chunks in 20 shards on six busy cores, at 150 searches a second, the others' p99 was 81, 83, 91 and 110 ms with the
 lane, and 40, 54, 82 and 96 without. The index's CPU for the same work moved from 13 to 21 ms between those runs, and the two low figures came with the two lowest of those.
+On a quiet machine, at 1,000 a second, the pastes hardly move the others' p99 either way (`a-gateways-cost-of-words.md`).
 Thirty pastes a second are one or two at a time, so the bound is hardly reached. It is there for when they pile up.
