@@ -169,6 +169,7 @@ func (r *Replica) noteLeader(ready raft.Ready) {
 	if status.Lead != r.leader || term != r.log.Header().Term {
 		r.leader = status.Lead
 		clear(r.reads)
+		r.readIndex = 0 // if the store has gone back, the last leader's may never be reached
 		r.feed.SetLeader(uint32(r.leader), term)
 		if r.leader != raft.None {
 			r.cfg.Disk.Log.Info("leader known", "leader", r.cfg.Voters[r.leader-1], "term", term)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
@@ -100,4 +101,15 @@ func TestAnOnlyReplicaWhoseLogLostItsEndGoesOnFromItsStateOnHold(t *testing.T) {
 	hold, err := view.Get([][]byte{keys.LossKey}, nil)
 	require.NoError(t, err)
 	require.Contains(t, string(hold[0].Value), "its log has lost its end")
+}
+
+// The store goes back while the replica is catching up, so the revision that its first leader named never comes.
+func TestAReplicaThatIsCatchingUpAsksEachNewLeaderHowFar(t *testing.T) {
+	s := newScript(t, 3)
+	s.hearAll(0, nil)
+	s.appendFirst()
+	s.readIndex = 130
+	s.deliver(2, raftFrom(2, raftpb.MsgHeartbeat, 9, &raftpb.Message{Commit: new(uint64(1))}))
+	require.False(t, s.serves())
+	require.Zero(t, s.readIndex)
 }
