@@ -351,7 +351,7 @@ func (t *Ticket) end() {
 		t.take(busy, -1)
 		t.take(cost, -t.cost)
 		took := time.Since(t.began)
-		t.lane.overload.work.add(took)
+		t.lane.overload.work.add(took, longestWork)
 		t.rest(took)
 	default:
 		return
@@ -380,7 +380,7 @@ func (t *Ticket) Close() {
 	t.lane.mu.Lock()
 	defer t.lane.mu.Unlock()
 	if t.isSearch && !t.began.IsZero() {
-		t.lane.searches.add(time.Since(t.began))
+		t.lane.searches.add(time.Since(t.began), longestSample)
 	}
 	t.close()
 }

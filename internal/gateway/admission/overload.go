@@ -25,9 +25,12 @@ const (
 	// rateMemory is the part of its best rate that a lane still expects a period later, and targetMemory
 	// the part of a raised target that is left by then.
 	rateMemory, targetMemory = 0.99, 0.98
-	// clearCut is how far the bound must have shrunk before a lower rate is put down to that. Rates are noisy.
-	clearCut  = 0.7
-	leastBusy = 16
+	// Rates are noisy. So a lower one is put down to the bound only once that has shrunk to clearCut of what it was,
+	// and for convincingCuts periods in a row.
+	clearCut, convincingCuts = 0.7, 2
+	leastBusy                = 8
+	// longestWork is the most that one request counts as. Those of an overloaded cluster take far over longestSample.
+	longestWork = 2 * time.Second
 )
 
 // A backlog follows how long one caller's queue has been long.
@@ -53,8 +56,10 @@ type overload struct {
 	began time.Time
 	// bestRate is the most requests a second that ended in a recent period of overload.
 	bestRate float64
-	// bestBusy is how many were working in that period, on average.
-	bestBusy float64
+	// bestBound is the bound on working requests in that period.
+	bestBound float64
+	// costlyCuts counts the periods in a row whose lower bound has cost rate.
+	costlyCuts int
 	// quickest is the least mean time of a period of this overload, and target what the mean is steered to.
 	quickest, target time.Duration
 	// adjusted is when CatchUp last made an adjustment.
@@ -101,29 +106,35 @@ func (l *Lane) controlOverload(now time.Time) {
 		overloaded = overloaded || a.backlog.overloads && a.used[cost] < l.shareOf(a)
 	}
 	o := &l.overload
-	if period := now.Sub(o.began); period >= overloadPeriod {
-		bound := float64(l.bounds[busy]) * o.nextFactor(overloaded, period)
+	// Requests that began under the last bound say little of this one, so a period outlasts them.
+	if period := now.Sub(o.began); period >= max(overloadPeriod, o.work.mean()) {
+		bound := float64(l.bounds[busy])
+		bound *= o.nextFactor(overloaded, bound, period)
 		l.bounds[busy] = min(l.limits.Busy, max(leastBusy, int(bound)))
 		o.work, o.began = durations{}, now
 	}
 }
 
 // nextFactor returns what to multiply the bound on working requests by, at the end of a period.
-func (o *overload) nextFactor(overloaded bool, period time.Duration) float64 {
+func (o *overload) nextFactor(overloaded bool, bound float64, period time.Duration) float64 {
 	const mostGrowth, mostShrinking = 1.25, 0.7
 	if !overloaded || o.work.count == 0 {
-		o.bestRate, o.quickest, o.target = 0, longestSample, overloadTarget
+		o.bestRate, o.quickest, o.target, o.costlyCuts = 0, longestWork, overloadTarget, 0
 		return mostGrowth
 	}
-	rate, mean := float64(o.work.count)/period.Seconds(), o.work.sum/time.Duration(o.work.count)
-	working := o.work.sum.Seconds() / period.Seconds()
+	rate, mean := float64(o.work.count)/period.Seconds(), o.work.mean()
 	if o.bestRate *= rateMemory; rate >= o.bestRate {
-		o.bestRate, o.bestBusy = rate, working
+		o.bestRate, o.bestBound = rate, bound
 	}
 	o.quickest = min(mean, o.quickest)
 	o.target = max(overloadTarget, time.Duration(targetMemory*float64(o.target)))
-	if cut := working / o.bestBusy; cut < clearCut && rate/o.bestRate < math.Pow(cut, 0.75) {
-		o.target = max(overloadTarget, o.quickest*3/2) // the cut has cost rate, far more than it has saved time
+	if cut := bound / o.bestBound; cut < clearCut && rate/o.bestRate < math.Sqrt(cut) {
+		o.costlyCuts++ // the cut has cost more rate than it has saved time
+	} else {
+		o.costlyCuts = 0
+	}
+	if o.costlyCuts >= convincingCuts {
+		o.target = max(overloadTarget, o.quickest*3/2)
 	}
 	return min(mostGrowth, max(mostShrinking, o.target.Seconds()/mean.Seconds()))
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -136,7 +137,48 @@ func TestARateThatSwingsDoesNotExcuseSlowAnswers(t *testing.T) {
 		rate := []float64{2600, 1700, 2200, 1800}[period%4]
 		count := int(rate * overloadPeriod.Seconds())
 		o.work = durations{count: count, sum: time.Duration(bound * float64(overloadPeriod))}
-		bound = min(512, bound*o.nextFactor(true, overloadPeriod))
+		bound = min(512, bound*o.nextFactor(true, bound, overloadPeriod))
 	}
 	require.Less(t, bound/2000, 0.040, "seconds that a request takes")
+}
+
+// This cluster answers 500 requests a second, in order. Their costs vary, and a few take 50 ms.
+func TestAnOverloadOfCostlyRequestsLeavesTheAnswersQuick(t *testing.T) {
+	const rate, warmup, timed = 500, 6, 10
+	for seed := range uint64(5) {
+		synctest.Test(t, func(t *testing.T) {
+			lane := NewLane(Limits{Open: 8192, Busy: 256, Cost: 256, Share: 8192, Timeout: time.Second, Backlog: 256})
+			random := rand.New(rand.NewPCG(seed, 0))
+			var requests sync.WaitGroup
+			var mu sync.Mutex
+			idleAt, quick := time.Now(), 0
+			for n := range 3 * rate * (warmup + timed) {
+				requests.Go(func() {
+					began := time.Now()
+					lane.CatchUp()
+					ticket, err := lane.Open("app")
+					if err != nil {
+						return
+					}
+					defer ticket.Close()
+					if ticket.Begin(t.Context(), 1) != nil {
+						return
+					}
+					mu.Lock()
+					takes := max(0, time.Until(idleAt)) + time.Duration(random.ExpFloat64()*0.8*float64(time.Second/rate))
+					if random.IntN(rate/4) == 0 {
+						takes += 50 * time.Millisecond
+					}
+					if idleAt = time.Now().Add(takes); n >= 3*rate*warmup && idleAt.Sub(began) < 150*time.Millisecond {
+						quick++
+					}
+					mu.Unlock()
+					time.Sleep(takes)
+				})
+				time.Sleep(time.Second / (3 * rate))
+			}
+			requests.Wait()
+			require.Greater(t, quick, rate*timed*8/10, "seed %d", seed)
+		})
+	}
 }

@@ -14,10 +14,12 @@ type durations struct {
 	sum   time.Duration
 }
 
-func (s *durations) add(took time.Duration) {
+func (s *durations) add(took, limit time.Duration) {
 	s.count++
-	s.sum += min(took, longestSample)
+	s.sum += min(took, limit)
 }
+
+func (s *durations) mean() time.Duration { return s.sum / time.Duration(max(s.count, 1)) }
 
 // schedulerWaits reads how long goroutines have been runnable before they ran. That includes
 // the kernel's delay in waking a thread, so it also sees other processes on the same cores.
