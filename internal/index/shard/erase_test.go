@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -35,6 +38,13 @@ func (w *twin) awaitSaved(doc string, want ...uint32) {
 	}, time.Minute, time.Millisecond)
 }
 
+// cleared says that a version's retracted chunks have marks, and that its title and metadata repeat none of them.
+// Only such a version keeps its rows.
+func cleared(v *wire.Version) *wire.Version {
+	v.Marked, v.TitleCheck = keys.RetractedExtent(v), &wire.TitleCheck{RetractedChunks: uint32(len(v.RetractedChunks))}
+	return v
+}
+
 func TestRetractedVectorsLeaveTheDisk(t *testing.T) {
 	retractVectors(t, saved(t))
 	retractVectors(t, savedIn(t, longSpace))
@@ -44,8 +54,7 @@ func retractVectors(t *testing.T, w *twin) {
 	file := w.files(vectorsSuffix)
 	w.awaitSaved("d1", 0, 1, 2, 3)
 	left := w.versions["d0"]
-	struck := &wire.Version{Content: w.versions["d1"].Content, Chunks: 4, RetractedChunks: []uint32{1, 2}}
-	struck.TitleCheck = &wire.TitleCheck{RetractedChunks: 2} // so it keeps its rows
+	struck := cleared(&wire.Version{Content: w.versions["d1"].Content, Chunks: 4, RetractedChunks: []uint32{1, 2}})
 	w.update(Update{"d0", nil}, Update{"d1", struck})
 	w.shard.Erase()
 	w.awaitSaved("d0")
@@ -62,4 +71,37 @@ func retractVectors(t *testing.T, w *twin) {
 	w.awaitSaved("d2")
 	require.Equal(t, 34, w.count("user:ana"))
 	require.EqualValues(t, 1, w.source.reads.Load(), "only the erased rows are made again")
+}
+
+// A document gets new rows when its label comes into doubt, and again when it is cleared. Both times its content
+// may still have the retracted chunk.
+func TestARetractedChunkLeavesTheDiskAfterItsRowsAreMadeAgain(t *testing.T) {
+	w := newTwin(t, 1, small)
+	u := w.put("memo", 4, nil)
+	chunks := []*picketv1.Chunk{{Text: "kept"}, {Text: "struck"}, {Text: "kept"}, {Text: "kept"}}
+	w.source.blobs.Store(u.content(), sealer.Encode(u.Version.Content, &picketv1.Document{Id: u.Doc, Chunks: chunks}))
+	save := func(v *wire.Version, others string) {
+		updates := []Update{{u.Doc, v}}
+		for i := range 10 { // a segment of one document is not saved
+			updates = append(updates, w.put(fmt.Sprint(others, i), 4, nil))
+		}
+		w.update(updates...)
+		w.awaitMerges()
+	}
+	save(u.Version, "a")
+	w.awaitSaved(u.Doc, 0, 1, 2, 3)
+	require.True(t, w.onDisk("struck"))
+
+	struck := func() *wire.Version {
+		return &wire.Version{Content: u.Version.Content, Chunks: 4, RetractedChunks: []uint32{1}}
+	}
+	checked := struck()
+	checked.TitleCheck = &wire.TitleCheck{RetractedChunks: 1}
+	for i, v := range []*wire.Version{struck(), checked, cleared(struck())} {
+		save(v, fmt.Sprint("b", i, "-"))
+		w.shard.Erase()
+		w.awaitSaved(u.Doc, 0, 2, 3)
+		require.Eventually(t, func() bool { return !w.onDisk("struck") }, time.Minute, time.Millisecond)
+		require.True(t, w.onDisk("kept"))
+	}
 }

@@ -62,7 +62,7 @@ func (w world) changeVersion() Update {
 		slices.Sort(v.RetractedChunks)
 		v.RetractedChunks = slices.Compact(v.RetractedChunks)
 		if retracted := uint32(len(v.RetractedChunks)); (retracted+v.Chunks)%2 == 0 { // otherwise the title is withheld
-			v.TitleCheck = &wire.TitleCheck{RetractedChunks: retracted}
+			cleared(v)
 		}
 	}
 	return Update{name, v}

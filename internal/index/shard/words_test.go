@@ -150,8 +150,7 @@ func TestRetractedWordsLeaveTheDisk(t *testing.T) {
 			return func() bool { return !slices.ContainsFunc(words, w.onDisk) }
 		}
 
-		struck := &wire.Version{Content: w.versions["d1"].Content, Chunks: 4, RetractedChunks: []uint32{1}}
-		struck.TitleCheck = &wire.TitleCheck{RetractedChunks: 1}
+		struck := cleared(&wire.Version{Content: w.versions["d1"].Content, Chunks: 4, RetractedChunks: []uint32{1}})
 		untitled := &wire.Version{Content: w.versions["d2"].Content, Chunks: 4, TitleCheck: &wire.TitleCheck{Retracted: true}}
 		w.update(Update{"d0", nil}, Update{"d1", struck}, Update{"d2", untitled})
 		w.shard.Erase()
