@@ -3,6 +3,7 @@ package fanout
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -107,9 +108,11 @@ func TestAPutDoesNotWaitLongForAPausedShard(t *testing.T) {
 func TestPingsGrowNeitherWithReplicasNorWithOneThatIsPaused(t *testing.T) {
 	for _, replicas := range []int{3, 12} {
 		runScript(t, 2, replicas, func(s *script) {
+			synctest.Wait() // a probe is due at both ends of the ten seconds, and only the last is theirs
 			pause(s.nodes[0][0])
 			change(s.nodes[0], func(n *fakeNode) { clear(n.calls) })
 			time.Sleep(10 * time.Second)
+			synctest.Wait()
 			pings := 0
 			change(s.nodes[0], func(n *fakeNode) { pings += n.calls[wire.MethodProgress] })
 			require.LessOrEqual(s.t, pings, 10*4*probeSharers+replicas)
