@@ -80,9 +80,9 @@ func (r Relationship) Change(on bool) *picketv1.PermissionChange {
 
 // Principals names a user's principals at the start, for benchmarks of a shard alone.
 func (w *World) Principals(user uint32) []string {
-	found, toggled := []Principal{UserPrincipal(user)}, w.toggledGroups()
+	found := []Principal{UserPrincipal(user)}
 	for i := 0; i < len(found); i++ {
-		groups := slices.Concat(w.MemberOf[found[i]], toggled[found[i]])
+		groups := slices.Concat(w.MemberOf[found[i]], w.toggledGroups[found[i]])
 		found = append(found, slices.DeleteFunc(groups, func(g Principal) bool { return slices.Contains(found, g) })...)
 	}
 	names := make([]string, len(found))

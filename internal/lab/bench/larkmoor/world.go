@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"sync"
 )
 
 // The range of Config.Chunks.
@@ -60,7 +59,7 @@ type World struct {
 	byKind     [Kinds][]uint32
 	askers     [Kinds]Weighted
 	// toggledGroups is listToggledGroups, made once.
-	toggledGroups func() map[Principal][]Principal
+	toggledGroups map[Principal][]Principal
 
 	departments      []uint8 // by user
 	departmentTopics Weighted
@@ -81,7 +80,6 @@ func New(config Config) (*World, error) {
 		return nil, errors.New("the typed workload needs claims")
 	}
 	w := &World{Config: config}
-	w.toggledGroups = sync.OnceValue(w.listToggledGroups)
 	for left := config.Chunks; left > 0; w.Documents++ {
 		w.lastLength = min(left, w.drawLength(uint32(w.Documents)))
 		left -= w.lastLength
@@ -98,6 +96,7 @@ func New(config Config) (*World, error) {
 	}
 	w.chooseVolatile()
 	w.makeToggles()
+	w.toggledGroups = w.listToggledGroups()
 	return w, nil
 }
 
