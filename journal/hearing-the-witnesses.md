@@ -73,6 +73,3 @@ Replicas now keep and pass on every term that has not been heard. CI's 1,000 see
 
 Of 6,000 seeds after that, seed 5275 left a replica that never caught up, though nothing wrong was served. It was waiting for the revision that its leader had named before the store went back.
 It now asks each new leader again.
-
-**Open:** under later schedules, seed 765 ends with "no replica has the history through revision 18". One replica had fetched a state and not yet its history, the leader's disk was then replaced, and
-the third, which had lost unsynced state in a blackout, fetched a state too. No answer was wrong, and the status names the loss. Whether the third could have kept that history is not known.

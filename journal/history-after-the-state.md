@@ -29,5 +29,19 @@ Ninety days are a thousand times what was generated.
 while the survivor still had a gap, so that history was really gone, and status said so. The model can't learn a log again
 without it, so that fault now waits for whole survivors. The loss of one disk doesn't wait.
 
+**A log can hold the last copy.** Seed 765 lost revisions 13 to 18 of the history with one lost disk, which promise 6 covers. A and B had
+committed them, and C had fetched a state and not yet its history. A blackout left them in B's log only, unapplied and not known to be committed,
+and A's disk was replaced. C led, and B fetched its state. C couldn't send the changes of B's entries, and B dropped its log anyway.
+No answer was wrong, and the status named the loss.
+
+| option | against |
+| --- | --- |
+| Have the simulation spare a disk while any replica has a gap | Falling behind is no fault, and a majority did hold those writes |
+| B waits until its source has that history | The source may be waiting for B's |
+| **B applies those entries, and fetches the state again** | One more request for a first page, since the lineage is in it |
+
+An entry whose term is the one that the fetched lineage gives for its revision is part of that state, so it is committed. The lineage lists
+1,024 terms, so a replica that has missed more elections than that still drops such entries.
+
 **Explain.** `BenchmarkAMonthAgo` with 19M edits takes 140 ms (48 ms with 2.7M), and 11.4 bytes an edit. It reads the same
 number of edits at any size. Reads from a cold disk were not measured.

@@ -167,27 +167,63 @@ func (r *Replica) tickTransfers() {
 	}
 }
 
-// install offers a whole incoming state to Raft, as if the leader had sent it.
-// Any leader from the state's term on has all that is in it.
+// install offers a whole incoming state to Raft, unless that would drop history.
 func (r *Replica) install() {
 	in := r.incoming
-	if in == nil || !in.whole || r.applying || r.flushing || r.backfill.filling || r.node == nil {
+	if in == nil || in.loading || len(in.next) == 0 && !in.whole || r.node == nil {
+		return
+	}
+	// The log may hold the last copy of history that the source lacks too. The replica applies
+	// those entries first, and then fetches the state again, on top of their history.
+	if last := r.lastEntryInGap(); last != nil {
+		if r.applied >= last.Index {
+			r.abandonIncoming()
+		} else if r.committed < last.Index {
+			r.offer(last)
+		}
+		return
+	}
+	if !in.whole || r.applying || r.flushing || r.backfill.filling {
 		return
 	}
 	at, _ := in.state.Applied()
 	// A log that has grown meanwhile holds history that the incoming state lacks.
-	if at.Index > r.committed && r.log.Last().Index <= in.history.Through {
-		term := r.log.Header().Term
-		if r.leader == raft.None || r.leading != 0 || term < in.term {
-			return
-		}
-		_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(r.leader), To: new(raftID(r.cfg.Self)),
-			Term: &term, Snapshot: r.log.SnapshotAt(at)})
-		r.drain()
+	if at.Index > r.committed && r.log.Last().Index <= in.history.Through && !r.offer(at) {
+		return
 	}
 	if r.incoming != nil && r.err == nil { // the log got there first
 		r.abandonIncoming()
 	}
+}
+
+// lastEntryInGap returns the log's last entry that is part of the incoming state and missing from its history, or nil.
+func (r *Replica) lastEntryInGap() *wire.EntryID {
+	in := r.incoming
+	gap := in.state.Gaps().Newest()
+	for index := min(gap.GetThrough(), r.log.Last().Index); index > max(gap.GetAfter(), in.history.After); index-- {
+		entry := &wire.EntryID{Term: state.TermAt(in.state.Lineage(), index), Index: index}
+		if entry.Term == 0 {
+			break
+		}
+		if r.log.Holds(entry) {
+			return entry
+		}
+	}
+	return nil
+}
+
+// offer gives Raft a snapshot at one of the incoming state's entries, as if the leader had sent it. If the log holds
+// the entry, Raft only commits it. Any leader from the state's term on has all that is in the state, so offer
+// reports false until there is one.
+func (r *Replica) offer(at *wire.EntryID) bool {
+	term := r.log.Header().Term
+	if r.leader == raft.None || r.leading != 0 || term < r.incoming.term {
+		return false
+	}
+	_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(r.leader), To: new(raftID(r.cfg.Self)),
+		Term: &term, Snapshot: r.log.SnapshotAt(at)})
+	r.drain()
+	return true
 }
 
 // switchState is called when Raft has accepted the incoming state.

@@ -13,7 +13,8 @@ import (
 // A transfer brings all that applying needs, and leaves the history for later: that may be a hundred
 // times as large. But a replica never gives up history that it has, or the last copies could vanish
 // while no disk is lost. So the next generation begins with the history of this one, and the transfer
-// brings the changes of the entries that the replica's log holds and will drop.
+// brings the changes of the entries that the replica's log holds and will drop. If the source lacks those,
+// the replica applies them itself first (replica/transfer.go).
 
 // Successor opens a generation that has this one's history and nothing else, for Load to complete.
 // The two share their files by hard links. It may run beside the writer.
