@@ -52,6 +52,8 @@ marked or not. A gateway that asked such a copy first took the text for erased, 
 Reading the other ways to *forgotten* found one more. "Every index node has answered" counted the nodes in the gateway's own `cluster.json`, which may
 lack a new shard, or change during the fetch. Neither now counts as an answer.
 
+At a984810 the same seed passed for 12 minutes on four cores, and left none of 5,603 documents forgotten. The failed run had two in its first six.
+
 A debt of a whole or superseded version is still never copied. It is forgotten if every disk that has it is lost or moved before any gateway reads it.
 
 ## Marks without end
