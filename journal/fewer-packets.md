@@ -56,6 +56,9 @@ The tally tells the first four apart, in data segments, each of which drew an ac
 - **Pings:** 890 to 160. One slow answer had all ten replicas of its shard pinged at every tick, for as long as it lasted. The price is that a stale replica of ten is found in up to 4 s, not 1.
 - **Warm replicas.** A gateway's acknowledgments to index nodes fell by 500, most of which the other changes explain. Slowed time hides this gain, and I didn't count it alone in real time.
 
+The rest as first written chose among the followers that had an append waiting. With two of five down it chose one that every commit needed, so a busy store's writes stalled until the next tick.
+Now nobody rests unless every follower has what the log held a tick ago. The counts here are from before that change.
+
 ## In real time
 
 32 quiet cores, 200,000 chunks, three runs of 12 s each in turn. Go's timers made the added delay about 2 ms each way.

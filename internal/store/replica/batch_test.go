@@ -126,3 +126,21 @@ func TestALargeAppendWaitsForNothing(t *testing.T) {
 	s.settle()
 	require.Len(t, s.sent, 4)
 }
+
+// Two followers have been down since the election, so each commit needs both of the others.
+func TestNoFollowerRestsWhileOthersAreDown(t *testing.T) {
+	s := newScript(t, 5)
+	s.hearAll(0, nil)
+	s.lead()
+	s.tick(1)
+	for range 3 {
+		for range busyBatches + 1 {
+			s.deliver(1, s.ack(1, s.log.Last().Index))
+			s.deliver(2, s.ack(2, s.log.Last().Index))
+			_, out := s.offer(false)
+			require.Len(t, appendsTo(1, out), 1)
+			require.Len(t, appendsTo(2, out), 1)
+		}
+		s.tick(1)
+	}
+}

@@ -11,7 +11,7 @@ import (
 // messages that say nothing new are left out. None of that can be unsafe, since the network may delay or lose any message.
 //
 // A busy leader of five also lets one follower rest: its append waits to be joined with the next. The other three
-// are one more than a commit needs, so a slow one still delays nothing.
+// are one more than a commit needs, so a slow one still delays nothing. Nobody rests while a follower is down or behind.
 
 const (
 	// A leader is busy if it proposed busyBatches batches in the last tick.
@@ -24,9 +24,11 @@ const (
 type outbox struct {
 	// acknowledged is what a follower last told its leader.
 	acknowledged acknowledgment
-	// batches counts a leader's proposals in this tick, and busy says that the last tick had many.
-	batches int
-	busy    bool
+	// batches counts a leader's proposals in this tick, and lastAtTick is where its log ended when the tick began.
+	batches    int
+	lastAtTick uint64
+	// mayRest says that the last tick had many proposals, and that every follower kept up.
+	mayRest bool
 }
 
 // An acknowledgment is what a follower has told its leader, and at which tick.
@@ -95,7 +97,7 @@ func (r *Replica) sendAppends() {
 // resting returns the follower whose append can wait, or nil. It is one that has yet to answer the last,
 // or else the one that is furthest behind.
 func (r *Replica) resting() (slowest *peer) {
-	if !r.busy || r.stopAsked || len(r.peers) <= r.majority() {
+	if !r.mayRest || r.stopAsked || len(r.peers) <= r.majority() {
 		return nil
 	}
 	for _, p := range r.peers {
@@ -115,7 +117,9 @@ func (p *peer) slowerThan(other *peer) bool {
 
 // tickOutbox sees that no append waits for longer than a tick.
 func (r *Replica) tickOutbox() {
-	r.busy, r.batches = r.batches >= busyBatches, 0
+	behind := func(p *peer) bool { return p.stored < r.lastAtTick }
+	r.mayRest = r.batches >= busyBatches && !slices.ContainsFunc(r.peers, behind)
+	r.batches, r.lastAtTick = 0, r.log.Last().Index
 	for _, p := range r.peers {
 		r.sendAppend(p)
 	}
