@@ -103,3 +103,34 @@ func TestARollingRestartRefusesNoSearch(t *testing.T) {
 		}
 	})
 }
+
+// One follower fetches the state, and has yet to fetch its history when the leader's disk is lost. The other follower's log
+// is then the last copy of a write that it hasn't applied, and that log is too old to go on from.
+func TestHistoryThatOnlyALogHasSurvivesAStateTransfer(t *testing.T) {
+	story(t, 3, func(w *world, a *node, _ []*node) {
+		nodes := w.stores[token.Permissions]
+		for a == nodes[0] {
+			a.replica.Stop()
+			w.runFor(5 * time.Second)
+			w.await("it is back", w.allReady)
+			a = w.leader(token.Permissions)
+		}
+		b, c := nodes[3-a.index], nodes[0] // b asks c for history first
+		w.cut([]*process{&a.process}, []*process{&b.process}, time.Minute)
+		for range 10 {
+			w.commit(grant(true))
+			w.commit(grant(false))
+		}
+		c.killOnto(c.synced())
+		clear(w.cuts)
+		w.await("it has the state", func() bool { return b.replica.MissingHistory() != nil })
+		for i := range 8 { // so that b drops the start of its log
+			w.submit(w.gateways[0], grant(i%2 == 0))
+			w.runFor(20 * time.Millisecond)
+		}
+		w.runFor(100 * time.Millisecond)
+		w.demand(b.replica.MissingHistory() != nil, "it still lacks the history")
+		w.wipeNode(a)
+		w.runFor(2 * time.Second)
+	})
+}
