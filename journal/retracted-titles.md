@@ -54,7 +54,9 @@ It now goes as a title does: the shard indexes the document again without the va
 | Have each search fetch the document and check it | Not built. It adds reads exactly when the shards are slow |
 | Withhold the values that could be a sentence: three words or more | Chosen. Their documents pass no clause on that key, so no filter is answered wrongly |
 
-A put with `reinstate` into a document of over 32 retractions reads its marks only if it has such a value, or one that was withheld.
+A put with `reinstate` into a document of over 32 retractions reads its marks only if it has such a value, one that was withheld, or a title that
+neither its chunks nor its id have. Reading 48,000 marks takes 220 ms. Until the title counted, such a put could serve any retracted sentence as its title. Withholding the title
+until the background check was not built: that check reads the same marks, each such put would be indexed twice, and an innocent title would go missing long after any retraction.
 
 ## What the tests missed
 

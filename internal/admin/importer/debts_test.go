@@ -168,3 +168,18 @@ func TestNoNumberOfRetractionsLetsMetadataRepeatOne(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"note": "Issued by the Leeds office"}, listed.Documents[0].Content.Metadata)
 }
+
+func TestNoNumberOfRetractionsLetsATitleRepeatOne(t *testing.T) {
+	for title, want := range map[string]string{prose("v3"): "", "Home policy": "Home policy"} {
+		s := newSite(t)
+		for i := range 40 {
+			require.NoError(t, s.putByHand("a", true, fmt.Sprint("v", i)))
+			require.NoError(t, s.Retract("a"))
+		}
+		_, err := s.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{{
+			Id: "a", Title: title, Reinstate: true, Chunks: []*picketv1.Chunk{{Text: prose("last")}},
+		}}})
+		require.NoError(t, err)
+		require.Equal(t, want, s.live()["a"].GetContent().GetTitle())
+	}
+}

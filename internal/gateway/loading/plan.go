@@ -91,7 +91,7 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 const manyPages = 32
 
 // needsMarks says whose marks a request must read. A plain put with reinstate needs them only to lift some, unless
-// its metadata could repeat a sentence. In a document that a program retracts and puts without end, that would get
+// its title or metadata could repeat some. In a document that a program retracts and puts without end, that would get
 // ever slower, so it is left to a later put.
 func needsMarks(req *picketv1.PutDocumentsRequest) func(string, *wire.Version) bool {
 	onlyLifts := map[string]*picketv1.Document{}
@@ -101,9 +101,15 @@ func needsMarks(req *picketv1.PutDocumentsRequest) func(string, *wire.Version) b
 		}
 	}
 	return func(id string, v *wire.Version) bool {
-		doc, suspect := onlyLifts[id], fingerprint.Values{Exact: string(v.WithheldValues), Phrases: true}
-		return !req.GetLoad().GetOnlyExpiries() && (doc == nil || v.MarkPages <= manyPages || suspect.AnyIn(doc))
+		doc := onlyLifts[id]
+		return !req.GetLoad().GetOnlyExpiries() && (doc == nil || v.MarkPages <= manyPages || labelMayRepeat(doc, v))
 	}
+}
+
+// labelMayRepeat reports whether only the marks can tell that a put's title and metadata have no retracted text.
+func labelMayRepeat(doc *picketv1.Document, latest *wire.Version) bool {
+	suspect := fingerprint.Values{Exact: string(latest.WithheldValues), Phrases: true}
+	return suspect.AnyIn(doc) || judgeTitle(doc, &wire.Version{}, nil, true).Doubted
 }
 
 func (s Service) planDocument(
