@@ -168,24 +168,26 @@ func TestALongQueryIsCutToItsWeightiestWords(t *testing.T) {
 		words = append(words, fmt.Sprintf("w%cq", 'a'+i))
 	}
 	q := Parse(strings.Join(words, " "))
-	samples := slices.Repeat([]Sample{{Full: SampleSize}}, len(q.Sampled())) // so that these counts are exact
 	// The phrase's words and the identifier are the commonest, and each later word is rarer than the one before.
 	counts := []int{31, 31, 31, 31, 0}
 	for i := range 20 {
 		counts = append(counts, 25-i)
 	}
-	for i, count := range counts {
-		for lot := range count {
-			samples[i].Add(Lot(lot), 20)
+	// Large samples have these counts exactly. Those that a gateway draws for so many terms estimate most of them.
+	for _, samples := range [][]Sample{slices.Repeat([]Sample{{Full: SampleSize}}, len(q.Sampled())), NewSamples(len(q.Sampled()))} {
+		for i, count := range counts {
+			for n := range min(count, samples[i].Full) {
+				samples[i].Add(math.MaxUint64/Lot(count+1)*Lot(n+1), 20)
+			}
 		}
-	}
-	var cut []int
-	for i, weight := range q.Weigh(samples)[1:] {
-		if weight == 0 {
-			cut = append(cut, i)
+		var cut []int
+		for i, weight := range q.Weigh(samples)[1:] {
+			if weight == 0 {
+				cut = append(cut, i)
+			}
 		}
+		require.Equal(t, []int{4, 5, 6, 7}, cut)
 	}
-	require.Equal(t, []int{4, 5, 6, 7}, cut)
 
 	q = Parse(strings.Join(words[3:3+KeptTerms], " "))
 	require.NotContains(t, q.Weigh(nil), byte(0))

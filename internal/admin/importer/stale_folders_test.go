@@ -124,6 +124,13 @@ func TestReinstateLiftsOnlyTheTextThatItBringsToAForgottenDocument(t *testing.T)
 	s.write(id, "fine", "good", "third", "bad")
 	s.load("hb")
 	s.serves(id + " fine good third")
+	require.ErrorContains(t, s.putByHand(id, false, "fine", "bad"), "needs reinstate")
+	s.write(id, "fine", "bad")
+	s.backdate(id)
+	for range 2 {
+		s.load("hb")
+		s.serves(id + " fine")
+	}
 }
 
 func TestAFileThatComesBackHasTakenNoTextThatWasRetractedFromIt(t *testing.T) {

@@ -226,9 +226,11 @@ func TestAnImportThatStallsUndoesNothingOfALaterLoad(t *testing.T) {
 			w.holds(tuesday)
 		}
 	}
-	w := newWorld(t)
-	require.Error(t, w.importStalling(monday[:1], "sync", tuesday))
-	w.holds(tuesday)
+	for _, rows := range [][]string{monday[:1], monday} {
+		w := newWorld(t)
+		require.Error(t, w.importStalling(rows, "sync", tuesday))
+		w.holds(tuesday)
+	}
 }
 
 func TestImportsOfOneSourceMayRunSideBySide(t *testing.T) {

@@ -79,11 +79,15 @@ func changeEveryKey(t *testing.T, system *naive, world *larkmoor.World) *run {
 // sweep changes every key, and then asks a fixed list of searches.
 func sweep(t *testing.T, system *naive, world *larkmoor.World) *Report {
 	r := changeEveryKey(t, system, world)
+	return askAll(t, r, ownQuestions(r)...)
+}
+
+func ownQuestions(r *run) []model.Question {
 	questions := make([]model.Question, 300)
 	for i := range questions {
 		questions[i] = r.question()
 	}
-	return askAll(t, r, questions...)
+	return questions
 }
 
 func askAll(t *testing.T, r *run, questions ...model.Question) *Report {
@@ -152,6 +156,16 @@ func TestPlantedLeaksAreCaught(t *testing.T) {
 			report := askAll(t, r, searchForLeak(t, r, system, sound))
 			require.Contains(t, strings.Join(report.Verdict.Examples, "\n"), test.want)
 			require.NotContains(t, report.String(), "violations=0")
+
+			// The benchmark's own questions must come upon it too. Few of them meet a wall.
+			system, world = loaded(t)
+			test.plant(system)
+			r = changeEveryKey(t, system, world)
+			var found []string
+			for round := 0; round < 20 && len(found) == 0; round++ {
+				found = askAll(t, r, ownQuestions(r)...).Verdict.Examples
+			}
+			require.Contains(t, strings.Join(found, "\n"), test.want)
 		})
 	}
 }
