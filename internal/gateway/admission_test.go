@@ -64,3 +64,18 @@ func TestOneUsersFloodHoldsUpNoOtherUserOfTheKey(t *testing.T) {
 		})
 	}
 }
+
+// A gateway runs a search again when the cluster's nodes have changed under it.
+func TestASearchThatIsRunAgainHoldsItsUsersShareOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLanes()
+		for range 2 {
+			ticket, err := l.reads.Open("key")
+			require.NoError(t, err)
+			for range 3 {
+				require.NoError(t, l.beginSearch(context.WithValue(t.Context(), ticketKey{}, ticket), "ana", usersShare))
+			}
+			ticket.Close()
+		}
+	})
+}

@@ -220,9 +220,14 @@ func (t *Ticket) BeginIn(ctx context.Context, other *Lane, itsCost int) (err err
 }
 
 // AwaitUser returns once the user whom the request asks for has room for it, in a lane where each user of each caller
-// is a caller. It comes at most once, before Begin or BeginIn. So however much one user asks, only that user's share
-// of it reaches the queue in which the caller's other users wait. End and Close then apply to that lane too.
+// is a caller. It comes before Begin or BeginIn. So however much one user asks, only that user's share of it reaches
+// the queue in which the caller's other users wait. End and Close then apply to that lane too. It ends any earlier work
+// of the request's.
 func (t *Ticket) AwaitUser(ctx context.Context, users *Lane, user string, itsCost int) error {
+	if earlier := t.user.Swap(nil); earlier != nil {
+		t.endInLanes()
+		earlier.Close()
+	}
 	place, err := users.Open(t.Caller() + "\x00" + user)
 	if err != nil {
 		return err
