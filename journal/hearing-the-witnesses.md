@@ -73,3 +73,7 @@ Replicas now keep and pass on every term that has not been heard. CI's 1,000 see
 
 Of 6,000 seeds after that, seed 5275 left a replica that never caught up, though nothing wrong was served. It was waiting for the revision that its leader had named before the store went back.
 It now asks each new leader again.
+
+Seed 1942 put a new store on hold. A replica restarted cleanly during the founding, and two peers' answers were from just before it, so a majority of the disks seemed empty.
+A replica normally waits then, and gets newer answers, but the two quick ways of joining skipped that wait. With the proof of a clean stop it now knows that its disk is not a lost one.
+With a leader's barrier it waits.

@@ -113,3 +113,31 @@ func TestAReplicaThatIsCatchingUpAsksEachNewLeaderHowFar(t *testing.T) {
 	require.False(t, s.serves())
 	require.Zero(t, s.readIndex)
 }
+
+// The store is founded while the replica restarts. Two peers answer just before that, and two just after.
+func TestADiskThatWasLeftEmptyIsNoSignOfALoss(t *testing.T) {
+	s := newScript(t, 5)
+	s.hearAll(0, nil)
+	s.stop()
+	s.confirm(3)
+	s.confirm(4)
+	s.startOn(s.synced())
+	s.hear(1, 0, nil)
+	s.hear(2, 0, nil)
+	for _, holder := range []int{3, 4} {
+		s.greetAs(holder, 1, &wire.Greeting{History: 7, Term: 1, Last: place(1, 2), CleanStopProof: s.log.Header().CleanStopProof})
+	}
+	require.False(t, s.Status().Starting)
+	require.Zero(t, s.pendingDoubt())
+}
+
+func TestAnswersFromBeforeTheFoundingPutNoStoreOnHold(t *testing.T) {
+	s := newScript(t, 5)
+	s.hear(1, 0, nil)
+	s.hear(2, 0, nil)
+	s.greetAs(3, 1, &wire.Greeting{History: 7, Term: 1, Last: place(1, 3), Rejoin: place(1, 3)})
+	require.True(t, s.Status().Starting, "a majority of the disks seem to be empty")
+	s.greetAs(2, 1, &wire.Greeting{History: 7, Term: 1, Last: place(1, 3)})
+	require.False(t, s.Status().Starting)
+	require.Zero(t, s.pendingDoubt())
+}

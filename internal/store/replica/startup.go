@@ -185,8 +185,10 @@ func (r *Replica) mayJoin() bool {
 		return false
 	case r.proofHonoured():
 		return true
+	case r.emptyMajority(): // or it seems so, until answers from before the store's founding are replaced
+		return false
 	case answers == len(r.peers):
-		return !r.emptyMajority()
+		return true
 	default:
 		// The majority's answers void any proof that an earlier incarnation left: one
 		// of its holders is among them.
@@ -219,7 +221,7 @@ func (r *Replica) join() {
 			term, vote = heard, raftID(r.cfg.Self)
 		}
 	}
-	if r.lostMajority() {
+	if r.lostMajority() && !r.proofHonoured() { // a disk that was left empty has lost nothing
 		r.doubt = max(term, r.doubt) + 1
 	}
 	r.founder = !r.used()
