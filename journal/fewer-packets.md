@@ -59,6 +59,19 @@ The tally tells the first four apart, in data segments, each of which drew an ac
 The rest as first written chose among the followers that had an append waiting. With two of five down it chose one that every commit needed, so a busy store's writes stalled until the next tick.
 Now nobody rests unless every follower has what the log held a tick ago. The counts here are from before that change.
 
+## A revocation on a quick network
+
+I had timed only the slow network. With no added delay, the wider pace made a revocation slower, since its polls ahead waited for the round after its stamp's. They now leave 1 ms after the outcome
+if no round has taken them. Slowed time, p50 / p99 in ms; the first two columns' runs were in turn.
+
+| | c0051bb | 3e2d0cd | with that |
+| --- | --- | --- | --- |
+| no added delay | 8.0 / 20, 7.9 / 17, 7.6 / 14 | **10.5 / 17, 11.0 / 19, 10.6 / 17** | 6.9 / 17, 7.7 / 23 |
+| 1 ms | 17.8 / 39, 14.7 / 30 | 16.4 / 32, 15.7 / 34 | 16.7 / 32 |
+
+It adds no packets with the delay. Without one, everything gains less: the leader goes from 8,300 segments a second to 6,200, and a gateway from 16,900 to about 15,800, because fewer searches overlap.
+A search's median there is 5.3 ms, where it was 4.4, and its p99 13 to 19, where it was 11 to 14.
+
 ## In real time
 
 32 quiet cores, 200,000 chunks, three runs of 12 s each in turn. Go's timers made the added delay about 2 ms each way.

@@ -52,9 +52,13 @@ func (c *Client) ShareRounds(begin func()) { c.beginRound = begin }
 // sendRiders sends every replica's riders without waiting for a poll.
 func (c *Client) sendRiders() {
 	for _, link := range c.quick {
-		if call := link.board(); call != nil {
-			call.Flush()
-		}
+		link.sendRiders()
+	}
+}
+
+func (l *quickLink) sendRiders() {
+	if call := l.board(); call != nil {
+		call.Flush()
 	}
 }
 
@@ -75,6 +79,21 @@ func (c *Client) sendCommand(command transport.Call) {
 type riding struct {
 	*Client
 	settled atomic.Bool
+	// sent is set once one of them has been.
+	sent atomic.Bool
+}
+
+// leaveUnlessSent sends the followers' riders, if no round has taken this write's yet.
+func (r *riding) leaveUnlessSent() {
+	if r.sent.Load() {
+		return
+	}
+	leader, _, _ := r.knownLeader()
+	for replica, link := range r.quick {
+		if replica != leader {
+			link.sendRiders()
+		}
+	}
 }
 
 func (r *riding) Poll(replica int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
@@ -82,5 +101,8 @@ func (r *riding) Poll(replica int, req *wire.PollRequest, timeout time.Duration,
 		r.Client.Poll(replica, req, timeout, done)
 		return
 	}
-	r.quick[replica].add(rider{&r.settled, func() transport.Call { return r.queuePoll(replica, req, timeout, done) }})
+	r.quick[replica].add(rider{&r.settled, func() transport.Call {
+		r.sent.Store(true)
+		return r.queuePoll(replica, req, timeout, done)
+	}})
 }

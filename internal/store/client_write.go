@@ -19,6 +19,9 @@ const (
 	retryPause    = 20 * time.Millisecond
 	// appliedLate is how long after the leader two followers have nearly always applied a write.
 	appliedLate = 10 * time.Millisecond
+	// roundLate is how long after its outcome a write waits for a round to take its polls. On a quick network the
+	// outcome comes long before the next round.
+	roundLate = time.Millisecond
 	// watchEvery is how often a slow write asks who leads. A paused leader says nothing.
 	watchEvery = 100 * time.Millisecond
 	// attemptLimit ends the wait for a leader that doesn't answer and isn't replaced.
@@ -56,7 +59,7 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 			attempts++
 		}
 		if outcome != nil {
-			if err = c.awaitApplied(ctx, replicas, outcome); err == nil {
+			if err = c.awaitApplied(ctx, replicas, riders, outcome); err == nil {
 				return outcome, nil
 			}
 		}
@@ -81,7 +84,9 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 
 // awaitApplied waits until a majority has applied a write. The leader and the replicas that fences poll
 // have been asked already. The others are asked only if those are late.
-func (c *Client) awaitApplied(ctx context.Context, replicas Poller, outcome *wire.Outcome) error {
+func (c *Client) awaitApplied(ctx context.Context, replicas Poller, riders *riding, outcome *wire.Outcome) error {
+	noRound := time.AfterFunc(roundLate, riders.leaveUnlessSent)
+	defer noRound.Stop()
 	late := time.AfterFunc(appliedLate, c.sendRiders)
 	defer late.Stop()
 	_, err := awaitMajority(ctx, replicas, PointOf(outcome))

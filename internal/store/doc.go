@@ -12,7 +12,8 @@
 //     form the next batch, whose message also tells the followers of this one's commit. A busy leader of five sends
 //     each batch at once to three followers, and to the fourth with the next.
 //  2. The writer gets its token once a majority has applied the revision, so every later fence covers it. The leader
-//     says so with the outcome. The others are asked in the next round of a fence, and each answers as it applies it.
+//     says so with the outcome. The others are asked in the next round of a fence, or just after the outcome if that
+//     comes first, and each answers as it applies it.
 //  3. The answer is kept under the request id, a rejection too, for at least 90 minutes.
 //
 // Request ids and history expire by the time that the store's leaders have led, counted in ticks. No wall clock can
