@@ -17,6 +17,8 @@ type tree struct {
 	levelMasks levelMasks
 	// pieces cut all positions, in order, into spans of one graft or of none. It is empty if there are no grafts.
 	pieces []piece
+	// firstPieces has the piece of the first position in each block. It spares a search a binary one for each rule.
+	firstPieces []int32
 	// grafts are in the order of their parents.
 	grafts []graft
 	// grafted has their folders, which include all that are newer than the order.
@@ -41,7 +43,24 @@ func (t *tree) size() int { return len(t.keys) }
 func (t *tree) key(id folderID) uint64 { return atomic.LoadUint64(&t.keys[id]) }
 
 func (t *tree) pieceAt(position uint32) int32 {
-	return int32(sort.Search(len(t.pieces), func(i int) bool { return t.pieces[i].end > position }))
+	at := t.firstPieces[position/blockPositions]
+	for t.pieces[at].end <= position {
+		at++
+	}
+	return at
+}
+
+// blockPositions makes blocks that have a few pieces each, among a million folders.
+const blockPositions = 512
+
+// indexPieces follows cut.
+func (t *tree) indexPieces() {
+	t.firstPieces = make([]int32, 0, t.size()/blockPositions+1)
+	for i, p := range t.pieces {
+		for len(t.firstPieces)*blockPositions < int(p.end) {
+			t.firstPieces = append(t.firstPieces, int32(i))
+		}
+	}
 }
 
 // A spanSetter is a bitmap or a search's marks.
@@ -72,10 +91,13 @@ func (t *tree) markPieces(b spanSetter, first int32, within span) {
 // inherit follows the marking, and sets each graft whose parent is set. It looks only at grafts whose parents lie in
 // some sorted spans of words, outside which nothing is marked, or in the grafts that it sets.
 func (t *tree) inherit(b spanSetter, words []span) {
-	rest := t.grafts
 	for _, w := range words {
-		rest = rest[sort.Search(len(rest), func(i int) bool { return rest[i].parent/64 >= w.start }):]
-		for ; len(rest) > 0 && rest[0].parent/64 < w.end; rest = rest[1:] {
+		if len(t.grafts) == 0 || int(w.start)*64 >= t.size() {
+			return
+		}
+		near := t.pieces[t.pieceAt(w.start*64)].children
+		earlier := sort.Search(int(near.end-near.start), func(i int) bool { return t.grafts[int(near.start)+i].parent/64 >= w.start })
+		for rest := t.grafts[int(near.start)+earlier:]; len(rest) > 0 && rest[0].parent/64 < w.end; rest = rest[1:] {
 			if b.has(rest[0].parent) {
 				t.markGraft(b, rest[0])
 			}
@@ -124,6 +146,7 @@ func (f *folders) newTree() *tree {
 	}
 	t.grafted = t.sorted(f.grafted)
 	t.link(t.grafted, f.parent, t.cut(t.grafted))
+	t.indexPieces()
 	t.levelMasks = f.graftedMasks(t, t.grafted)
 	return t
 }
