@@ -17,8 +17,8 @@ const (
 	// and at least leastHedge longer. One that has none is after leastHedge. While most
 	// have not answered, none is hedged: the search is a costly one, and the dearest to make twice.
 	leastHedge = 10 * time.Millisecond
-	// freeHedge is when a call is hedged whatever the budget says. It is well past the
-	// queue that an index node allows, or overload would have every call sent twice.
+	// freeHedge is when a call is hedged whatever the budget says, if another replica is answering in good time.
+	// Where all are slow, sending every call twice would keep them so for good.
 	freeHedge = time.Second
 	// lastChance is how long a shard gets when all its replicas seem down.
 	lastChance = 50 * time.Millisecond
@@ -272,7 +272,7 @@ func (g *gathering) maybeHedge(c *call, hedgeAfter time.Duration) {
 
 func (c *call) worthHedging(waited, hedgeAfter time.Duration) bool {
 	switch {
-	case waited >= freeHedge:
+	case waited >= freeHedge && c.shard.replicas[c.shard.choose(c.via, c.tried, c.need)].routes[c.via].usual.Get() < slowest/2:
 		return true
 	case !c.heldBy(notSilent): // moving a call costs no budget, if there is somewhere better
 		return !c.shard.replicas[c.shard.choose(c.via, c.tried, c.need)].silent()

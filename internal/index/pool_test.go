@@ -142,6 +142,7 @@ func TestAPausedSearchThatNobodyWaitsForStopsAtItsNextTurn(t *testing.T) {
 }
 
 func TestEverySearchOfAFloodIsAnsweredOrRefusedAsOverload(t *testing.T) {
+	const queueSize = 2 * placesPerCore
 	synctest.Test(t, func(t *testing.T) {
 		p, answers := sleepingPool(t), make(chan error, queueSize)
 		body, _ := (&wire.ShardSearchRequest{Time: 100}).MarshalVT()

@@ -11,10 +11,10 @@ import (
 const (
 	// turnLength is how long a search runs before it lets others have a turn.
 	turnLength = time.Millisecond
-	// queueSize bounds the waiting calls.
-	queueSize = 4096
 	// longestWait is the wait beyond which another replica will answer sooner.
 	longestWait = 250 * time.Millisecond
+	// placesPerCore bounds the waiting calls. One credential gets half of the places, which is longestWait of turns.
+	placesPerCore = 2 * int(longestWait/turnLength)
 	// A paused search keeps its buffers. So a user or a credential with this many must go on with one of those.
 	pausedPerUser, pausedPerCredential = 4, 64
 )
@@ -117,7 +117,7 @@ func (q *fairQueue) push(credential, user []byte, c *call) bool {
 // hasRoom lets a credential have only as many places as are still free, and a user a quarter of that. So a flood
 // always leaves room for others.
 func (q *fairQueue) hasRoom(user *flow) bool {
-	free := queueSize - q.all.waiting
+	free := placesPerCore*q.cores - q.all.waiting
 	wait := time.Duration(user.waiting) * user.cost.Get() / time.Duration(q.cores)
 	return user.parent.waiting < free && 4*user.waiting < free && wait <= longestWait
 }

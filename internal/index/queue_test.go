@@ -116,7 +116,7 @@ func TestSearchesAreShedOnceTheyWouldWaitTooLong(t *testing.T) {
 		q.cores = cores
 		require.True(t, q.add("portal/ana"))
 		q.all.children["portal"].children["ana"].cost.Set(longestWait / 10)
-		for range queueSize {
+		for range cores * placesPerCore {
 			q.add("portal/ana")
 		}
 		require.Equal(t, admitted, q.all.waiting)
@@ -124,6 +124,7 @@ func TestSearchesAreShedOnceTheyWouldWaitTooLong(t *testing.T) {
 }
 
 func TestTheQueueIsBoundedHoweverManyCall(t *testing.T) {
+	const queueSize = placesPerCore
 	q := newScriptedQueue(nil)
 	for i := range 2 * queueSize {
 		q.add(fmt.Sprint("portal/", i))
