@@ -2,23 +2,12 @@ package index
 
 import (
 	"fmt"
-	"sync"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/index/shard"
 	"larkmoor.example/picket/internal/wire"
 )
-
-// machineMemory returns the memory that the process may use, or 0 if that is not known.
-var machineMemory = sync.OnceValue(func() uint64 {
-	memory, _ := memlimit.FromSystem()
-	if limit, err := memlimit.FromCgroup(); err == nil && limit < memory {
-		return limit
-	}
-	return memory
-})
 
 // measure returns the size of the node's shard and of its machine.
 func (n *node) measure(s *shard.Shard) *wire.ShardSize {
@@ -27,7 +16,7 @@ func (n *node) measure(s *shard.Shard) *wire.ShardSize {
 	return &wire.ShardSize{
 		Postings: uint64(live * float64(stats.PostingsBytes)), Content: uint64(content.LiveBytes),
 		Provisional: stats.WordlessRows > 0,
-		Memory:      machineMemory(),
+		Memory:      pages.MachineMemory(),
 		Disk:        uint64(s.DiskBytes()) + uint64(content.Bytes),
 	}
 }

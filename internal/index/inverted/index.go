@@ -175,10 +175,17 @@ func (x *Index) Release() {
 	}
 }
 
-// Touch is segfile.File.Touch, for an index that has a file.
-func (x *Index) Touch(rest func() bool) {
+// Keep is segfile.File.Keep, for an index that has a file.
+func (x *Index) Keep(mayLock, rest func() bool) {
 	if x.file != nil {
-		x.file.Touch(rest)
+		x.file.Keep(mayLock, rest)
+	}
+}
+
+// Unlock is segfile.File.Unlock, for an index that has a file.
+func (x *Index) Unlock() {
+	if x.file != nil {
+		x.file.Unlock()
 	}
 }
 

@@ -3,3 +3,4 @@
 package segfile
 
 func load([]byte) {}
+func join([]byte) {}

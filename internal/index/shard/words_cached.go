@@ -6,43 +6,47 @@ import (
 
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/index/inverted"
+	"larkmoor.example/picket/internal/index/pages"
 )
 
-// The text of results streams through the page cache, and pushes out whatever was used longest ago. Most pages of the
-// postings are used only every minute or so, yet a search that misses one holds a worker while the disk reads it, and
-// it waits for the slowest shard. So while searches by words arrive, the postings are touched now and then, and the
-// system drops text instead.
+// The text of results streams through the page cache, and pushes out the postings. A search that misses one of their
+// pages holds a worker while the disk reads it, and it waits for the slowest shard. So while searches by words arrive,
+// the postings are locked in memory as far as there is some to spare, and the rest are touched now and then.
+// journal/postings-in-memory.md has the figures.
 const (
-	touchInterval = 15 * time.Second
-	// touchRestFactor bounds the work where the postings don't fit the memory.
-	touchRestFactor = 9
+	keepInterval = 15 * time.Second
+	// keepRestFactor bounds the work where the postings don't fit the memory.
+	keepRestFactor = 9
 )
 
 func (s *Shard) keepWordsCached(ctx context.Context) {
-	clock.Every(ctx, touchInterval, func() {
-		if s.searchedByWords.Swap(false) {
-			s.touchWords(ctx)
+	clock.Every(ctx, keepInterval, func() {
+		wanted := s.searchedByWords.Swap(false)
+		duty := clock.DutyCycle{RestFactor: keepRestFactor, LongestRest: time.Second}
+		rest := func() bool {
+			duty.Rest(ctx)
+			return ctx.Err() == nil
+		}
+		for _, x := range s.acquireWords() {
+			if wanted {
+				x.Keep(pages.HasSpare, rest)
+			} else if !pages.HasSpare() {
+				x.Unlock()
+			}
+			x.Release()
 		}
 	})
 }
 
-func (s *Shard) touchWords(ctx context.Context) {
+// acquireWords returns every segment's postings, to be released. A view would keep merged segments' vectors in memory too.
+func (s *Shard) acquireWords() (indexes []*inverted.Index) {
 	v := s.acquire()
 	if v == nil {
-		return
+		return nil
 	}
-	// A view would keep merged segments' vectors in memory for as long as this takes.
-	var indexes []*inverted.Index
+	defer v.release()
 	for _, p := range v.parts {
 		indexes = append(indexes, p.segment.words().acquire())
 	}
-	v.release()
-	duty := clock.DutyCycle{RestFactor: touchRestFactor, LongestRest: time.Second}
-	for _, x := range indexes {
-		x.Touch(func() bool {
-			duty.Rest(ctx)
-			return ctx.Err() == nil
-		})
-		x.Release()
-	}
+	return indexes
 }
