@@ -271,11 +271,12 @@ func (g *gathering) maybeHedge(c *call, hedgeAfter time.Duration) {
 }
 
 func (c *call) worthHedging(waited, hedgeAfter time.Duration) bool {
+	next := c.shard.replicas[c.shard.choose(c.via, c.tried, c.need)]
 	switch {
-	case waited >= freeHedge && c.shard.replicas[c.shard.choose(c.via, c.tried, c.need)].routes[c.via].usual.Get() < slowest/2:
+	case waited >= freeHedge && next.routes[c.via].usual.Get() < slowest/2:
 		return true
 	case !c.heldBy(notSilent): // moving a call costs no budget, if there is somewhere better
-		return !c.shard.replicas[c.shard.choose(c.via, c.tried, c.need)].silent()
+		return !next.silent()
 	case c.via == largeRoute: // it is slow because it is large
 		return false
 	}

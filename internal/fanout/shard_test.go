@@ -54,6 +54,17 @@ func TestNoHedgeGoesToAReplicaThatIsAsSlow(t *testing.T) {
 	require.False(t, s.mayHedge(lightRoute, 0b01, token.Pair{}, 50*time.Millisecond))
 }
 
+func TestALateCallIsHedgedPastTheBudgetOnlyToAQuickReplica(t *testing.T) {
+	s := &shard{replicas: []*replica{{}, {}}}
+	s.budget[lightRoute].spent.Store(hedgeCost * hedgeBurst)
+	c, other := call{shard: s, tried: 0b01, pending: 0b01}, &s.replicas[1].routes[lightRoute]
+	other.usual.Set(5 * time.Millisecond)
+	require.False(t, c.worthHedging(freeHedge/2, leastHedge))
+	require.True(t, c.worthHedging(freeHedge, leastHedge))
+	other.usual.Set(slowest)
+	require.False(t, c.worthHedging(freeHedge, leastHedge))
+}
+
 func TestAGatewayKeepsToAsFewReplicasAsItsLoadNeeds(t *testing.T) {
 	s := &shard{replicas: []*replica{{}, {}, {}, {}}}
 	for _, r := range s.replicas {

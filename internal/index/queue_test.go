@@ -100,6 +100,7 @@ func TestALongSearchGetsTurnsAmongEndlessNewUsers(t *testing.T) {
 func TestFewSearchesArePausedAtOnce(t *testing.T) {
 	for users, most := range map[int]int{1: pausedPerUser, 500: pausedPerCredential} {
 		q := newScriptedQueue(nil)
+		q.cores = 8 // so that it has room for them all
 		for i := range 500 {
 			require.True(t, q.add(fmt.Sprint("portal/", i%users)))
 		}
