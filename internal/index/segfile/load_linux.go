@@ -10,5 +10,5 @@ func load(mapped []byte) { _ = unix.Madvise(mapped, unix.MADV_POPULATE_READ) } /
 // A machine whose memory is full caches a file in small pages, however it was written.
 func join(mapped []byte) {
 	_ = unix.Madvise(mapped, unix.MADV_COLLAPSE) // only advice
-	load(mapped)                                 // a page that nobody has used yet would be the first to be dropped
+	load(mapped)                                 // the new page is locked only once it is mapped
 }
