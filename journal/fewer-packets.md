@@ -118,3 +118,8 @@ Requests that are slow by themselves now keep 80 to 100% of their rate in an ove
 
 So two runs of four meet the aim. I didn't find out whether the others were still cutting or had raised their target. A load just over capacity, at 500 a second, builds no backlog
 that counts, and has a median of 220 to 360 ms, and 140 to 160 for a revocation. Many clients that each stay under their bound are left to the gateway, and I didn't time that.
+
+## On the reference cluster
+
+The busiest store's machine counted 0.41 of the release's segments, which meets its must. A gateway's counted 46.7 a search, which is 0.51 of the release's median of 91 and misses by a hair; the extrapolation above had said 43.
+Its own sockets had 11.4 of them, and the tunnel makes the rest. The release's counts are from other machines of the same kind.

@@ -58,3 +58,10 @@ Nor does a search that sees under 32,768 rows: contractors saved 7 µs for 1.6 p
 | a second bit for each row, in 8 bytes of its own | reading one cost 11 ns, against a code's 19. Not built: by my estimate a tenth, for 200 MB |
 | 1,024 cells for staff | 1,130 to 1,265 µs, against 1,021 in row order |
 | aiming the walk too | auditors' recall fell to 0.70 |
+
+## At full size
+
+On the reference cluster (`docs/performance.md`) a search of uniform vectors costs 17 ms of CPU, where the release had 22. Staff and most managers are inside 80 ms, and auditors are not: their median is 48 ms,
+since one core scans 25M rows for them. Splitting such a search among a shard's ten copies is the next step.
+
+Aiming at twenty shards was checked with `picket bench --chunks 8000000 --vectors uniform --shards 20`, on 100 answers of each kind. Recall was 0.988 for managers and 0.975 for auditors. Staff see too few rows there for it to apply.

@@ -44,3 +44,25 @@ from each shard. Staff's p99 stayed between 61 and 65 ms. The shorter gap took t
 - I expected the index to be the first limit, and spent most of the time there. On the reference shape it was the gateways.
 - I expected overload to shed and recover. Instead a queue formed in the client, where admission can't see it. It is now cut at a second, which has not been run at full size.
 - Loading was meant to take 15 minutes. It took 17 until saved and about 21.5 until merged, bound by the gateways' compression at 150,000 chunks a second.
+
+## A second attempt
+
+I took the three gains above in turn, and none was what I had hoped.
+
+| expected | got | where |
+| --- | --- | --- |
+| A plan kept between searches, and a tuned shard, would halve a call | A fifth. The rest is cold cache lines, and the larger designs could gain 29% at most | `words-and-memory.md` |
+| A cheaper recheck of samples would cut the gateway's cost fourfold | 4%. Words are a fifth of it, and the rest comes with any search of twenty shards | `a-gateways-cost-of-words.md` |
+| Smaller postings would allow fewer shards | Not built. The disk allows no fewer than fifteen, which saves a quarter of the fixed cost only | |
+
+The tail gained far more from two faults that only full size showed (`postings-in-memory.md`). `docs/performance.md` has the figures.
+
+**The roofline of the reference cluster.** A node's CPU was 0.3 cores plus 1.15 ms a call, and the software network left it 1.5 of its two cores. That is about 1,000 calls a second on a good host, and 700 on a
+slow one, and a search waits for the slowest shard. Three copies and 22 calls a search make 1,900 to 2,700 searches a second with no slack at all; it held 1,500, and 1,000 with a p99 near 80 ms.
+With every cache line that staff's searches need at the machine's best rate, a call would still take about 0.6 ms, so 3,000 a second would be at the edge, with auditors outside it. A gateway took 5 ms a search
+and its machine as much again, so three of them carry about 1,200.
+
+**The smallest machines that we saw meet it** have twice the cores and memory for the index, and twelve gateways, in three runs of three. Eight or nine gateways would probably do.
+
+**Hybrid search misses it everywhere.** Mending its recall made a call 1.25 to 1.5 times dearer (`hybrid-recall.md`), and it is now 2.3 times a search by words. At 1,500 a second on the larger machines the index was under half busy,
+yet some seconds had a p99 of 2 s. I didn't find out why. It plans each segment three times, which is where I would start on its cost.
