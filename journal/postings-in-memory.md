@@ -48,4 +48,4 @@ the gateway shed sooner (`fewer-packets.md`).
 ## What gained nothing
 
 - **One passage with each shard's reply,** for two: the index's CPU went from 33.0 to 32.3 ms at 1,500 a second, and the second rounds for text nearly tripled.
-- **No hedging under 300 ms** made 1,500 a second worse, with 8% failed. I had blamed the hedges of costly searches for the first slow seconds. It was the page faults.
+- **No hedging under 300 ms** made 1,500 a second worse, with 8% failed. I had blamed the hedges of costly searches for the first slow seconds. It was probably the page faults.

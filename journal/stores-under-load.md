@@ -40,7 +40,7 @@ CPU there, and the kernel and the tunnel take about as much as Picket. Huffman c
 ## Small writes
 
 1M chunks, 3,000 searches and 700 writes a second, with the fence's shared rounds (6550ceb). A throwaway switch changed the mode between runs of 10 s
-on one cluster. The first session's runs straddled some switches, and only those that didn't are here. The last three rows' second session is after the semicolon.
+on one cluster. The first runs straddled some switches, and only those that didn't are here. The last three rows' second set of runs is after the semicolon.
 
 | | the leader's machine, segments a second | a revocation's p50, ms | its p99 |
 | --- | --- | --- | --- |
@@ -61,7 +61,7 @@ I had expected replies to save a third by themselves, since every one-way messag
 the commit that followed each append drew the acknowledgment instead.
 
 Applying is still a third of a permission replica's CPU. A quarter of that read two records that every command reads, and asked whether any pin exists. The first
-are now kept in memory, and a small write reads its own pins. That change was in all of the second session, and wasn't timed by itself.
+are now kept in memory, and a small write reads its own pins. That change was in all of the second set, and wasn't timed by itself.
 
 **Not tried:** sending before the leader's sync. The start-up rule's model rests on the present order, the simulation can't crash between the two, and it would gain under a millisecond.
 
