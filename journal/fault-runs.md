@@ -123,7 +123,7 @@ five replicas of each store, 20 shards of three and three gateways, each on its 
 | f26d95c | 30 | 528751 | **Failed.** Nine puts of new text were refused, because a shard had been retired before its retracted text had fingerprints. Mended in 7002a1f |
 | 7002a1f | 4 | 77 | Passed |
 | 38288b9 | 30 | 30 | Passed |
-| bb5c14b | 7 | 6107 | Passed, run by a checker who wrote none of the code |
+| bb5c14b | 7 | 6107 | Passed with `--gap 3s`, run by a checker who wrote none of the code: 417 faults and jobs, 64,568 writes, 1,441,466 results |
 
 The failing seed [failed again](#seed-528751-again). One short run reported that `WhoSaw` lacked a response after a `clone` fault, which none of these four repeated:
 [the trail had aged out early](audit-trail.md#a-trail-that-aged-out-early).
@@ -167,10 +167,37 @@ A request id of one store's write is taken for a write to the other, if the firs
 
 ## Seed 528751 again
 
-At c0051bb it failed with three violations, and none was a leak or a loss.
+At c0051bb it ran for 30 minutes on four cores, with 842 faults and jobs, 167,807 writes and 3,102,222 results checked.
+It failed with three violations, and none was a leak or a loss.
 
 - Two plain puts of new text to one document were refused for want of `reinstate`, over two minutes after its last retraction. So were ten more, over 13 minutes,
   which the model excused or were repeats. That is the symptom that 7002a1f was meant to end, then in nine puts.
   The cause was another: [new copies lacked text that had no fingerprints yet](retractions-as-debts.md#copies-that-lacked-the-text).
 - `copy remove` was killed after it had retired a node. The node exited cleanly, and the rig counted a crash, since it had not followed `cluster.json` within a second.
   It now reads that file after a clean exit, and excuses the exit only if the node is retired there.
+
+## After walls-only links, withheld metadata and the resting follower
+
+`docs/reliability.md` has the two runs, of seed 851890 at ac49bd3 and of seed 528751 at 24066e5. Those commits differ only in documents.
+A model that had written none of the product ran each once, and both passed. With their final phases they took 11m35s and 11m56s, and recall@10
+of the worst-served kind was 0.9942 and 0.9929. Eight minutes don't clear seed 528751: at c0051bb its first flagged put came far later in the run.
+
+Beside the first, throw-away recorders drove a cluster of two shards of three for five minutes, with 150,000 chunks and 13,106 writes. It had 57 kills
+and pauses, each of one node, a whole shard or a whole store. They are not in the repository, and no bug was planted to test them.
+
+| check | observations | wrong |
+| --- | --: | --: |
+| no answer has a title, metadata value or list item that repeats a retracted chunk | 7,256 | 0 |
+| no filter or word matches one. Before the retraction, the filter found the document 697 times | 14,512 | 0 |
+| `member_walls` and `parent_walls` grant nothing, and bring later walls and levels | 18,410 | 0 |
+| keyword answers are the same to the last bit after documents full of their words were hidden in seven ways | 13,449 | 0 |
+| hybrid scores, likewise. 687 answers had other chunks, as `docs/search.md` allows | 8,002 | 0 |
+
+`WhoSaw` named the range that aged out while a gateway was paused, in three calls of three.
+
+Of 44 scripts for the faults known at c850a07, 34 no longer show theirs, and one stops at `accept-loss`'s intended refusal. Nine still do, and none
+is a leak or a loss. Six concern embedding services: quotas, slow answers, an omitted index, Azure's key header, default dimensions and prefixes.
+Two concern MCP, which names no scope and drops lists from metadata, and one concerns details of SCIM. The script for a change of model no longer applies, and was not run.
+
+Not checked: aimed scans, which need more rows than `picket chaos` loads; the client's shedding; the erasure of withheld metadata from disks; and
+postings locked beyond the machine's limit of 8 MiB.
