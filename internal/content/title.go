@@ -63,8 +63,11 @@ func (b Blob) Untitled() Blob { return b.Without(Omission{Title: true}, nil) }
 
 // Lacks reports whether the label has nothing to lose.
 func (b Blob) Lacks(o Omission) bool {
+	if o == (Omission{}) {
+		return true
+	}
 	label, _ := parseLabel(b.label())
-	return o == Omission{} || bytes.Equal(label.sealed, b.labelWithout(o))
+	return bytes.Equal(label.sealed, b.labelWithout(o))
 }
 
 // Without returns the blob without some of its label: b itself if it lacks that, and otherwise a copy. The copy can be

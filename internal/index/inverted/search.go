@@ -157,6 +157,7 @@ func (s *Searcher) withPostings(runs []Run) []Run {
 	for i := range s.terms {
 		postings += s.terms[i].count
 	}
+	// The first test only saves counting the runs' rows.
 	if postings > s.index.Rows()/groupRows/groupsPerPosting || postings > nearest.CountRows(runs)/groupRows/groupsPerPosting {
 		return runs
 	}

@@ -112,7 +112,7 @@ func (m *folderMap) appendRuns(runs []run, positions []span) []run {
 	return runs
 }
 
-// appendBetween appends the rows from one up to a later one.
+// appendBetween appends the runs of the rows that lie between from and to, which is left out.
 func (m *folderMap) appendBetween(runs []run, from, to pieceRow) []run {
 	if from.piece == to.piece {
 		return append(runs, run{Start: from.row, End: to.row})

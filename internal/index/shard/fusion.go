@@ -72,7 +72,7 @@ func (w wordSearch) expectedMatches() (expected int) {
 		if planned == 0 {
 			continue
 		}
-		x := sectionOf[*words](w.part.segment).acquire()
+		x := w.part.segment.words().acquire()
 		withAny, withRequired := 0, x.Rows()
 		for _, t := range w.scorer.Terms {
 			count := x.Count(t.Term)

@@ -130,7 +130,7 @@ func (w wordSearch) searchRuns(runs []run, least keyword.Points, collect inverte
 	if len(runs) == 0 {
 		return
 	}
-	x := sectionOf[*words](w.part.segment).acquire()
+	x := w.part.segment.words().acquire()
 	defer x.Release()
 	w.postings.Search(x, w.scorer, runs, least, w.effort, collect)
 }

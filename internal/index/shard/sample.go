@@ -56,7 +56,7 @@ func (q *searcher) drawFromPart(lowest [][]drawn) {
 	if len(runs) == 0 || q.req.Limit == 0 {
 		return
 	}
-	x := sectionOf[*words](q.part.segment).acquire()
+	x := q.part.segment.words().acquire()
 	defer x.Release()
 	limit, slice, planned := int(q.req.Limit), keyword.Slice(q.req.SampleSlice), nearest.CountRows(runs)
 	for i, term := range q.req.SampleTerms {

@@ -234,7 +234,7 @@ func openTyped(b *testing.B) (*madeCorpus, *Shard) {
 	c.churn(b, s)
 	size := 0
 	for _, p := range s.view.Load().parts {
-		size += sectionOf[*words](p.segment).index.Load().Size()
+		size += p.segment.words().index.Load().Size()
 	}
 	fmt.Fprintf(b.Output(), "loaded in %v, merged in %v; %+v; postings have %d bytes a row\n",
 		loaded, time.Since(began), s.Stats(), size / *corpusRows)
