@@ -74,6 +74,61 @@ func (Version_Origin) EnumDescriptor() ([]byte, []int) {
 	return file_picket_wire_records_proto_rawDescGZIP(), []int{0, 0}
 }
 
+type MoveRecord_Kind int32
+
+const (
+	// An earlier release wrote the record, and didn't say.
+	MoveRecord_KIND_UNKNOWN MoveRecord_Kind = 0
+	// The same text at a vacant id, or a feed's moved_from.
+	MoveRecord_KIND_EXACT   MoveRecord_Kind = 1
+	MoveRecord_KIND_GUESSED MoveRecord_Kind = 2
+	// The file went nowhere that is known.
+	MoveRecord_KIND_DELETED MoveRecord_Kind = 3
+)
+
+// Enum value maps for MoveRecord_Kind.
+var (
+	MoveRecord_Kind_name = map[int32]string{
+		0: "KIND_UNKNOWN",
+		1: "KIND_EXACT",
+		2: "KIND_GUESSED",
+		3: "KIND_DELETED",
+	}
+	MoveRecord_Kind_value = map[string]int32{
+		"KIND_UNKNOWN": 0,
+		"KIND_EXACT":   1,
+		"KIND_GUESSED": 2,
+		"KIND_DELETED": 3,
+	}
+)
+
+func (x MoveRecord_Kind) Enum() *MoveRecord_Kind {
+	p := new(MoveRecord_Kind)
+	*p = x
+	return p
+}
+
+func (x MoveRecord_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MoveRecord_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_picket_wire_records_proto_enumTypes[1].Descriptor()
+}
+
+func (MoveRecord_Kind) Type() protoreflect.EnumType {
+	return &file_picket_wire_records_proto_enumTypes[1]
+}
+
+func (x MoveRecord_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MoveRecord_Kind.Descriptor instead.
+func (MoveRecord_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{17, 0}
+}
+
 // The latest version of one document.
 type Version struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -135,6 +190,8 @@ type Version struct {
 	ExpirySource string `protobuf:"bytes,20,opt,name=expiry_source,json=expirySource,proto3" json:"expiry_source,omitempty"`
 	// That load has brought the expiry forward, so a file with a later one may be stale.
 	ExpiryShortened bool `protobuf:"varint,21,opt,name=expiry_shortened,json=expiryShortened,proto3" json:"expiry_shortened,omitempty"`
+	// Several sources have named an expiry, so only a person postpones it.
+	ExpiryShared bool `protobuf:"varint,32,opt,name=expiry_shared,json=expiryShared,proto3" json:"expiry_shared,omitempty"`
 	// A document with retractions has its title withheld until this clears it.
 	TitleCheck *TitleCheck `protobuf:"bytes,70,opt,name=title_check,json=titleCheck,proto3" json:"title_check,omitempty"`
 	// The fingerprint.Marks of its titles, now or earlier, that repeated retracted text.
@@ -392,6 +449,13 @@ func (x *Version) GetExpirySource() string {
 func (x *Version) GetExpiryShortened() bool {
 	if x != nil {
 		return x.ExpiryShortened
+	}
+	return false
+}
+
+func (x *Version) GetExpiryShared() bool {
+	if x != nil {
+		return x.ExpiryShared
 	}
 	return false
 }
@@ -1016,7 +1080,9 @@ type VersionCommand struct {
 	Seen        []*VersionCommand_Seen     `protobuf:"bytes,6,rep,name=seen,proto3" json:"seen,omitempty"`
 	Notes       []*VersionCommand_Note     `protobuf:"bytes,7,rep,name=notes,proto3" json:"notes,omitempty"`
 	Withdrawals []*VersionCommand_Withdraw `protobuf:"bytes,8,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
-	Retention   *VersionCommand_Retention  `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
+	// An encoded picket.v1.PutDocumentsResponse with a load's outcomes, to be kept in the result.
+	Outcomes  []byte                    `protobuf:"bytes,9,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Retention *VersionCommand_Retention `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
 	// It is only being tried, to learn which versions a hold would cover. So it needs no copies.
 	DryRun        bool `protobuf:"varint,62,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1109,6 +1175,13 @@ func (x *VersionCommand) GetWithdrawals() []*VersionCommand_Withdraw {
 	return nil
 }
 
+func (x *VersionCommand) GetOutcomes() []byte {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 func (x *VersionCommand) GetRetention() *VersionCommand_Retention {
 	if x != nil {
 		return x.Retention
@@ -1128,7 +1201,13 @@ type VersionResult struct {
 	Versions []uint64               `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// The content id of the first put. It tells a gateway whether the result is of its own staging, or of an earlier
 	// one with the same request id.
-	FirstContent  uint64 `protobuf:"fixed64,15,opt,name=first_content,json=firstContent,proto3" json:"first_content,omitempty"`
+	FirstContent uint64 `protobuf:"fixed64,15,opt,name=first_content,json=firstContent,proto3" json:"first_content,omitempty"`
+	// As in VersionCommand, so that a repeat gets the first answer.
+	Outcomes []byte `protobuf:"bytes,2,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Of a hold: some or all of the present version had been erased already.
+	PartlyErased bool `protobuf:"varint,3,opt,name=partly_erased,json=partlyErased,proto3" json:"partly_erased,omitempty"`
+	// Of a purge.
+	Purge         *PurgeRecord `protobuf:"bytes,4,opt,name=purge,proto3" json:"purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1254,27 @@ func (x *VersionResult) GetFirstContent() uint64 {
 		return x.FirstContent
 	}
 	return 0
+}
+
+func (x *VersionResult) GetOutcomes() []byte {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *VersionResult) GetPartlyErased() bool {
+	if x != nil {
+		return x.PartlyErased
+	}
+	return false
+}
+
+func (x *VersionResult) GetPurge() *PurgeRecord {
+	if x != nil {
+		return x.Purge
+	}
+	return nil
 }
 
 // A named key, in the permission store.
@@ -1425,7 +1525,11 @@ type PurgeRecord struct {
 	Copies   []string `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	Revision uint64   `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The earliest first_written of the places that it covers.
-	FirstWritten  *uint64 `protobuf:"varint,5,opt,name=first_written,json=firstWritten,proto3,oneof" json:"first_written,omitempty"`
+	FirstWritten *uint64 `protobuf:"varint,5,opt,name=first_written,json=firstWritten,proto3,oneof" json:"first_written,omitempty"`
+	// The staging epoch that was open at the purge. Copies staged until its end may have the text.
+	Epoch *uint64 `protobuf:"varint,6,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	// The other documents whose versions went with it.
+	Others        []string `protobuf:"bytes,7,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,12 +1599,27 @@ func (x *PurgeRecord) GetFirstWritten() uint64 {
 	return 0
 }
 
+func (x *PurgeRecord) GetEpoch() uint64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
+	}
+	return 0
+}
+
+func (x *PurgeRecord) GetOthers() []string {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
 // Says that a file has moved from one document to another.
 type MoveRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last version of the old document, and the first of the new one, that have the file.
-	Last          uint64 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
-	First         uint64 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64          `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	First         uint64          `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Kind          MoveRecord_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=picket.wire.MoveRecord_Kind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1666,13 @@ func (x *MoveRecord) GetFirst() uint64 {
 		return x.First
 	}
 	return 0
+}
+
+func (x *MoveRecord) GetKind() MoveRecord_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return MoveRecord_KIND_UNKNOWN
 }
 
 type BackupRecord struct {
@@ -1793,8 +1919,10 @@ type VersionCommand_Put struct {
 	Debts uint32 `protobuf:"varint,14,opt,name=debts,proto3" json:"debts,omitempty"`
 	// The operator lifts the retractions that the document has forgotten.
 	LiftsForgotten bool `protobuf:"varint,15,opt,name=lifts_forgotten,json=liftsForgotten,proto3" json:"lifts_forgotten,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those of inherits that a feed has named as the document's earlier ids. The links from the others are guessed.
+	MovedFrom     []string `protobuf:"bytes,16,rep,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionCommand_Put) Reset() {
@@ -1930,6 +2058,13 @@ func (x *VersionCommand_Put) GetLiftsForgotten() bool {
 		return x.LiftsForgotten
 	}
 	return false
+}
+
+func (x *VersionCommand_Put) GetMovedFrom() []string {
+	if x != nil {
+		return x.MovedFrom
+	}
+	return nil
 }
 
 type VersionCommand_CopyOf struct {
@@ -2096,8 +2231,13 @@ type VersionCommand_Seen struct {
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Written       uint64                 `protobuf:"varint,3,opt,name=written,proto3" json:"written,omitempty"`
 	ExpiryWritten uint64                 `protobuf:"varint,4,opt,name=expiry_written,json=expiryWritten,proto3" json:"expiry_written,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The load confirms this record and makes no version. That closes the document to late writes, as a put does.
+	Confirms bool `protobuf:"varint,5,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	// As in Put, for a document that is confirmed.
+	ExpectedVersion *uint64 `protobuf:"varint,6,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
+	BasedOn         *Point  `protobuf:"bytes,7,opt,name=based_on,json=basedOn,proto3" json:"based_on,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VersionCommand_Seen) Reset() {
@@ -2158,6 +2298,27 @@ func (x *VersionCommand_Seen) GetExpiryWritten() uint64 {
 	return 0
 }
 
+func (x *VersionCommand_Seen) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
+}
+
+func (x *VersionCommand_Seen) GetExpectedVersion() uint64 {
+	if x != nil && x.ExpectedVersion != nil {
+		return *x.ExpectedVersion
+	}
+	return 0
+}
+
+func (x *VersionCommand_Seen) GetBasedOn() *Point {
+	if x != nil {
+		return x.BasedOn
+	}
+	return nil
+}
+
 // Adds what has been learned about a version, and changes nothing that a reader sees.
 type VersionCommand_Note struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2169,7 +2330,9 @@ type VersionCommand_Note struct {
 	// Other documents whose marks and debts it takes, whatever its version.
 	Inherits []string `protobuf:"bytes,4,rep,name=inherits,proto3" json:"inherits,omitempty"`
 	// Is added whatever its version.
-	Transfer      *Transfer `protobuf:"bytes,5,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Transfer *Transfer `protobuf:"bytes,5,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// As in Put.
+	MovedFrom     []string `protobuf:"bytes,6,rep,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2239,12 +2402,21 @@ func (x *VersionCommand_Note) GetTransfer() *Transfer {
 	return nil
 }
 
+func (x *VersionCommand_Note) GetMovedFrom() []string {
+	if x != nil {
+		return x.MovedFrom
+	}
+	return nil
+}
+
 type VersionCommand_Withdraw struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	MovedTo       string                 `protobuf:"bytes,3,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
-	AlsoMovedTo   []string               `protobuf:"bytes,4,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Number      uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	MovedTo     string                 `protobuf:"bytes,3,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
+	AlsoMovedTo []string               `protobuf:"bytes,4,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
+	// As in picket.v1.WithdrawFilesRequest.File.
+	Guessed       bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2305,6 +2477,13 @@ func (x *VersionCommand_Withdraw) GetAlsoMovedTo() []string {
 		return x.AlsoMovedTo
 	}
 	return nil
+}
+
+func (x *VersionCommand_Withdraw) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
+	}
+	return false
 }
 
 type VersionCommand_Retract struct {
@@ -2423,7 +2602,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xd9\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xfe\n" +
 	"\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -2460,7 +2639,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\fretracted_at\x18\x13 \x01(\x04R\vretractedAt\x12)\n" +
 	"\x10retracted_sketch\x18\x16 \x01(\fR\x0fretractedSketch\x12#\n" +
 	"\rexpiry_source\x18\x14 \x01(\tR\fexpirySource\x12)\n" +
-	"\x10expiry_shortened\x18\x15 \x01(\bR\x0fexpiryShortened\x128\n" +
+	"\x10expiry_shortened\x18\x15 \x01(\bR\x0fexpiryShortened\x12#\n" +
+	"\rexpiry_shared\x18  \x01(\bR\fexpiryShared\x128\n" +
 	"\vtitle_check\x18F \x01(\v2\x17.picket.wire.TitleCheckR\n" +
 	"titleCheck\x12)\n" +
 	"\x10retracted_titles\x18G \x01(\fR\x0fretractedTitles\x12%\n" +
@@ -2524,7 +2704,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
-	"\x06target\x18\x04 \x01(\fR\x06target\"\xcc\x0f\n" +
+	"\x06target\x18\x04 \x01(\fR\x06target\"\xd2\x11\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -2533,9 +2713,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x03raw\x18\x05 \x01(\v2\x15.picket.wire.RawWriteR\x03raw\x124\n" +
 	"\x04seen\x18\x06 \x03(\v2 .picket.wire.VersionCommand.SeenR\x04seen\x126\n" +
 	"\x05notes\x18\a \x03(\v2 .picket.wire.VersionCommand.NoteR\x05notes\x12F\n" +
-	"\vwithdrawals\x18\b \x03(\v2$.picket.wire.VersionCommand.WithdrawR\vwithdrawals\x12C\n" +
+	"\vwithdrawals\x18\b \x03(\v2$.picket.wire.VersionCommand.WithdrawR\vwithdrawals\x12\x1a\n" +
+	"\boutcomes\x18\t \x01(\fR\boutcomes\x12C\n" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
-	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\x9d\x04\n" +
+	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\xbc\x04\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -2554,7 +2735,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\binherits\x18\f \x03(\tR\binherits\x12\x16\n" +
 	"\x06lifted\x18\r \x01(\fR\x06lifted\x12\x14\n" +
 	"\x05debts\x18\x0e \x01(\rR\x05debts\x12'\n" +
-	"\x0flifts_forgotten\x18\x0f \x01(\bR\x0eliftsForgottenB\x13\n" +
+	"\x0flifts_forgotten\x18\x0f \x01(\bR\x0eliftsForgotten\x12\x1d\n" +
+	"\n" +
+	"moved_from\x18\x10 \x03(\tR\tmovedFromB\x13\n" +
 	"\x11_expected_version\x1ae\n" +
 	"\x06CopyOf\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
@@ -2568,23 +2751,30 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05purge\x18\x03 \x01(\v2\x18.picket.wire.PurgeRecordR\x05purge\x12!\n" +
 	"\fsweep_before\x18\x04 \x01(\x04R\vsweepBefore\x12\x16\n" +
 	"\x06minute\x18\x05 \x01(\x04R\x06minute\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\x1ao\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x1a\xff\x01\n" +
 	"\x04Seen\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
 	"\awritten\x18\x03 \x01(\x04R\awritten\x12%\n" +
-	"\x0eexpiry_written\x18\x04 \x01(\x04R\rexpiryWritten\x1a\xad\x01\n" +
+	"\x0eexpiry_written\x18\x04 \x01(\x04R\rexpiryWritten\x12\x1a\n" +
+	"\bconfirms\x18\x05 \x01(\bR\bconfirms\x12.\n" +
+	"\x10expected_version\x18\x06 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12-\n" +
+	"\bbased_on\x18\a \x01(\v2\x12.picket.wire.PointR\abasedOnB\x13\n" +
+	"\x11_expected_version\x1a\xcc\x01\n" +
 	"\x04Note\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
 	"\alearned\x18\x03 \x01(\v2\x14.picket.wire.VersionR\alearned\x12\x1a\n" +
 	"\binherits\x18\x04 \x03(\tR\binherits\x121\n" +
-	"\btransfer\x18\x05 \x01(\v2\x15.picket.wire.TransferR\btransfer\x1aq\n" +
+	"\btransfer\x18\x05 \x01(\v2\x15.picket.wire.TransferR\btransfer\x12\x1d\n" +
+	"\n" +
+	"moved_from\x18\x06 \x03(\tR\tmovedFrom\x1a\x8b\x01\n" +
 	"\bWithdraw\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
 	"\bmoved_to\x18\x03 \x01(\tR\amovedTo\x12\"\n" +
-	"\ralso_moved_to\x18\x04 \x03(\tR\valsoMovedTo\x1av\n" +
+	"\ralso_moved_to\x18\x04 \x03(\tR\valsoMovedTo\x12\x18\n" +
+	"\aguessed\x18\x05 \x01(\bR\aguessed\x1av\n" +
 	"\aRetract\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06chunks\x18\x02 \x03(\rR\x06chunks\x12.\n" +
@@ -2595,10 +2785,13 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\aexpires\x18\x02 \x01(\x03H\x00R\aexpires\x88\x01\x01B\n" +
 	"\n" +
 	"\b_expiresB\b\n" +
-	"\x06_epoch\"P\n" +
+	"\x06_epoch\"\xc1\x01\n" +
 	"\rVersionResult\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x12#\n" +
-	"\rfirst_content\x18\x0f \x01(\x06R\ffirstContent\"\x7f\n" +
+	"\rfirst_content\x18\x0f \x01(\x06R\ffirstContent\x12\x1a\n" +
+	"\boutcomes\x18\x02 \x01(\fR\boutcomes\x12#\n" +
+	"\rpartly_erased\x18\x03 \x01(\bR\fpartlyErased\x12.\n" +
+	"\x05purge\x18\x04 \x01(\v2\x18.picket.wire.PurgeRecordR\x05purge\"\x7f\n" +
 	"\tKeyRecord\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x18\n" +
@@ -2614,18 +2807,28 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"HoldRecord\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"\xa9\x01\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\xe6\x01\n" +
 	"\vPurgeRecord\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\tR\x06author\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06copies\x18\x03 \x03(\tR\x06copies\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12(\n" +
-	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01B\x10\n" +
-	"\x0e_first_written\"6\n" +
+	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01\x12\x19\n" +
+	"\x05epoch\x18\x06 \x01(\x04H\x01R\x05epoch\x88\x01\x01\x12\x16\n" +
+	"\x06others\x18\a \x03(\tR\x06othersB\x10\n" +
+	"\x0e_first_writtenB\b\n" +
+	"\x06_epoch\"\xb6\x01\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\x04R\x05first\"\x80\x01\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x120\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1c.picket.wire.MoveRecord.KindR\x04kind\"L\n" +
+	"\x04Kind\x12\x10\n" +
+	"\fKIND_UNKNOWN\x10\x00\x12\x0e\n" +
+	"\n" +
+	"KIND_EXACT\x10\x01\x12\x10\n" +
+	"\fKIND_GUESSED\x10\x02\x12\x10\n" +
+	"\fKIND_DELETED\x10\x03\"\x80\x01\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -2645,72 +2848,76 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 	return file_picket_wire_records_proto_rawDescData
 }
 
-var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
-	(*Version)(nil),                  // 1: picket.wire.Version
-	(*LabelErasure)(nil),             // 2: picket.wire.LabelErasure
-	(*Debt)(nil),                     // 3: picket.wire.Debt
-	(*Transfer)(nil),                 // 4: picket.wire.Transfer
-	(*TitleCheck)(nil),               // 5: picket.wire.TitleCheck
-	(*Placement)(nil),                // 6: picket.wire.Placement
-	(*RawWrite)(nil),                 // 7: picket.wire.RawWrite
-	(*PermissionCommand)(nil),        // 8: picket.wire.PermissionCommand
-	(*PermissionResult)(nil),         // 9: picket.wire.PermissionResult
-	(*PermissionPin)(nil),            // 10: picket.wire.PermissionPin
-	(*VersionCommand)(nil),           // 11: picket.wire.VersionCommand
-	(*VersionResult)(nil),            // 12: picket.wire.VersionResult
-	(*KeyRecord)(nil),                // 13: picket.wire.KeyRecord
-	(*KeptVersion)(nil),              // 14: picket.wire.KeptVersion
-	(*HoldRecords)(nil),              // 15: picket.wire.HoldRecords
-	(*HoldRecord)(nil),               // 16: picket.wire.HoldRecord
-	(*PurgeRecord)(nil),              // 17: picket.wire.PurgeRecord
-	(*MoveRecord)(nil),               // 18: picket.wire.MoveRecord
-	(*BackupRecord)(nil),             // 19: picket.wire.BackupRecord
-	(*RawWrite_Entry)(nil),           // 20: picket.wire.RawWrite.Entry
-	(*PermissionPin_Wish)(nil),       // 21: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 22: picket.wire.VersionCommand.Put
-	(*VersionCommand_CopyOf)(nil),    // 23: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 24: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 25: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 26: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 27: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 28: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 29: picket.wire.VersionCommand.Expire
-	(*Point)(nil),                    // 30: picket.wire.Point
+	(MoveRecord_Kind)(0),             // 1: picket.wire.MoveRecord.Kind
+	(*Version)(nil),                  // 2: picket.wire.Version
+	(*LabelErasure)(nil),             // 3: picket.wire.LabelErasure
+	(*Debt)(nil),                     // 4: picket.wire.Debt
+	(*Transfer)(nil),                 // 5: picket.wire.Transfer
+	(*TitleCheck)(nil),               // 6: picket.wire.TitleCheck
+	(*Placement)(nil),                // 7: picket.wire.Placement
+	(*RawWrite)(nil),                 // 8: picket.wire.RawWrite
+	(*PermissionCommand)(nil),        // 9: picket.wire.PermissionCommand
+	(*PermissionResult)(nil),         // 10: picket.wire.PermissionResult
+	(*PermissionPin)(nil),            // 11: picket.wire.PermissionPin
+	(*VersionCommand)(nil),           // 12: picket.wire.VersionCommand
+	(*VersionResult)(nil),            // 13: picket.wire.VersionResult
+	(*KeyRecord)(nil),                // 14: picket.wire.KeyRecord
+	(*KeptVersion)(nil),              // 15: picket.wire.KeptVersion
+	(*HoldRecords)(nil),              // 16: picket.wire.HoldRecords
+	(*HoldRecord)(nil),               // 17: picket.wire.HoldRecord
+	(*PurgeRecord)(nil),              // 18: picket.wire.PurgeRecord
+	(*MoveRecord)(nil),               // 19: picket.wire.MoveRecord
+	(*BackupRecord)(nil),             // 20: picket.wire.BackupRecord
+	(*RawWrite_Entry)(nil),           // 21: picket.wire.RawWrite.Entry
+	(*PermissionPin_Wish)(nil),       // 22: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 23: picket.wire.VersionCommand.Put
+	(*VersionCommand_CopyOf)(nil),    // 24: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 25: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 26: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 27: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 28: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 29: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 30: picket.wire.VersionCommand.Expire
+	(*Point)(nil),                    // 31: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
-	3,  // 1: picket.wire.Version.debts:type_name -> picket.wire.Debt
-	4,  // 2: picket.wire.Version.transfers:type_name -> picket.wire.Transfer
-	5,  // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
-	2,  // 4: picket.wire.Version.label_erasure:type_name -> picket.wire.LabelErasure
-	1,  // 5: picket.wire.Debt.version:type_name -> picket.wire.Version
-	20, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
-	7,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	21, // 8: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	22, // 9: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	28, // 10: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	29, // 11: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	7,  // 12: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	25, // 13: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	26, // 14: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	27, // 15: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	24, // 16: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	16, // 17: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 18: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	30, // 19: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	23, // 20: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	16, // 21: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	17, // 22: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	1,  // 23: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	4,  // 24: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,  // 1: picket.wire.Version.debts:type_name -> picket.wire.Debt
+	5,  // 2: picket.wire.Version.transfers:type_name -> picket.wire.Transfer
+	6,  // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
+	3,  // 4: picket.wire.Version.label_erasure:type_name -> picket.wire.LabelErasure
+	2,  // 5: picket.wire.Debt.version:type_name -> picket.wire.Version
+	21, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	8,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
+	22, // 8: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	23, // 9: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	29, // 10: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	30, // 11: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	8,  // 12: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	26, // 13: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	27, // 14: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	28, // 15: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	25, // 16: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	18, // 17: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	17, // 18: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 19: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	2,  // 20: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	31, // 21: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	24, // 22: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	17, // 23: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	18, // 24: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	31, // 25: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	2,  // 26: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	5,  // 27: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -2725,6 +2932,7 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_records_proto_msgTypes[19].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[21].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[22].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[24].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[27].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
@@ -2732,7 +2940,7 @@ func file_picket_wire_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -763,7 +763,10 @@ type WithdrawFilesRequest_File struct {
 	// The id of the file's new place, if it has moved.
 	MovedTo string `protobuf:"bytes,3,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
 	// Up to 100 more, if it was split or has several copies.
-	AlsoMovedTo   []string `protobuf:"bytes,4,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
+	AlsoMovedTo []string `protobuf:"bytes,4,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
+	// The caller has only inferred the move, or the new place has other text too. Restrictions and holds follow
+	// it all the same, but no purge erases a live document by it.
+	Guessed       bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +829,13 @@ func (x *WithdrawFilesRequest_File) GetAlsoMovedTo() []string {
 	return nil
 }
 
+func (x *WithdrawFilesRequest_File) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
+	}
+	return false
+}
+
 var File_picket_v1_load_proto protoreflect.FileDescriptor
 
 const file_picket_v1_load_proto_rawDesc = "" +
@@ -866,18 +876,19 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x0ewhole_sketches\x18\x05 \x01(\bR\rwholeSketches\"q\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\rR\bnextPage\"\xa7\x02\n" +
+	"\tnext_page\x18\x02 \x01(\rR\bnextPage\"\xc1\x02\n" +
 	"\x14WithdrawFilesRequest\x12:\n" +
 	"\x05files\x18\x01 \x03(\v2$.picket.v1.WithdrawFilesRequest.FileR\x05files\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x121\n" +
-	"\ttransfers\x18\x03 \x03(\v2\x13.picket.v1.TransferR\ttransfers\x1a\x80\x01\n" +
+	"\ttransfers\x18\x03 \x03(\v2\x13.picket.v1.TransferR\ttransfers\x1a\x9a\x01\n" +
 	"\x04File\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
 	"\bmoved_to\x18\x03 \x01(\tR\amovedTo\x12\"\n" +
-	"\ralso_moved_to\x18\x04 \x03(\tR\valsoMovedTo\"-\n" +
+	"\ralso_moved_to\x18\x04 \x03(\tR\valsoMovedTo\x12\x18\n" +
+	"\aguessed\x18\x05 \x01(\bR\aguessed\"-\n" +
 	"\x15WithdrawFilesResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\".\n" +
 	"\x11AwaitIndexRequest\x12\x19\n" +

@@ -551,6 +551,16 @@ func (m *WithdrawFilesRequest_File) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Guessed {
+		i--
+		if m.Guessed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.AlsoMovedTo) > 0 {
 		for iNdEx := len(m.AlsoMovedTo) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AlsoMovedTo[iNdEx])
@@ -976,6 +986,9 @@ func (m *WithdrawFilesRequest_File) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Guessed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2416,6 +2429,26 @@ func (m *WithdrawFilesRequest_File) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AlsoMovedTo = append(m.AlsoMovedTo, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guessed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

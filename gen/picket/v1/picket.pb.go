@@ -534,7 +534,13 @@ type CopyRestrictions struct {
 	Placed bool `protobuf:"varint,3,opt,name=placed,proto3" json:"placed,omitempty"`
 	// Nothing has the old id now, so what closes it later also closes the new one.
 	// That ends when something is copied to the old id, which may be from itself.
-	Vacated       bool `protobuf:"varint,4,opt,name=vacated,proto3" json:"vacated,omitempty"`
+	Vacated bool `protobuf:"varint,4,opt,name=vacated,proto3" json:"vacated,omitempty"`
+	// The caller has only inferred that the two are one, or the new id has other text too. The new id then gets
+	// the walls and level of the old one's folders, and none of their grants.
+	Guessed bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	// The file has left the old id, and another file has that now. What closes the file's earlier ids later
+	// also closes the new one.
+	Refilled      bool `protobuf:"varint,6,opt,name=refilled,proto3" json:"refilled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +599,20 @@ func (x *CopyRestrictions) GetPlaced() bool {
 func (x *CopyRestrictions) GetVacated() bool {
 	if x != nil {
 		return x.Vacated
+	}
+	return false
+}
+
+func (x *CopyRestrictions) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
+	}
+	return false
+}
+
+func (x *CopyRestrictions) GetRefilled() bool {
+	if x != nil {
+		return x.Refilled
 	}
 	return false
 }
@@ -1093,8 +1113,11 @@ type Load struct {
 	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	// With reinstate_through, also lifts for good the retractions whose text was erased without fingerprints.
 	ReinstateUnknown bool `protobuf:"varint,6,opt,name=reinstate_unknown,json=reinstateUnknown,proto3" json:"reinstate_unknown,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The SHA-256 of the source's history by which the documents were dated. If that is no longer the source's
+	// history, another load has overtaken this one, and it counts as stale.
+	HistoryDigest []byte `protobuf:"bytes,7,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -1167,6 +1190,13 @@ func (x *Load) GetReinstateUnknown() bool {
 		return x.ReinstateUnknown
 	}
 	return false
+}
+
+func (x *Load) GetHistoryDigest() []byte {
+	if x != nil {
+		return x.HistoryDigest
+	}
+	return nil
 }
 
 // What a load did with one document.
@@ -1269,6 +1299,9 @@ type Document struct {
 	BasedOn string `protobuf:"bytes,10,opt,name=based_on,json=basedOn,proto3" json:"based_on,omitempty"`
 	// In a load, the ids that this document had before. It inherits their retractions and expiry.
 	MovedFrom []string `protobuf:"bytes,11,rep,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	// In a load, other documents that some of its text comes from. It inherits their holds and their retracted text,
+	// but neither their expiry nor a retraction of the whole.
+	TextFrom []string `protobuf:"bytes,12,rep,name=text_from,json=textFrom,proto3" json:"text_from,omitempty"`
 	// The metadata whose values are lists. Their items are kept as text too. No key may also be in metadata.
 	MetadataLists map[string]*structpb.ListValue `protobuf:"bytes,30,rep,name=metadata_lists,json=metadataLists,proto3" json:"metadata_lists,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In a load, what an earlier reader made of the same file, if that differs. It is never stored.
@@ -1380,6 +1413,13 @@ func (x *Document) GetBasedOn() string {
 func (x *Document) GetMovedFrom() []string {
 	if x != nil {
 		return x.MovedFrom
+	}
+	return nil
+}
+
+func (x *Document) GetTextFrom() []string {
+	if x != nil {
+		return x.TextFrom
 	}
 	return nil
 }
@@ -3036,12 +3076,14 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"h\n" +
+	"\x06change\"\x9e\x01\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\bR\x06placed\x12\x18\n" +
-	"\avacated\x18\x04 \x01(\bR\avacated\"\x83\x02\n" +
+	"\avacated\x18\x04 \x01(\bR\avacated\x12\x18\n" +
+	"\aguessed\x18\x05 \x01(\bR\aguessed\x12\x1a\n" +
+	"\brefilled\x18\x06 \x01(\bR\brefilled\"\x83\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +
@@ -3084,14 +3126,15 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
 	"\bbased_on\x18\x03 \x01(\tR\abasedOn\x12#\n" +
-	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xc9\x01\n" +
+	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xf0\x01\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x12+\n" +
 	"\x11reinstate_through\x18\x03 \x01(\tR\x10reinstateThrough\x12#\n" +
 	"\ronly_expiries\x18\x04 \x01(\bR\fonlyExpiries\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12+\n" +
-	"\x11reinstate_unknown\x18\x06 \x01(\bR\x10reinstateUnknown\"\x92\x02\n" +
+	"\x11reinstate_unknown\x18\x06 \x01(\bR\x10reinstateUnknown\x12%\n" +
+	"\x0ehistory_digest\x18\a \x01(\fR\rhistoryDigest\"\x92\x02\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +
 	"\vheld_chunks\x18\x02 \x03(\rR\n" +
@@ -3106,7 +3149,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\rKIND_REPLACED\x10\x02\x12\x12\n" +
 	"\x0eKIND_UNCHANGED\x10\x03\x12\x11\n" +
 	"\rKIND_OUTDATED\x10\x04\x12\x12\n" +
-	"\x0eKIND_RETRACTED\x10\x05\"\x83\x06\n" +
+	"\x0eKIND_RETRACTED\x10\x05\"\xa0\x06\n" +
 	"\bDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12=\n" +
@@ -3121,7 +3164,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\bbased_on\x18\n" +
 	" \x01(\tR\abasedOn\x12\x1d\n" +
 	"\n" +
-	"moved_from\x18\v \x03(\tR\tmovedFrom\x12M\n" +
+	"moved_from\x18\v \x03(\tR\tmovedFrom\x12\x1b\n" +
+	"\ttext_from\x18\f \x03(\tR\btextFrom\x12M\n" +
 	"\x0emetadata_lists\x18\x1e \x03(\v2&.picket.v1.Document.MetadataListsEntryR\rmetadataLists\x12B\n" +
 	"\x0fearlier_reading\x18( \x01(\v2\x19.picket.v1.EarlierReadingR\x0eearlierReading\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +

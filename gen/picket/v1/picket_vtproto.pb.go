@@ -354,6 +354,26 @@ func (m *CopyRestrictions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Refilled {
+		i--
+		if m.Refilled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Guessed {
+		i--
+		if m.Guessed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Vacated {
 		i--
 		if m.Vacated {
@@ -877,6 +897,13 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HistoryDigest) > 0 {
+		i -= len(m.HistoryDigest)
+		copy(dAtA[i:], m.HistoryDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HistoryDigest)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.ReinstateUnknown {
 		i--
 		if m.ReinstateUnknown {
@@ -1076,6 +1103,15 @@ func (m *Document) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1
 			i--
 			dAtA[i] = 0xf2
+		}
+	}
+	if len(m.TextFrom) > 0 {
+		for iNdEx := len(m.TextFrom) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TextFrom[iNdEx])
+			copy(dAtA[i:], m.TextFrom[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TextFrom[iNdEx])))
+			i--
+			dAtA[i] = 0x62
 		}
 	}
 	if len(m.MovedFrom) > 0 {
@@ -2969,6 +3005,12 @@ func (m *CopyRestrictions) SizeVT() (n int) {
 	if m.Vacated {
 		n += 2
 	}
+	if m.Guessed {
+		n += 2
+	}
+	if m.Refilled {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3173,6 +3215,10 @@ func (m *Load) SizeVT() (n int) {
 	if m.ReinstateUnknown {
 		n += 2
 	}
+	l = len(m.HistoryDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3253,6 +3299,12 @@ func (m *Document) SizeVT() (n int) {
 	}
 	if len(m.MovedFrom) > 0 {
 		for _, s := range m.MovedFrom {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.TextFrom) > 0 {
+		for _, s := range m.TextFrom {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4757,6 +4809,46 @@ func (m *CopyRestrictions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Vacated = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guessed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refilled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refilled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6144,6 +6236,40 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReinstateUnknown = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryDigest = append(m.HistoryDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.HistoryDigest == nil {
+				m.HistoryDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6785,6 +6911,38 @@ func (m *Document) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MovedFrom = append(m.MovedFrom, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TextFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TextFrom = append(m.TextFrom, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {

@@ -600,9 +600,11 @@ type PurgeReceipt struct {
 	Erasing []string `protobuf:"bytes,5,rep,name=erasing,proto3" json:"erasing,omitempty"`
 	Absent  []string `protobuf:"bytes,6,rep,name=absent,proto3" json:"absent,omitempty"`
 	// The backups that this cluster knows of, and that were taken while the document existed.
-	Backups       []*BackupRecord `protobuf:"bytes,7,rep,name=backups,proto3" json:"backups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backups []*BackupRecord `protobuf:"bytes,7,rep,name=backups,proto3" json:"backups,omitempty"`
+	// The other ids that the file has had, whose versions went with it.
+	OtherDocuments []string `protobuf:"bytes,8,rep,name=other_documents,json=otherDocuments,proto3" json:"other_documents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PurgeReceipt) Reset() {
@@ -680,6 +682,13 @@ func (x *PurgeReceipt) GetAbsent() []string {
 func (x *PurgeReceipt) GetBackups() []*BackupRecord {
 	if x != nil {
 		return x.Backups
+	}
+	return nil
+}
+
+func (x *PurgeReceipt) GetOtherDocuments() []string {
+	if x != nil {
+		return x.OtherDocuments
 	}
 	return nil
 }
@@ -792,7 +801,7 @@ const file_picket_v1_retention_proto_rawDesc = "" +
 	"documentId\x12!\n" +
 	"\freceipt_only\x18\x02 \x01(\bR\vreceiptOnly\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"\xf4\x01\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"\x9d\x02\n" +
 	"\fPurgeReceipt\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x16\n" +
@@ -801,7 +810,8 @@ const file_picket_v1_retention_proto_rawDesc = "" +
 	"\x06erased\x18\x04 \x03(\tR\x06erased\x12\x18\n" +
 	"\aerasing\x18\x05 \x03(\tR\aerasing\x12\x16\n" +
 	"\x06absent\x18\x06 \x03(\tR\x06absent\x121\n" +
-	"\abackups\x18\a \x03(\v2\x17.picket.v1.BackupRecordR\abackups\"h\n" +
+	"\abackups\x18\a \x03(\v2\x17.picket.v1.BackupRecordR\abackups\x12'\n" +
+	"\x0fother_documents\x18\b \x03(\tR\x0eotherDocuments\"h\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x120\n" +

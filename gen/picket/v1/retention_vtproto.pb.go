@@ -581,6 +581,15 @@ func (m *PurgeReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OtherDocuments) > 0 {
+		for iNdEx := len(m.OtherDocuments) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OtherDocuments[iNdEx])
+			copy(dAtA[i:], m.OtherDocuments[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherDocuments[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if len(m.Backups) > 0 {
 		for iNdEx := len(m.Backups) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Backups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -944,6 +953,12 @@ func (m *PurgeReceipt) SizeVT() (n int) {
 	if len(m.Backups) > 0 {
 		for _, e := range m.Backups {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OtherDocuments) > 0 {
+		for _, s := range m.OtherDocuments {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2545,6 +2560,38 @@ func (m *PurgeReceipt) UnmarshalVT(dAtA []byte) error {
 			if err := m.Backups[len(m.Backups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherDocuments", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherDocuments = append(m.OtherDocuments, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -40,7 +40,8 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		return replay(k, &req)
 	}
 	w := &writer{
-		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, protocol2: tx.Protocol() < 3,
+		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun,
+		protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4,
 		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken,
 	}
 	result, err := w.write()
@@ -56,9 +57,11 @@ type writer struct {
 	*records
 	req             *picketv1.WritePermissionsRequest
 	mayLift, dryRun bool
-	// protocol2 says that the last release logged the entry. Other replicas may have applied it under
+	// protocol2 says that release 0.1.1 or an earlier one logged the entry. Other replicas may have applied it under
 	// that release, so the rules that came since must not apply.
 	protocol2 bool
+	// protocol3 says the same of release 0.1.2 or an earlier one.
+	protocol3 bool
 	// overtaken says that a later load of the request's source runs beside it.
 	overtaken bool
 	// carrying is set while a carried slot is saved. That lifts nothing, whoever the caller is.

@@ -29,7 +29,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err := checkEpoch(tx, cmd.Epoch); err != nil {
 		return nil, err
 	}
-	w := writer{tx: tx, err: raw.Apply(tx, cmd.Raw), protocol2: tx.Protocol() < 3}
+	w := writer{tx: tx, err: raw.Apply(tx, cmd.Raw), protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4}
 	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts))}
 	if len(cmd.Puts) > 0 && w.err == nil {
 		w.usedThrough, w.err = readNumber(tx, keys.VersionsUsedKey)
@@ -110,9 +110,11 @@ type writer struct {
 	usedThrough uint64
 	// covered lists the versions that the command needs copies of. See holds.go.
 	covered []versionName
-	// protocol2 is set for an entry that an earlier release left in the log. It must have the effect that it had
+	// protocol2 is set for an entry that release 0.1.1 or an earlier one left in the log. It must have the effect that it had
 	// then: it needs no copies, and its puts have the whole record, with marks.
 	protocol2 bool
+	// protocol3 says the same of release 0.1.2 or an earlier one.
+	protocol3 bool
 }
 
 // prefetch reads the records that the puts will need, which the transaction then remembers.
