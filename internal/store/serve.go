@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	readWait = time.Second
 	// stalled is how long the loop may go without a tick before status says so.
 	stalled = 2 * time.Second
+	// longApplying is how long a few entries may take to apply before status fails.
+	longApplying = 5 * time.Second
 )
 
 func (s *server) register() {
@@ -223,6 +226,10 @@ func (s *server) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) 
 	status := &wire.NodeStatus{Ready: current.Problem == "", Problem: current.Problem, Leader: current.Leading,
 		LostMajority: current.LostMajority, History: current.History, Clock: s.cfg.Clock.Now().UnixMicro()}
 	s.describeFiles(status)
+	if current.Applying > longApplying {
+		status.Faults = append(status.Faults, fmt.Sprintf("it has spent %v on applying a write, and later writes wait for that",
+			current.Applying.Round(time.Second)))
+	}
 	status.HasData = status.HasData && !current.LacksHistory
 	if strings.HasPrefix(s.cfg.Name, "versions") {
 		status.Versions = current.Applied

@@ -32,6 +32,8 @@ type applier struct {
 	lineage  *wire.Lineage
 	applied  uint64 // as of the last job that ended
 	applying bool
+	// applyingSince is the tick at which the running job began.
+	applyingSince int
 	flushing bool
 	// unflushed counts the bytes of entries applied since the last compaction.
 	unflushed int
@@ -61,7 +63,7 @@ func (r *Replica) applyNext() {
 		n++
 	}
 	writes, s := r.proposed[:n:n], r.state.Load()
-	r.proposed, r.applying = r.proposed[n:], true
+	r.proposed, r.applying, r.applyingSince = r.proposed[n:], true, r.ticks
 	var ops int
 	r.background(func() (err error) {
 		ops, err = r.apply(s, entries, writes)

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -26,13 +27,19 @@ type Status struct {
 	History      uint64
 	Applied      uint64
 	LogBytes     int
+	// Applying is how long the replica has been at the same few entries.
+	Applying time.Duration
 }
 
 // Status describes the replica.
 func (r *Replica) Status() Status {
-	return Status{Problem: r.problem(), Starting: r.starting, Leading: r.leading != 0, Term: r.log.Header().Term,
+	status := Status{Problem: r.problem(), Starting: r.starting, Leading: r.leading != 0, Term: r.log.Header().Term,
 		History: r.history, Applied: r.applied, LogBytes: r.log.Bytes(), LacksHistory: r.historyProblem() != "",
 		LostMajority: r.starting && r.emptyMajority()}
+	if r.applying {
+		status.Applying = time.Duration(r.ticks-r.applyingSince) * TickEvery
+	}
+	return status
 }
 
 func (r *Replica) names(test func(*peer) bool) string {

@@ -18,7 +18,7 @@ func (v *View) DryRun(machine Machine, body []byte) (ops []*wire.Op, rejection e
 		_, _, getErr := tx.Get(keys.RestoringKey)
 		_, scanErr := tx.HasPrefix(keys.RestoringKey)
 		s.writing.Unlock()
-		_, rejection = machine.Apply(tx, body)
+		_, rejection = applyWithinBudget(machine, tx, body)
 		for _, op := range tx.ops {
 			if keys.BucketOf(op.Key).HoldsFacts() {
 				ops = append(ops, &wire.Op{Key: op.Key, Value: op.Value, Deleted: op.Deleted})
