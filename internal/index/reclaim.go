@@ -66,6 +66,7 @@ func (r *replica) reclaim() {
 
 func (c *reclaimer) sweep() {
 	c.shard.Erase()
+	c.unnamed.beginSweep()
 	var err error
 	var handOvers []blobstore.Held
 	for batch := range slices.Chunk(c.suspects(), consultSize) {
@@ -86,6 +87,8 @@ func (c *reclaimer) sweep() {
 	}
 	if c.eraseFailure.Store(&err); err != nil {
 		c.Log.Warn("can't erase content", "error", err)
+	} else {
+		c.unnamed.endSweep()
 	}
 	// These can be slow, and only free space.
 	c.handOver(handOvers)
@@ -119,6 +122,9 @@ func (c *reclaimer) suspects() (suspects []blobstore.Held) {
 			if !live && !token.SameOrigin(held.Tag.History, c.versions.at.History) {
 				strays++
 				continue
+			}
+			if !live {
+				c.unnamed.suspect(held.Slot)
 			}
 			if p, ok := c.pending[held.Slot]; ok && p.tag == held.Tag {
 				pending[held.Slot] = p
@@ -164,7 +170,11 @@ func (c *reclaimer) judge(blobs []blobstore.Held, docs []string, read *reading) 
 				live = append(live, held)
 			}
 		}
-		switch due := c.due(held, found, version, read); {
+		due := c.due(held, found, version, read)
+		if due.whole || version.GetContent() == held.Slot.ID {
+			c.unnamed.settle(held.Slot)
+		}
+		switch {
 		case due.whole:
 			c.drop(held)
 		case !due.none():

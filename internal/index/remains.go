@@ -15,9 +15,16 @@ const mostPurges = 1024
 
 // purges follows the purges that gateways ask about. It erases nothing itself: it only has the sweeps come sooner.
 type purges struct {
-	mu sync.Mutex
-	// doneAt has, for each purge whose content is gone, the count of the shard's erasures that ends it.
-	doneAt map[purge]int64
+	mu      sync.Mutex
+	waiting map[purge]*purgeWait
+}
+
+// A purgeWait is what must happen on this node before it calls a purge done.
+type purgeWait struct {
+	// sweep is the first to begin after the node had applied the purge. All the unnamed content that it finds must go.
+	sweep int64
+	// erasure is the count of the shard's erasures that ends the wait, or 0 while there is content.
+	erasure int64
 }
 
 type purge struct {
@@ -42,7 +49,7 @@ func (n *node) remains(_ context.Context, req *wire.RemainsRequest) (*wire.Remai
 			resp.Content = resp.Content || hashes[held.Slot.Doc]
 		}
 	})
-	resp.Erased = !resp.Content && n.purges.isDone(purge{v.replica, strings.Join(req.Documents, "\x00"), req.Revision})
+	n.purges.answer(purge{v.replica, strings.Join(req.Documents, "\x00"), req.Revision}, resp)
 	if failure := n.eraseFailure.Load(); failure != nil && *failure != nil {
 		resp.Erased = false
 	}
@@ -52,16 +59,25 @@ func (n *node) remains(_ context.Context, req *wire.RemainsRequest) (*wire.Remai
 	return resp, nil
 }
 
-// isDone counts on each sweep beginning with an erasure, so the sweep that overwrote the content has ended too.
-func (p *purges) isDone(asked purge) bool {
+// answer completes a response that says whether the documents themselves have content. It counts on each sweep
+// beginning with an erasure, so the sweep that overwrote the content has ended too.
+func (p *purges) answer(asked purge, resp *wire.RemainsResponse) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.doneAt == nil || len(p.doneAt) > mostPurges {
-		p.doneAt = map[purge]int64{}
+	if p.waiting == nil || len(p.waiting) > mostPurges {
+		p.waiting = map[purge]*purgeWait{}
 	}
-	erasures := asked.replica.shard.Erasures()
-	if p.doneAt[asked] == 0 {
-		p.doneAt[asked] = asked.replica.shard.Hurry()
+	r, wait := asked.replica, p.waiting[asked]
+	if wait == nil {
+		wait = &purgeWait{sweep: r.unnamed.begun.Load() + 1}
+		p.waiting[asked] = wait
 	}
-	return erasures >= p.doneAt[asked]
+	if resp.Content = resp.Content || r.unnamed.cleared.Load() < wait.sweep; resp.Content {
+		wait.erasure = 0
+		return
+	}
+	if wait.erasure == 0 {
+		wait.erasure = r.shard.Hurry()
+	}
+	resp.Erased = r.shard.Erasures() >= wait.erasure
 }

@@ -33,6 +33,7 @@ type replica struct {
 	pacing sync.Mutex
 	// usualVoter counts, for a serving copy, the voters that have failed it. That picks the one that it asks first.
 	usualVoter atomic.Uint32
+	unnamed    unnamedContent
 
 	// mu orders all changes to the shard. Searches never take it: they read the view.
 	mu                    sync.Mutex

@@ -1527,9 +1527,7 @@ type RemainsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Documents []string               `protobuf:"bytes,1,rep,name=documents,proto3" json:"documents,omitempty"`
 	// A revision of the version store that has the purge.
-	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	// As in PurgeRecord.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1578,17 +1576,10 @@ func (x *RemainsRequest) GetRevision() uint64 {
 	return 0
 }
 
-func (x *RemainsRequest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
 type RemainsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Erased bool                   `protobuf:"varint,1,opt,name=erased,proto3" json:"erased,omitempty"`
-	// Some of their content is still on the disk.
+	// Some of their content is still on the disk, or some that no record names and that may be a copy of theirs.
 	Content       bool `protobuf:"varint,2,opt,name=content,proto3" json:"content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1879,11 +1870,10 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x04Blob\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x16\n" +
-	"\x06chunks\x18\x03 \x03(\rR\x06chunks\"`\n" +
+	"\x06chunks\x18\x03 \x03(\rR\x06chunks\"J\n" +
 	"\x0eRemainsRequest\x12\x1c\n" +
 	"\tdocuments\x18\x01 \x03(\tR\tdocuments\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"C\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"C\n" +
 	"\x0fRemainsResponse\x12\x16\n" +
 	"\x06erased\x18\x01 \x01(\bR\x06erased\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\bR\acontentB'Z%larkmoor.example/picket/internal/wireb\x06proto3"

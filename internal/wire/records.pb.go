@@ -1526,8 +1526,6 @@ type PurgeRecord struct {
 	Revision uint64   `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The earliest first_written of the places that it covers.
 	FirstWritten *uint64 `protobuf:"varint,5,opt,name=first_written,json=firstWritten,proto3,oneof" json:"first_written,omitempty"`
-	// The staging epoch that was open at the purge. Copies staged until its end may have the text.
-	Epoch *uint64 `protobuf:"varint,6,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
 	// The other documents whose versions went with it.
 	Others        []string `protobuf:"bytes,7,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1595,13 +1593,6 @@ func (x *PurgeRecord) GetRevision() uint64 {
 func (x *PurgeRecord) GetFirstWritten() uint64 {
 	if x != nil && x.FirstWritten != nil {
 		return *x.FirstWritten
-	}
-	return 0
-}
-
-func (x *PurgeRecord) GetEpoch() uint64 {
-	if x != nil && x.Epoch != nil {
-		return *x.Epoch
 	}
 	return 0
 }
@@ -2807,17 +2798,15 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"HoldRecord\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"\xe6\x01\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\xc1\x01\n" +
 	"\vPurgeRecord\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\tR\x06author\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06copies\x18\x03 \x03(\tR\x06copies\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12(\n" +
-	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01\x12\x19\n" +
-	"\x05epoch\x18\x06 \x01(\x04H\x01R\x05epoch\x88\x01\x01\x12\x16\n" +
+	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01\x12\x16\n" +
 	"\x06others\x18\a \x03(\tR\x06othersB\x10\n" +
-	"\x0e_first_writtenB\b\n" +
-	"\x06_epoch\"\xb6\x01\n" +
+	"\x0e_first_written\"\xb6\x01\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +

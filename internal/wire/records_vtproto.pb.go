@@ -2222,11 +2222,6 @@ func (m *PurgeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x3a
 		}
 	}
-	if m.Epoch != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Epoch))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.FirstWritten != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FirstWritten))
 		i--
@@ -3240,9 +3235,6 @@ func (m *PurgeRecord) SizeVT() (n int) {
 	}
 	if m.FirstWritten != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FirstWritten))
-	}
-	if m.Epoch != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Epoch))
 	}
 	if len(m.Others) > 0 {
 		for _, s := range m.Others {
@@ -9094,26 +9086,6 @@ func (m *PurgeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FirstWritten = &v
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Epoch = &v
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Others", wireType)
