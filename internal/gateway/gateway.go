@@ -73,6 +73,8 @@ type gateway struct {
 	unmirrored floor
 	// keptFaults is what checkKept last found, or nil until it has looked.
 	keptFaults atomic.Pointer[[]string]
+	// sweepRefusal points to the error, perhaps nil, with which the store answered the last sweep of kept versions.
+	sweepRefusal atomic.Pointer[error]
 	// hurryEpoch asks for the staging epoch to be closed early.
 	hurryEpoch atomic.Bool
 	// uncheckedLog paces a message that anyone can cause.

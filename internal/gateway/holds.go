@@ -37,7 +37,11 @@ func (g *gateway) ReleaseHold(ctx context.Context, req *picketv1.ReleaseHoldRequ
 	if err := validate.AboutDocument(req); err != nil {
 		return nil, err
 	}
-	release := &wire.VersionCommand_Retention{Id: req.DocumentId, Reason: req.Reason, Minute: keys.Minute(g.Clock.Now())}
+	minute, err := g.vouchedMinute(ctx)
+	if err != nil {
+		return nil, err
+	}
+	release := &wire.VersionCommand_Retention{Id: req.DocumentId, Reason: req.Reason, Minute: minute}
 	saved, err := g.writeVersions(ctx, req, &wire.VersionCommand{Retention: release})
 	return &picketv1.ReleaseHoldResponse{Token: saved}, err
 }

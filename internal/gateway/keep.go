@@ -76,6 +76,12 @@ func (g *gateway) addCopies(
 	if err != nil {
 		return nil, err
 	}
+	var minute uint64
+	if keepsSuperseded && len(stored) > 0 {
+		if minute, err = g.vouchedMinute(ctx); err != nil {
+			return nil, err
+		}
+	}
 	copies := make([]keptCopy, len(cmd.Puts))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelCopies)
@@ -91,7 +97,7 @@ func (g *gateway) addCopies(
 			continue
 		}
 		if cmd.Seen = append(cmd.Seen, keys.AsSeen(put.Id, latest)); latest != nil && !latest.Retracted {
-			of.Number, of.Since = latest.Number, keys.Minute(g.Clock.Now())
+			of.Number, of.Since = latest.Number, minute
 			reads.Go(func() error {
 				old, err := loadBackend{g}.Content(ctx, put.Id, latest)
 				if err != nil {
@@ -105,6 +111,12 @@ func (g *gateway) addCopies(
 	}
 	err = reads.Wait()
 	return appendCopies(cmd, slices.Clone(docs), slices.Concat(copies, uncopied)), err
+}
+
+// vouchedMinute dates a kept version by the clocks of a majority. One wrong clock would have it dropped early, or never.
+func (g *gateway) vouchedMinute(ctx context.Context) (uint64, error) {
+	f, err := g.beginFence().wait(ctx)
+	return keys.Minute(time.UnixMicro(f.Time)), err
 }
 
 // appendCopies adds the copies to a command, and returns the content of all of its puts.
@@ -147,12 +159,25 @@ func (g *gateway) sweepKept(ctx context.Context) bool {
 	}
 	before := keys.Minute(time.UnixMicro(now.Time).Add(-g.Cluster.Config().Settings.KeepSuperseded))
 	next, err := g.getLatest(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{keys.NextMinuteKey}})
-	if err != nil || len(next) == 0 || keys.ParseEpoch(next[0].Value) >= before {
+	if err != nil {
+		return false
+	}
+	if len(next) == 0 || keys.ParseEpoch(next[0].Value) >= before {
+		g.sweepRefusal.Store(nil)
 		return false
 	}
 	sweep := &wire.VersionCommand{Retention: &wire.VersionCommand_Retention{SweepBefore: before}}
 	_, err = g.ownWrite().commit(ctx, sweep, &wire.VersionResult{})
+	if err == nil || !refusal.MayPass(err) {
+		g.sweepRefusal.Store(&err)
+	}
 	return err == nil
+}
+
+func (g *gateway) reportSweep(status *wire.NodeStatus) {
+	if err := g.sweepRefusal.Load(); err != nil && *err != nil {
+		status.Faults = append(status.Faults, "kept versions whose time is up can't be dropped: "+refusal.Message(*err))
+	}
 }
 
 // ownWrite is a write to the version store that no client has asked for.

@@ -2,6 +2,7 @@ package versions
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
@@ -11,8 +12,12 @@ import (
 // repaired, moved and backed up like any other. A held document's versions are copied as they are put, and so no
 // retraction waits for a copy. Without a hold, a version is copied as it is superseded, if the cluster keeps those.
 
-// minutesASweep bounds how far one command looks ahead.
-const minutesASweep = 10_000
+const (
+	// minutesASweep bounds how far one command looks ahead.
+	minutesASweep = 10_000
+	// bytesASweep bounds the part of a minute's list that one command takes. The rest is left for the next.
+	bytesASweep = 1 << 20
+)
 
 // kept returns nil if the key has none.
 func (w *writer) kept(key []byte) *wire.KeptVersion {
@@ -93,16 +98,36 @@ func (w *writer) sweep(before uint64) {
 	if minute == 0 {
 		return
 	}
-	var listed []*wire.Op
-	for last := min(before, minute+minutesASweep); minute < last && len(listed) == 0; minute++ {
-		listed = w.scan(keys.MinutePrefix(minute))
+	for last := min(before, minute+minutesASweep); minute < last; {
+		prefix := keys.MinutePrefix(minute)
+		listed, whole := w.firstListed(prefix)
 		for _, op := range listed {
-			key := op.Key[len(keys.MinutePrefix(minute)):]
+			key := op.Key[len(prefix):]
 			if kept := w.kept(key); kept.GetSince() == minute && !w.isHeld(string(op.Value)) {
 				w.drop(key, kept)
 			}
 			w.delete(op.Key)
 		}
+		if whole {
+			minute++
+		}
+		if len(listed) > 0 {
+			break
+		}
 	}
 	w.set(keys.NextMinuteKey, binary.AppendUvarint(nil, minute))
+}
+
+// firstListed returns as much of a minute's list as one command takes, and whether that is all of it.
+func (w *writer) firstListed(prefix []byte) (listed []*wire.Op, whole bool) {
+	size, whole := 0, true
+	if w.err == nil {
+		w.err = w.tx.Scan(prefix, func(key, value []byte) {
+			if whole = size < bytesASweep || w.protocol3; whole {
+				size += len(key) + len(value)
+				listed = append(listed, &wire.Op{Key: slices.Clone(key), Value: slices.Clone(value)})
+			}
+		})
+	}
+	return listed, whole
 }
