@@ -11,8 +11,6 @@ import (
 
 // People and feeds go on using the old id of a file, folder, user or group. What they close
 // there would protect nothing, so it is forwarded to the new id. What they open is not.
-//
-// Forwarding never runs in a circle, since an id stops forwarding before anything is forwarded to it.
 
 // These begin keys in the bucket keys.Derived: one with an old id and a new one, and one with a user's old name.
 const forwardPrefix, oldUserPrefix = "f", "o"
@@ -43,8 +41,27 @@ func (w *writer) newIDs(object string) []string {
 	return w.suffixes(indexKey(forwardPrefix, object, ""))
 }
 
+// visits counts how often one walk has come to each place. Splits and merges make the paths to one without number.
+type visits map[visit]int
+
+type visit struct {
+	owner, target string
+	level         uint32
+}
+
+// enter reports whether the walk is to go on. It does so twice, since earlier releases followed every path and their
+// entries must keep their effect: a change that is applied a second time may alter a slot's sources, but never a third.
+func (v visits) enter(at visit) bool {
+	v[at]++
+	return v[at] <= 2
+}
+
 // forward repeats a change that has just been applied to a slot, if it closes access, at the new ids of both of its names.
 func (w *writer) forward(change *picketv1.PermissionChange, s *slot, e edit) (changed bool) {
+	if w.repeats == nil {
+		w.repeats = visits{}
+		defer func() { w.repeats = nil }()
+	}
 	owner, relation := s.fact.Name(), s.fact.Relation
 	// The last release forwarded fewer of a person's changes.
 	byHand := e.byHand() && !w.protocol2
@@ -83,6 +100,9 @@ func (w *writer) repeatAtNewIDs(change *picketv1.PermissionChange, s *slot, grou
 // forwardUnfiling follows a person who has taken an old id out of its folder.
 func (w *writer) forwardUnfiling(object string) (changed bool) {
 	for _, to := range w.newIDs(object) {
+		if !w.repeats.enter(visit{owner: to}) {
+			continue
+		}
 		before := w.load(keys.FactKey(to, keys.Parent, ""))
 		after := before.clone()
 		after.carryRevocation()
@@ -109,6 +129,9 @@ func (w *writer) repeat(change *picketv1.PermissionChange, owner, target string,
 	default:
 		next.Change = &picketv1.PermissionChange_Suspend{Suspend: owner}
 	}
+	if !w.repeats.enter(visit{owner, target, next.GetSetLevel().GetLevel()}) {
+		return false
+	}
 	if s.fact.Restricts() {
 		next.Source = keys.ByHand // as in carrySlot
 	}
@@ -128,6 +151,9 @@ func (w *writer) repeat(change *picketv1.PermissionChange, owner, target string,
 // the new name, and pins it if that was higher or the old one is pinned.
 func (w *writer) forwardClearance(user string, level int, pinned bool) (changed bool) {
 	for _, to := range w.newIDs(user) {
+		if !w.repeats.enter(visit{owner: to}) {
+			continue
+		}
 		before := w.load(keys.FactKey(to, keys.Level, ""))
 		after := before.clone()
 		if before.strength() > level {

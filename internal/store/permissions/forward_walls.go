@@ -28,24 +28,27 @@ func (w *writer) wallNewNames() {
 		for _, principal := range slices.Sorted(maps.Keys(w.principals(old))) {
 			for _, fact := range w.closings[principal] {
 				if fact.Relation == keys.Blocked {
-					w.forwardWalls(old, principal, []string{fact.Name()})
+					w.forwardWalls(old, principal, []string{fact.Name()}, visits{})
 					continue
 				}
 				for _, group := range slices.Sorted(maps.Keys(w.principals(string(fact.Target)))) {
-					w.forwardWalls(old, group, w.walls.against(group))
+					w.forwardWalls(old, group, w.walls.against(group), visits{})
 				}
 			}
 		}
 	}
 }
 
-func (w *writer) forwardWalls(old, group string, objects []string) {
+func (w *writer) forwardWalls(old, group string, objects []string, seen visits) {
 	for _, to := range w.newIDs(old) {
+		if !seen.enter(visit{owner: to}) {
+			continue
+		}
 		if !w.principals(to)[group] {
 			for _, object := range objects {
 				w.keepWall(object, to, group, keys.ByHand)
 			}
 		}
-		w.forwardWalls(to, group, objects)
+		w.forwardWalls(to, group, objects, seen)
 	}
 }

@@ -18,6 +18,8 @@ type records struct {
 	hasContent map[string]bool
 	// noPins says that the store is known to hold none, as during a first load.
 	noPins bool
+	// repeats is nil except while a change is being forwarded.
+	repeats visits
 }
 
 func newRecords(tx store.Txn, knownDocuments []string) *records {
