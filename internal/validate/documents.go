@@ -20,6 +20,9 @@ func PutDocuments(req *picketv1.PutDocumentsRequest, dimensions int) error {
 		if len(doc.GetMovedFrom()) > 0 && req.GetLoad() == nil {
 			return fmt.Errorf("document %s has moved_from, which needs load", quote(doc.GetId()))
 		}
+		if len(doc.GetTextFrom()) > 0 && req.GetLoad() == nil {
+			return fmt.Errorf("document %s has text_from, which needs load", quote(doc.GetId()))
+		}
 		if doc.GetEarlierReading() != nil && req.GetLoad() == nil {
 			return fmt.Errorf("document %s has earlier_reading, which needs load", quote(doc.GetId()))
 		}
@@ -43,7 +46,8 @@ func checkDocument(doc *picketv1.Document, dimensions int) error {
 		checkExpiry(doc.GetExpiresAt(), doc.GetNeverExpires()),
 		checkDimensions(doc.GetChunks(), dimensions),
 		checkChunks(doc.GetChunks()),
-		checkMovedFrom(doc.GetMovedFrom()),
+		checkPlaces("moved_from", doc.GetMovedFrom()),
+		checkPlaces("text_from", doc.GetTextFrom()),
 		checkEarlierReading(doc),
 	); err != nil {
 		return fmt.Errorf("document %s: %w", quote(doc.GetId()), err)

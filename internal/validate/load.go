@@ -26,8 +26,6 @@ func checkLoad(load *picketv1.Load) error {
 	return cmp.Or(checkKnown(load), checkText("load.source", load.GetSource(), MaxID))
 }
 
-func checkMovedFrom(ids []string) error { return checkPlaces("moved_from", ids) }
-
 func checkEarlierReading(doc *picketv1.Document) error {
 	for _, passage := range doc.GetEarlierReading().GetPassages() {
 		for _, position := range passage.GetChunks() {

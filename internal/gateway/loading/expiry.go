@@ -45,7 +45,7 @@ func (l *load) inheritExpiry() (kept bool) {
 // shorten makes no version, and notes the next one's expiry if that is the earlier.
 func (l *load) shorten() step {
 	l.outcome.Kind = picketv1.LoadOutcome_KIND_UNCHANGED
-	s := step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome, read: l.ids}
+	s := step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome, read: l.named()}
 	if next := l.next; l.latest != nil && keys.Postpones(next.Expires, l.latest.Expires) && !l.isOutdated() {
 		s.notes = append(s.notes, l.note(&wire.Version{
 			Expires: next.Expires, ExpirySource: next.ExpirySource, ExpiryShortened: next.ExpiryShortened,
@@ -57,8 +57,8 @@ func (l *load) shorten() step {
 // earliestExpiry returns the record, of the document's own and those that it inherits from, that expires first.
 func (l *load) earliestExpiry() *wire.Version {
 	earliest := cmp.Or(l.latest, &wire.Version{})
-	for _, id := range l.ids[1:] {
-		if v := l.stored.of[id]; v != nil && keys.Postpones(v.Expires, earliest.Expires) {
+	for _, id := range l.movedFrom {
+		if v := l.stored.of[id]; keys.Postpones(v.Expires, earliest.Expires) {
 			earliest = v
 		}
 	}

@@ -23,7 +23,9 @@ type load struct {
 
 	// latest is the document's record, or nil. next is the record that the load would give it.
 	latest, next *wire.Version
-	// ids is the document's id, and then the earlier ones that it inherits from.
+	// movedFrom is the stored documents that it has been, and takes every restriction from.
+	movedFrom []string
+	// ids is the document's id, then movedFrom, and then the documents that have only given it some text.
 	ids     []string
 	past    *past
 	outcome *picketv1.LoadOutcome
@@ -31,11 +33,8 @@ type load struct {
 
 func (l *load) plan(ctx context.Context) (step, error) {
 	l.latest, l.next = l.stored.of[l.doc.GetId()], l.put.Version
-	l.ids, l.outcome = []string{l.doc.GetId()}, &picketv1.LoadOutcome{}
-	l.next.Digest = fingerprint.Digest(l.doc)
-	if !bytes.Equal(l.next.Digest, l.latest.GetDigest()) || l.latest.GetWithdrawn() || l.latest.GetMovedTo() != "" {
-		l.ids = append(l.ids, l.doc.GetMovedFrom()...)
-	}
+	l.outcome, l.next.Digest = &picketv1.LoadOutcome{}, fingerprint.Digest(l.doc)
+	l.findGivers()
 	l.outcome.ExpiryKept = l.inheritExpiry()
 	if l.GetOnlyExpiries() {
 		return l.shorten(), nil
@@ -77,8 +76,9 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		if !keys.HasRetractions(v) {
 			continue
 		}
-		if id != l.doc.GetId() {
-			l.put.Inherits = append(l.put.Inherits, id)
+		if id != l.doc.GetId() && !slices.Contains(l.movedFrom, id) {
+			next.RetractedAt = max(next.RetractedAt, v.RetractedAt) // its marks hold back what it gave
+			continue
 		}
 		if keys.WhollyRetracted(v) {
 			// A document that another was merged into loses only the other's text.
@@ -190,7 +190,7 @@ func equal[T comparable](a, b *T) bool { return a == b || a != nil && b != nil &
 func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	latest, next := l.latest, l.next
 	l.outcome.Kind, l.outcome.HeldChunks = kind, latest.RetractedChunks
-	skipped := step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, notes: l.past.notes, outcome: l.outcome, read: l.ids}
+	skipped := step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, notes: l.past.notes, outcome: l.outcome, read: l.named()}
 	complete := bytes.Equal(latest.Digest, next.Digest) && latest.MovedTo == "" &&
 		(!l.GetFiles() || latest.Origin == wire.Version_ORIGIN_FILE) && len(l.put.Inherits)+len(next.Marks) == 0
 	if complete || kind == picketv1.LoadOutcome_KIND_OUTDATED {
@@ -198,7 +198,8 @@ func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	}
 	l.identify()
 	note := l.note(&wire.Version{Origin: next.Origin, Digest: next.Digest, Sketch: next.Sketch, Marks: next.Marks})
-	if note.Inherits = l.put.Inherits; kind == picketv1.LoadOutcome_KIND_UNCHANGED {
+	note.Inherits, note.MovedFrom = l.put.Inherits, l.put.MovedFrom
+	if kind == picketv1.LoadOutcome_KIND_UNCHANGED {
 		note.Learned.ExpirySource = next.ExpirySource
 	}
 	skipped.notes = append(skipped.notes, note)
@@ -229,11 +230,11 @@ func (l *load) write() step {
 	l.identify()
 	l.next.FirstId = l.latest.GetFirstId()
 	switch {
-	case len(l.ids) == 1 || l.staysItself():
-	case l.isPartOf(l.stored.of[l.ids[1]]):
+	case len(l.movedFrom) == 0 || l.staysItself():
+	case l.isPartOf(l.stored.of[l.movedFrom[0]]):
 		l.next.RetractedSketch = nil // that of the whole would match the other parts
 	default:
-		l.next.FirstId = cmp.Or(l.stored.of[l.ids[1]].GetFirstId(), l.ids[1])
+		l.next.FirstId = cmp.Or(l.stored.of[l.movedFrom[0]].GetFirstId(), l.movedFrom[0])
 	}
 	l.put.WholeRecord, l.put.Reinstate = true, true
 	if l.doc.GetExpectedVersion() == l.latest.GetNumber() {
@@ -247,5 +248,5 @@ func (l *load) write() step {
 	default:
 		l.outcome.Kind = picketv1.LoadOutcome_KIND_REPLACED
 	}
-	return step{put: l.put, notes: l.past.notes, outcome: l.outcome, read: l.ids}
+	return step{put: l.put, notes: l.past.notes, outcome: l.outcome, read: l.named()}
 }

@@ -65,6 +65,8 @@ type records struct {
 	repeated bool
 	// marksRead has the documents whose pages readMarks has read.
 	marksRead map[string]bool
+	// links has what readLinks found.
+	links links
 }
 
 // keysOf returns the keys in their own order, in which a store reads them fastest.

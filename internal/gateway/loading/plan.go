@@ -58,7 +58,7 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 	if req.GetLoad() != nil || again || slices.ContainsFunc(docs, (*picketv1.Document).GetReinstate) {
 		var ids []string
 		for _, doc := range docs {
-			ids = append(append(ids, doc.GetId()), doc.GetMovedFrom()...)
+			ids = append(append(ids, doc.GetId()), giversOf(doc)...)
 		}
 		var err error
 		if stored, err = s.readRecords(
@@ -68,6 +68,9 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 			return nil, err
 		}
 		if err := s.readMarks(ctx, stored, needsMarks(req)); err != nil {
+			return nil, err
+		}
+		if stored.links, err = s.readLinks(ctx, docs, stored); err != nil {
 			return nil, err
 		}
 	}
