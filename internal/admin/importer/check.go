@@ -27,6 +27,8 @@ type input struct {
 	feeds []age.File
 	// ids is by the items' order over all sources, and "" for a file without text.
 	ids []string
+	// movedFrom has the earlier ids of the documents that name some.
+	movedFrom map[string][]string
 
 	// texts is the paths of text files and folders, and tree what is in them.
 	texts []string
@@ -55,7 +57,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	if err := in.rules.CheckFolders(&rules.Set{}); err != nil {
 		return nil, err
 	}
-	c := &census{places: map[string]place{}}
+	c := &census{places: map[string]place{}, movedFrom: map[string][]string{}}
 	err := eachBatch(ctx, in.sources, runtime.GOMAXPROCS(0), func(b batch) error {
 		defer advance(len(b.items))
 		for i, item := range b.items {
@@ -79,6 +81,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		return nil, err
 	}
 	in.ids = make([]string, len(c.places)+len(c.empty)+len(c.textless))
+	in.movedFrom = c.movedFrom
 	in.textless = slices.SortedFunc(slices.Values(c.textless), func(a, b error) int {
 		return strings.Compare(a.Error(), b.Error())
 	})
@@ -119,6 +122,8 @@ type census struct {
 	empty    []string
 	doubts   []string
 	textless []error
+	// movedFrom is as in input.
+	movedFrom map[string][]string
 }
 
 func (c *census) addTextless(err error) {
@@ -148,6 +153,9 @@ func (c *census) add(doc *picketv1.Document, p place) error {
 	other, twice := c.places[doc.GetId()]
 	if !twice {
 		c.places[doc.GetId()] = p
+		if len(doc.GetMovedFrom()) > 0 {
+			c.movedFrom[doc.GetId()] = doc.GetMovedFrom()
+		}
 		return nil
 	}
 	if p.ordinal < other.ordinal {

@@ -155,7 +155,7 @@ func (l *loader) entriesOf(ctx context.Context, b batch, which selection) (entri
 		if err != nil {
 			return nil, err
 		}
-		if doc.GetId() != id {
+		if doc.GetId() != id || !slices.Equal(doc.GetMovedFrom(), l.input.movedFrom[id]) {
 			return nil, item.At.Wrap(errFileChanged)
 		}
 		if !l.onlyExpiries || doc.GetExpiresAt() != nil {

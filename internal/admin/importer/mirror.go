@@ -57,6 +57,7 @@ func (c catalog) List(ctx context.Context, prefix string) (docs []*picketv1.Stor
 // moves is the part of a loader that concerns files which have left their places.
 type moves struct {
 	plannedMoves *tree.Plan
+	renumbered   []renumbering
 	// successors is the files that stand where one has moved away from. They are put last: until
 	// the moved file is stored, only the old record says where it went and what was retracted from it.
 	successors map[string]bool
@@ -81,6 +82,9 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 	}
 	if l.refused, err = l.dateTexts(ctx, plan); err != nil || len(l.refused) > 0 {
 		l.plannedMoves = &tree.Plan{}
+		return err
+	}
+	if l.renumbered, err = l.findRenumbered(ctx); err != nil {
 		return err
 	}
 	for changes := range slices.Chunk(plan.Roots, validate.MaxItems) {
@@ -154,6 +158,7 @@ func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
 	for _, move := range plan.FolderMoves {
 		copies = append(copies, &picketv1.CopyRestrictions{
 			From: "folder:" + move.From, To: "folder:" + move.To, Placed: placed, Vacated: true,
+			Guessed: !plan.Exact[move],
 		})
 	}
 	moved := map[string]bool{}
@@ -162,6 +167,14 @@ func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
 		copies = append(copies, &picketv1.CopyRestrictions{
 			From: "doc:" + move.From, To: "doc:" + move.To,
 			Placed: placed || files.Serves(move.To), Vacated: files.HasLeft(move.From),
+			Guessed: !plan.Exact[move], Refilled: !files.HasLeft(move.From),
+		})
+	}
+	for _, r := range l.renumbered {
+		moved[r.To] = true
+		copies = append(copies, &picketv1.CopyRestrictions{
+			From: "doc:" + r.From, To: "doc:" + r.To, Placed: placed || r.isServed,
+			Vacated: !r.isRefilled, Refilled: r.isRefilled,
 		})
 	}
 	err := l.copyRestrictions(ctx, copies)

@@ -23,6 +23,8 @@ type Plan struct {
 	Duplicates []string
 	// Moves and FolderMoves take walls and levels with them. An outer folder comes before those in it.
 	Moves, FolderMoves []Move
+	// Exact has those of them that are certain. Any other is a guess, which may only close access.
+	Exact map[Move]bool
 	// Reused and ReusedFolders are the ids that something had moved away from, and that are in use again.
 	Reused, ReusedFolders []string
 	// Inherits lists, by file, the documents whose retractions and expiry it takes: it was moved or copied from them.
@@ -72,7 +74,32 @@ func (t *Tree) Plan(ctx context.Context) (plan *Plan, err error) {
 	t.findReused(plan)
 	t.findExpiringCopies(plan)
 	plan.FolderMoves = t.folderMoves(plan)
+	t.findExact(plan)
 	return plan, t.guard(plan)
+}
+
+// findExact fills in the plan's Exact, and says which withdrawals are guessed. A file's move is exact if the same
+// text is at a vacant id, and a folder's if such a file went with it and no other folder did.
+func (t *Tree) findExact(plan *Plan) {
+	plan.Exact = map[Move]bool{}
+	sources := map[string]int{}
+	for _, m := range plan.FolderMoves {
+		sources[m.To]++
+	}
+	for _, m := range plan.Moves {
+		if !t.hasText(m.To) || !isVacant(t.stored[m.To]) || t.files[m.To].sketch != sketchOf(t.stored[m.From]) {
+			continue
+		}
+		plan.Exact[m] = true
+		for m = (Move{t.Parent(m.From), t.Parent(m.To)}); sources[m.To] == 1; m = (Move{t.Parent(m.From), t.Parent(m.To)}) {
+			plan.Exact[m] = true
+		}
+	}
+	for _, file := range plan.Withdrawals {
+		file.Guessed = file.GetMovedTo() != "" && slices.ContainsFunc(
+			append([]string{file.GetMovedTo()}, file.GetAlsoMovedTo()...),
+			func(to string) bool { return !plan.Exact[Move{file.GetDocumentId(), to}] })
+	}
 }
 
 // covering returns the scope that each id lies in, as a function.

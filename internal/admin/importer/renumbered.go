@@ -1,0 +1,48 @@
+package importer
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/tree"
+)
+
+// A renumbering is a move that a feed states, with moved_from.
+type renumbering struct {
+	tree.Move
+	// isServed is about the new id. isRefilled says that the input has a document with the old one too.
+	isServed, isRefilled bool
+}
+
+// findRenumbered returns the moves that the input states and that no import has finished. A feed may name an earlier
+// id every night, which must not bring back what a person has since lifted at the new one.
+func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err error) {
+	named := map[string]bool{}
+	for id, earlier := range l.input.movedFrom {
+		named[id] = true
+		for _, from := range earlier {
+			named[from] = true
+		}
+	}
+	docs, err := catalog{l.session}.Describe(ctx, slices.Collect(maps.Keys(named)), false)
+	stored, inInput := map[string]*picketv1.StoredDocument{}, map[string]bool{}
+	for _, doc := range docs {
+		stored[doc.GetId()] = doc
+	}
+	for _, id := range l.input.ids {
+		if named[id] {
+			inInput[id] = true
+		}
+	}
+	for _, to := range slices.Sorted(maps.Keys(l.input.movedFrom)) {
+		for _, from := range l.input.movedFrom[to] {
+			if from != to && (stored[to] == nil || stored[from].GetMovedTo() != to) {
+				isServed := stored[to] != nil && !stored[to].GetRetracted()
+				found = append(found, renumbering{tree.Move{From: from, To: to}, isServed, inInput[from]})
+			}
+		}
+	}
+	return found, err
+}
