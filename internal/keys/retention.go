@@ -44,12 +44,11 @@ func Under(prefix []byte, name string) []byte { return append(append([]byte{}, p
 // KeptPrefix begins the keys of a document's kept versions.
 func KeptPrefix(doc string) []byte { return ofDocument("v/", doc) }
 
-// MovesPrefix and the id of a document whose file has moved to this one hold a wire.MoveRecord.
+// MovesPrefix and the id of a document whose file has moved to this one hold a wire.MoveRecord of release 0.1.2.
+// The version store makes links of those.
 func MovesPrefix(doc string) []byte { return ofDocument("m/", doc) }
 
-func ofDocument(prefix, doc string) []byte {
-	return append(binary.AppendUvarint(Retention.Key(prefix), uint64(len(doc))), doc...)
-}
+func ofDocument(prefix, doc string) []byte { return withDocument(Retention.Key(prefix), doc) }
 
 // KeptKey holds a wire.KeptVersion.
 func KeptKey(doc string, number uint64) []byte {
