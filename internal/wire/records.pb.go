@@ -79,11 +79,17 @@ type MoveRecord_Kind int32
 const (
 	// An earlier release wrote the record, and didn't say.
 	MoveRecord_KIND_UNKNOWN MoveRecord_Kind = 0
-	// The same text at a vacant id, or a feed's moved_from.
+	// The file was withdrawn, and the new id has the same text.
 	MoveRecord_KIND_EXACT   MoveRecord_Kind = 1
 	MoveRecord_KIND_GUESSED MoveRecord_Kind = 2
 	// The file went nowhere that is known.
 	MoveRecord_KIND_DELETED MoveRecord_Kind = 3
+	// A feed's moved_from. The old document may stay in service.
+	MoveRecord_KIND_NAMED MoveRecord_Kind = 4
+	// The new document is mostly made from the old one, which wasn't withdrawn for it.
+	MoveRecord_KIND_DERIVED MoveRecord_Kind = 5
+	// The new document has some of the old one's text.
+	MoveRecord_KIND_PART MoveRecord_Kind = 6
 )
 
 // Enum value maps for MoveRecord_Kind.
@@ -93,12 +99,18 @@ var (
 		1: "KIND_EXACT",
 		2: "KIND_GUESSED",
 		3: "KIND_DELETED",
+		4: "KIND_NAMED",
+		5: "KIND_DERIVED",
+		6: "KIND_PART",
 	}
 	MoveRecord_Kind_value = map[string]int32{
 		"KIND_UNKNOWN": 0,
 		"KIND_EXACT":   1,
 		"KIND_GUESSED": 2,
 		"KIND_DELETED": 3,
+		"KIND_NAMED":   4,
+		"KIND_DERIVED": 5,
+		"KIND_PART":    6,
 	}
 )
 
@@ -1006,7 +1018,11 @@ type PermissionPin struct {
 	// One at most for each source.
 	Wishes []*PermissionPin_Wish `protobuf:"bytes,3,rep,name=wishes,proto3" json:"wishes,omitempty"`
 	// Of a wall that was kept: the groups and folders that it came from.
-	KeptFrom      []string `protobuf:"bytes,4,rep,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
+	KeptFrom []string `protobuf:"bytes,4,rep,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
+	// A feed has opened or taken over the key since it was closed. It stays closed only to the sources with a wish.
+	Reopened bool `protobuf:"varint,5,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	// Of the level of a document or folder: the lower ones that sources have set. One at most for each source.
+	Beneath       []*PermissionPin_Wish `protobuf:"bytes,6,rep,name=beneath,proto3" json:"beneath,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1081,20 @@ func (x *PermissionPin) GetWishes() []*PermissionPin_Wish {
 func (x *PermissionPin) GetKeptFrom() []string {
 	if x != nil {
 		return x.KeptFrom
+	}
+	return nil
+}
+
+func (x *PermissionPin) GetReopened() bool {
+	if x != nil {
+		return x.Reopened
+	}
+	return false
+}
+
+func (x *PermissionPin) GetBeneath() []*PermissionPin_Wish {
+	if x != nil {
+		return x.Beneath
 	}
 	return nil
 }
@@ -1608,9 +1638,11 @@ func (x *PurgeRecord) GetOthers() []string {
 type MoveRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last version of the old document, and the first of the new one, that have the file.
-	Last          uint64          `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
-	First         uint64          `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
-	Kind          MoveRecord_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=picket.wire.MoveRecord_Kind" json:"kind,omitempty"`
+	Last  uint64          `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	First uint64          `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Kind  MoveRecord_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=picket.wire.MoveRecord_Kind" json:"kind,omitempty"`
+	// No put has confirmed first, so the text may come only with the version after it.
+	Awaited       bool `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1664,6 +1696,13 @@ func (x *MoveRecord) GetKind() MoveRecord_Kind {
 		return x.Kind
 	}
 	return MoveRecord_KIND_UNKNOWN
+}
+
+func (x *MoveRecord) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 type BackupRecord struct {
@@ -1818,8 +1857,12 @@ type PermissionPin_Wish struct {
 	// A picket.v1.HeldChange.Reason. 0: the source had the row when it was closed, and hasn't sent it since.
 	Reason uint32 `protobuf:"varint,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Whether the source wants the fact, and with which target: a parent or a level.
-	Present       bool   `protobuf:"varint,3,opt,name=present,proto3" json:"present,omitempty"`
-	Target        []byte `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
+	Present bool   `protobuf:"varint,3,opt,name=present,proto3" json:"present,omitempty"`
+	Target  []byte `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
+	// Of a parent: the source lacked the row in a load that may be stale or cut short. No other puts the object elsewhere.
+	Reserves bool `protobuf:"varint,5,opt,name=reserves,proto3" json:"reserves,omitempty"`
+	// Of a parent: the object gets the folder's walls and level whenever the source asks again.
+	Restricts     bool `protobuf:"varint,6,opt,name=restricts,proto3" json:"restricts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1882,6 +1925,20 @@ func (x *PermissionPin_Wish) GetTarget() []byte {
 	return nil
 }
 
+func (x *PermissionPin_Wish) GetReserves() bool {
+	if x != nil {
+		return x.Reserves
+	}
+	return false
+}
+
+func (x *PermissionPin_Wish) GetRestricts() bool {
+	if x != nil {
+		return x.Restricts
+	}
+	return false
+}
+
 type VersionCommand_Put struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1910,8 +1967,13 @@ type VersionCommand_Put struct {
 	Debts uint32 `protobuf:"varint,14,opt,name=debts,proto3" json:"debts,omitempty"`
 	// The operator lifts the retractions that the document has forgotten.
 	LiftsForgotten bool `protobuf:"varint,15,opt,name=lifts_forgotten,json=liftsForgotten,proto3" json:"lifts_forgotten,omitempty"`
-	// Those of inherits that a feed has named as the document's earlier ids. The links from the others are guessed.
-	MovedFrom     []string `protobuf:"bytes,16,rep,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	// The store records a link from each document in these three, and passes on its holds.
+	// The document's earlier ids, by a feed's word.
+	MovedFrom []string `protobuf:"bytes,16,rep,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	// The documents that a file is mostly made from: its moved_from, in a load of files.
+	MadeFrom []string `protobuf:"bytes,17,rep,name=made_from,json=madeFrom,proto3" json:"made_from,omitempty"`
+	// The documents that have given it some text.
+	TextFrom      []string `protobuf:"bytes,18,rep,name=text_from,json=textFrom,proto3" json:"text_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2054,6 +2116,20 @@ func (x *VersionCommand_Put) GetLiftsForgotten() bool {
 func (x *VersionCommand_Put) GetMovedFrom() []string {
 	if x != nil {
 		return x.MovedFrom
+	}
+	return nil
+}
+
+func (x *VersionCommand_Put) GetMadeFrom() []string {
+	if x != nil {
+		return x.MadeFrom
+	}
+	return nil
+}
+
+func (x *VersionCommand_Put) GetTextFrom() []string {
+	if x != nil {
+		return x.TextFrom
 	}
 	return nil
 }
@@ -2324,6 +2400,8 @@ type VersionCommand_Note struct {
 	Transfer *Transfer `protobuf:"bytes,5,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	// As in Put.
 	MovedFrom     []string `protobuf:"bytes,6,rep,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	MadeFrom      []string `protobuf:"bytes,7,rep,name=made_from,json=madeFrom,proto3" json:"made_from,omitempty"`
+	TextFrom      []string `protobuf:"bytes,8,rep,name=text_from,json=textFrom,proto3" json:"text_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2396,6 +2474,20 @@ func (x *VersionCommand_Note) GetTransfer() *Transfer {
 func (x *VersionCommand_Note) GetMovedFrom() []string {
 	if x != nil {
 		return x.MovedFrom
+	}
+	return nil
+}
+
+func (x *VersionCommand_Note) GetMadeFrom() []string {
+	if x != nil {
+		return x.MadeFrom
+	}
+	return nil
+}
+
+func (x *VersionCommand_Note) GetTextFrom() []string {
+	if x != nil {
+		return x.TextFrom
 	}
 	return nil
 }
@@ -2685,17 +2777,21 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\adry_run\x18< \x01(\bR\x06dryRun\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
-	"\adetails\x18\x02 \x01(\fR\adetails\"\xff\x01\n" +
+	"\adetails\x18\x02 \x01(\fR\adetails\"\x91\x03\n" +
 	"\rPermissionPin\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06agreed\x18\x02 \x03(\tR\x06agreed\x127\n" +
 	"\x06wishes\x18\x03 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\x06wishes\x12\x1b\n" +
-	"\tkept_from\x18\x04 \x03(\tR\bkeptFrom\x1ah\n" +
+	"\tkept_from\x18\x04 \x03(\tR\bkeptFrom\x12\x1a\n" +
+	"\breopened\x18\x05 \x01(\bR\breopened\x129\n" +
+	"\abeneath\x18\x06 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\abeneath\x1a\xa2\x01\n" +
 	"\x04Wish\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
-	"\x06target\x18\x04 \x01(\fR\x06target\"\xd2\x11\n" +
+	"\x06target\x18\x04 \x01(\fR\x06target\x12\x1a\n" +
+	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
+	"\trestricts\x18\x06 \x01(\bR\trestricts\"\xc6\x12\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -2707,7 +2803,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vwithdrawals\x18\b \x03(\v2$.picket.wire.VersionCommand.WithdrawR\vwithdrawals\x12\x1a\n" +
 	"\boutcomes\x18\t \x01(\fR\boutcomes\x12C\n" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
-	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\xbc\x04\n" +
+	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\xf6\x04\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -2728,7 +2824,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05debts\x18\x0e \x01(\rR\x05debts\x12'\n" +
 	"\x0flifts_forgotten\x18\x0f \x01(\bR\x0eliftsForgotten\x12\x1d\n" +
 	"\n" +
-	"moved_from\x18\x10 \x03(\tR\tmovedFromB\x13\n" +
+	"moved_from\x18\x10 \x03(\tR\tmovedFrom\x12\x1b\n" +
+	"\tmade_from\x18\x11 \x03(\tR\bmadeFrom\x12\x1b\n" +
+	"\ttext_from\x18\x12 \x03(\tR\btextFromB\x13\n" +
 	"\x11_expected_version\x1ae\n" +
 	"\x06CopyOf\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
@@ -2751,7 +2849,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bconfirms\x18\x05 \x01(\bR\bconfirms\x12.\n" +
 	"\x10expected_version\x18\x06 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12-\n" +
 	"\bbased_on\x18\a \x01(\v2\x12.picket.wire.PointR\abasedOnB\x13\n" +
-	"\x11_expected_version\x1a\xcc\x01\n" +
+	"\x11_expected_version\x1a\x86\x02\n" +
 	"\x04Note\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12.\n" +
@@ -2759,7 +2857,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\binherits\x18\x04 \x03(\tR\binherits\x121\n" +
 	"\btransfer\x18\x05 \x01(\v2\x15.picket.wire.TransferR\btransfer\x12\x1d\n" +
 	"\n" +
-	"moved_from\x18\x06 \x03(\tR\tmovedFrom\x1a\x8b\x01\n" +
+	"moved_from\x18\x06 \x03(\tR\tmovedFrom\x12\x1b\n" +
+	"\tmade_from\x18\a \x03(\tR\bmadeFrom\x12\x1b\n" +
+	"\ttext_from\x18\b \x03(\tR\btextFrom\x1a\x8b\x01\n" +
 	"\bWithdraw\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
@@ -2806,18 +2906,23 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12(\n" +
 	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01\x12\x16\n" +
 	"\x06others\x18\a \x03(\tR\x06othersB\x10\n" +
-	"\x0e_first_written\"\xb6\x01\n" +
+	"\x0e_first_written\"\x81\x02\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x120\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x1c.picket.wire.MoveRecord.KindR\x04kind\"L\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1c.picket.wire.MoveRecord.KindR\x04kind\x12\x18\n" +
+	"\aawaited\x18\x04 \x01(\bR\aawaited\"}\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_EXACT\x10\x01\x12\x10\n" +
 	"\fKIND_GUESSED\x10\x02\x12\x10\n" +
-	"\fKIND_DELETED\x10\x03\"\x80\x01\n" +
+	"\fKIND_DELETED\x10\x03\x12\x0e\n" +
+	"\n" +
+	"KIND_NAMED\x10\x04\x12\x10\n" +
+	"\fKIND_DERIVED\x10\x05\x12\r\n" +
+	"\tKIND_PART\x10\x06\"\x80\x01\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -2883,30 +2988,31 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	21, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	8,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
 	22, // 8: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	23, // 9: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	29, // 10: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	30, // 11: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	8,  // 12: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	26, // 13: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	27, // 14: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	28, // 15: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	25, // 16: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	18, // 17: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
-	17, // 18: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 19: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	2,  // 20: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	31, // 21: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	24, // 22: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	17, // 23: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	18, // 24: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	31, // 25: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	2,  // 26: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	5,  // 27: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	22, // 9: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
+	23, // 10: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	29, // 11: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	30, // 12: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	8,  // 13: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	26, // 14: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	27, // 15: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	28, // 16: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	25, // 17: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	18, // 18: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	17, // 19: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 20: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	2,  // 21: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	31, // 22: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	24, // 23: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	17, // 24: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	18, // 25: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	31, // 26: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	2,  // 27: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	5,  // 28: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }

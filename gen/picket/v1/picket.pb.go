@@ -94,6 +94,8 @@ const (
 	HeldChange_REASON_KEPT HeldChange_Reason = 4
 	// The caller lacked the scope lift.
 	HeldChange_REASON_NO_RIGHT HeldChange_Reason = 5
+	// It was closed, or not granted, because the document may have text of another. Lifting it needs its name.
+	HeldChange_REASON_GUESSED HeldChange_Reason = 6
 )
 
 // Enum value maps for HeldChange_Reason.
@@ -105,6 +107,7 @@ var (
 		3: "REASON_LOWER_LEVEL",
 		4: "REASON_KEPT",
 		5: "REASON_NO_RIGHT",
+		6: "REASON_GUESSED",
 	}
 	HeldChange_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -113,6 +116,7 @@ var (
 		"REASON_LOWER_LEVEL": 3,
 		"REASON_KEPT":        4,
 		"REASON_NO_RIGHT":    5,
+		"REASON_GUESSED":     6,
 	}
 )
 
@@ -238,7 +242,7 @@ type WritePermissionsRequest struct {
 	// Optional: names the export that a load in several requests brings, in up to 64 bytes. With source_note, that
 	// becomes the source's latest. Without, the request fails as OVERTAKEN unless it still is.
 	// Loads whose ids differ only after a "/" may run side by side. An earlier one then fails only if it would resume
-	// a user, raise a clearance or move something.
+	// a user, raise a clearance or move something, or if the two ids have a "#" and differ only after that.
 	ExportId      string `protobuf:"bytes,12,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -540,7 +544,10 @@ type CopyRestrictions struct {
 	Guessed bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	// The file has left the old id, and another file has that now. What closes the file's earlier ids later
 	// also closes the new one.
-	Refilled      bool `protobuf:"varint,6,opt,name=refilled,proto3" json:"refilled,omitempty"`
+	Refilled bool `protobuf:"varint,6,opt,name=refilled,proto3" json:"refilled,omitempty"`
+	// With refilled, the version of the old id's document that has left, by which a repeat of the call is known.
+	// Without it, the file's earlier ids go on closing the old id too.
+	FromVersion   uint64 `protobuf:"varint,7,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +622,13 @@ func (x *CopyRestrictions) GetRefilled() bool {
 		return x.Refilled
 	}
 	return false
+}
+
+func (x *CopyRestrictions) GetFromVersion() uint64 {
+	if x != nil {
+		return x.FromVersion
+	}
+	return 0
 }
 
 // A change that would open access, and waits for someone to lift it.
@@ -3076,25 +3090,27 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"\x9e\x01\n" +
+	"\x06change\"\xc1\x01\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\bR\x06placed\x12\x18\n" +
 	"\avacated\x18\x04 \x01(\bR\avacated\x12\x18\n" +
 	"\aguessed\x18\x05 \x01(\bR\aguessed\x12\x1a\n" +
-	"\brefilled\x18\x06 \x01(\bR\brefilled\"\x83\x02\n" +
+	"\brefilled\x18\x06 \x01(\bR\brefilled\x12!\n" +
+	"\ffrom_version\x18\a \x01(\x04R\vfromVersion\"\x97\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x1c.picket.v1.HeldChange.ReasonR\x06reason\"\x89\x01\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x1c.picket.v1.HeldChange.ReasonR\x06reason\"\x9d\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_PINNED\x10\x01\x12\x16\n" +
 	"\x12REASON_MISSING_ROW\x10\x02\x12\x16\n" +
 	"\x12REASON_LOWER_LEVEL\x10\x03\x12\x0f\n" +
 	"\vREASON_KEPT\x10\x04\x12\x13\n" +
-	"\x0fREASON_NO_RIGHT\x10\x05\"J\n" +
+	"\x0fREASON_NO_RIGHT\x10\x05\x12\x12\n" +
+	"\x0eREASON_GUESSED\x10\x06\"J\n" +
 	"\x11CheckNamesRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1f\n" +
 	"\vwith_longer\x18\x02 \x01(\bR\n" +
