@@ -92,6 +92,12 @@ func (w *writer) learn(v, learned *wire.Version) {
 	noteErasure(v, learned.LabelErasure)
 }
 
+func (w *writer) withdrawAll(files []*wire.VersionCommand_Withdraw) {
+	for _, file := range files {
+		w.withdraw(file)
+	}
+}
+
 // withdraw leaves a retracted document retracted.
 func (w *writer) withdraw(file *wire.VersionCommand_Withdraw) {
 	v := w.load(file.Id)
