@@ -628,6 +628,7 @@ type Transfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
 	Passages      []uint32               `protobuf:"fixed32,2,rep,packed,name=passages,proto3" json:"passages,omitempty"`
+	Left          bool                   `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +675,13 @@ func (x *Transfer) GetPassages() []uint32 {
 		return x.Passages
 	}
 	return nil
+}
+
+func (x *Transfer) GetLeft() bool {
+	if x != nil {
+		return x.Left
+	}
+	return false
 }
 
 // What a gateway found when it compared a version's title with its document's retracted text.
@@ -2743,10 +2751,11 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04seal\x18\x03 \x01(\fR\x04seal\"F\n" +
 	"\x04Debt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
-	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"6\n" +
+	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"J\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
-	"\bpassages\x18\x02 \x03(\aR\bpassages\"\x8f\x01\n" +
+	"\bpassages\x18\x02 \x03(\aR\bpassages\x12\x12\n" +
+	"\x04left\x18\x03 \x01(\bR\x04left\"\x8f\x01\n" +
 	"\n" +
 	"TitleCheck\x12)\n" +
 	"\x10retracted_chunks\x18\x01 \x01(\rR\x0fretractedChunks\x12\x1c\n" +

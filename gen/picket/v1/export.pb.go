@@ -644,13 +644,16 @@ func (x *StoredDocument) GetUnread() bool {
 	return false
 }
 
-// Some sentences that left one file for another. If they come back, they bring that file's restrictions.
+// Some sentences that went from one file to another, or were copied. If they come back, they bring that file's restrictions.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	// Up to 256 of their hashes, as a sketch has them.
-	Passages      []uint32 `protobuf:"fixed32,3,rep,packed,name=passages,proto3" json:"passages,omitempty"`
+	// Empty for what an edit or a deletion took out of the file, which may turn up anywhere later.
+	To string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Their hashes, as a sketch has them.
+	Passages []uint32 `protobuf:"fixed32,3,rep,packed,name=passages,proto3" json:"passages,omitempty"`
+	// In WithdrawFiles: the text is no longer in from. So a stored document at to takes its expiry and retracted text at once.
+	Left          bool `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +707,13 @@ func (x *Transfer) GetPassages() []uint32 {
 		return x.Passages
 	}
 	return nil
+}
+
+func (x *Transfer) GetLeft() bool {
+	if x != nil {
+		return x.Left
+	}
+	return false
 }
 
 var File_picket_v1_export_proto protoreflect.FileDescriptor
@@ -762,11 +772,12 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\bfirst_id\x18\x0f \x01(\tR\afirstId\x121\n" +
 	"\ttransfers\x18\x10 \x03(\v2\x13.picket.v1.TransferR\ttransfers\x12\x16\n" +
 	"\x06unread\x18\x11 \x01(\bR\x06unreadB\x11\n" +
-	"\x0f_source_version\"J\n" +
+	"\x0f_source_version\"^\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1a\n" +
-	"\bpassages\x18\x03 \x03(\aR\bpassages*C\n" +
+	"\bpassages\x18\x03 \x03(\aR\bpassages\x12\x12\n" +
+	"\x04left\x18\x04 \x01(\bR\x04left*C\n" +
 	"\x06Origin\x12\x16\n" +
 	"\x12ORIGIN_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +

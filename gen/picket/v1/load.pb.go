@@ -521,7 +521,7 @@ type WithdrawFilesRequest struct {
 	// May be empty if there are transfers.
 	Files     []*WithdrawFilesRequest_File `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	RequestId string                       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// These are only recorded, for later loads to read.
+	// These are recorded for later loads to read, and holds follow them.
 	Transfers     []*Transfer `protobuf:"bytes,3,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -762,7 +762,7 @@ type WithdrawFilesRequest_File struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The id of the file's new place, if it has moved.
 	MovedTo string `protobuf:"bytes,3,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
-	// Up to 100 more, if it was split or has several copies.
+	// Up to 10,000 more, if it was split or has several copies.
 	AlsoMovedTo []string `protobuf:"bytes,4,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
 	// The caller has only inferred the move, or the new place has other text too. Restrictions and holds follow
 	// it all the same, but no purge erases a live document by it.
