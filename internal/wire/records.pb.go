@@ -202,7 +202,7 @@ type Version struct {
 	ExpirySource string `protobuf:"bytes,20,opt,name=expiry_source,json=expirySource,proto3" json:"expiry_source,omitempty"`
 	// That load has brought the expiry forward, so a file with a later one may be stale.
 	ExpiryShortened bool `protobuf:"varint,21,opt,name=expiry_shortened,json=expiryShortened,proto3" json:"expiry_shortened,omitempty"`
-	// Several sources have named an expiry, so only a person postpones it.
+	// Only in a note: a second source has named an expiry, so expiry_source is cleared.
 	ExpiryShared bool `protobuf:"varint,32,opt,name=expiry_shared,json=expiryShared,proto3" json:"expiry_shared,omitempty"`
 	// A document with retractions has its title withheld until this clears it.
 	TitleCheck *TitleCheck `protobuf:"bytes,70,opt,name=title_check,json=titleCheck,proto3" json:"title_check,omitempty"`

@@ -1130,6 +1130,9 @@ type Load struct {
 	// The SHA-256 of the source's history by which the documents were dated. If that is no longer the source's
 	// history, another load has overtaken this one, and it counts as stale.
 	HistoryDigest []byte `protobuf:"bytes,7,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
+	// A document's expected_version and based_on are conditions only of making a version. So a load that has been
+	// applied, wholly or in part, can be sent again under a new request_id.
+	Rerunnable    bool `protobuf:"varint,8,opt,name=rerunnable,proto3" json:"rerunnable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1214,13 @@ func (x *Load) GetHistoryDigest() []byte {
 		return x.HistoryDigest
 	}
 	return nil
+}
+
+func (x *Load) GetRerunnable() bool {
+	if x != nil {
+		return x.Rerunnable
+	}
+	return false
 }
 
 // What a load did with one document.
@@ -3142,7 +3152,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
 	"\bbased_on\x18\x03 \x01(\tR\abasedOn\x12#\n" +
-	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xf0\x01\n" +
+	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\x90\x02\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x12+\n" +
@@ -3150,7 +3160,10 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\ronly_expiries\x18\x04 \x01(\bR\fonlyExpiries\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12+\n" +
 	"\x11reinstate_unknown\x18\x06 \x01(\bR\x10reinstateUnknown\x12%\n" +
-	"\x0ehistory_digest\x18\a \x01(\fR\rhistoryDigest\"\x92\x02\n" +
+	"\x0ehistory_digest\x18\a \x01(\fR\rhistoryDigest\x12\x1e\n" +
+	"\n" +
+	"rerunnable\x18\b \x01(\bR\n" +
+	"rerunnable\"\x92\x02\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +
 	"\vheld_chunks\x18\x02 \x03(\rR\n" +

@@ -902,6 +902,16 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rerunnable {
+		i--
+		if m.Rerunnable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.HistoryDigest) > 0 {
 		i -= len(m.HistoryDigest)
 		copy(dAtA[i:], m.HistoryDigest)
@@ -3226,6 +3236,9 @@ func (m *Load) SizeVT() (n int) {
 	l = len(m.HistoryDigest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Rerunnable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6297,6 +6310,26 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				m.HistoryDigest = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rerunnable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rerunnable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
