@@ -13,10 +13,10 @@ import (
 
 // A giver is a document that another names in moved_from or text_from. The store records a link from each.
 
-// links has the kinds of some stored links, by their keys.
-type links map[string]wire.MoveRecord_Kind
+// links has the kinds of the links that are stored between some pairs of documents.
+type links map[pair][]wire.MoveRecord_Kind
 
-func linkKey(from, to string) []byte { return keys.Under(keys.MovesPrefix(to), from) }
+type pair struct{ from, to string }
 
 func giversOf(doc *picketv1.Document) []string {
 	return slices.Concat(doc.GetMovedFrom(), doc.GetTextFrom())
@@ -28,12 +28,12 @@ func (s Service) readLinks(ctx context.Context, docs []*picketv1.Document, store
 	for _, doc := range docs {
 		for _, from := range giversOf(doc) {
 			if stored.of[doc.GetId()] != nil && stored.of[from] != nil {
-				req.Keys = append(req.Keys, linkKey(from, doc.GetId()))
+				req.Prefixes = append(req.Prefixes, keys.LinksBetweenPrefix(from, doc.GetId()))
 			}
 		}
 	}
 	found := links{}
-	if len(req.Keys) == 0 {
+	if len(req.Prefixes) == 0 {
 		return found, nil
 	}
 	resp, err := s.Backend.Read(ctx, req)
@@ -42,7 +42,8 @@ func (s Service) readLinks(ctx context.Context, docs []*picketv1.Document, store
 		if err := link.UnmarshalVT(op.GetValue()); err != nil {
 			return nil, fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
 		}
-		found[string(op.GetKey())] = link.Kind
+		to, from, _ := keys.ParseLinkKey(op.GetKey())
+		found[pair{from, to}] = append(found[pair{from, to}], link.Kind)
 	}
 	return found, err
 }
@@ -52,25 +53,26 @@ func (s Service) readLinks(ctx context.Context, docs []*picketv1.Document, store
 func (l *load) findGivers() {
 	id := l.doc.GetId()
 	unchanged := bytes.Equal(l.next.Digest, l.latest.GetDigest()) && !l.latest.GetWithdrawn() && l.latest.GetMovedTo() == ""
-	l.ids = []string{id}
-	for i, from := range giversOf(l.doc) {
-		moved := i < len(l.doc.GetMovedFrom())
-		exact := moved && !l.GetFiles()
-		kind, linked := l.stored.links[string(linkKey(from, id))]
-		if exact && kind == wire.MoveRecord_KIND_GUESSED {
-			linked = false // the feed says more than is stored
+	taken := map[string]bool{id: true}
+	// take returns the givers that count. saysAsMuch reports whether a stored link makes the new one needless.
+	take := func(givers []string, saysAsMuch func(wire.MoveRecord_Kind) bool) (counted []string) {
+		for _, from := range givers {
+			linked := slices.ContainsFunc(l.stored.links[pair{from, id}], saysAsMuch)
+			if l.stored.of[from] != nil && !taken[from] && (!unchanged || !linked) {
+				counted, taken[from] = append(counted, from), true
+			}
 		}
-		if l.stored.of[from] == nil || slices.Contains(l.ids, from) || unchanged && linked {
-			continue
-		}
-		l.ids, l.put.Inherits = append(l.ids, from), append(l.put.Inherits, from)
-		if moved {
-			l.movedFrom = append(l.movedFrom, from)
-		}
-		if exact {
-			l.put.MovedFrom = append(l.put.MovedFrom, from)
-		}
+		return counted
 	}
+	if l.GetFiles() {
+		l.put.MadeFrom = take(l.doc.GetMovedFrom(), func(kind wire.MoveRecord_Kind) bool { return kind != wire.MoveRecord_KIND_PART })
+	} else {
+		l.put.MovedFrom = take(l.doc.GetMovedFrom(), func(kind wire.MoveRecord_Kind) bool { return kind == wire.MoveRecord_KIND_NAMED })
+	}
+	l.put.TextFrom = take(l.doc.GetTextFrom(), func(wire.MoveRecord_Kind) bool { return true })
+	l.movedFrom = slices.Concat(l.put.MovedFrom, l.put.MadeFrom)
+	l.put.Inherits = slices.Concat(l.movedFrom, l.put.TextFrom)
+	l.ids = append([]string{id}, l.put.Inherits...)
 }
 
 // named returns the documents whose records the load depends on. A giver that isn't stored might be by its commit.

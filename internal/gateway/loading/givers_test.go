@@ -52,12 +52,12 @@ func TestACommandNamesEveryStoredGiver(t *testing.T) {
 		}
 		plan, err := f.Plan(t.Context(), req, false)
 		require.NoError(t, err)
-		var exact []string
-		if !files {
-			exact = []string{"a"}
+		moved, made := []string{"a"}, []string(nil)
+		if files {
+			moved, made = made, moved
 		}
-		put, note := plan.Command.Puts[0], plan.Command.Notes[0]
-		require.Equal(t, [][]string{{"a", "b"}, exact}, [][]string{put.Inherits, put.MovedFrom})
-		require.Equal(t, [][]string{{"a", "b"}, exact}, [][]string{note.Inherits, note.MovedFrom})
+		want, put, note := [][]string{{"a", "b"}, moved, made, {"b"}}, plan.Command.Puts[0], plan.Command.Notes[0]
+		require.Equal(t, want, [][]string{put.Inherits, put.MovedFrom, put.MadeFrom, put.TextFrom})
+		require.Equal(t, want, [][]string{note.Inherits, note.MovedFrom, note.MadeFrom, note.TextFrom})
 	}
 }

@@ -198,7 +198,7 @@ func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	}
 	l.identify()
 	note := l.note(&wire.Version{Origin: next.Origin, Digest: next.Digest, Sketch: next.Sketch, Marks: next.Marks})
-	note.Inherits, note.MovedFrom = l.put.Inherits, l.put.MovedFrom
+	note.Inherits, note.MovedFrom, note.MadeFrom, note.TextFrom = l.put.Inherits, l.put.MovedFrom, l.put.MadeFrom, l.put.TextFrom
 	if kind == picketv1.LoadOutcome_KIND_UNCHANGED {
 		note.Learned.ExpirySource = next.ExpirySource
 	}

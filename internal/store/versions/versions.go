@@ -38,6 +38,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	for _, seen := range cmd.Seen {
 		w.checkSeen(seen)
 	}
+	w.followLinks(&cmd)
 	if !w.protocol2 && len(cmd.Retracts) == 0 { // the puts were planned with these marks, and may lift some
 		w.noteAll(cmd.Notes)
 		cmd.Notes = nil
@@ -55,9 +56,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	w.retractAll(cmd.Retracts)
 	w.noteAll(cmd.Notes)
 	w.retain(cmd.Retention)
-	for _, file := range cmd.Withdrawals {
-		w.withdraw(file)
-	}
+	w.withdrawAll(cmd.Withdrawals)
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(cmd.Expire.GetIds()))) { // a record may be long
 		if v := w.existing(id); v != nil {
 			w.guardExpiry(id, v, cmd.Expire.Expires)
@@ -110,6 +109,8 @@ type writer struct {
 	usedThrough uint64
 	// covered lists the versions that the command needs copies of. See holds.go.
 	covered []versionName
+	// linking is explained in follow.go.
+	linking linking
 	// protocol2 is set for an entry that release 0.1.1 or an earlier one left in the log. It must have the effect that it had
 	// then: it needs no copies, and its puts have the whole record, with marks.
 	protocol2 bool
