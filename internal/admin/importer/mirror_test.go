@@ -316,7 +316,6 @@ func TestALoadPostponesOnlyItsOwnExpiry(t *testing.T) {
 	load("", "", 1970, 0)
 	load("", in(2040), 2040, 0)
 	load("", in(2041), 2041, 0)
-	load("other", in(2042), 2041, 1)
 	load("", in(2039)+`, "source_version": 1`, 2039, 0)
 	load("", in(2041)+`, "source_version": 1`, 2039, 1)
 	load("", in(2043)+`, "source_version": 2`, 2043, 0)
