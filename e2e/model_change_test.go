@@ -160,7 +160,7 @@ func TestAnInterruptedChangeOfModelPaysOnce(t *testing.T) {
 	}
 }
 
-// The manual says to keep a replaced cluster without its index nodes, for its trail.
+// The manual says to keep a replaced cluster without its index nodes' data, for its trail.
 func TestAnOldClusterAnswersAuditorsWithoutItsIndex(t *testing.T) {
 	c, s := start(t, smallClusterWith(cluster.Embedding{}))
 	require.Len(t, s.texts("ana", s.share("ana", doc("memo", "zebrawood"))...), 1)
@@ -171,7 +171,7 @@ func TestAnOldClusterAnswersAuditorsWithoutItsIndex(t *testing.T) {
 	}
 	require.False(t, occursUnder(c.Dir, "zebrawood"))
 
-	c.Start(slices.Concat(c.Role(cluster.Permissions), c.Role(cluster.Versions), c.Role(cluster.Gateway))...)
+	c.Start(c.All()...)
 	rig.Eventually(t, "the trail is read", func() bool {
 		out, err := rig.Run(t, "audit", "who", "--dir", c.Dir, "--doc", "memo")
 		return err == nil && strings.Contains(out, "ana")

@@ -101,6 +101,9 @@ func (r *Replica) admit() {
 			return
 		}
 	}
+	if r.hearingDue() || r.pendingDoubt() != 0 {
+		return // if the store has gone back, a put before the wire.Fork would get the number of a lost version
+	}
 	writes := r.takeTurns()
 	if len(writes) == 0 {
 		return

@@ -56,7 +56,9 @@ func newUsedDisk(f testing.TB, voters int) usedDisk {
 			s.hearAll(s.log.Header().Term, s.log.Last())
 			s.lead()
 		}
-		commit()
+		for commit(); s.hearingDue(); commit() { // writes wait for its end
+			s.Tick()
+		}
 	}
 	lead()
 	for i := range 40 {

@@ -42,7 +42,8 @@ type WitnessList struct {
 	Gateways []string
 	// OtherStore has that store's replicas, of which a majority must be heard.
 	OtherStore []string
-	// Shards has each shard's voters. A majority of each stands in for a gateway that remembers nothing.
+	// Shards has each shard's voters. Half of the shards must be heard, each by a majority: they may be the only
+	// nodes that know of a write, or that the stores have been replaced. If a gateway remembers nothing, all must.
 	Shards [][]string
 }
 
@@ -144,11 +145,17 @@ func (h *hearing) missing(list WitnessList) (missing []string) {
 		missing = append(missing, strings.Join(silent, ", ")+
 			" (start each; if one is gone for good, picket gateway remove --lost gives up what only it has seen)")
 	}
-	groups := [][]string{list.OtherStore}
+	missing = append(missing, h.withoutMajority(list.OtherStore)...)
+	shards, spare := h.withoutMajority(list.Shards...), len(list.Shards)/2
 	forgot := func(name string) bool { return h.testimonies[name] != nil && h.testimonies[name].Seen == nil }
-	if slices.ContainsFunc(list.Gateways, forgot) {
-		groups = append(groups, list.Shards...)
+	if len(shards) > spare || slices.ContainsFunc(list.Gateways, forgot) {
+		missing = append(missing, shards...)
 	}
+	return missing
+}
+
+// withoutMajority says whom each of the groups lacks, of those that have not answered by a majority.
+func (h *hearing) withoutMajority(groups ...[]string) (missing []string) {
 	for _, group := range groups {
 		silent, spare := h.silent(group), (len(group)-1)/2
 		if len(silent) > spare {

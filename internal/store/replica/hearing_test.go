@@ -82,28 +82,57 @@ func TestAHearingWaitsForTheLastGateway(t *testing.T) {
 
 func TestAHearingWaitsForAMajorityOfTheOtherStore(t *testing.T) {
 	s, w, kept, lost := wentBack(t)
-	w.boot(kept, "g0", "g1", "v0")
+	w.boot(kept, "g0", "g1", "v0", "i0", "i1")
 	s.requireWaitingFor("1 of v1, v2")
 	w.boot(lost, "v2")
 	s.requireServing(kept, false)
 }
 
-func TestAHearingWaitsForShardsOnlyIfAGatewayRemembersNothing(t *testing.T) {
+func TestAHearingWaitsForTheOnlyShard(t *testing.T) {
+	s, w, kept, lost := wentBack(t)
+	w.boot(kept, "g0", "g1", "v0", "v1", "i2")
+	s.requireWaitingFor("1 of i0, i1")
+	w.boot(lost, "i0")
+	s.requireServing(kept, false)
+}
+
+func TestAHearingWaitsForHalfOfTheShardsAndForAllIfAGatewayRemembersNothing(t *testing.T) {
+	shards := [][]string{{"i0", "i1", "i2"}, {"j0"}, {"k0"}}
 	s, w, kept, _ := wentBack(t)
-	w.boot(kept, "g0", "g1", "v0", "v1")
+	w.list.Shards = shards
+	w.boot(kept, "g0", "g1", "v0", "v1", "j0")
+	s.requireWaitingFor("2 of i0, i1, i2")
+	w.boot(kept, "k0")
 	s.requireServing(kept, true)
 
 	w = s.startAmongWitnesses(s.synced())
-	w.boot(kept, "g0", "v0", "v1")
+	w.list.Shards = shards
+	w.boot(kept, "g0", "v0", "v1", "j0", "k0")
 	w.boot(nil, "g1")
 	s.requireWaitingFor("2 of i0, i1, i2")
 	w.boot(nil, "i0", "i2")
 	s.requireServing(kept, true)
 }
 
+func TestNoWriteEntersTheLogBeforeTheHearingHasEnded(t *testing.T) {
+	s, w, kept, lost := wentBack(t)
+	s.tick(aLongTime)
+	encoded, _ := (&wire.Command{Stamp: &wire.Point{}}).MarshalVT()
+	var written *wire.Point
+	write, err := NewWrite(encoded, func(outcome *wire.Outcome, _ error) { written = outcome.GetPoint() })
+	require.NoError(t, err)
+	s.Write(write)
+	s.tick(aLongTime)
+	require.Nil(t, written)
+
+	w.boot(lost, "g0", "g1", "v0", "v1", "i0", "i1")
+	s.requireServing(kept, false)
+	require.Equal(t, s.history, written.GetHistory(), "it follows the fork")
+}
+
 func TestAHearingWaitsForAGatewayThatOnlyAWitnessKnowsUntilItIsRetired(t *testing.T) {
 	s, w, kept, _ := wentBack(t)
-	w.boot(kept, "g0", "g1", "v0", "v1")
+	w.boot(kept, "g0", "g1", "v0", "v1", "i0", "i1")
 	w.up["v1"].Gateways = []string{"g0", "g1", "g2"}
 	s.requireWaitingFor("g2")
 	w.retired = []string{"g2"}
