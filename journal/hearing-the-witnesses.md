@@ -21,9 +21,25 @@ file, not from Raft, so two stores that start together can't deadlock. That brou
 disk would have put the other store on hold. Its points count only if they have the store's origin.
 
 A gateway with an empty disk vouches for nothing, but refusing it would need a command after every lost disk. A majority of each
-shard's voters stands in for it. A gateway with an *older* disk looks like one that was down. If the store, every gateway and the other
-store's majority all lack a write, and the index nodes that know boot late, the loss is found only when the first of them polls. Waiting
-for the shards always would close that, and would make a lost shard stop the whole cluster after a power cut.
+shard's voters stands in for it. A gateway with an *older* disk looks like one that was down.
+
+## The shards
+
+At first that was the only wait for the shards, so that a lost shard wouldn't stop the whole cluster after a power cut. Two scripts showed the price.
+Stores and gateways that had all gone back served until an index node that knew had booted. And a replaced host with both stores and the gateway heard
+itself, and acknowledged writes.
+
+| option | for | against |
+| --- | --- | --- |
+| A booting gateway takes no write until an index node answers | Small | Mends only the replaced host. Any gateway's restart could then block revocations |
+| `move` asks the operator to affirm that the host is off | Names the danger | The host boots anyway. Every script that moves a node breaks |
+| Every shard's majority, always | The most witnesses | One lost shard stops all searches, where promise 7 has them `partial` |
+| More than half of the shards | Any two such sets meet | One of two shards stops all searches |
+| **Half of the shards** | A lost shard stops no cluster that has another | A write that only the other half saw is missed until one of them polls |
+
+None of these is a proof, since no write waits for an index node. A cluster of one shard now needs its majority after a power cut, and an old cluster
+that is started only for its trail needs its index nodes, empty. A host that is cut off and keeps running, while its nodes are moved with copies of
+their disks, still acknowledges writes until it reaches any other node: it holds no hearing.
 
 ## Who holds the hearing
 

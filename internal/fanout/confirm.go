@@ -22,12 +22,8 @@ const confirmTimeout = time.Second
 func (x *Index) Confirm(
 	ctx context.Context, l *Layout, history, epoch uint64, blobs []content.Blob, shards []int,
 ) error {
-	byShard := map[int][]content.Blob{}
-	for i, blob := range blobs {
-		byShard[shards[i]] = append(byShard[shards[i]], blob)
-	}
 	group, ctx := errgroup.WithContext(ctx)
-	for number, staged := range byShard {
+	for number, staged := range groupByShard(blobs, shards) {
 		group.Go(func() error {
 			if x.shard(number).majorityHolds(staged) {
 				return nil
@@ -37,6 +33,24 @@ func (x *Index) Confirm(
 		})
 	}
 	return group.Wait()
+}
+
+// IsConfirmed reports whether Confirm would find nothing to stage.
+func (x *Index) IsConfirmed(blobs []content.Blob, shards []int) bool {
+	for number, staged := range groupByShard(blobs, shards) {
+		if !x.shard(number).majorityHolds(staged) {
+			return false
+		}
+	}
+	return true
+}
+
+func groupByShard(blobs []content.Blob, shards []int) map[int][]content.Blob {
+	byShard := map[int][]content.Blob{}
+	for i, blob := range blobs {
+		byShard[shards[i]] = append(byShard[shards[i]], blob)
+	}
+	return byShard
 }
 
 // majorityHolds reports whether a majority of the voters each say that they have all the blobs.

@@ -27,30 +27,19 @@ type stagedPut struct {
 // confirmCopies comes between a put's commit and its acknowledgment. It makes sure that a majority of some shard
 // holds the content of each version that the put made.
 func (g *gateway) confirmCopies(ctx context.Context, put *stagedPut, result *wire.VersionResult) (err error) {
-	versions := make([]*wire.Version, len(put.blobs))
-	for i, p := range put.command.Puts {
-		if result.Versions[i] != 0 && put.blobs[i] != nil {
-			versions[i] = p.Version
-		}
-	}
-	// A repeated request gets the first one's result, and that one's gateway may have died before this step.
-	repeated := result.FirstContent != put.firstContent
-	if repeated {
-		if versions, err = g.stillLive(ctx, put.command.Puts, result.Versions); err != nil {
-			return err
-		}
-	}
 	var blobs []content.Blob
 	var shards []int
-	for i, version := range versions {
-		if version == nil {
-			continue
+	// A repeated request gets the first one's result, and that one's gateway may have died before this step.
+	if result.FirstContent != put.firstContent {
+		if blobs, shards, err = g.contentToRepeat(ctx, put, result.Versions); err != nil {
+			return err
 		}
-		blob := put.blobs[i]
-		if repeated {
-			blob = g.seal(version, put.documents[i])
+	} else {
+		for i, p := range put.command.Puts {
+			if result.Versions[i] != 0 && put.blobs[i] != nil {
+				blobs, shards = append(blobs, put.blobs[i]), append(shards, int(p.Version.Shard))
+			}
 		}
-		blobs, shards = append(blobs, blob), append(shards, int(version.Shard))
 	}
 	if err := g.index.Confirm(ctx, put.layout, put.history, *put.command.Epoch, blobs, shards); err != nil {
 		return refusal.Unavailable(refusal.NoMajority,
@@ -58,6 +47,39 @@ func (g *gateway) confirmCopies(ctx context.Context, put *stagedPut, result *wir
 			refusal.Message(err))
 	}
 	return nil
+}
+
+// contentToRepeat makes again the content of those of the first request's versions that are still live, and says where
+// each was staged. A copy that is sent again replaces the one there, so it must be whole. But a repeated load has
+// found its documents unchanged, and embedded none. It does so now, unless there is no need to send them.
+func (g *gateway) contentToRepeat(ctx context.Context, put *stagedPut, numbers []uint64) ([]content.Blob, []int, error) {
+	versions, err := g.stillLive(ctx, put.command.Puts, numbers)
+	if err != nil {
+		return nil, nil, err
+	}
+	live := &wire.VersionCommand{}
+	var docs []*picketv1.Document
+	var shards []int
+	for i, version := range versions {
+		if version != nil {
+			live.Puts = append(live.Puts, &wire.VersionCommand_Put{Version: version})
+			docs, shards = append(docs, put.documents[i]), append(shards, int(version.Shard))
+		}
+	}
+	sealAll := func() (blobs []content.Blob) {
+		for i, doc := range docs {
+			blobs = append(blobs, g.seal(live.Puts[i].Version, doc))
+		}
+		return blobs
+	}
+	if g.index.IsConfirmed(sealAll(), shards) {
+		return nil, nil, nil
+	}
+	embedder := &putEmbedder{g, map[string][]float32{}}
+	if docs, err = embedder.withVectors(ctx, live, docs); err != nil {
+		return nil, nil, err
+	}
+	return sealAll(), shards, nil
 }
 
 // stillLive returns the record of each put's document if its live version has the given number, and otherwise nil.

@@ -24,7 +24,7 @@ func TestStatusHasAFaultWhileAnEntryIsLongInApplying(t *testing.T) {
 		g.awaitStatus(0, func(status *wire.NodeStatus) bool { return len(status.Faults) > 0 })
 		require.Contains(t, g.status(0).Faults[0], "later writes wait")
 	}()
-	<-written // the client may have given up
+	t.Log("the write, whose client may have given up:", <-written)
 	g.write(set("b", "after"))
 	g.awaitStatus(0, func(status *wire.NodeStatus) bool { return len(status.Faults) == 0 })
 }

@@ -34,7 +34,7 @@ type applier struct {
 	applying bool
 	// applyingSince is the tick at which the running job began.
 	applyingSince int
-	flushing bool
+	flushing      bool
 	// unflushed counts the bytes of entries applied since the last compaction.
 	unflushed int
 	// replay is what a crash would leave to apply again, at most.
