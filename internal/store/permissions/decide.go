@@ -97,8 +97,13 @@ func (s *slot) lift(e edit) {
 		return
 	}
 	switch {
+	case len(s.pin.Beneath) > 0 && (!e.present || bytes.Equal(request.Target, e.target)):
+		s.lower(e, reason(request.Reason))
+		return
 	case !e.present:
 		s.remove()
+	case s.pin.Reopened && s.grants() && bytes.Equal(s.target, e.target) && bytes.Equal(request.Target, e.target):
+		s.addSource(e.source)
 	case bytes.Equal(request.Target, e.target):
 		s.put(e.target, e.source)
 	default:
@@ -108,19 +113,29 @@ func (s *slot) lift(e edit) {
 }
 
 // isTempWall reports whether the fact is part of a load's temporary wall, which the same source takes down again.
+// A wall that was kept is a real one, whatever its group is called.
 func (s *slot) isTempWall() bool {
+	if s.has(keys.Kept) && !s.protocol3 {
+		return false
+	}
 	return (s.fact.Relation == keys.Blocked || s.fact.Relation == keys.MemberOf) && isTempWallGroup(string(s.fact.Target))
 }
 
 func isTempWallGroup(group string) bool { return strings.HasPrefix(group, keys.HoldPrefix) }
 
+// decideTempWall lists a temporary wall that a load in doubt merely lacks: another load has put it up, and not finished.
 func (s *slot) decideTempWall(e edit) {
+	if !s.protocol3 {
+		s.pin = nil
+	}
 	switch {
 	case e.present:
 		s.present = true
 		s.addSource(e.source)
 	case e.byHand():
 		s.remove()
+	case s.has(e.source) && e.missing && s.inDoubt():
+		s.deferEdit(e, missingRow)
 	case s.has(e.source):
 		s.dropSources(e.source, keys.ByHand)
 	}
@@ -152,20 +167,26 @@ func (s *slot) replace(e edit) {
 // decideRestriction is for a wall, a suspension, or the level of a document or folder.
 func (s *slot) decideRestriction(e edit) {
 	switch want, have := e.strength(), s.strength(); {
-	case want > have, want < have && e.byHand():
+	case want > have:
+		s.raise(e.target, e.source)
+	case want < have && e.byHand():
 		s.replace(e)
 		s.pin = nil
 	case want == have && s.present:
 		// The restriction is wanted anew, so what was listed before no longer speaks for lifting it.
 		s.addSource(e.source)
 		s.dropRequests(func(request *wire.PermissionPin_Wish) bool {
-			return e.byHand() || request.Source == e.source || reason(request.Reason) == kept || reason(request.Reason) == missingRow
+			why := reason(request.Reason)
+			return !s.protocol3 || e.byHand() || request.Source == e.source || why == kept || why == missingRow
 		})
 	case want == have:
 	case e.missing:
 		s.missRestriction(e)
 	case len(s.others(e.source)) > 0:
 		s.deferEdit(e, pinned)
+		if !s.has(e.source) {
+			s.keepBeneath(e.source, e.strength())
+		}
 	case s.fact.Relation == keys.Level:
 		s.deferEdit(e, lowerLevel)
 	case !e.mayLift:
@@ -188,6 +209,7 @@ func (s *slot) missRestriction(e edit) {
 		s.deferEdit(e, missingRow)
 	case len(s.others(e.source, keys.ByHand, keys.Kept)) == 0:
 		s.deferEdit(e, pinned)
+	case s.inDoubt(): // or the other feed could then end the restriction alone
 	default:
 		s.dropSources(e.source)
 		s.dropRequest(e.source)
@@ -196,7 +218,48 @@ func (s *slot) missRestriction(e edit) {
 
 // closedTo reports whether a pin keeps the source from opening the slot.
 func (s *slot) closedTo(source string) bool {
-	return s.pin.GetClosed() && source != keys.ByHand && (s.keepsPins || !slices.Contains(s.pin.Agreed, source))
+	switch {
+	case !s.pin.GetClosed() || source == keys.ByHand:
+		return false
+	case s.pin.Reopened:
+		return s.requestOf(source) != nil && !slices.Contains(s.pin.Agreed, source)
+	}
+	return s.keepsPins || !slices.Contains(s.pin.Agreed, source)
+}
+
+// inDoubt reports whether the load may be stale or cut short, so that its source gives up no claim by it.
+func (s *slot) inDoubt() bool { return s.keepsPins && !s.protocol3 }
+
+// reopen follows a feed that has opened the slot. That ends the pin for it, and for no feed that has yet to agree.
+func (s *slot) reopen(source string) {
+	s.dropRequests(func(request *wire.PermissionPin_Wish) bool {
+		return request.Source == source || !s.closedTo(request.Source) && !request.Reserves
+	})
+	if s.protocol3 || source == keys.ByHand || len(s.pin.GetWishes()) == 0 {
+		s.pin = nil
+		return
+	}
+	if s.pin.Closed {
+		s.pin.Reopened = true
+		if !slices.Contains(s.pin.Agreed, source) {
+			s.pin.Agreed = append(s.pin.Agreed, source)
+		}
+	}
+}
+
+// insists reports whether a feed still asks for what was closed to it, and another feed has opened.
+// It doesn't become a source of that, or the fact would outlast the other feed's word.
+func (s *slot) insists(e edit) bool {
+	if !s.pin.GetReopened() || !s.closedTo(e.source) || s.has(e.source) {
+		return false
+	}
+	asked := s.requestOf(e.source).Target
+	return bytes.Equal(e.target, asked) || s.fact.Relation == keys.Level && bytes.Compare(e.target, asked) > 0
+}
+
+// keepsFewerOut reports whether a source has given up a request that stood in its own way or in another's.
+func (s *slot) keepsFewerOut(before *slot) bool {
+	return before.isReserved() && !s.isReserved() && !s.pin.GetClosed() || before.pin.GetReopened() && s.pin == nil
 }
 
 // agree ends a pin for a source that no longer asks for what was closed. If it asks again, it means it.
@@ -204,9 +267,12 @@ func (s *slot) agree(source string) {
 	if s.keepsPins && s.closedTo(source) {
 		return
 	}
-	s.dropRequest(source)
 	if s.closedTo(source) {
 		s.pin.Agreed = append(s.pin.Agreed, source)
+	}
+	s.dropRequest(source)
+	if s.pin.GetReopened() && len(s.pin.Wishes) == 0 {
+		s.pin = nil
 	}
 }
 
@@ -217,10 +283,11 @@ func (s *slot) close(e edit) {
 	feeds := s.others(e.source, keys.ByHand)
 	if e.byHand() || len(feeds) > 0 {
 		pin := s.ensurePin()
-		pin.Closed, pin.Agreed = true, nil
+		pin.Closed, pin.Reopened, pin.Agreed = true, false, nil
 		s.dropRequest(keys.ByHand)
 		for _, request := range pin.Wishes {
-			request.Reason = uint32(notSentSince)
+			request.Reason, request.Reserves = uint32(notSentSince), false
+			request.Restricts = request.Restricts && !bytes.Equal(request.Target, s.target)
 		}
 		for _, source := range feeds {
 			s.deferEdit(edit{source: source, present: true, target: s.target}, notSentSince)
@@ -231,13 +298,19 @@ func (s *slot) close(e edit) {
 
 // adopt makes a feed a source of the grant that it has too. It takes over from a person, and from the
 // source that release 0.1.0 is presumed to have had, so that the grant ends when it leaves the feed.
+// The source "folders" takes over from nobody.
 func (s *slot) adopt(source string) {
-	s.dropRequest(source)
-	if source == keys.ByHand || s.has(source) {
-		return
+	if !s.inDoubt() || !s.closedTo(source) {
+		s.dropRequest(source)
 	}
-	if s.sources = s.others(keys.ByHand); s.inherited {
+	switch {
+	case source == keys.ByHand || s.has(source):
+		return
+	case source == keys.FolderSource && !s.protocol3:
+	case s.inherited:
 		s.sources = nil
+	default:
+		s.sources = s.others(keys.ByHand)
 	}
 	s.addSource(source)
 }
@@ -245,7 +318,12 @@ func (s *slot) adopt(source string) {
 // withdraw is for a grant, membership, parent or clearance whose row the source lacks.
 // Only a source that had the row can agree to its end: any other is merely silent.
 func (s *slot) withdraw(e edit) {
-	if s.requestOf(e.source) != nil {
+	switch {
+	case s.inDoubt() && s.fact.Relation == keys.Parent:
+		s.reserve(e.source)
+	case s.inDoubt() && s.fact.Relation == keys.Level && s.has(e.source) && s.closedTo(e.source):
+		s.deferEdit(clearance(keys.ByHand, s.allowedClearance()), notSentSince) // the current file gives this much back
+	case s.requestOf(e.source) != nil:
 		s.agree(e.source)
 	}
 	if s.has(e.source) {
@@ -266,18 +344,22 @@ func (s *slot) revoke(e edit) {
 // decideGrant adds a viewer or a member.
 func (s *slot) decideGrant(e edit) {
 	switch {
-	case s.grants():
+	case s.grants() && !s.pin.GetReopened():
 		s.adopt(e.source)
 	case s.closedTo(e.source):
 		s.deferEdit(e, pinned)
+	case s.grants() && !e.byHand():
+		s.adopt(e.source)
 	default:
-		s.put(nil, e.source)
+		if !s.grants() {
+			s.put(nil, e.source)
+		}
 		if e.byHand() { // what is granted back belongs again to the feeds that have it
 			for _, request := range slices.Clone(s.pin.GetWishes()) {
 				s.adopt(request.Source)
 			}
 		}
-		s.pin = nil
+		s.reopen(e.source)
 	}
 }
 
@@ -296,53 +378,4 @@ func (s *slot) decideWallsOnly(e edit) {
 		s.put(e.target, e.source)
 	}
 	s.wallsOnly = true
-}
-
-// decideClearance sets a user's level.
-func (s *slot) decideClearance(e edit) {
-	if e.byHand() {
-		s.dropRequest(keys.ByHand)
-	}
-	if allowed := min(e.strength(), s.allowedClearance()); allowed > s.strength() {
-		s.replace(clearance(e.source, allowed)) // the user had this much under their old name
-	}
-	switch want, have := e.strength(), s.strength(); {
-	case want < have:
-		s.close(e)
-		s.replace(e)
-	case want == have:
-		s.agree(e.source)
-		if s.present {
-			s.adopt(e.source)
-		}
-	case s.closedTo(e.source):
-		s.deferEdit(e, pinned)
-	default:
-		s.replace(e)
-		if !e.byHand() {
-			s.pin = nil
-		}
-	}
-}
-
-// decideParent puts something in a folder. A load moves only what nobody else has placed.
-func (s *slot) decideParent(e edit) {
-	isThere := s.present && bytes.Equal(s.target, e.target)
-	placedByOthers := !isThere && len(s.others(e.source, keys.FolderSource)) > 0
-	switch {
-	case isThere && s.grants():
-		s.adopt(e.source)
-	case !e.byHand() && (placedByOthers || s.closedTo(e.source)):
-		if others := s.others(e.source); len(others) > 0 || !s.wallsOnly {
-			s.sources = others
-		}
-		s.deferEdit(e, pinned)
-	case e.byHand() && (s.present || s.pin != nil):
-		s.close(e)
-		s.pin.Closed = false // the person's own source keeps loads off, until one of them agrees
-		s.put(e.target, e.source)
-	default:
-		s.put(e.target, e.source)
-		s.pin = nil
-	}
 }

@@ -50,6 +50,8 @@ func (w *writer) changeMembership(before, after *slot, source string) {
 	delete(w.groups, member)
 	if after.present {
 		w.dropKeptWalls(member)
+	} else if !w.keepsWalls(source) {
+		w.guardLeaver(before)
 	}
 	if len(walled) == 0 {
 		return
@@ -116,6 +118,9 @@ func (w *writer) move(before, after *slot, source string) {
 	misspelt := from != nil && to != nil && !w.req.AllowUnknown && !w.known(to.name)
 	w.tree.move(object, from, to)
 	w.store(before, after)
+	if !w.keepsWalls(source) {
+		w.guardMove(from, to)
+	}
 	if from == nil || w.err != nil || !misspelt && !w.keepsWalls(source) {
 		return
 	}
@@ -129,7 +134,6 @@ func (w *writer) move(before, after *slot, source string) {
 }
 
 // restrictInPlace follows a move that was held back. Only the grants of the folder wait: its walls and level don't.
-// It is not for the folder that a person took the object out of, which the source merely goes on naming.
 func (w *writer) restrictInPlace(s *slot, wanted []byte, source string) {
 	object := s.fact.Name()
 	w.keep(object, w.restrictionsLost(object, w.tree.folder(wanted), w.tree.folder(s.target)), source)
@@ -156,13 +160,20 @@ func (w *writer) restrictionsLost(object string, from, to *folder) (lost inherit
 		if had := w.single(left.name, keys.Level).Level(); had > level {
 			lost.level, level = had, had
 		}
-		for _, principal := range slices.DeleteFunc(w.targets(left.name, keys.Blocked), isTempWallGroup) {
+		for _, principal := range w.walledOff(left.name) {
 			if w.countWall(object); w.err == nil && !w.isWalled(to, principal) {
 				lost.walls = append(lost.walls, folderWall{left.name, principal})
 			}
 		}
 	}
 	return lost
+}
+
+// walledOff returns the principals that an object has lasting walls against.
+func (w *writer) walledOff(object string) []string {
+	return slices.DeleteFunc(w.targets(object, keys.Blocked), func(principal string) bool {
+		return isTempWallGroup(principal) && w.load(keys.FactKey(object, keys.Blocked, principal)).isTempWall()
+	})
 }
 
 func (w *writer) keep(object string, r inherited, source string) {
@@ -178,8 +189,7 @@ func (w *writer) keep(object string, r inherited, source string) {
 func (w *writer) keepLevel(object string, level uint8, source string) {
 	before := w.load(keys.FactKey(object, keys.Level, ""))
 	after := before.clone()
-	after.put([]byte{level}, keys.Kept)
-	after.pin = nil
+	after.raise([]byte{level}, keys.Kept)
 	after.deferEdit(edit{source: source, present: before.present, target: before.target}, kept)
 	w.noteDeferred(after, source)
 	w.store(before, after)

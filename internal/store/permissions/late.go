@@ -1,6 +1,9 @@
 package permissions
 
 import (
+	"maps"
+	"slices"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/store"
@@ -15,6 +18,128 @@ func guard(tx store.Txn, change *picketv1.PermissionChange, changed bool) {
 	if closes {
 		tx.Closes(key)
 	}
+}
+
+// A load sends only the rows that differ, yet it confirms them all. So its note closes one key for its source, and
+// whatever weakens a row opens the key of each source that has the row.
+func confirmedKey(source string) []byte { return []byte("confirmed by " + source) }
+
+// The other way round, a note is late if a row of its source was weakened since its load compared them.
+func weakenedKey(source string) []byte { return []byte("weakened for " + source) }
+
+func guardNote(tx store.Txn, req *picketv1.WritePermissionsRequest) {
+	if tx.Protocol() < 4 {
+		return
+	}
+	tx.Closes(confirmedKey(req.Source))
+	if req.BasedOn != "" {
+		tx.Opens(weakenedKey(req.Source), req.Source)
+	}
+}
+
+// guardSources is for a change that may open what its slot's sources have closed.
+func (w *writer) guardSources(before, after *slot) {
+	weakens := after.grants()
+	switch {
+	case !before.present || after.sameFact(before) || before.isTempWall():
+		return
+	case before.fact.Restricts():
+		weakens = after.strength() < before.strength()
+	case before.fact.Relation == keys.Level:
+		weakens = after.strength() > before.strength()
+	}
+	if weakens {
+		w.weaken(before)
+	}
+}
+
+func (w *writer) weaken(s *slot) {
+	if w.protocol3 {
+		return
+	}
+	for _, source := range s.others(keys.ByHand, keys.Kept, keys.FolderSource) {
+		w.tx.Opens(confirmedKey(source), s.fact.Name())
+		if source != w.req.Source || w.req.Lift {
+			w.tx.Closes(weakenedKey(source))
+		}
+	}
+}
+
+// shedSlot is for a wall, a level or a link that leads to one, which something ceases to be under.
+func (w *writer) shedSlot(key []byte) {
+	if s := w.load(key); s.present {
+		w.tx.Opens(key, s.fact.Name())
+		w.weaken(s)
+	}
+}
+
+// guardMove follows a move that leaves the walls and levels of its folders behind.
+func (w *writer) guardMove(from, to *folder) {
+	if w.protocol3 || from == nil {
+		return
+	}
+	remaining := slices.Collect(w.tree.chain(to))
+	var links [][]byte
+	for left := range w.tree.chain(from) {
+		if slices.Contains(remaining, left) {
+			return
+		}
+		if w.guardShed(left.name) {
+			for _, link := range links {
+				w.shedSlot(link)
+			}
+			links = nil
+		}
+		links = append(links, keys.FactKey(left.name, keys.Parent, ""))
+	}
+}
+
+// guardLeaver does the same for a membership that has ended.
+func (w *writer) guardLeaver(membership *slot) {
+	if w.protocol3 {
+		return
+	}
+	remaining, sheds := w.principals(membership.fact.Name()), false
+	var links [][]byte
+	for _, left := range slices.Sorted(maps.Keys(w.principals(string(membership.fact.Target)))) {
+		if !remaining[left] {
+			sheds = w.guardShed(left) || sheds
+			for _, group := range w.groups[left] {
+				links = append(links, keys.FactKey(left, keys.MemberOf, group))
+			}
+		}
+	}
+	if sheds {
+		w.weaken(membership)
+		for _, link := range links {
+			w.shedSlot(link)
+		}
+	}
+}
+
+// guardShed opens the walls and level that a group or folder passes on, once a write, and reports whether it has any.
+func (w *writer) guardShed(place string) (restricts bool) {
+	if restricts, seen := w.shed[place]; seen {
+		return restricts
+	}
+	var shed [][]byte
+	if isGroup(place) {
+		for _, object := range w.walls.against(place) {
+			shed = append(shed, keys.FactKey(object, keys.Blocked, place))
+		}
+	} else {
+		for _, principal := range w.walledOff(place) {
+			shed = append(shed, keys.FactKey(place, keys.Blocked, principal))
+		}
+		if level := keys.FactKey(place, keys.Level, ""); w.has(level) {
+			shed = append(shed, level)
+		}
+	}
+	for _, key := range shed {
+		w.shedSlot(key)
+	}
+	w.shed[place] = len(shed) > 0
+	return len(shed) > 0
 }
 
 // direction says which way a change can move access. A membership or a move can do

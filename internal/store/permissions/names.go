@@ -12,7 +12,7 @@ import (
 )
 
 // Restricted returns the names that a change must not misspell, or it would protect nothing.
-// They are those of a removal, a wall, a suspension or a level.
+// They are those of a removal, a wall, a walls-only link, a suspension or a level.
 func Restricted(change *picketv1.PermissionChange) []string {
 	if l := change.GetSetLevel(); l.GetLevel() > 0 || strings.HasPrefix(l.GetObject(), "user:") {
 		return []string{l.Object}
@@ -25,7 +25,7 @@ func restrictedAtOnce(change *picketv1.PermissionChange) []string {
 	if r := change.GetRemove(); r != nil {
 		return []string{r.Object, r.Subject}
 	}
-	if r := change.GetAdd(); r.GetRelation() == "blocked" {
+	if r := change.GetAdd(); r.GetRelation() == "blocked" || keys.IsWallsOnly(r.GetRelation()) {
 		return []string{r.Object, r.Subject}
 	}
 	if user := change.GetSuspend(); user != "" {
@@ -68,6 +68,7 @@ func (k *records) unseen(names []string) (unknown []string) {
 func (w *writer) checkNames(change *picketv1.PermissionChange) {
 	switch {
 	case w.req.AllowUnknown || change.Missing:
+	case w.protocol3 && keys.IsWallsOnly(change.GetAdd().GetRelation()):
 	case change.GetSetLevel() != nil:
 		w.unproven = append(w.unproven, w.unseen(Restricted(change))...)
 	default:

@@ -74,6 +74,9 @@ type writer struct {
 	leavers   map[string]bool
 	// closings has, by user or group, the new facts that may wall it off from something.
 	closings map[string][]keys.Fact
+	// heldMoves has the moves that the request has deferred, and shed the groups and folders that guardShed has seen.
+	heldMoves []heldMove
+	shed      map[string]bool
 	// groups caches the groups that a group is directly a member of.
 	groups map[string][]string
 	// anyForwarded is nil until it is needed.
@@ -88,7 +91,7 @@ func (w *writer) write() ([]byte, error) {
 		return nil, errNoRight("the request")
 	}
 	w.walls = openIndexes(w.records)
-	w.leavers, w.closings = map[string]bool{}, map[string][]keys.Fact{}
+	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
 	w.prefetch(w.req.Changes)
 	result := wire.PermissionResult{Changed: make([]bool, len(w.req.Changes))}
 	for i, change := range w.req.Changes {
@@ -97,6 +100,7 @@ func (w *writer) write() ([]byte, error) {
 			return nil, w.err
 		}
 	}
+	w.restrictHeldMoves()
 	w.wallNewNames()
 	w.tree.save()
 	if w.req.CheckEffect {
@@ -120,7 +124,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	}
 	w.checkNames(change)
 	key, target, present := factOf(change)
-	before := w.load(key)
+	before := w.handBack(w.load(key), change, source)
 	e := edit{
 		source: source, present: present, target: target, wallsOnly: keys.IsWallsOnly(change.GetAdd().GetRelation()),
 		missing: change.Missing, mayLift: w.mayLift, protocol2: w.protocol2,
@@ -137,6 +141,10 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 		w.fail(errNoRight(before.describe()))
 		return false
 	}
+	if !after.sameFact(before) && w.isBlockedByOthers(after, e) {
+		after, deferred = before.clone(), true
+		after.deferEdit(e, pinned)
+	}
 	if w.overtaken && mayUndoALoad(before, after) {
 		w.fail(errOvertaken(w.req.Source))
 		return false
@@ -144,16 +152,20 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	if deferred {
 		w.noteDeferred(after, source)
 	}
+	isHeldMove := deferred && e.present && after.fact.Relation == keys.Parent && after.followsFolder(before, e)
 	saved := w.save(before, after, source)
 	guard(w.tx, change, saved)
-	isNewRequest := !bytes.Equal(before.requestOf(source).GetTarget(), e.target)
-	if deferred && e.present && after.fact.Relation == keys.Parent && isNewRequest || placesWallsOnly && !bytes.Equal(after.target, target) {
-		w.restrictInPlace(after, e.target, source)
+	w.guardSources(before, after)
+	if isHeldMove || placesWallsOnly && !bytes.Equal(after.target, target) {
+		w.heldMoves = append(w.heldMoves, heldMove{key: key, wanted: target, source: source})
+		if w.protocol3 {
+			w.restrictHeldMoves()
+		}
 	}
 	if after.present && !before.present && !after.isTempWall() {
 		w.noteClosing(after.fact)
 	}
-	return w.forward(change, after, e) || !after.sameFact(before)
+	return w.forwardChange(change, before, after, e) || !after.sameFact(before)
 }
 
 func (w *writer) noteDeferred(s *slot, source string) {

@@ -30,10 +30,12 @@ type slot struct {
 	pin *wire.PermissionPin
 	// keepsPins is the request's: its source's agreement to a pin counts for nothing.
 	keepsPins bool
+	// protocol3 says that release 0.1.2 or an earlier one logged the entry that reads the slot.
+	protocol3 bool
 }
 
 func (k *records) load(key []byte) *slot {
-	s := &slot{key: key}
+	s := &slot{key: key, protocol3: k.tx.Protocol() < 4}
 	var value []byte
 	value, s.present = k.get(key)
 	s.fact = k.parse(key, value)
@@ -91,7 +93,7 @@ func (w *writer) store(before, after *slot) (differs bool) {
 	} else {
 		w.set(keys.PinKey(after.key), value)
 	}
-	if len(after.pin.GetAgreed()) > len(before.pin.GetAgreed()) {
+	if len(after.pin.GetAgreed()) > len(before.pin.GetAgreed()) || after.keepsFewerOut(before) {
 		w.tx.Opens(after.key, after.fact.Name())
 	}
 	return differs || !bytes.Equal(old, value)

@@ -23,12 +23,16 @@ func saveNote(tx store.Txn, req *picketv1.WritePermissionsRequest) error {
 	if req.ExpectedSourceNote != nil && !bytes.Equal(stored, req.ExpectedSourceNote) {
 		return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "another load has changed the note of %q", req.Source)
 	}
+	guardNote(tx, req)
 	return tx.Set(key, req.SourceNote)
 }
 
 // followExport refuses the rest of a load that has stalled while its source began a later export.
 // It reports whether a later load that may run beside it has begun.
 func followExport(tx store.Txn, req *picketv1.WritePermissionsRequest) (overtaken bool, _ error) {
+	if err := followSeries(tx, req); err != nil {
+		return false, err
+	}
 	if len(req.SourceNote) > 0 {
 		return false, tx.Set(keys.ExportKey(req.Source), []byte(req.ExportId))
 	}
@@ -38,6 +42,24 @@ func followExport(tx store.Txn, req *picketv1.WritePermissionsRequest) (overtake
 		return true, errOvertaken(req.Source)
 	}
 	return string(latest) != req.ExportId, err
+}
+
+// followSeries refuses the rest of a load once a later edition of the same file has begun. Their ids differ only after a "#".
+func followSeries(tx store.Txn, req *picketv1.WritePermissionsRequest) error {
+	_, own, _ := strings.Cut(req.ExportId, "/")
+	series, edition, inSeries := strings.Cut(own, "#")
+	if !inSeries || tx.Protocol() < 4 {
+		return nil
+	}
+	key := keys.ExportKey(req.Source + "/" + series)
+	if len(req.SourceNote) > 0 {
+		return tx.Set(key, []byte(edition))
+	}
+	latest, _, err := tx.Get(key)
+	if err == nil && string(latest) != edition {
+		return errOvertaken(req.Source)
+	}
+	return err
 }
 
 func errOvertaken(source string) error {

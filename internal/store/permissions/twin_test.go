@@ -29,7 +29,8 @@ func (s set) without(names ...string) set {
 // A cell is one row's state. The row is in force while it has a source.
 type cell struct {
 	sources, agreed, keptFrom set
-	closed                    bool
+	// reopened says that a feed has granted the row again, so that it is closed only to those that were waiting.
+	closed, reopened bool
 	// deferred has, by source, why its edit waits. "unsent" is for a feed that only had the row when it was closed.
 	deferred map[string]string
 }
@@ -60,6 +61,9 @@ func (t twin) cell(row rules.Rule) *cell {
 }
 
 func (c *cell) isClosedTo(a action) bool {
+	if c.reopened {
+		return c.deferred[a.by] != ""
+	}
 	return c.closed && a.by != hand && (a.inDoubt || !c.agreed[a.by])
 }
 
@@ -68,25 +72,31 @@ func (c *cell) agree(a action) {
 		delete(c.deferred, a.by)
 		c.agreed[a.by] = c.closed
 	}
+	if c.reopened && len(c.deferred) == 0 {
+		c.closed, c.reopened = false, false
+	}
 }
 
 func (c *cell) grant(a action) {
 	switch granted := len(c.sources) > 0; {
 	case a.verb == "lifts":
 		if c.deferred[a.by] == "pinned" {
-			*c = newCell(a.by)
+			*c = newCell(append(slices.Collect(maps.Keys(c.sources)), a.by)...)
 		}
+	case a.verb == "has" && c.isClosedTo(a):
+		c.deferred[a.by] = "pinned"
+	case a.verb == "has" && a.by == hand && len(c.deferred) > 0:
+		*c = newCell(slices.Concat(slices.Collect(maps.Keys(c.sources)), slices.Collect(maps.Keys(c.deferred)))...)
 	case a.verb == "has" && granted:
 		if a.by != hand && !c.sources[a.by] {
 			c.sources = c.sources.without(hand)
 			c.sources[a.by] = true
 		}
-	case a.verb == "has" && c.isClosedTo(a):
-		c.deferred[a.by] = "pinned"
-	case a.verb == "has" && a.by == hand && len(c.deferred) > 0:
-		*c = newCell(slices.Collect(maps.Keys(c.deferred))...)
 	case a.verb == "has":
-		*c = newCell(a.by)
+		maps.DeleteFunc(c.deferred, func(feed, _ string) bool { return c.agreed[feed] })
+		if c.sources[a.by], c.reopened = true, true; len(c.deferred) == 0 {
+			*c = newCell(a.by)
+		}
 	case a.verb == "lacks":
 		if c.deferred[a.by] != "" {
 			c.agree(a)
@@ -95,7 +105,7 @@ func (c *cell) grant(a action) {
 	default:
 		a.inDoubt = a.inDoubt && c.closed
 		if others := c.sources.without(a.by, hand); a.by == hand || len(others) > 0 {
-			c.closed, c.agreed = true, set{}
+			c.closed, c.reopened, c.agreed = true, false, set{}
 			for _, feed := range slices.Concat(slices.Collect(maps.Keys(c.deferred)), slices.Collect(maps.Keys(others))) {
 				c.deferred[feed] = "unsent"
 			}
@@ -109,9 +119,7 @@ func (c *cell) restriction(a action) {
 	switch own := c.sources[a.by]; {
 	case a.verb == "has":
 		c.sources[a.by] = true
-		maps.DeleteFunc(c.deferred, func(source, why string) bool {
-			return a.by == hand || source == a.by || why == "kept" || why == "missing"
-		})
+		clear(c.deferred)
 	case len(c.sources) == 0:
 	case a.verb == "lifts":
 		if c.deferred[a.by] != "" {
@@ -125,6 +133,7 @@ func (c *cell) restriction(a action) {
 		c.deferred[a.by] = "missing"
 	case own && len(c.sources.without(a.by, hand, "kept")) == 0:
 		c.deferred[a.by] = "pinned"
+	case own && a.inDoubt:
 	case !own && c.deferred[a.by] != "" && (c.deferred[a.by] == "kept" || len(c.sources.without("kept")) == 0):
 		c.deferred[a.by] = "kept"
 	default:
@@ -248,6 +257,9 @@ func TestTheStoreFollowsItsTable(t *testing.T) {
 				rules.Rule{Object: pick(r, twinDocs...), Relation: rules.Blocked, Subject: "user:a"},
 				rules.Rule{Object: "user:a", Relation: rules.Suspended, Value: 1},
 			))
+			if r.IntN(8) == 0 && a.by != hand {
+				a.by = "vetting"
+			}
 			log = append(log, fmt.Sprintf("%+v\n", a))
 			require.Equal(t, model.apply(a), f.act(a) == nil, "seed %d: %v", seed, log)
 			require.Equal(t, model.describe(), f.describe(), "seed %d: %v", seed, log)

@@ -97,6 +97,9 @@ func (x *wallIndex) setIf(present bool, key []byte) {
 
 // against returns the objects that a principal is walled off from, perhaps with repeats.
 func (x *wallIndex) against(principal string) []string {
+	if isTempWallGroup(principal) && x.tx.Protocol() >= 4 {
+		return x.keptBy(principal) // its other walls are temporary
+	}
 	objects, cached := x.cache[principal]
 	if cached {
 		return objects

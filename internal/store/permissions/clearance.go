@@ -1,0 +1,48 @@
+package permissions
+
+import (
+	"slices"
+
+	"larkmoor.example/picket/internal/keys"
+)
+
+// decideClearance sets a user's level.
+func (s *slot) decideClearance(e edit) {
+	if e.byHand() {
+		s.dropRequest(keys.ByHand)
+	}
+	if allowed := min(e.strength(), s.allowedClearance()); allowed > s.strength() {
+		s.replace(clearance(e.source, allowed)) // the user had this much under their old name, or before a stale load
+	}
+	confirms := e.byHand() && s.pin.GetClosed() && !s.protocol3
+	switch want, have := e.strength(), s.strength(); {
+	case want < have, want == have && confirms:
+		s.close(e)
+		s.setClearance(e)
+	case want == have && !s.insists(e):
+		s.agree(e.source)
+		if s.present {
+			s.adopt(e.source)
+		}
+	case s.closedTo(e.source):
+		s.deferEdit(e, pinned)
+	case e.byHand():
+		s.setClearance(e)
+	default:
+		s.replace(e)
+		s.reopen(e.source)
+	}
+}
+
+// setClearance is replace. But a person who leaves a user part of what feeds gave grants
+// nothing: the clearance remains those feeds', and ends when they withdraw it.
+func (s *slot) setClearance(e edit) {
+	givers := slices.DeleteFunc(s.others(keys.ByHand), func(feed string) bool {
+		request := s.requestOf(feed)
+		return strength(request.GetPresent(), request.GetTarget()) < e.strength()
+	})
+	s.replace(e)
+	if e.byHand() && e.present && len(givers) > 0 && !s.protocol3 {
+		s.sources = givers
+	}
+}

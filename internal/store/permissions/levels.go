@@ -1,0 +1,70 @@
+package permissions
+
+import (
+	"slices"
+
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A document or folder has one level, the highest that any source has set. Its pin remembers the lower
+// ones, so that lifting one feed's level uncovers the next, and ends nothing that wasn't listed.
+
+// raise makes a wall, suspension or level stricter. What was listed before no longer speaks for lifting it.
+func (s *slot) raise(target []byte, source string) {
+	for _, other := range s.others(source) {
+		s.keepBeneath(other, s.strength())
+	}
+	s.put(target, source)
+	beneath := slices.DeleteFunc(s.pin.GetBeneath(), func(claim *wire.PermissionPin_Wish) bool {
+		return claim.Source == source
+	})
+	if s.pin = nil; len(beneath) > 0 {
+		s.ensurePin().Beneath = beneath
+	}
+}
+
+// keepBeneath records that a source wants at least a level, which is lower than the present one.
+func (s *slot) keepBeneath(source string, level int) {
+	if s.protocol3 || s.fact.Relation != keys.Level || level == 0 {
+		return
+	}
+	pin := s.ensurePin()
+	for _, claim := range pin.Beneath {
+		if claim.Source == source {
+			claim.Target = []byte{max(claim.Target[0], byte(level))}
+			return
+		}
+	}
+	pin.Beneath = append(pin.Beneath, &wire.PermissionPin_Wish{Source: source, Present: true, Target: []byte{byte(level)}})
+}
+
+// lower lifts a level to what a feed has requested, or to the highest beneath it if that is more.
+func (s *slot) lower(e edit, why reason) {
+	claims := s.pin.Beneath
+	if why != kept { // otherwise the request only names the level that was there before
+		claims = slices.DeleteFunc(claims, func(claim *wire.PermissionPin_Wish) bool { return claim.Source == e.source })
+	}
+	s.remove()
+	s.pin = nil
+	for _, claim := range claims {
+		s.claimLevel(claim.Target, claim.Source)
+	}
+	if e.present && (why != kept || e.strength() > s.strength()) {
+		s.claimLevel(e.target, e.source)
+	}
+	if s.has(keys.Kept) && len(s.sources) == 1 {
+		s.deferEdit(edit{source: e.source}, kept)
+	}
+}
+
+func (s *slot) claimLevel(target []byte, source string) {
+	switch level := int(target[0]); {
+	case level > s.strength():
+		s.raise(target, source)
+	case level == s.strength():
+		s.addSource(source)
+	default:
+		s.keepBeneath(source, level)
+	}
+}
