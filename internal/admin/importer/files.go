@@ -47,12 +47,25 @@ func formatOf(file *os.File) (format, error) {
 		return parquetTable, nil
 	case bytes.HasPrefix(head, []byte("PK\x03\x04")), bytes.HasPrefix(head, []byte("\x1f\x8b")):
 		return 0, fmt.Errorf("%s is compressed or a workbook; unpack it, or save it as CSV", file.Name())
-	case source.IsText(file.Name()) && (extension != ".txt" || !rules.IsCSV(io.NewSectionReader(file, 0, 1<<20))):
+	case extension == ".txt":
+		return formatOfTxt(file)
+	case source.IsText(file.Name()):
 		return text, nil
 	case extension == ".jsonl", extension == ".ndjson", extension == ".json", bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")):
 		return jsonLines, nil
 	}
 	return permissionTable, nil
+}
+
+// formatOfTxt doesn't guess where rows follow other text: a letter may quote them.
+func formatOfTxt(file *os.File) (format, error) {
+	switch isTable, hasTitle := rules.IsCSV(io.NewSectionReader(file, 0, 1<<20)); {
+	case hasTitle:
+		return 0, fmt.Errorf("%s has both text and rows of permissions; name it .csv to load the rows, or .md to load it as a document", file.Name())
+	case isTable:
+		return permissionTable, nil
+	}
+	return text, nil
 }
 
 func (o *Options) reading() source.Options {

@@ -7,22 +7,27 @@ import (
 	"larkmoor.example/picket/internal/admin/importer/rules"
 )
 
-// withoutCutRows leaves out the rows whose last name may have been cut short, and says why.
+// withoutCutRows leaves out the rows whose last name may have been cut short, and says why. current may be nil.
 func (s *session) withoutCutRows(
-	ctx context.Context, wanted *rules.Set, current *rules.State, note rules.Note,
+	ctx context.Context, wanted *rules.Set, current *rules.State,
 ) (rest *rules.Set, warnings []string, err error) {
 	names := wanted.OpenNames()
 	if len(names) == 0 {
 		return wanted, nil, nil
 	}
-	resp, err := patiently(ctx, s.cluster.CheckNames, &picketv1.CheckNamesRequest{Names: names, WithLonger: true})
-	if err != nil {
-		return nil, nil, err
+	if current == nil {
+		if current, err = s.readPermissions(ctx, withSources); err != nil {
+			return nil, nil, err
+		}
 	}
-	known := rules.KnownNames{Longer: resp.GetLonger()}
-	for _, name := range resp.GetUnknown() {
-		known.Unknown = append(known.Unknown, name.GetName())
+	// A source's first file is commonly typed by hand, and then often has no final line end.
+	if len(current.Notes[s.sourceName()]) == 0 && len(current.From(s.sourceName())) == 0 {
+		resp, err := patiently(ctx, s.cluster.CheckNames, &picketv1.CheckNamesRequest{Names: names, WithLonger: true})
+		if err != nil {
+			return nil, nil, err
+		}
+		names = wanted.WithLongerOnes(names, resp.GetLonger())
 	}
-	rest, warnings = wanted.WithoutCutRows(current, note, known)
+	rest, warnings = wanted.WithoutCutRows(current, names)
 	return rest, warnings, nil
 }

@@ -87,16 +87,26 @@ func (s *session) heldByImport(ctx context.Context) (Held, error) {
 // over a change that is no longer held back, such as one that somebody has closed again since.
 func Lift(ctx context.Context, cluster Cluster, held Held) (lifted int, err error) {
 	// Memberships and moves can bring walls, so they go before the walls that may stand in for those.
-	var first, last []rules.Step
+	var first, folders, last []rules.Step
 	for _, wish := range held {
-		if wish.Relation == rules.Member || wish.Relation == rules.Parent {
+		switch {
+		case wish.Relation == rules.Parent && strings.HasPrefix(wish.Object, "folder:"):
+			folders = append(folders, wish.Step)
+		case wish.Relation == rules.Member || wish.Relation == rules.Parent:
 			first = append(first, wish.Step)
-		} else {
+		default:
 			last = append(last, wish.Step)
 		}
 	}
 	s := newSession(cluster, nil)
-	for batch := range slices.Chunk(append(first, last...), validate.MaxItems) {
+	if len(folders) > 1 {
+		current, err := s.readPermissions(ctx, rulesOnly)
+		if err != nil {
+			return 0, err
+		}
+		folders = current.InSafeOrder(folders)
+	}
+	for batch := range slices.Chunk(slices.Concat(folders, first, last), validate.MaxItems) {
 		if err := s.write(ctx, batch, true); err != nil {
 			return s.changed, err
 		}

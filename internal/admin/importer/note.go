@@ -29,14 +29,29 @@ func (s *session) noteIn(current *rules.State) (rules.Note, error) {
 	return rules.ParseNote(current.Notes[s.sourceName()])
 }
 
+// saveSyncNote is saveNote for a load that has compared its rows already. From the note on, the store refuses a late
+// write that would weaken one of them. If one came before that, the rows are compared once more.
+func (s *session) saveSyncNote(ctx context.Context, current *rules.State, note rules.Note) error {
+	if s.confirmed {
+		return s.saveNote(ctx, current, note, "")
+	}
+	err := s.saveNote(ctx, current, note, s.permissionToken)
+	if errors.Is(err, errNoteChanged) {
+		if err = s.saveNote(ctx, current, note, ""); err == nil {
+			s.confirmed, err = true, errNoteChanged
+		}
+	}
+	return err
+}
+
 // saveNote replaces the note that current has. It comes before the changes, so that a run that is interrupted counts too.
-func (s *session) saveNote(ctx context.Context, current *rules.State, note rules.Note) error {
+func (s *session) saveNote(ctx context.Context, current *rules.State, note rules.Note, basedOn string) error {
 	encoded, err := note.Encode()
 	if err != nil {
 		return err
 	}
 	_, err = patiently(ctx, s.cluster.WritePermissions, &picketv1.WritePermissionsRequest{
-		Source: s.sourceName(), RequestId: rand.Text(), ExportId: s.exportID,
+		Source: s.sourceName(), RequestId: rand.Text(), ExportId: s.exportID, BasedOn: basedOn,
 		SourceNote: encoded, ExpectedSourceNote: append([]byte{}, current.Notes[s.sourceName()]...),
 	})
 	if isConflict(err) {

@@ -21,7 +21,7 @@ import (
 func (l *loader) planRows(
 	ctx context.Context, wanted *rules.Set, documents []string, replacing bool,
 ) (plan rules.Plan, err error) {
-	wanted, warnings, err := l.withoutCutRows(ctx, wanted, &rules.State{}, rules.Note{})
+	wanted, warnings, err := l.withoutCutRows(ctx, wanted, nil)
 	if err != nil {
 		return plan, err
 	}
@@ -29,18 +29,19 @@ func (l *loader) planRows(
 	if wanted.Len() == 0 {
 		return plan, nil
 	}
-	stale, err := untilNoteHolds(func() ([]age.Stale, error) { return l.recordFiles(ctx, wanted) })
+	inSteps := replacing || wanted.Len() > validate.MaxItems
+	stale, err := untilNoteHolds(func() ([]age.Stale, error) { return l.recordFiles(ctx, wanted, inSteps) })
 	if err != nil {
 		return plan, err
 	}
-	if len(stale)+len(l.refused) == 0 && !replacing && wanted.Len() <= validate.MaxItems {
+	if len(stale)+len(l.refused) == 0 && !inSteps && !l.series.InSteps {
 		// No need to read the store, unless a name is in doubt or the rows pass through a folder cycle.
 		problems, _, err := l.checkNames(ctx, wanted, nil, documents, rules.Keep)
 		if err != nil {
 			return plan, err
 		}
 		if len(problems) == 0 {
-			if err := l.write(ctx, wanted.Steps(), false); !isConflict(err) {
+			if err := l.write(ctx, wanted.Steps(), false); !isConflict(err) && (err != nil || !l.heldFolder) {
 				return plan, err
 			}
 		}
@@ -53,7 +54,7 @@ func (l *loader) planRows(
 	if err != nil {
 		return plan, err
 	}
-	diff, err := rules.Compare(current, wanted, l.sourceName(), rules.Keep)
+	diff, err := l.series.Compare(current, wanted, l.sourceName(), rules.Keep)
 	if err != nil {
 		return plan, err
 	}
@@ -63,14 +64,17 @@ func (l *loader) planRows(
 	case len(problems) > 0:
 		return plan, l.restrictOnly(ctx, diff, problems)
 	case diff.Unfinished():
-		l.report.Warnings = append(l.report.Warnings,
-			"another import or sync is unfinished, and its temporary walls hide documents; run it again")
+		l.report.Warnings = append(l.report.Warnings, "another import or sync is unfinished, and its temporary walls "+
+			"hide documents; run it again, or take them down with picket lift or a sync of its source")
+		if err := l.apply(ctx, "temporary walls", diff.Abandoned()); err != nil {
+			return plan, err
+		}
 	}
 	return l.plan(ctx, diff, replacing)
 }
 
 // recordFiles returns an import's stale files of permissions, and adds the others to their source's note.
-func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set) ([]age.Stale, error) {
+func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set, inSteps bool) ([]age.Stale, error) {
 	current, err := l.readPermissions(ctx, onlyNotes)
 	if err != nil {
 		return nil, err
@@ -81,13 +85,16 @@ func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set) ([]age.Stal
 	}
 	now, load := time.Now(), wanted.Load(note, l.asOf, rules.Keep)
 	stale := note.Judge(load, now)
-	if load = load.Without(stale); len(load.Files) == 0 {
-		return stale, nil
+	if load = load.Without(stale); len(load.Files) == 0 && len(stale) == 0 {
+		return nil, nil
+	} else if len(load.Files) == 0 { // they may yet turn out to be repeats, whose rows the note confirms
+		return stale, l.saveNote(ctx, current, note, "")
 	}
 	// Imports of one source may run side by side, so their ids share a beginning, which the source's next sync ends.
-	l.exportID = "after " + string(age.DigestOf(note.Whole)) + "/" + string(load.Digest)
+	note, l.series = note.WithImport(wanted, inSteps)
+	l.exportID = fmt.Sprintf("after %d/%d#%s", note.Syncs, l.series.Number, load.Digest)
 	note.History = note.After(load, now)
-	return stale, l.saveNote(ctx, current, note)
+	return stale, l.saveNote(ctx, current, note, "")
 }
 
 // checkNames returns a problem for each restriction that would protect nothing, and the other rows.

@@ -232,7 +232,7 @@ func TestARevocationIsPinnedUntilTheFeedAgrees(t *testing.T) {
 		"unfiled":    {"doc:claim,parent,folder:open", "-doc:claim,parent,folder:open", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, file := newWorld(t), append(slices.Clone(staff), c.row)
+			w, file := newWorld(t), append(list(c.row), staff...) // a file that lacks its last row may be cut
 			w.sync("hr", file...)
 			w.byHand(c.byHand)
 			closed := w.rows()
@@ -243,7 +243,7 @@ func TestARevocationIsPinnedUntilTheFeedAgrees(t *testing.T) {
 			require.Equal(t, list("+ "+c.row), w.load("other", c.row))
 			w.holds(closed, list("group:x,member,user:x"))
 
-			require.Empty(t, w.sync("hr", append(slices.Clone(staff), c.agreed)...))
+			require.Empty(t, w.sync("hr", append(list(c.agreed), staff...)...))
 			require.NotEmpty(t, w.load("other", c.row), "each source agrees for itself")
 			require.Empty(t, w.sync("hr", file...))
 			require.Contains(t, w.rows(), c.row)

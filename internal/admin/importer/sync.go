@@ -73,7 +73,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	}
 	wanted, warnings := files, []string(nil)
 	if !options.Complete {
-		if wanted, warnings, err = s.withoutCutRows(ctx, wanted, current, note); err != nil {
+		if wanted, warnings, err = s.withoutCutRows(ctx, wanted, current); err != nil {
 			return nil, err
 		}
 	}
@@ -88,7 +88,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	now, own, load := time.Now(), current.From(s.sourceName()), files.Load(note, s.asOf, rules.Drop)
 	load.Complete = options.Complete
 	stale := withoutRepeats(note.Judge(load, now), diff, func(s age.Stale) bool { return s.Amended || s.Cut || note.LacksDigests() })
-	s.endsPins = len(problems) == 0 && len(stale) == 0 && (options.Complete || !note.MayBeCut(files) && len(warnings) == 0)
+	s.endsPins = len(problems) == 0 && len(stale) == 0 && (options.Complete || !diff.MayBeCut(note, now) && len(warnings) == 0)
 	refusal := checkComplete(diff, note, files, len(own), options)
 	switch {
 	case options.DryRun:
@@ -102,16 +102,17 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	}
 	s.exportID = string(load.Digest)
 	load.Whole = len(problems) == 0 // files that only get to restrict replace none
+	note = note.WithSync()
 	note.History = note.WithStored(own).After(load, now)
 	if len(problems) > 0 {
-		if err := s.saveNote(ctx, current, note); err != nil {
+		if err := s.saveSyncNote(ctx, current, note); err != nil {
 			return nil, err
 		}
 		return nil, s.restrictOnly(ctx, diff, problems)
 	}
 	plan, err := s.plan(ctx, diff, false)
 	if err == nil {
-		err = s.saveNote(ctx, current, note.WithTails(files, options.Complete, now))
+		err = s.saveSyncNote(ctx, current, note.WithTails(diff, options.Complete, now))
 	}
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,10 @@ type permissionWrites struct {
 	endsPins bool
 	// exportID makes the writes fail once a later sync begins, and those of a sync once any later load does.
 	exportID string
+	// series is that of an import's files.
+	series rules.Series
+	// confirmed says that a sync has saved its note, and reads the store again.
+	confirmed bool
 	// atOnce is set if the plan is one write.
 	atOnce *rules.Diff
 
@@ -39,6 +44,8 @@ type permissionWrites struct {
 	changed, removed int
 	// heldFor has the sources of the changes that were held back.
 	heldFor []string
+	// heldFolder says that the move of a folder was among them.
+	heldFolder bool
 }
 
 func (p *permissionWrites) sourceName() string { return cmp.Or(p.source, keys.DefaultSource) }
@@ -71,6 +78,8 @@ func (s *session) send(
 		s.permissionToken = resp.GetToken()
 	}
 	for _, held := range resp.GetHeld() {
+		move := held.GetChange().GetAdd()
+		s.heldFolder = s.heldFolder || move.GetRelation() == "parent" && strings.HasPrefix(move.GetObject(), "folder:")
 		if source := held.GetChange().GetSource(); !slices.Contains(s.heldFor, source) {
 			s.heldFor = append(s.heldFor, source)
 		}

@@ -107,6 +107,8 @@ type History struct {
 	Forgotten int64 `json:"forgotten,omitempty"`
 	// Outlines is for the current files, and for the latest that were replaced.
 	Outlines map[Digest]Outline `json:"outlines,omitempty"`
+	// OutlinesForgotten is when the latest file was replaced whose outline was dropped for lack of room.
+	OutlinesForgotten int64 `json:"outlines_forgotten,omitempty"`
 }
 
 // A Stale is one finding against a load.

@@ -2,6 +2,7 @@ package age
 
 import (
 	"cmp"
+	"encoding/base64"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -13,9 +14,11 @@ import (
 const (
 	// exactRows is how many rows at each end of a file have a digest each. Between those, they thin out.
 	exactRows = 16
-	// mostOutlines bounds a History's outlines at about 200 KiB.
-	mostOutlines = 256
-	prefixSize   = 4
+	// historyBytes is the room that outlines share with the digests of replaced files. It holds a month of hourly files.
+	historyBytes = 768 << 10
+	// These are about what JSON takes for a replaced file, and for an outline without its prefixes.
+	replacedBytes, outlineBytes = 30, 50
+	prefixSize                  = 4
 )
 
 // An Outline has digests of some beginnings of a file. Its JSON is a stored format.
@@ -74,6 +77,9 @@ func (h History) whyCut(file File, load Load, now time.Time) string {
 			return "it seems to be the beginning of a file that was replaced at " + show(time.Unix(replaced, 0))
 		}
 	}
+	if load.LacksEnd && isRemembered(h.OutlinesForgotten, now) {
+		return "it lacks the last file's end, and its source has loaded too many files in 30 days to tell it from the beginning of one"
+	}
 	return ""
 }
 
@@ -92,6 +98,7 @@ func (h *History) keepOutlines(now time.Time, earlier []History) {
 	all := map[Digest]Outline{}
 	for _, e := range earlier {
 		maps.Copy(all, e.Outlines)
+		h.OutlinesForgotten = max(h.OutlinesForgotten, e.OutlinesForgotten)
 	}
 	maps.Copy(all, h.Outlines)
 	lastUsed := func(digest Digest) int64 {
@@ -103,8 +110,11 @@ func (h *History) keepOutlines(now time.Time, earlier []History) {
 	latestFirst := slices.SortedFunc(maps.Keys(all), func(a, b Digest) int {
 		return cmp.Or(cmp.Compare(lastUsed(b), lastUsed(a)), cmp.Compare(a, b))
 	})
-	for i, digest := range latestFirst {
-		if i >= mostOutlines || lastUsed(digest) == 0 {
+	room := historyBytes - replacedBytes*len(h.Replaced)
+	for _, digest := range latestFirst {
+		room -= outlineBytes + base64.StdEncoding.EncodedLen(len(all[digest].Prefixes))
+		if room < 0 || lastUsed(digest) == 0 {
+			h.OutlinesForgotten = max(h.OutlinesForgotten, lastUsed(digest))
 			delete(all, digest)
 		}
 	}

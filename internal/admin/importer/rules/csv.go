@@ -38,10 +38,17 @@ func WriteCSV(w io.Writer, rules []Rule) error {
 	return out.Error()
 }
 
-// IsCSV reports whether a file begins with a table of permissions.
-func IsCSV(r io.Reader) bool {
+// IsCSV reports whether a file has a table of permissions near its beginning, and whether other text comes first.
+func IsCSV(r io.Reader) (isTable, hasTitle bool) {
 	head, _ := bufio.NewReaderSize(textfile.Decode(r), headSize).Peek(headSize) // the full read reports errors
-	return findTable(head) != nil
+	t := findTable(head)
+	if t == nil {
+		return false, false
+	}
+	above := slices.Collect(bytes.Lines(head))[:t.start-1]
+	return true, slices.ContainsFunc(above, func(line []byte) bool {
+		return len(bytes.Trim(line, string(separators)+" \r\n")) > 0 && !bytes.HasPrefix(line, []byte("sep="))
+	})
 }
 
 // ReadCSV adds a file's rows to the set. A column that it doesn't know must be
@@ -74,6 +81,9 @@ func (s *Set) ReadCSV(file string, r io.Reader, ignored []string) error {
 		}
 		at := textfile.Position{File: file}
 		at.Line, _ = rows.FieldPos(0)
+		if err := t.checkQuotes(cells); err != nil {
+			return at.Wrap(err)
+		}
 		if rule, ok, err := t.parse(at.Line, trimmed(cells)); err != nil {
 			return at.Wrap(err)
 		} else if ok {
@@ -180,7 +190,7 @@ func (t *table) readHeader(cells []string) bool {
 // files that were joined have several.
 func (t *table) parse(line int, cells []string) (Rule, bool, error) {
 	if line < t.start {
-		if slices.ContainsFunc(cells, looksLikeName) {
+		if slices.ContainsFunc(cells, looksLikeName) || len(cells) > 1 && slices.ContainsFunc(cells[1:], isRelation) {
 			return Rule{}, false, fmt.Errorf("this is no valid row, and stands above the table that begins on line %d", t.start)
 		}
 		return Rule{}, false, nil
@@ -210,6 +220,24 @@ func (t *table) parse(line int, cells []string) (Rule, bool, error) {
 func looksLikeName(cell string) bool {
 	cell = strings.ToLower(cell)
 	return slices.ContainsFunc([]string{"user:", "group:", "folder:", "doc:"}, func(kind string) bool { return strings.Contains(cell, kind) })
+}
+
+func isRelation(field string) bool {
+	_, _, err := parseRelation(strings.Trim(field, "\" \r"))
+	return err == nil
+}
+
+// checkQuotes refuses a cell that has swallowed rows, as happens between two stray quotes.
+func (t *table) checkQuotes(cells []string) error {
+	for i, cell := range cells {
+		if !strings.Contains(cell, "\n") || !looksLikeName(cell) {
+			continue
+		}
+		if slices.ContainsFunc(strings.FieldsFunc(cell, func(r rune) bool { return r == t.separator || r == '\n' }), isRelation) {
+			return fmt.Errorf(`a quote in column %d takes in the next lines, which look like rows; write a lone " as """"`, i+1)
+		}
+	}
+	return nil
 }
 
 func (t *table) checkExtra(column int, cell string) error {

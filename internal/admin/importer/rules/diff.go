@@ -31,14 +31,22 @@ type Diff struct {
 	claims []Step
 	// stale takes away the holds that interrupted runs left behind.
 	stale []Step
-	// foreignHolds counts those that stay, because their load is still to be finished.
-	foreignHolds int
+	// foreignHolds are those that stay, because their load is still to be finished.
+	foreignHolds []Rule
 	holdName     string
 }
 
-// Compare works out what a source must change. It fails if the result would have a folder cycle.
+// Compare works out what a source must change. It fails if the source's own rules would have a folder cycle.
 func Compare(current *State, wanted *Set, source string, mode Mode) (*Diff, error) {
-	d := &Diff{current: current, source: source, wanted: wanted, final: &current.Set, holdName: holdNameFor(wanted)}
+	return Series{}.Compare(current, wanted, source, mode)
+}
+
+// Compare is the function of that name, for an edition of the series.
+func (s Series) Compare(current *State, wanted *Set, source string, mode Mode) (*Diff, error) {
+	d := &Diff{current: current, source: source, wanted: wanted, final: &current.Set, holdName: s.Holds}
+	if d.holdName == "" {
+		d.holdName = holdNameFor(wanted)
+	}
 	mentioned := make([]bool, current.Len())
 	for r := range wanted.All() {
 		var now Rule
@@ -59,7 +67,18 @@ func Compare(current *State, wanted *Set, source string, mode Mode) (*Diff, erro
 	if mode == Drop {
 		d.endWishes()
 	}
-	return d, wanted.CheckFolders(d.final)
+	if wanted.CheckFolders(d.final) == nil {
+		return d, nil
+	}
+	// The store holds back a move that makes a cycle only with what others have placed.
+	own := &Set{}
+	for r := range d.final.All() {
+		if r.Relation == Parent && r.Source == source {
+			own.Put(r)
+		}
+	}
+	d.final = own
+	return d, wanted.CheckFolders(own)
 }
 
 // want deals with a row of the files, given the rule that is now in its slot, if one is stored.
@@ -82,9 +101,9 @@ func (d *Diff) lack(r Rule, mode Mode) {
 	wish, _ := d.current.wish(r, d.source)
 	switch hold := holdOf(r); {
 	case hold != "" && own && (mode == Drop || strings.HasPrefix(hold, d.holdName)):
-		d.stale = append(d.stale, missing)
+		d.stale = append(d.stale, Step{Rule: missing.Rule, Remove: true})
 	case hold != "":
-		d.foreignHolds++
+		d.foreignHolds = append(d.foreignHolds, r)
 	case mode == Keep:
 	case own && r.Restricts() && wish.Missing(): // it is listed already
 	case own && (r.Restricts() || !r.shared()):
@@ -137,7 +156,17 @@ func (d *Diff) HoldsBack(s Step) bool {
 }
 
 // Unfinished reports whether the holds of another, interrupted run will stay.
-func (d *Diff) Unfinished() bool { return d.foreignHolds > 0 }
+func (d *Diff) Unfinished() bool { return len(d.foreignHolds) > 0 }
+
+// Abandoned returns the steps that list, as held back, those of them that the same source put up.
+func (d *Diff) Abandoned() (steps []Step) {
+	for _, r := range d.foreignHolds {
+		if r.from(d.source) {
+			steps = append(steps, Step{Rule: r.withSource(""), Remove: true, Missing: true})
+		}
+	}
+	return steps
+}
 
 // AtOnce returns all the steps for a single write, in which no order can be seen. Moves come
 // last, so that the store finds the walls and levels of their folders as they are going to be.
@@ -190,6 +219,18 @@ func (d *Diff) byDepth(moves []Step) [][]Step {
 		byDepth[at] = push(byDepth[at], s)
 	}
 	return byDepth
+}
+
+// InSafeOrder returns moves in an order that passes through no cycle, unless they end in one.
+func (s *State) InSafeOrder(moves []Step) []Step {
+	wanted := &Set{}
+	for _, move := range moves {
+		wanted.Put(move.Rule)
+	}
+	if wanted.CheckFolders(&s.Set) != nil {
+		return moves
+	}
+	return slices.Concat((&Diff{wanted: wanted, final: &s.Set}).byDepth(moves)...)
 }
 
 // Documents lists every document that a current or wanted rule is about, as "doc:id", with repeats.

@@ -7,13 +7,13 @@ import (
 	"strings"
 )
 
-// A file that is cut inside its last name still parses, and "user:anabel" becomes "user:ana". So a
-// new row that could open access is left out if the file ends in its name, and that name may go on.
+// A file that is cut inside its last name still parses, and "user:anabel" becomes "user:ana". Nothing
+// shows whether it was, so a new row grants nothing if the file ends in its name.
 
 // openName returns the name that a file ends in, if its last row can open access.
 func openName(last Rule, lastCell string, text []byte) string {
 	name, err := parseName(lastCell)
-	mayOpen := !last.Restricts() && (name == last.Object || name == last.Subject)
+	mayOpen := !last.Restricts() && !last.isWallsOnly() && (name == last.Object || name == last.Subject)
 	if err != nil || !mayOpen || !bytes.HasSuffix(text, []byte(lastCell)) {
 		return ""
 	}
@@ -30,54 +30,43 @@ func (s *Set) OpenNames() (names []string) {
 	return names
 }
 
-// KnownNames is what the cluster says of a set's OpenNames.
-type KnownNames struct {
-	Unknown []string
-	// Longer maps a name to another that begins with it.
-	Longer map[string]string
+// WithLongerOnes returns those of the names that begin another: one of the set's, or one that the cluster has found.
+func (s *Set) WithLongerOnes(names []string, longer map[string]string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		goesOn := func(other string) bool { return other != name && strings.HasPrefix(other, name) }
+		return longer[name] == "" && !slices.ContainsFunc(s.rules, func(r Rule) bool { return goesOn(r.Object) || goesOn(r.Subject) })
+	})
 }
 
-// WithoutCutRows leaves out the new last rows whose names may be cut short, with a warning for each.
-func (s *Set) WithoutCutRows(current *State, note Note, known KnownNames) (rest *Set, warnings []string) {
+// WithoutCutRows leaves out the new last rows that end in one of the names, with a warning for each.
+// One that brings walls or a level, or takes something out of its folder, still does that, as a walls-only row.
+func (s *Set) WithoutCutRows(current *State, names []string) (rest *Set, warnings []string) {
 	var doubted []Rule
 	for _, end := range s.ends {
-		if end.openName == "" || current.Has(end.last) {
-			continue
-		}
-		longer, mentioned := s.namesLike(end)
-		if longer == "" {
-			longer = known.Longer[end.openName]
-		}
-		var reason string
-		switch earlier, _ := note.lastOf(end); {
-		case longer != "":
-			reason = fmt.Sprintf("%q may be the start of %q", end.openName, longer)
-		case earlier.Terminated && (mentioned || !slices.Contains(known.Unknown, end.openName)):
-			reason = "it had one before"
-		default:
+		if !slices.Contains(names, end.openName) || current.Has(end.last) {
 			continue
 		}
 		doubted = append(doubted, end.last)
-		warnings = append(warnings, fmt.Sprintf(
-			"%s may be cut short: it has no final line end, and %s. Its last row, %q, is left out; end the line to load it",
-			end.file, reason, end.last))
+		warnings = append(warnings, fmt.Sprintf("%s may be cut short: it has no final line end, so %q may be the start of "+
+			"another name. Its last row, %q, grants nothing; end the line to load it", end.file, end.openName, end.last))
 	}
 	if len(doubted) == 0 {
 		return s, nil
 	}
-	return s.without(func(place int) bool { return slices.Contains(doubted, s.rules[place]) }), warnings
-}
-
-// namesLike looks in the other rows for a longer name than the one that a file ends in, and for that one.
-func (s *Set) namesLike(end fileEnd) (longer string, mentioned bool) {
-	for _, r := range s.rules {
-		for _, name := range [...]string{r.Object, r.Subject} {
-			if name == end.openName {
-				mentioned = mentioned || r != end.last
-			} else if strings.HasPrefix(name, end.openName) {
-				return name, mentioned
-			}
+	restricts := restricting(&current.Set, s)
+	rest = s.without(func(place int) bool {
+		r := s.rules[place]
+		if !slices.Contains(doubted, r) {
+			return false
+		}
+		_, entered := r.entering()
+		return !restricts[entered] && (r.Relation != Parent || current.parentOf(r.Object) == "")
+	})
+	for _, r := range doubted {
+		if place, _, stays := rest.find(r.slot()); stays {
+			rest.rules[place].Value = wallsOnly
+			rest.weakened = append(rest.weakened, rest.rules[place])
 		}
 	}
-	return "", mentioned
+	return rest, warnings
 }

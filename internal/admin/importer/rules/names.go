@@ -11,7 +11,7 @@ import (
 // restricted returns the names that must be spelt right for the rule to protect anything.
 func (r Rule) restricted() []string {
 	switch {
-	case r.Relation == Blocked:
+	case r.Relation == Blocked, r.isWallsOnly():
 		return []string{r.Object, r.Subject}
 	case r.Relation == Level && !r.Restricts(), r.Restricts() && !r.isDefault():
 		return []string{r.Object}
@@ -38,6 +38,8 @@ type Doubts struct {
 	documents []string
 	// restricts has the groups and folders that bring a restriction. Nil stands for any.
 	restricts map[string]bool
+	// folded has their names, folded.
+	folded map[string]bool
 	// mentioned has each such name, and says whether a grant, membership or parent mentions it too.
 	mentioned map[string]bool
 }
@@ -51,7 +53,10 @@ type Doubts struct {
 func (s *Set) Doubts(current *State, documents []string, mode Mode) *Doubts {
 	d := &Doubts{set: s, current: cmp.Or(current, &State{}), documents: documents, mentioned: map[string]bool{}}
 	if current != nil {
-		d.restricts = restricting(&current.Set, s)
+		d.restricts, d.folded = restricting(&current.Set, s), map[string]bool{}
+		for place := range d.restricts {
+			d.folded[keys.Folded(place)] = true
+		}
 	}
 	for _, r := range s.rules {
 		for _, name := range d.atStake(r) {
@@ -62,7 +67,7 @@ func (s *Set) Doubts(current *State, documents []string, mode Mode) *Doubts {
 		return d
 	}
 	for _, r := range s.rules {
-		if r.introduces() || r.Relation == Level && mode == Drop && !r.Restricts() && !r.isDefault() {
+		if r.introduces() || slices.Contains(s.weakened, r) || r.Relation == Level && mode == Drop && !r.Restricts() && !r.isDefault() {
 			for _, name := range [...]string{r.Object, r.Subject} {
 				if _, doubted := d.mentioned[name]; doubted {
 					d.mentioned[name] = true
@@ -80,19 +85,26 @@ func (s *Set) Doubts(current *State, documents []string, mode Mode) *Doubts {
 }
 
 func (r Rule) introduces() bool {
-	return r.Relation == Member || r.Relation == Viewer || r.Relation == Parent
+	return r.Relation == Viewer || (r.Relation == Member || r.Relation == Parent) && !r.isWallsOnly()
 }
 
 // atStake returns the names that must be spelt right for a new row to protect anything.
 func (d *Doubts) atStake(r Rule) []string {
-	names := r.restricted()
-	if name, place := r.entering(); name != "" && (d.restricts == nil || d.restricts[place]) {
-		names = []string{name}
-	}
-	if names == nil || d.current.Has(r) {
+	if d.current.Has(r) {
 		return nil
 	}
-	return names
+	name, place := r.entering()
+	switch {
+	case name == "" || r.isWallsOnly():
+		return r.restricted()
+	case d.restricts == nil:
+		return []string{name, place}
+	case d.restricts[place]:
+		return []string{name}
+	case r.Source != FolderSource && d.folded[keys.Folded(place)]:
+		return []string{place}
+	}
+	return nil
 }
 
 // Names returns the names to ask the cluster about.

@@ -8,8 +8,8 @@ import (
 	"larkmoor.example/picket/internal/admin/importer/age"
 )
 
-// noteFormat is the format of the notes that this release writes. Format 1 had no digests.
-const noteFormat = 2
+// noteFormat is the format of the notes that this release writes. Format 1 had no digests, and 2 nothing after Lost.
+const noteFormat = 3
 
 // A Note is what the permission store keeps of a source's earlier files. Rows alone can't tell
 // an old file from a new one, nor one that is cut short from one whose last people have left.
@@ -19,6 +19,12 @@ type Note struct {
 	// Last has the ends of the last sync's files, and Lost the earlier ends that those lack.
 	Last []Tail `json:"last"`
 	Lost []Tail `json:"lost"`
+	// BlindUntil is when the last end that there was no room for would have been forgotten.
+	BlindUntil time.Time `json:"blind_until,omitzero"`
+	// Syncs counts those that have begun.
+	Syncs int `json:"syncs,omitempty"`
+	// Series has the files that were imported since the last sync, the latest last.
+	Series []Series `json:"series,omitempty"`
 }
 
 // ErrForeignNote is about a note that this release can't read.
@@ -59,6 +65,7 @@ func MergeNotes(ours, theirs []byte, now time.Time) ([]byte, error) {
 	if !merged.Newest.After(other.Newest) {
 		merged, other = other, merged
 	}
+	merged.Syncs = max(merged.Syncs, other.Syncs)
 	merged.History = age.Merge(merged.History, other.History, now)
 	return merged.Encode()
 }

@@ -27,8 +27,8 @@ func (p Plan) Steps() []Step { return slices.Concat(p.Close, p.Open) }
 //   - A move changes a whole chain. What moves is walled off from everyone who
 //     has a grant above or below it.
 //
-// Holds are ordinary rules under a name that depends only on the wanted set, so
-// a run that was cut off leaves them shut, and its repeat finds and lifts them.
+// Holds are ordinary rules under a name that depends only on the wanted set or its Series, so
+// a run that was cut off leaves them shut, and its repeat or the next edition finds and lifts them.
 const holdPrefix = keys.HoldPrefix
 
 func holdNameFor(wanted *Set) string { return holdPrefix + digestOf(wanted.rules).String() }
@@ -38,7 +38,7 @@ func holdOf(r Rule) string {
 	switch {
 	case r.Relation == Member && strings.HasPrefix(r.Object, holdPrefix):
 		return r.Object
-	case r.Relation == Blocked && strings.HasPrefix(r.Subject, holdPrefix):
+	case r.Relation == Blocked && strings.HasPrefix(r.Subject, holdPrefix) && !r.from(keys.Kept):
 		return r.Subject
 	}
 	return ""
@@ -51,7 +51,7 @@ func (d *Diff) Plan(stored []string) Plan {
 		switch {
 		case s.Relation == Parent:
 			moves = push(moves, s)
-		case s.Relation == Member && s.Remove:
+		case s.Relation == Member && (s.Remove || s.isWallsOnly()):
 			leaving = push(leaving, s)
 		case s.Relation == Member:
 			joining = push(joining, s)
@@ -62,7 +62,7 @@ func (d *Diff) Plan(stored []string) Plan {
 		}
 	}
 	for _, s := range d.claims { // a claim adds its rule, if somebody has removed that meanwhile
-		if s.Restricts() || s.Remove {
+		if s.Restricts() || s.Remove || s.isWallsOnly() {
 			closing = push(closing, s)
 		} else {
 			opening = push(opening, s)

@@ -66,7 +66,7 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 			if d.closes(s) {
 				steps = push(steps, s)
 			}
-		case s.Remove:
+		case s.Remove, s.isWallsOnly() && now.Subject == s.Subject:
 			steps = push(steps, s)
 		case !mayEnter && s.Relation == Parent, now.isWallsOnly() && now.Subject == s.Subject:
 		case mayEnter && s.Relation == Member && restricts[place] && !memberGrants[place],
@@ -74,6 +74,12 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 			steps = push(steps, s)
 		case restricts[place] && (s.Relation == Member || !d.current.isInside(place, name)):
 			pairs = append(pairs, s, Step{Rule: s.Rule, Remove: true, Missing: true})
+		}
+	}
+	for _, s := range d.claims {
+		// The source joins in others' restrictions, and leaves their grants, so that those end with the others' word.
+		if now, _ := d.current.Get(s.Rule); s.Restricts() && !s.Removes() || !s.Restricts() && s.Missing && now.from(d.source) {
+			steps = push(steps, s)
 		}
 	}
 	if len(steps)%2 == 1 && len(pairs) > 0 {

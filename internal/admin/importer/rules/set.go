@@ -29,6 +29,8 @@ type Set struct {
 	digest digest
 	// vouched has the names of the files' known rows.
 	vouched map[string]bool
+	// weakened has the rows that are walls-only because they may be cut short.
+	weakened []Rule
 }
 
 // push is append that always doubles. With millions of rules, append's smaller steps spend more on copying than on reading.
@@ -104,7 +106,7 @@ func (s *Set) Get(r Rule) (Rule, bool) {
 
 // without returns a set that was read from files, less some of its rows.
 func (s *Set) without(drop func(place int) bool) *Set {
-	rest := &Set{ends: s.ends, digest: s.digest, vouched: s.vouched}
+	rest := &Set{ends: s.ends, digest: s.digest, vouched: s.vouched, weakened: s.weakened}
 	for place, r := range s.rules {
 		if !drop(place) {
 			rest.Put(r)

@@ -1,17 +1,20 @@
 package rules
 
 import (
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"larkmoor.example/picket/internal/admin/importer/age"
 )
 
 const (
-	// These bound a note's size.
-	mostFiles, mostLostTails = 8, 32
+	// These bound a note's size. While it lacks an end for want of room, every sync may be cut.
+	mostTailBytes, mostLostTails = 96 << 10, 32
 	// leastCutNames is how many different people or things a lost end must be about, to be no honest leaver's.
 	leastCutNames = 6
 )
@@ -34,39 +37,65 @@ func (s *Set) lacks(t Tail, n int) bool {
 	})
 }
 
-// MayBeCut reports whether the set lacks the end of an earlier file. Its missing rows still
-// close access, but they don't show that the source agrees with a revocation.
-func (n Note) MayBeCut(wanted *Set) bool {
-	return slices.ContainsFunc(slices.Concat(n.Last, n.Lost), func(t Tail) bool { return wanted.lacks(t, 2) })
+// hasLost reports whether the wanted files lack a tail's end. One last row may be an honest
+// leaver's, so it counts only where the source would give up a claim by lacking it.
+func (d *Diff) hasLost(t Tail) bool {
+	if !d.wanted.lacks(t, 1) {
+		return false
+	}
+	last := t.Rows[len(t.Rows)-1]
+	now, stored := d.current.Get(last)
+	wish, waiting := d.current.wish(last, d.source)
+	return d.wanted.lacks(t, 2) || waiting && !wish.Restricts() ||
+		stored && now.from(d.source) && (now.Relation == Parent || now.Restricts() && now.shared())
 }
 
-func (n Note) lastOf(end fileEnd) (Tail, bool) {
-	for _, t := range n.Last {
-		if t.File == filepath.Base(end.file) {
-			return t, true
-		}
-	}
-	return Tail{}, false
+// MayBeCut reports whether the wanted files lack the end of an earlier one. Their missing rows
+// still close access, but they don't show that the source agrees with a revocation.
+func (d *Diff) MayBeCut(note Note, now time.Time) bool {
+	return now.Before(note.BlindUntil) || slices.ContainsFunc(slices.Concat(note.Last, note.Lost), d.hasLost)
 }
 
 // WithTails returns the note with the ends of a sync's files. whole is the operator's word that no end is lost.
 // An end that is lost is looked for as long as a replaced file is, in case the cut is repeated.
-func (n Note) WithTails(wanted *Set, whole bool, now time.Time) Note {
+func (n Note) WithTails(d *Diff, whole bool, now time.Time) Note {
 	earlier := slices.Clone(n.Lost)
 	for _, t := range n.Last {
 		earlier = append(earlier, Tail{File: t.File, Written: now, Rows: lastRows(t.Rows, 2)})
 	}
-	n.Last, n.Lost = nil, nil
-	for _, end := range wanted.ends[:min(len(wanted.ends), mostFiles)] {
-		rows := lastRows(end.tail, mostLostAtTheEnd+1)
-		n.Last = append(n.Last, Tail{File: filepath.Base(end.file), Rows: rows, Terminated: !end.unterminated})
+	n.Lost = slices.DeleteFunc(earlier, func(t Tail) bool { return whole || !d.hasLost(t) || now.Sub(t.Written) >= age.Memory })
+	if whole {
+		n.BlindUntil = time.Time{}
 	}
-	for _, t := range earlier {
-		if !whole && wanted.lacks(t, 2) && now.Sub(t.Written) < age.Memory && len(n.Lost) < mostLostTails {
-			n.Lost = append(n.Lost, t)
-		}
+	var allFit bool
+	if n.Last, allFit = d.wanted.tails(mostLostAtTheEnd + 1); !allFit {
+		n.Last, allFit = d.wanted.tails(2)
+	}
+	if !allFit || len(n.Lost) > mostLostTails {
+		n.Lost, n.BlindUntil = n.Lost[:min(len(n.Lost), mostLostTails)], now.Add(age.Memory)
 	}
 	return n
+}
+
+// tails returns the last rows of as many files as a note has room for.
+func (s *Set) tails(rows int) (tails []Tail, allFit bool) {
+	size := 0
+	for _, end := range s.ends {
+		t := Tail{File: filepath.Base(end.file), Rows: lastRows(end.tail, rows), Terminated: !end.unterminated}
+		encoded, _ := json.Marshal(t) // it has only strings and numbers
+		if size += len(encoded); size > mostTailBytes {
+			return tails, false
+		}
+		tails = append(tails, t)
+	}
+	return tails, true
+}
+
+// hasFileOf reports whether a tail's file may be among the set's, and wasn't left out of the command. Names may have dates.
+func (s *Set) hasFileOf(t Tail, filesBefore int) bool {
+	undated := func(name string) string { return strings.Join(strings.FieldsFunc(name, unicode.IsDigit), "") }
+	return len(s.ends) >= filesBefore ||
+		slices.ContainsFunc(s.ends, func(end fileEnd) bool { return undated(filepath.Base(end.file)) == undated(t.File) })
 }
 
 // LostEnd returns an error if a wanted file lacks more of the last rows that it had than one night explains.
@@ -80,8 +109,7 @@ func (n Note) LostEnd(wanted *Set) error {
 				names[r.Object] = true
 			}
 		}
-		sameFile := func(end fileEnd) bool { return filepath.Base(end.file) == t.File }
-		if len(names) >= leastCutNames && wanted.lacks(t, mostLostAtTheEnd+1) && slices.ContainsFunc(wanted.ends, sameFile) {
+		if len(names) >= leastCutNames && wanted.lacks(t, mostLostAtTheEnd+1) && wanted.hasFileOf(t, len(n.Last)) {
 			return fmt.Errorf("%s seems to be cut short: it lacks all of the last %d rows that it had, through %q",
 				t.File, len(t.Rows), t.Rows[len(t.Rows)-1])
 		}
