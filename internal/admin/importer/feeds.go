@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -12,6 +13,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
+	"larkmoor.example/picket/internal/keys"
 )
 
 // A stale JSON Lines or Parquet file is loaded like any other, but postpones no expiry: that is the only restriction
@@ -25,6 +27,26 @@ type staleFiles struct {
 	heldAsStale map[string]bool
 	// refused is the text files that could lift a restriction. If there are any, the import only closes access.
 	refused []age.Stale
+	// datedBy has the digest of each history as the files were dated by it, by the history's name.
+	datedBy map[string]string
+}
+
+// noteDatedBy records the history that this import knows under a name.
+func (f *staleFiles) noteDatedBy(name string, history []byte) {
+	if f.datedBy == nil {
+		f.datedBy = map[string]string{}
+	}
+	f.datedBy[name] = digestOfHistory(history)
+}
+
+func digestOfHistory(history []byte) string {
+	sum := sha256.Sum256(history)
+	return string(sum[:])
+}
+
+// historyDigest returns what a document's load gives as history_digest, so that the cluster can tell if it is overtaken.
+func (l *loader) historyDigest(id string, isFile bool) string {
+	return l.datedBy[keys.HistoryOf(l.sourceName(), id, isFile)]
 }
 
 func feedFile(name string, info fs.FileInfo) age.File {
@@ -63,7 +85,14 @@ func (l *loader) dateFeeds(ctx context.Context) error {
 	})
 }
 
+// readHistory returns a history to date files by.
 func (l *loader) readHistory(ctx context.Context, name string) (history age.History, encoded []byte, err error) {
+	history, encoded, err = l.fetchHistory(ctx, name)
+	l.noteDatedBy(name, encoded)
+	return history, encoded, err
+}
+
+func (l *loader) fetchHistory(ctx context.Context, name string) (history age.History, encoded []byte, err error) {
 	stored, err := patiently(ctx, l.cluster.ListRoots, &picketv1.ListRootsRequest{Source: name})
 	if err != nil {
 		return history, nil, err
@@ -77,19 +106,22 @@ func (l *loader) readHistory(ctx context.Context, name string) (history age.Hist
 // updateHistory saves what change makes of a history. It begins again if another import has saved its own meanwhile.
 func (l *loader) updateHistory(ctx context.Context, name string, change func(age.History) age.History) error {
 	for {
-		history, stored, err := l.readHistory(ctx, name)
+		history, stored, err := l.fetchHistory(ctx, name)
 		if err != nil {
 			return err
 		}
 		encoded, err := age.EncodeHistory(change(history))
-		if err != nil || bytes.Equal(encoded, stored) {
-			return err
+		if err == nil && !bytes.Equal(encoded, stored) {
+			saved := &picketv1.SourceHistory{Source: name, History: encoded, Expected: stored}
+			_, err = patiently(ctx, l.cluster.SaveRoots, &picketv1.SaveRootsRequest{History: saved, RequestId: rand.Text()})
 		}
-		saved := &picketv1.SourceHistory{Source: name, History: encoded, Expected: stored}
-		_, err = patiently(ctx, l.cluster.SaveRoots, &picketv1.SaveRootsRequest{History: saved, RequestId: rand.Text()})
-		if !isConflict(err) {
-			return err
+		if isConflict(err) {
+			continue
 		}
+		if known, dated := l.datedBy[name]; !dated || known == digestOfHistory(stored) { // or it is overtaken already
+			l.noteDatedBy(name, encoded)
+		}
+		return err
 	}
 }
 
@@ -100,7 +132,11 @@ func (l *loader) staleError() error {
 	}
 	err := &age.Error{Outcome: "The documents are loaded, but keep their earlier expiries."}
 	for _, name := range slices.Sorted(maps.Keys(l.heldAsStale)) {
-		err.Stale = append(err.Stale, l.stale[name])
+		stale, ok := l.stale[name]
+		if !ok {
+			stale = age.Stale{File: name, Why: "another import of its source began while this one was running"}
+		}
+		err.Stale = append(err.Stale, stale)
 	}
 	return err
 }

@@ -1,0 +1,18 @@
+package keys
+
+import "strings"
+
+// ConfirmedKey holds, as a uvarint, the version store's last revision that confirmed a document and made no version of it.
+var ConfirmedKey = Control.Key("confirmed")
+
+// HistoryOf names the history, in the bucket Sources, by which a document of a load is dated. A file's is that of its
+// root, and all roots that are single files share one. No source's name has a slash.
+func HistoryOf(source, doc string, isFile bool) string {
+	if isFile {
+		return HistoryOfRoot(doc[:max(0, strings.IndexByte(doc, '/'))])
+	}
+	return source
+}
+
+// HistoryOfRoot names the history of a root's files.
+func HistoryOfRoot(root string) string { return "files/" + root }
