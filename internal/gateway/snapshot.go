@@ -19,13 +19,18 @@ func (g *gateway) atSnapshot(ctx context.Context, bound token.Token, user string
 	if err != nil {
 		return err
 	}
-	if err = m.Read(bound, user, read); !errors.Is(err, mirror.ErrBehind) {
+	// The mirror may have writes that were sent after the fence, and a snapshot's time is no earlier than those.
+	readNow := func(snap *mirror.Snapshot) {
+		snap.Token.Time = max(snap.Token.Time, g.follower.Fencer.Time())
+		read(snap)
+	}
+	if err = m.Read(bound, user, readNow); !errors.Is(err, mirror.ErrBehind) {
 		return err
 	}
 	patience, cancel := context.WithTimeout(ctx, mirrorPatience)
 	defer cancel()
 	if m.Wait(patience, func(p mirror.Progress) bool { return p.Closed != token.Pair{} && p.Closed.Covers(bound.Pair) }) == nil {
-		if err = m.Read(bound, user, read); !errors.Is(err, mirror.ErrBehind) {
+		if err = m.Read(bound, user, readNow); !errors.Is(err, mirror.ErrBehind) {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ package fence
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larkmoor.example/picket/internal/consistency/token"
@@ -54,6 +55,8 @@ type Fence struct {
 type Fencer struct {
 	cfg    Config
 	rounds [2]rounds
+	// lead is the latest fence's time less the Elapsed of that instant, in microseconds. It is 0 until there is one.
+	lead atomic.Int64
 }
 
 // New returns a Fencer.
@@ -78,7 +81,7 @@ func (f *Fencer) Stamp(s token.Store, done func(token.Point, error)) {
 // refusal. The first attempt is 0. If again is set, another round may
 // succeed, and the caller should call Query with the next attempt.
 func (f *Fencer) Query(attempt int, done func(fence Fence, again bool, err error)) {
-	q := &query{cfg: &f.cfg, mayRepeat: attempt < repeats, done: done}
+	q := &query{cfg: &f.cfg, lead: &f.lead, mayRepeat: attempt < repeats, done: done}
 	needs := patient
 	if attempt > 0 {
 		needs = everyClock
@@ -87,6 +90,9 @@ func (f *Fencer) Query(attempt int, done func(fence Fence, again bool, err error
 		f.rounds[s].join(func(t tally) bool { return q.hear(s, t) }, needs)
 	}
 }
+
+// Time returns the latest fence's time, plus what has elapsed since. So it is no earlier than the true time.
+func (f *Fencer) Time() int64 { return f.lead.Load() + f.cfg.Now().Elapsed.Microseconds() }
 
 // Hurry says that a query has nothing left to do but wait for its fence. Without it, a round may wait a
 // moment for other queries to share it.
@@ -98,6 +104,7 @@ func (f *Fencer) Hurry() {
 
 type query struct {
 	cfg       *Config
+	lead      *atomic.Int64
 	mayRepeat bool
 
 	mu      sync.Mutex
@@ -127,6 +134,7 @@ func (q *query) hear(s token.Store, t tally) (satisfied bool) {
 	}
 	switch {
 	case fence.Uncertainty <= MaxUncertainty:
+		q.lead.Store(fence.Time - now.Elapsed.Microseconds())
 		return q.finish(fence, false, nil)
 	case !q.tallies[0].final || !q.tallies[1].final:
 		return false // the clocks yet to be heard may outvote a bad one
