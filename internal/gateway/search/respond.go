@@ -38,7 +38,7 @@ func errIncomplete() error {
 }
 
 func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
-	lost := s.lostText || s.keywords.lacksSamples() || s.droppedStaleTitles()
+	lost := s.lostText || s.keywords.lacksSamples() || s.droppedStaleTitles() || s.mayLackChunks(v)
 	resp := &picketv1.SearchResponse{
 		Snapshot: s.Tokens.Encode(v.snapshot),
 		Partial:  lost || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints),

@@ -33,6 +33,8 @@ type search struct {
 	hints mirror.Hints
 	// refenced says that bound has been raised since the index first answered.
 	refenced bool
+	// awaited is what the shards' answers reflected when that was last done.
+	awaited [2]uint64
 	// lostText says that a winner or a neighbour was left out for want of its text.
 	lostText bool
 	// charged counts the bytes of text that have been charged to its lane.
@@ -141,7 +143,7 @@ func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again b
 		s.hints = v.hints
 		s.ask(ctx, v.snapshot.Time)
 		return true, nil
-	case !s.refenced && (v.dropped || len(v.winners) < s.limit):
+	case !s.refenced && (v.dropped || len(v.winners) < s.limit), s.mayLackChunks(v) && s.awaited != s.found.Reflects():
 		return true, s.refence(ctx)
 	case mayAsk && s.found.TopUp(ctx, v.minScore, v.winners):
 		s.metrics.topUps.Inc()
@@ -179,10 +181,20 @@ func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again b
 	return again, ctx.Err()
 }
 
+// mayLackChunks reports whether a shard that is ahead of the snapshot may have withheld a chunk that the answer must have.
+// A full answer by vectors alone promises no particular chunk.
+func (s *search) mayLackChunks(v *verdict) bool {
+	if len(v.winners) == s.limit && s.mode == picketv1.SearchMode_SEARCH_MODE_VECTOR {
+		return false
+	}
+	reflects, at := s.found.Reflects(), v.snapshot.Pair
+	return reflects[token.Permissions] > at[token.Permissions].Revision || reflects[token.Versions] > at[token.Versions].Revision
+}
+
 // refence raises the bound past what the shards have seen. A shard that is
 // ahead of the snapshot has withdrawn chunks that the snapshot still allows.
 func (s *search) refence(ctx context.Context) (err error) {
-	s.refenced = true
+	s.refenced, s.awaited = true, s.found.Reflects()
 	if s.bound, err = s.Host.BeginFence()(ctx, s.bound); err != nil {
 		return err
 	}
