@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,6 +26,9 @@ import (
 //   - For a bare request, what the gateway knew shortly before it read the request. The
 //     gateway tries a newer one only if the caller is still connected after that was learned.
 //
+// A proxy may keep the connection of a caller that has gone. So a write that has been held up for longer than a
+// caller would surely wait gets no newer basis than what the gateway knew as it read the request.
+//
 // A request may have lain unread through a stall of the gateway, and its caller may have
 // gone long ago. So "shortly before" is counted in ticks, which stand still in a stall,
 // and after a long stall the connection is not believed either.
@@ -32,6 +36,10 @@ const (
 	basisTick  = 25 * time.Millisecond
 	basisTicks = 10
 	longStall  = 500 * time.Millisecond
+	// heldUp is how long one attempt at a bare write may take, before its caller may have given up unseen.
+	heldUp = 250 * time.Millisecond
+	// hearingDelay lets a gateway hear of the writes that others acknowledged just before it read a request.
+	hearingDelay = 2 * basisTick
 )
 
 // A sample is what the gateway knew at one tick.
@@ -46,6 +54,8 @@ type recentPast struct {
 	samples []sample // oldest first
 	// stallEnded is when the last long stall ended.
 	stallEnded time.Time
+	// turnHeldUp is when a write that others may have been waiting behind was last found to be held up.
+	turnHeldUp time.Time
 }
 
 func (p *recentPast) add(s sample) {
@@ -77,6 +87,21 @@ func (p *recentPast) stalledSince(s sample, now time.Time) bool {
 	return p.stallEnded.After(s.at) || p.stalledUntil(now)
 }
 
+// noteTurn takes the start and the end of an attempt that a write has made in its turn.
+func (p *recentPast) noteTurn(began, ended time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if ended.Sub(began) > heldUp {
+		p.turnHeldUp = ended
+	}
+}
+
+func (p *recentPast) turnHeldUpSince(t time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.turnHeldUp.After(t)
+}
+
 func (g *gateway) sampleRevisions(ctx context.Context) {
 	clock.Every(ctx, basisTick, func() { g.past.add(sample{pair: g.newestKnown(), at: time.Now()}) })
 }
@@ -92,6 +117,9 @@ func (g *gateway) newestKnown() (pair token.Pair) {
 type arrival struct {
 	before sample
 	header string
+	// read is when that was. known is what the gateway knew then, or a moment later. It is nil if there is a header.
+	read  time.Time
+	known *atomic.Pointer[token.Pair]
 }
 
 type arrivalKey struct{}
@@ -100,10 +128,24 @@ type arrivalKey struct{}
 func (g *gateway) noteArrival(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !calls.Of(r.URL.Path).Is(calls.ForUser) {
-			arrived := arrival{before: g.past.oldest(), header: r.Header.Get(header.Basis)}
+			arrived := arrival{before: g.past.oldest(), header: r.Header.Get(header.Basis), read: time.Now()}
+			if arrived.header == "" {
+				defer g.listen(&arrived).Stop()
+			}
 			r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrived))
 		}
 		next.ServeHTTP(w, r)
+	})
+}
+
+// listen sets an arrival's known, and sets it again after hearingDelay.
+func (g *gateway) listen(a *arrival) *time.Timer {
+	a.known = &atomic.Pointer[token.Pair]{}
+	a.known.Store(new(g.newestKnown()))
+	return time.AfterFunc(hearingDelay, func() {
+		if known := g.newestKnown(); time.Since(a.read) <= heldUp {
+			a.known.Store(&known)
+		}
 	})
 }
 
@@ -152,6 +194,7 @@ func (w *write) basedOn(text string) (token.Point, error) {
 
 // renewBasis follows a refusal for a stale basis. It returns nil if the command may be sent again.
 func (w *write) renewBasis(ctx context.Context, stale error) error {
+	began := time.Now()
 	latest, err := w.Stores[w.store].Fence(ctx) // sendBasis learns of it too
 	switch {
 	case err != nil:
@@ -160,6 +203,11 @@ func (w *write) renewBasis(ctx context.Context, stale error) error {
 		return stale
 	case hungUp(ctx) || w.past.stalledSince(w.arrival.before, time.Now()):
 		return refusal.Unavailable(refusal.CatchingUp, "this gateway has stalled, and %s: send it again", refusal.Message(stale))
+	}
+	if w.past.noteTurn(began, time.Now()); w.slow || w.past.turnHeldUpSince(w.arrival.read) {
+		if latest = w.arrival.known.Load()[w.store].Wire(); latest.GetRevision() <= w.command.Basis.GetRevision() {
+			return refusal.Unavailable(refusal.CatchingUp, "the write was held up, and %s: send it again", refusal.Message(stale))
+		}
 	}
 	w.command.Basis = latest
 	return nil

@@ -41,6 +41,8 @@ type write struct {
 	store   token.Store
 	command *wire.Command
 	arrival arrival
+	// slow says that it was held up on its way to being refused for a stale basis.
+	slow bool
 }
 
 // newWrite must be called after the request has arrived, since it takes the stamp.
@@ -147,7 +149,7 @@ func (w *write) send(ctx context.Context) (*wire.Outcome, error) {
 	if refusal.ReasonOf(err) != refusal.StaleBasis {
 		return outcome, err
 	}
-	if w.arrival.header == "" {
+	if w.slow = time.Since(w.arrival.read) > heldUp; w.arrival.header == "" {
 		// Writes that are refused for the same things take turns, or only one in each round would get in.
 		contested := refusal.Message(err)
 		w.retries.Lock(contested)
@@ -157,7 +159,10 @@ func (w *write) send(ctx context.Context) (*wire.Outcome, error) {
 		if err := w.renewBasis(ctx, err); err != nil {
 			return nil, err
 		}
-		outcome, err = w.Stores[w.store].Write(ctx, w.command)
+		began := time.Now()
+		if outcome, err = w.Stores[w.store].Write(ctx, w.command); w.arrival.header == "" {
+			w.past.noteTurn(began, time.Now())
+		}
 	}
 	return outcome, err
 }
