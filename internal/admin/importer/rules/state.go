@@ -46,6 +46,8 @@ func (w Wish) Why() string {
 		return "kept from a group or folder"
 	case picketv1.HeldChange_REASON_NO_RIGHT:
 		return "the key lacks the scope lift"
+	case picketv1.HeldChange_REASON_GUESSED:
+		return "closed since the file seems to be, or to have text of, another"
 	default:
 		return "closed by hand or by another source"
 	}
