@@ -119,12 +119,16 @@ func (l *loader) putByKind(ctx context.Context, entries []entry) (err error) {
 }
 
 // A loadKind is what a load says of all its documents.
-type loadKind struct{ files, stale bool }
+type loadKind struct {
+	files, stale  bool
+	historyDigest string
+}
 
 func (l *loader) kindOf(e entry) loadKind {
 	_, stale := l.stale[e.at.File]
 	// The text files come after all other sources.
-	return loadKind{files: e.ordinal >= len(l.done)-len(l.input.tree.Files), stale: stale}
+	isFile := e.ordinal >= len(l.done)-len(l.input.tree.Files)
+	return loadKind{files: isFile, stale: stale, historyDigest: l.historyDigest(e.doc.GetId(), isFile)}
 }
 
 // shortenExpiries loads nothing of the documents but expiries that are earlier than the stored ones.
@@ -180,6 +184,7 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 		RequestId: rand.Text(),
 		Load: &picketv1.Load{
 			Source: l.sourceName(), Files: kind.files, Stale: kind.stale, OnlyExpiries: l.onlyExpiries,
+			HistoryDigest: []byte(kind.historyDigest), Rerunnable: true,
 		},
 	}
 	if l.reinstate {

@@ -8,20 +8,18 @@ import (
 
 	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/tree"
+	"larkmoor.example/picket/internal/keys"
 )
 
 // A text file is stale if it is dated before one of its root that has been loaded, or has the text of a version of
 // its own that was replaced within 30 days. It is loaded like any other, unless that could lift a restriction.
-
-// historyOfRoot names a root's history. No source's name has a slash.
-func historyOfRoot(root string) string { return "files/" + root }
 
 // dateTexts finds the stale text files. It returns those that must not be loaded, and then it records nothing.
 func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.Stale, err error) {
 	files, now := l.input.tree, time.Now()
 	changes, why := files.Changes(), map[string]string{}
 	for root, c := range changes {
-		history, _, err := l.readHistory(ctx, historyOfRoot(root))
+		history, _, err := l.readHistory(ctx, keys.HistoryOfRoot(root))
 		if err != nil {
 			return nil, err
 		}
@@ -38,7 +36,7 @@ func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.
 		return refused, err
 	}
 	for root, c := range changes {
-		err := l.updateHistory(ctx, historyOfRoot(root), func(history age.History) age.History {
+		err := l.updateHistory(ctx, keys.HistoryOfRoot(root), func(history age.History) age.History {
 			return history.AfterChanges(c.Kept, c.Replaced, now)
 		})
 		if err != nil {
