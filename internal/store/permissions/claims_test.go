@@ -42,19 +42,20 @@ func feedAction(r *rand.Rand, row rules.Rule) action {
 	return action{row: row, by: pick(r, twinFeeds...), verb: pick(r, "has", "has", "lacks"), inDoubt: r.IntN(3) == 0, mayLift: true}
 }
 
-func TestNoSourceMovesWhatAnotherHasPlaced(t *testing.T) {
-	next := func(r *rand.Rand) action {
-		row := rules.Rule{Object: "doc:1", Relation: rules.Parent, Subject: pick(r, "folder:share", "folder:legal", "folder:open")}
-		switch r.IntN(6) {
-		case 0:
-			return action{row: row, by: hand, verb: "has", mayLift: true}
-		case 1, 2:
-			row.Subject = "folder:share"
-			return action{row: row, by: keys.FolderSource, verb: "has", inDoubt: true}
-		}
-		return feedAction(r, row)
+func parentAction(r *rand.Rand) action {
+	row := rules.Rule{Object: "doc:1", Relation: rules.Parent, Subject: pick(r, "folder:share", "folder:legal", "folder:open")}
+	switch r.IntN(6) {
+	case 0:
+		return action{row: row, by: hand, verb: "has", mayLift: true}
+	case 1, 2:
+		row.Subject = "folder:share"
+		return action{row: row, by: keys.FolderSource, verb: "has", inDoubt: true}
 	}
-	histories(t, next, func() func(a action, was, is rules.Rule) string {
+	return feedAction(r, row)
+}
+
+func TestNoSourceMovesWhatAnotherHasPlaced(t *testing.T) {
+	histories(t, parentAction, func() func(a action, was, is rules.Rule) string {
 		// placers has those whose word for the present or last folder stands, and overruled those that a person went against.
 		placers, overruled, place := set{}, set{}, ""
 		return func(a action, was, is rules.Rule) string {
@@ -181,6 +182,15 @@ func TestAHeldMoveBringsTheWallsThatItsFolderHasOrGets(t *testing.T) {
 		f.feed(move)
 		require.NotContains(t, f.rows(), "doc:a,blocked,user:ana", "a person has said where it belongs")
 	}
+}
+
+func TestAWallsOnlyRowGetsPastNoReservation(t *testing.T) {
+	f := newFixture(t)
+	f.feed("doc:a,parent,folder:legal")
+	row := rules.Rule{Object: "doc:a", Relation: rules.Parent, Subject: "folder:legal"}
+	require.NoError(t, f.act(action{row: row, verb: "lacks", by: "hr", inDoubt: true}))
+	f.write(&request{Source: "dms", AllowUnknown: true}, "doc:a,parent_walls,folder:open", "doc:a,parent,folder:open")
+	require.Empty(t, f.rows())
 }
 
 func TestLiftingPassesOverALevelThatAnotherFeedHasSetSince(t *testing.T) {

@@ -372,7 +372,7 @@ func (s *slot) decideWallsOnly(e edit) {
 		s.close(e)
 	case isThere:
 		s.addSource(e.source)
-	case s.has(keys.ByHand) || len(s.others(e.source, keys.FolderSource)) > 0:
+	case s.has(keys.ByHand) || len(s.others(e.source, keys.FolderSource)) > 0 || s.isReservedAgainst(e):
 		return
 	default:
 		s.put(e.target, e.source)

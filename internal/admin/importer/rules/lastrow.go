@@ -13,7 +13,7 @@ import (
 // openName returns the name that a file ends in, if its last row can open access.
 func openName(last Rule, lastCell string, text []byte) string {
 	name, err := parseName(lastCell)
-	mayOpen := !last.Restricts() && !last.isWallsOnly() && (name == last.Object || name == last.Subject)
+	mayOpen := (!last.Restricts() || last.isDefault()) && !last.isWallsOnly() && (name == last.Object || name == last.Subject)
 	if err != nil || !mayOpen || !bytes.HasSuffix(text, []byte(lastCell)) {
 		return ""
 	}
@@ -43,7 +43,9 @@ func (s *Set) WithLongerOnes(names []string, longer map[string]string) []string 
 func (s *Set) WithoutCutRows(current *State, names []string) (rest *Set, warnings []string) {
 	var doubted []Rule
 	for _, end := range s.ends {
-		if !slices.Contains(names, end.openName) || current.Has(end.last) {
+		now, _ := current.Get(end.last)
+		lowersClearance := end.last.Relation == Level && end.last.Value < now.Value
+		if !slices.Contains(names, end.openName) || current.Has(end.last) || lowersClearance {
 			continue
 		}
 		doubted = append(doubted, end.last)

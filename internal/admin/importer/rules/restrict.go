@@ -76,16 +76,22 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 			pairs = append(pairs, s, Step{Rule: s.Rule, Remove: true, Missing: true})
 		}
 	}
-	for _, s := range d.claims {
-		// The source joins in others' restrictions, and leaves their grants, so that those end with the others' word.
-		if now, _ := d.current.Get(s.Rule); s.Restricts() && !s.Removes() || !s.Restricts() && s.Missing && now.from(d.source) {
-			steps = push(steps, s)
-		}
-	}
+	steps = append(steps, d.closingClaims()...)
 	if len(steps)%2 == 1 && len(pairs) > 0 {
 		steps = append(steps, steps[len(steps)-1])
 	}
 	return append(steps, pairs...)
+}
+
+// closingClaims joins the source in others' restrictions, and takes it out of their grants, which then end at their word.
+func (d *Diff) closingClaims() []Step {
+	return slices.DeleteFunc(slices.Clone(d.claims), func(s Step) bool {
+		if s.Restricts() {
+			return s.Removes()
+		}
+		now, _ := d.current.Get(s.Rule)
+		return !s.Missing || !now.from(d.source)
+	})
 }
 
 // isInside reports whether a folder is the other one, or lies below it.
