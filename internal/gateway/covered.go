@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/cluster"
@@ -27,20 +28,20 @@ import (
 const erasedPatience = 5 * time.Second
 
 // writeWithCopies commits a command that may bring holds to stored documents, with copies of their latest versions.
-// It also reports whether any of that text had been erased.
 func (g *gateway) writeWithCopies(
 	ctx context.Context, req writeRequest, cmd *wire.VersionCommand,
-) (saved string, partlyErased bool, _ error) {
+) (saved string, result *wire.VersionResult, _ error) {
 	w, err := g.newWrite(ctx, token.Versions, req)
 	if err != nil {
-		return "", false, err
+		return "", nil, err
 	}
 	w.command.Bulk = isBulkRestriction(cmd)
 	seen := slices.Clip(cmd.Seen)
 	saved, err = restage(ctx, g, func(bool) (string, error) {
 		cmd.Puts, cmd.Seen, cmd.Epoch = nil, nil, nil
 		held, err := g.wouldHold(ctx, cmd)
-		if err != nil {
+		// A refusal of the command itself is the store's to give, since this may be a repeat.
+		if code := connect.CodeOf(err); err != nil && code != connect.CodeNotFound && code != connect.CodeFailedPrecondition {
 			return "", err
 		}
 		uncopied, err := g.uncopied(ctx, held)
@@ -55,17 +56,13 @@ func (g *gateway) writeWithCopies(
 		for id, v := range uncopied {
 			cmd.Seen = append(cmd.Seen, keys.AsSeen(id, v.Version))
 		}
-		partlyErased = len(copies) < len(uncopied) ||
-			slices.ContainsFunc(copies, func(c keptCopy) bool { return len(c.put.Version.RetractedChunks) > 0 })
-		return g.commitWithCopies(ctx, w, cmd, copies)
+		saved, result, err = g.stageAndCommit(ctx, w, cmd, appendCopies(cmd, nil, copies))
+		return saved, err
 	})
-	return saved, partlyErased, err
+	return saved, result, err
 }
 
 func (g *gateway) commitWithCopies(ctx context.Context, w *write, cmd *wire.VersionCommand, copies []keptCopy) (string, error) {
-	if len(copies) == 0 {
-		return w.commit(ctx, cmd, &wire.VersionResult{})
-	}
 	saved, _, err := g.stageAndCommit(ctx, w, cmd, appendCopies(cmd, nil, copies))
 	return saved, err
 }
@@ -120,24 +117,6 @@ func (g *gateway) uncopied(ctx context.Context, ids []string) (map[string]uncopi
 		}
 	}
 	return found, err
-}
-
-// isKeptInPart reports whether an earlier hold found some or all of a document's latest version erased.
-func (g *gateway) isKeptInPart(ctx context.Context, id string) (bool, error) {
-	stored, err := g.readVersions(ctx, id)
-	if err != nil || stored[id] == nil {
-		return false, err
-	}
-	ops, err := g.getLatest(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{keys.KeptKey(id, stored[id].Number)}})
-	if err != nil || len(ops) == 0 {
-		return stored[id].Held && keys.WhollyRetracted(stored[id]), err
-	}
-	var kept wire.KeptVersion
-	if err := kept.UnmarshalVT(ops[0].Value); err != nil {
-		return false, err
-	}
-	copies, err := g.readVersions(ctx, kept.Copy)
-	return len(copies[kept.Copy].GetRetractedChunks()) > 0, err
 }
 
 // copyLive returns the copies that held documents' live versions lack. Only an earlier release leaves any such.

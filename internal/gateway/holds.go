@@ -24,12 +24,8 @@ func (g *gateway) Hold(ctx context.Context, req *picketv1.HoldRequest) (*picketv
 	}
 	record := &wire.HoldRecord{Reason: req.Reason, Author: credential.Of(ctx).Name, Time: g.Clock.Now().UnixMicro()}
 	hold := &wire.VersionCommand_Retention{Id: req.DocumentId, Hold: record}
-	wasPartial, err := g.isKeptInPart(ctx, hold.Id)
-	if err != nil {
-		return nil, err
-	}
-	saved, partlyErased, err := g.writeWithCopies(ctx, req, &wire.VersionCommand{Retention: hold})
-	return &picketv1.HoldResponse{Token: saved, PartlyErased: partlyErased || wasPartial}, err
+	saved, result, err := g.writeWithCopies(ctx, req, &wire.VersionCommand{Retention: hold})
+	return &picketv1.HoldResponse{Token: saved, PartlyErased: result.GetPartlyErased()}, err
 }
 
 // ReleaseHold implements picketv1connect.RetentionServiceHandler.

@@ -12,6 +12,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/refusal"
@@ -31,29 +32,38 @@ func (g *gateway) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*picke
 	if err := validate.AboutDocument(req); err != nil {
 		return nil, err
 	}
-	if id := req.DocumentId; !req.ReceiptOnly {
-		record := &wire.PurgeRecord{Author: credential.Of(ctx).Name, Time: g.Clock.Now().UnixMicro()}
-		brief, cancel := context.WithTimeout(ctx, erasedPatience)
-		defer cancel()
-		if _, err := g.writeVersions(ctx, req, &wire.VersionCommand{
-			Retracts:  []*wire.VersionCommand_Retract{{Id: id}},
-			Notes:     g.loading().MarkRetracted(brief, []string{id}, []*picketv1.Retraction{{DocumentId: id}}),
-			Retention: &wire.VersionCommand_Retention{Id: id, Purge: record},
-		}); err != nil {
-			return nil, err
-		}
+	id := req.DocumentId
+	if req.ReceiptOnly {
+		return g.receipt(ctx, id, nil)
 	}
-	return g.receipt(ctx, req.DocumentId)
+	record := &wire.PurgeRecord{Author: credential.Of(ctx).Name, Time: g.Clock.Now().UnixMicro()}
+	brief, cancel := context.WithTimeout(ctx, erasedPatience)
+	defer cancel()
+	cmd := &wire.VersionCommand{
+		Retracts:  []*wire.VersionCommand_Retract{{Id: id}},
+		Notes:     g.loading().MarkRetracted(brief, []string{id}, []*picketv1.Retraction{{DocumentId: id}}),
+		Retention: &wire.VersionCommand_Retention{Id: id, Purge: record},
+	}
+	w, err := g.newWrite(ctx, token.Versions, req)
+	if err != nil {
+		return nil, err
+	}
+	var result wire.VersionResult
+	if _, err := w.commit(ctx, cmd, &result); err != nil {
+		return nil, err
+	}
+	return g.receipt(ctx, id, result.Purge)
 }
 
-// receipt refuses to speak for a document that has had text since its purge.
-func (g *gateway) receipt(ctx context.Context, id string) (*picketv1.PurgeReceipt, error) {
+// receipt speaks of the purge that a request has made, whatever has been put since. Without one it speaks of the
+// document, and refuses if that has had text since its last purge.
+func (g *gateway) receipt(ctx context.Context, id string, made *wire.PurgeRecord) (*picketv1.PurgeReceipt, error) {
 	found, err := loadBackend{g}.Read(ctx, &wire.GetRequest{
 		Keys:     [][]byte{keys.VersionKey(id), keys.Under(keys.PurgesPrefix, id), keys.Under(keys.PurgedPrefix, id)},
 		Prefixes: [][]byte{keys.BackupsPrefix, keys.KeptPrefix(id)},
 	})
 	var version wire.Version
-	var purge wire.PurgeRecord
+	purge := &wire.PurgeRecord{}
 	var backups []*wire.BackupRecord
 	var through uint64 // 0 if an earlier release purged it
 	var kept []uint64
@@ -72,18 +82,19 @@ func (g *gateway) receipt(ctx context.Context, id string) (*picketv1.PurgeReceip
 			err = cmp.Or(err, version.UnmarshalVT(op.Value))
 		}
 	}
-	if err != nil || purge.Time == 0 || !version.Retracted || through != 0 && through != version.Number {
+	putAgain := !version.Retracted || through != 0 && through != version.Number
+	if purge = cmp.Or(made, purge); err != nil || purge.Time == 0 || putAgain && made == nil {
 		return nil, cmp.Or(err, refusal.New(connect.CodeNotFound, refusal.Unknown,
 			"%q has not been purged, or has been put again since", id))
 	}
-	if len(kept) > 0 {
+	if kept = slices.DeleteFunc(kept, func(number uint64) bool { return putAgain && number > through }); len(kept) > 0 {
 		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict,
 			"versions %v of %q have been kept since its purge: release any hold, and purge it again", kept, id)
 	}
 	if purge.FirstWritten != nil {
 		version.FirstWritten = *purge.FirstWritten
 	}
-	receipt := &picketv1.PurgeReceipt{DocumentId: id, Author: purge.Author, Time: timestamp(purge.Time)}
+	receipt := &picketv1.PurgeReceipt{DocumentId: id, Author: purge.Author, Time: timestamp(purge.Time), OtherDocuments: purge.Others}
 	slices.SortFunc(backups, func(a, b *wire.BackupRecord) int { return cmp.Compare(a.Time, b.Time) })
 	for _, b := range backups {
 		// One of another history, or that never ended, may have anything.
@@ -91,7 +102,11 @@ func (g *gateway) receipt(ctx context.Context, id string) (*picketv1.PurgeReceip
 			receipt.Backups = append(receipt.Backups, &picketv1.BackupRecord{Host: b.Host, Path: b.Path, Taken: timestamp(b.Time)})
 		}
 	}
-	g.askWhatRemains(ctx, &wire.RemainsRequest{Documents: append(purge.Copies, id), Revision: purge.Revision}, receipt)
+	asked := slices.Concat(purge.Copies, []string{id})
+	if putAgain { // the purged versions are then among the content that no record names, which a node waits for too
+		asked = slices.DeleteFunc(asked, func(doc string) bool { return doc == id })
+	}
+	g.askWhatRemains(ctx, &wire.RemainsRequest{Documents: asked, Revision: purge.Revision}, receipt)
 	return receipt, ctx.Err()
 }
 

@@ -73,9 +73,6 @@ func (g *gateway) tryPut(
 	if err != nil {
 		return nil, err
 	}
-	if plan.Token != "" {
-		return plan.Response(plan.Token, nil), nil
-	}
 	docs, err := embedder.withVectors(ctx, plan.Command, req.Documents)
 	if err != nil {
 		return nil, err
@@ -83,28 +80,32 @@ func (g *gateway) tryPut(
 	if docs, err = g.addCopies(ctx, plan.Command, docs, replanned); err != nil {
 		return nil, err
 	}
-	saved, numbers, err := g.stageAndCommit(ctx, w, plan.Command, docs)
+	saved, result, err := g.stageAndCommit(ctx, w, plan.Command, docs)
 	if err != nil {
 		return nil, err
 	}
-	return plan.Response(saved, numbers[:len(req.Documents)]), nil
+	return plan.Response(saved, result)
 }
 
-// stageAndCommit returns a command's token, and the number of the version that each of its puts made.
+// stageAndCommit returns a command's token and result, which has a number for each of its puts.
 func (g *gateway) stageAndCommit(
 	ctx context.Context, w *write, cmd *wire.VersionCommand, docs []*picketv1.Document,
-) (saved string, numbers []uint64, _ error) {
+) (saved string, result *wire.VersionResult, _ error) {
+	result = &wire.VersionResult{}
+	if len(cmd.Puts) == 0 {
+		saved, err := w.commit(ctx, cmd, result)
+		return saved, result, err
+	}
 	staged, err := g.stage(ctx, cmd, docs)
 	if err != nil {
 		return "", nil, err
 	}
-	var result wire.VersionResult
-	if saved, err = w.commit(ctx, cmd, &result); err != nil {
+	if saved, err = w.commit(ctx, cmd, result); err != nil {
 		return "", nil, err
 	}
 	// A repeat may have planned more copies than the first request, whose result it gets.
 	result.Versions = append(result.Versions, make([]uint64, max(0, len(cmd.Puts)-len(result.Versions)))...)
-	return saved, result.Versions, g.confirmCopies(ctx, staged, &result)
+	return saved, result, g.confirmCopies(ctx, staged, result)
 }
 
 // stage gives each of the command's live versions its content. The text that a load holds back is never stored.

@@ -12,6 +12,9 @@ import (
 func Receipt(out io.Writer, r *picketv1.PurgeReceipt) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s was purged at %s by %s.\n", Safe(r.DocumentId), Time(r.Time), Safe(r.Author))
+	for _, id := range r.OtherDocuments {
+		fmt.Fprintf(&text, "Its versions under the id %s went with it.\n", Safe(id))
+	}
 	list := func(state string, nodes []string) {
 		if len(nodes) > 0 {
 			fmt.Fprintf(&text, "%s: %s.\n", state, strings.Join(nodes, ", "))

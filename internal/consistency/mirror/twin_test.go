@@ -193,12 +193,13 @@ func (m *memory) HasPrefix(prefix []byte) (bool, error) {
 }
 
 // No write here is late.
-func (*memory) Closes([]byte)                   {}
-func (*memory) Opens([]byte, string)            {}
-func (*memory) OpensAfter(uint64, string)       {}
-func (*memory) Covers(*wire.Point, uint64) bool { return true }
-func (m *memory) Protocol() uint32              { return wire.Protocol }
-func (m *memory) Replaying() bool               { return m.Revision() == 0 }
+func (*memory) OpensSince(*wire.Point, []byte, string) {}
+func (*memory) Closes([]byte)                          {}
+func (*memory) Opens([]byte, string)                   {}
+func (*memory) OpensAfter(uint64, string)              {}
+func (*memory) Covers(*wire.Point, uint64) bool        { return true }
+func (m *memory) Protocol() uint32                     { return wire.Protocol }
+func (m *memory) Replaying() bool                      { return m.Revision() == 0 }
 
 func (m *memory) Revision() uint64 { return m.revision + 1 }
 

@@ -1,7 +1,11 @@
 package loading
 
 import (
+	"bytes"
 	"cmp"
+	"context"
+	"crypto/sha256"
+	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
@@ -10,21 +14,24 @@ import (
 
 // inheritExpiry gives the next version its expiry, and reports whether the document asked for a later one in vain.
 //
-// A load may always bring an expiry forward. It may postpone only one that its own source set. If that source
-// has brought it forward, a later date may come from a stale file, so only a higher source_version will do.
-// The same goes for a load that is known to be stale.
+// A load may always bring an expiry forward. It may postpone only one that no person and no other source has named a
+// date for. If its own source has brought it forward, a later date may come from a stale file, so only a higher
+// source_version will do. The same goes for a load that is known to be stale.
 func (l *load) inheritExpiry() (kept bool) {
 	next, source := l.next, cmp.Or(l.GetSource(), keys.DefaultSource)
-	asked, now := next.Expires, l.earliestExpiry()
+	asked, now := next.Expires, l.joinedExpiry()
 	own := now.ExpirySource == source
 	next.Expires, next.ExpirySource, next.ExpiryShortened = now.Expires, now.ExpirySource, now.ExpiryShortened
+	if !own && asked != nil && now.Expires != nil {
+		next.ExpirySource = "" // two have restricted it, and neither may lift the other's
+	}
 	switch {
 	case asked == nil && !l.doc.GetNeverExpires():
 	case keys.Postpones(now.Expires, asked):
-		if !own || now.ExpiryShortened && !l.isNewer() {
+		if !own || now.ExpiryShortened && !l.isNewer() || l.isOutdated() {
 			return true
 		}
-		if l.outcome.Stale = l.GetStale() && !l.isNewer(); l.outcome.Stale {
+		if l.outcome.Stale = l.stored.stale && !l.isNewer(); l.outcome.Stale {
 			return true
 		}
 		next.Expires, next.ExpiryShortened = asked, false
@@ -33,34 +40,81 @@ func (l *load) inheritExpiry() (kept bool) {
 		next.Expires, next.ExpirySource, next.ExpiryShortened = asked, source, saidNever && asked != nil
 	case *asked < *now.Expires:
 		next.Expires, next.ExpiryShortened = asked, true
-		if !own {
-			next.ExpirySource = "" // two have restricted it, and neither may lift the other's
-		}
-	case now.Origin == wire.Version_ORIGIN_UNKNOWN && now.ExpiryWritten == 0:
+	case now.Origin == wire.Version_ORIGIN_UNKNOWN && now.ExpiryWritten == 0 && now.ExpirySource == "":
 		next.ExpirySource = source // release 0.1.0 didn't record who set it, and the file agrees
 	}
 	return false
 }
 
-// shorten makes no version, and notes the next one's expiry if that is the earlier.
+// joinedExpiry returns the earliest expiry of the document's own record and those that it has moved from.
+// It is a source's to postpone only if all their dates are.
+func (l *load) joinedExpiry() *wire.Version {
+	joined := cmp.Or(l.latest, &wire.Version{})
+	for _, id := range l.movedFrom {
+		v := l.stored.of[id]
+		switch {
+		case v.Expires == nil:
+		case joined.Expires == nil:
+			joined = v
+		default:
+			both := &wire.Version{
+				Origin: wire.Version_ORIGIN_NAMED, Expires: new(min(*joined.Expires, *v.Expires)),
+				ExpiryShortened: joined.ExpiryShortened || v.ExpiryShortened,
+			}
+			if joined.ExpirySource == v.ExpirySource {
+				both.ExpirySource = v.ExpirySource
+			}
+			joined = both
+		}
+	}
+	return joined
+}
+
+// shorten makes no version, and notes the next one's expiry unless that is the later.
 func (l *load) shorten() step {
 	l.outcome.Kind = picketv1.LoadOutcome_KIND_UNCHANGED
-	s := step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome, read: l.named()}
-	if next := l.next; l.latest != nil && keys.Postpones(next.Expires, l.latest.Expires) && !l.isOutdated() {
-		s.notes = append(s.notes, l.note(&wire.Version{
-			Expires: next.Expires, ExpirySource: next.ExpirySource, ExpiryShortened: next.ExpiryShortened,
-		}))
+	s := l.confirm()
+	if l.latest != nil && !l.isOutdated() {
+		s.notes = l.expiryNotes()
 	}
 	return s
 }
 
-// earliestExpiry returns the record, of the document's own and those that it inherits from, that expires first.
-func (l *load) earliestExpiry() *wire.Version {
-	earliest := cmp.Or(l.latest, &wire.Version{})
-	for _, id := range l.movedFrom {
-		if v := l.stored.of[id]; keys.Postpones(v.Expires, earliest.Expires) {
-			earliest = v
+// expiryNotes records what a load that makes no version has said of the expiry: an earlier date, or who stands behind it.
+func (l *load) expiryNotes() []*wire.VersionCommand_Note {
+	latest, next := l.latest, l.next
+	if !keys.Postpones(next.Expires, latest.Expires) && next.ExpirySource == latest.ExpirySource {
+		return nil
+	}
+	return []*wire.VersionCommand_Note{l.note(&wire.Version{
+		Expires: next.Expires, ExpirySource: next.ExpirySource, ExpiryShortened: next.ExpiryShortened,
+		ExpiryShared: next.ExpirySource == "",
+	})}
+}
+
+// isOvertaken reports whether another import has changed the history by which a load's documents were dated.
+// It must be read after their records: an import changes its history before it changes those.
+func (s Service) isOvertaken(ctx context.Context, req *picketv1.PutDocumentsRequest) (bool, error) {
+	load := req.GetLoad()
+	if len(load.GetHistoryDigest()) == 0 {
+		return false, nil
+	}
+	var names []string
+	for _, doc := range req.GetDocuments() {
+		names = append(names, keys.HistoryOf(cmp.Or(load.GetSource(), keys.DefaultSource), doc.GetId(), load.GetFiles()))
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		found, err := s.Backend.Read(ctx, &wire.GetRequest{Keys: [][]byte{keys.Sources.Key(name)}})
+		if err != nil {
+			return false, err
+		}
+		var history []byte
+		for _, op := range found.GetOps() {
+			history = op.GetValue()
+		}
+		if digest := sha256.Sum256(history); !bytes.Equal(digest[:], load.GetHistoryDigest()) {
+			return true, nil
 		}
 	}
-	return earliest
+	return false, nil
 }

@@ -52,5 +52,6 @@ func (f feed) stored(id string) *picketv1.StoredDocument {
 	resp, err := f.DescribeDocuments(f.t.Context(), &picketv1.DescribeDocumentsRequest{DocumentIds: []string{id}})
 	require.NoError(f.t, err)
 	require.Len(f.t, resp.Documents, 1)
+	resp.Documents[0].Sketch, resp.Documents[0].RetractedSketch = nil, nil // a withdrawal notes them, even if it is passed over
 	return resp.Documents[0]
 }

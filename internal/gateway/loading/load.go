@@ -29,6 +29,8 @@ type load struct {
 	ids     []string
 	past    *past
 	outcome *picketv1.LoadOutcome
+	// reinstates is what mayReinstate has found.
+	reinstates bool
 }
 
 func (l *load) plan(ctx context.Context) (step, error) {
@@ -51,7 +53,7 @@ func (l *load) plan(ctx context.Context) (step, error) {
 		return step{}, err
 	case same:
 		return l.skip(picketv1.LoadOutcome_KIND_UNCHANGED), nil
-	case l.isOutdated():
+	case l.isOutdated() && !l.mendsStoredVersion():
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_OUTDATED), nil
 	}
@@ -63,6 +65,28 @@ func (l *load) isOutdated() bool {
 	return l.latest != nil && l.latest.SourceVersion != nil && l.doc.SourceVersion != nil && !l.isNewer()
 }
 
+// mendsStoredVersion reports whether the document is the source's version that is stored, and is now to be served
+// under other restrictions: its text is reinstated, a debt has been paid, or it has a new giver.
+func (l *load) mendsStoredVersion() bool {
+	latest, next := l.latest, l.next
+	if latest.Withdrawn || !equal(latest.SourceVersion, next.SourceVersion) {
+		return false
+	}
+	if keys.WhollyRetracted(latest) || len(l.put.Lifted) > 0 && l.reinstates || l.put.LiftsForgotten {
+		return true
+	}
+	return bytes.Equal(latest.Digest, next.Digest) && (len(l.ids) > 1 || l.holdsBackOtherwise())
+}
+
+// holdsBackOtherwise reports whether the next version would withhold other text than the latest does.
+func (l *load) holdsBackOtherwise() bool {
+	latest, next := l.latest, l.next
+	return !slices.Equal(latest.RetractedChunks, next.RetractedChunks) ||
+		latest.TitleCheck.GetRetracted() && !next.TitleCheck.GetRetracted() ||
+		latest.TitleCheck.GetDoubted() && !next.TitleCheck.GetDoubted() ||
+		!bytes.Equal(latest.WithheldValues, next.WithheldValues)
+}
+
 // isNewer reports whether the source's own numbers show the document to be newer than the stored one.
 func (l *load) isNewer() bool {
 	return l.latest != nil && l.latest.SourceVersion != nil && l.doc.GetSourceVersion() > *l.latest.SourceVersion
@@ -71,12 +95,12 @@ func (l *load) isNewer() bool {
 // inheritRetractions says what of the next version is retracted from the start, and which marks it lifts.
 func (l *load) inheritRetractions(ctx context.Context) error {
 	next := l.next
-	for _, id := range l.ids {
+	for i, id := range l.ids {
 		v := l.stored.of[id]
 		if !keys.HasRetractions(v) {
 			continue
 		}
-		if id != l.doc.GetId() && !slices.Contains(l.movedFrom, id) {
+		if i > len(l.movedFrom) {
 			next.RetractedAt = max(next.RetractedAt, v.RetractedAt) // its marks hold back what it gave
 			continue
 		}
@@ -89,10 +113,10 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		}
 	}
 	l.past = l.recall(ctx, l.stored, l.ids)
-	reinstates, err := l.mayReinstate()
-	switch {
+	var err error
+	switch l.reinstates, err = l.mayReinstate(); {
 	case err != nil:
-	case reinstates:
+	case l.reinstates:
 		l.put.LiftsForgotten = l.GetReinstateUnknown() && l.past.isForgotten()
 		next.Retracted = false
 		l.past.reinstate(l.put, slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)))
@@ -103,7 +127,7 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		return err
 	}
 	next.Marked, l.put.Lifted = keys.RetractedExtent(next), l.past.lifted
-	l.screenTitle(ctx, reinstates)
+	l.screenTitle(ctx, l.reinstates)
 	next.WithheldValues = l.past.marks.InMetadata(l.doc)
 	return nil
 }
@@ -159,10 +183,7 @@ func (l *load) unchanged(ctx context.Context) (bool, error) {
 	latest, next := l.latest, l.next
 	switch {
 	case latest == nil, latest.Retracted, next.Retracted, latest.Chunks != next.Chunks, len(l.put.Lifted) > 0, l.put.LiftsForgotten,
-		!slices.Equal(latest.RetractedChunks, next.RetractedChunks), !equal(latest.Expires, next.Expires),
-		latest.TitleCheck.GetRetracted() && !next.TitleCheck.GetRetracted(),
-		latest.TitleCheck.GetDoubted() && !next.TitleCheck.GetDoubted(),
-		!bytes.Equal(latest.WithheldValues, next.WithheldValues),
+		l.holdsBackOtherwise(), !equal(latest.Expires, next.Expires),
 		next.SourceVersion != nil && !equal(latest.SourceVersion, next.SourceVersion):
 		return false, nil
 	case len(latest.Digest) > 0:
@@ -190,29 +211,47 @@ func equal[T comparable](a, b *T) bool { return a == b || a != nil && b != nil &
 func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	latest, next := l.latest, l.next
 	l.outcome.Kind, l.outcome.HeldChunks = kind, latest.RetractedChunks
-	skipped := step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, notes: l.past.notes, outcome: l.outcome, read: l.named()}
+	skipped := l.confirm()
+	skipped.notes = l.past.notes
+	if kind == picketv1.LoadOutcome_KIND_OUTDATED {
+		return skipped
+	}
+	if !l.isOutdated() || equal(latest.SourceVersion, next.SourceVersion) {
+		skipped.notes = append(skipped.notes, l.expiryNotes()...)
+	}
 	complete := bytes.Equal(latest.Digest, next.Digest) && latest.MovedTo == "" &&
 		(!l.GetFiles() || latest.Origin == wire.Version_ORIGIN_FILE) && len(l.put.Inherits)+len(next.Marks) == 0
-	if complete || kind == picketv1.LoadOutcome_KIND_OUTDATED {
+	if complete {
 		return skipped
 	}
 	l.identify()
 	note := l.note(&wire.Version{Origin: next.Origin, Digest: next.Digest, Sketch: next.Sketch, Marks: next.Marks})
 	note.Inherits, note.MovedFrom, note.MadeFrom, note.TextFrom = l.put.Inherits, l.put.MovedFrom, l.put.MadeFrom, l.put.TextFrom
-	if kind == picketv1.LoadOutcome_KIND_UNCHANGED {
-		note.Learned.ExpirySource = next.ExpirySource
-	}
 	skipped.notes = append(skipped.notes, note)
 	return skipped
+}
+
+// confirm begins a step that makes no version. The store still checks the document's conditions, and closes it to late
+// writes. As for a plain put, based_on says nothing of a document that its source_version keeps out.
+func (l *load) confirm() step {
+	seen := l.stored.seen(l.doc.GetId())
+	if seen.Confirms = true; !l.GetRerunnable() {
+		seen.ExpectedVersion = l.put.ExpectedVersion
+		if !l.isOutdated() {
+			seen.BasedOn = l.put.BasedOn
+		}
+	}
+	return step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome, read: l.named(), confirmed: seen}
 }
 
 func (l *load) note(learned *wire.Version) *wire.VersionCommand_Note {
 	return &wire.VersionCommand_Note{Id: l.doc.GetId(), Number: l.latest.Number, Learned: learned}
 }
 
-// identify gives the next version its origin. A file stays one, whatever loads it later.
+// identify gives the next version its origin. A file's document stays the file's, whatever loads it, until the file has gone.
 func (l *load) identify() {
-	if !l.GetFiles() && l.latest.GetOrigin() != wire.Version_ORIGIN_FILE {
+	gone := l.latest.GetWithdrawn() || l.latest.GetMovedTo() != "" && !l.next.Retracted
+	if !l.GetFiles() && (l.latest.GetOrigin() != wire.Version_ORIGIN_FILE || gone) {
 		return
 	}
 	next, chunks := l.next, l.doc.GetChunks()

@@ -61,8 +61,8 @@ type Service struct{ Backend Backend }
 type records struct {
 	of map[string]*wire.Version
 	at token.Point
-	// repeated says that the store has already served the request that they were read for.
-	repeated bool
+	// stale says that the load that they were read for is older than another of its source.
+	stale bool
 	// marksRead has the documents whose pages readMarks has read.
 	marksRead map[string]bool
 	// links has what readLinks found.
@@ -90,7 +90,7 @@ func (s Service) readRecords(ctx context.Context, req *wire.GetRequest) (records
 	}
 	found := records{
 		of: make(map[string]*wire.Version, len(resp.GetOps())),
-		at: token.PointOf(resp.GetPosition().GetPoint()), repeated: resp.GetRequestIdUsed(), marksRead: map[string]bool{},
+		at: token.PointOf(resp.GetPosition().GetPoint()), marksRead: map[string]bool{},
 	}
 	for _, op := range resp.GetOps() {
 		id, v := string(keys.Name(op.GetKey())), &wire.Version{}

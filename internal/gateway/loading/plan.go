@@ -19,26 +19,27 @@ type Plan struct {
 	// Command has a put for each document. One with no version does nothing. Each other
 	// version that isn't retracted still needs its content, without the retracted chunks.
 	Command *wire.VersionCommand
-	// Token, if set, says that there is nothing to write, and covers what was found.
-	Token string
-
-	outcomes []*picketv1.LoadOutcome
+	// documents counts those puts. Copies may be added after them.
+	documents int
 }
 
-// Response takes the token and the result of the plan's command.
-func (p *Plan) Response(token string, versions []uint64) *picketv1.PutDocumentsResponse {
-	if versions == nil {
-		versions = make([]uint64, len(p.Command.Puts))
+// Response takes the token and the result of the plan's command. A repeat's result is that of the first request,
+// whatever its own plan has found.
+func (p *Plan) Response(token string, result *wire.VersionResult) (*picketv1.PutDocumentsResponse, error) {
+	resp := &picketv1.PutDocumentsResponse{Token: token, Versions: result.Versions[:p.documents]}
+	if len(result.Outcomes) > 0 {
+		return resp, resp.UnmarshalVT(result.Outcomes)
 	}
-	for i, outcome := range p.outcomes {
-		// A repeated request finds what the first one wrote, and gets its result.
-		if outcome.Kind == picketv1.LoadOutcome_KIND_UNCHANGED && versions[i] == 1 {
+	// A receipt of release 0.1.2 has no outcomes. A repeat finds what the first request wrote.
+	err := resp.UnmarshalVT(p.Command.Outcomes)
+	for i, outcome := range resp.Outcomes {
+		if outcome.Kind == picketv1.LoadOutcome_KIND_UNCHANGED && resp.Versions[i] == 1 {
 			outcome.Kind = picketv1.LoadOutcome_KIND_ADDED
-		} else if outcome.Kind == picketv1.LoadOutcome_KIND_UNCHANGED && versions[i] > 1 {
+		} else if outcome.Kind == picketv1.LoadOutcome_KIND_UNCHANGED && resp.Versions[i] > 1 {
 			outcome.Kind = picketv1.LoadOutcome_KIND_REPLACED
 		}
 	}
-	return &picketv1.PutDocumentsResponse{Token: token, Versions: versions, Outcomes: p.outcomes}
+	return resp, err
 }
 
 // A step is one document's share of a plan.
@@ -48,6 +49,8 @@ type step struct {
 	outcome *picketv1.LoadOutcome
 	// read lists the records that the step depends on.
 	read []string
+	// confirmed is set if a load makes no version. It is the document's own record, with the request's conditions.
+	confirmed *wire.VersionCommand_Seen
 }
 
 // Plan works out a validated request. Most documents have no retractions, so a plain put is
@@ -61,10 +64,7 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 			ids = append(append(ids, doc.GetId()), giversOf(doc)...)
 		}
 		var err error
-		if stored, err = s.readRecords(
-			ctx,
-			&wire.GetRequest{Keys: keysOf(ids), RequestId: req.GetRequestId()},
-		); err != nil {
+		if stored, err = s.readDocuments(ctx, ids); err != nil {
 			return nil, err
 		}
 		if err := s.readMarks(ctx, stored, needsMarks(req)); err != nil {
@@ -74,6 +74,11 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 			return nil, err
 		}
 	}
+	overtaken, err := s.isOvertaken(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	stored.stale = overtaken || req.GetLoad().GetStale()
 	steps := make([]step, len(docs))
 	group, ctx := errgroup.WithContext(ctx)
 	for worker := range min(parallelDocuments, len(docs)) {
@@ -87,7 +92,7 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return s.assemble(steps, stored), nil
+	return assemble(steps, stored)
 }
 
 // manyPages is how many retractions a document may have had before a plain put stops reading its marks.
@@ -163,28 +168,24 @@ func (s Service) planPut(
 	return step{put: put, notes: p.notes, read: ids}, ctx.Err()
 }
 
-func (s Service) assemble(steps []step, stored records) *Plan {
-	cmd := &wire.VersionCommand{}
-	plan := &Plan{Command: cmd}
-	writes := stored.repeated
+// assemble makes a command even if no document changes: the store must order the request, and keep its answer.
+func assemble(steps []step, stored records) (_ *Plan, err error) {
+	cmd, answer := &wire.VersionCommand{}, &picketv1.PutDocumentsResponse{}
 	for _, step := range steps {
-		cmd.Puts = append(cmd.Puts, step.put)
+		cmd.Puts, cmd.Notes = append(cmd.Puts, step.put), append(cmd.Notes, step.notes...)
 		if step.outcome != nil {
-			plan.outcomes = append(plan.outcomes, step.outcome)
+			answer.Outcomes = append(answer.Outcomes, step.outcome)
 		}
-		if step.put.Version == nil && len(step.notes) == 0 {
-			continue
-		}
-		writes = true
 		for _, id := range step.read {
-			cmd.Seen = append(cmd.Seen, stored.seen(id))
+			if id == step.confirmed.GetId() {
+				cmd.Seen = append(cmd.Seen, step.confirmed)
+			} else {
+				cmd.Seen = append(cmd.Seen, stored.seen(id))
+			}
 		}
-		cmd.Notes = append(cmd.Notes, step.notes...)
 	}
-	if !writes {
-		plan.Token = s.Backend.Token(stored.at)
-	}
-	return plan
+	cmd.Outcomes, err = answer.MarshalVT()
+	return &Plan{Command: cmd, documents: len(steps)}, err
 }
 
 // Micros rounds down, so that nothing outlives its expiry.

@@ -66,6 +66,8 @@ type script struct {
 	misses    *rand.Rand // if set, they are approximate
 	onFetch   func()
 	downShard int
+	// beforeSearch runs under mu.
+	beforeSearch func()
 	// onKeywords follows a search by words, under mu. refusesSamples is for the shard of the document x.
 	onKeywords     func()
 	refusesSamples bool
@@ -270,6 +272,9 @@ func (n fakeShard) Queue(m wire.Method, body []byte, _ time.Duration, done func(
 func (n fakeShard) answer(m wire.Method, body []byte) ([]byte, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if m == wire.MethodSearch && n.beforeSearch != nil {
+		n.beforeSearch()
+	}
 	progress := &wire.Progress{
 		Permissions:        n.indexed,
 		Versions:           n.indexed,

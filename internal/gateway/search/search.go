@@ -143,7 +143,7 @@ func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again b
 		s.hints = v.hints
 		s.ask(ctx, v.snapshot.Time)
 		return true, nil
-	case !s.refenced && (v.dropped || len(v.winners) < s.limit), s.mayLackChunks(v) && s.awaited != s.found.Reflects():
+	case s.needsFence(v):
 		return true, s.refence(ctx)
 	case mayAsk && s.found.TopUp(ctx, v.minScore, v.winners):
 		s.metrics.topUps.Inc()
@@ -179,6 +179,12 @@ func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again b
 	}
 	s.lostText = s.lostText || len(missing) > 0
 	return again, ctx.Err()
+}
+
+// needsFence reports whether a newer snapshot might explain what the verdict lacks. The mirror is waited for once
+// for each revision that the shards name.
+func (s *search) needsFence(v *verdict) bool {
+	return !s.refenced && (v.dropped || len(v.winners) < s.limit) || s.mayLackChunks(v) && s.awaited != s.found.Reflects()
 }
 
 // mayLackChunks reports whether a shard that is ahead of the snapshot may have withheld a chunk that the answer must have.

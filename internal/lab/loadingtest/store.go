@@ -3,6 +3,7 @@ package loadingtest
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -36,6 +38,8 @@ type Store struct {
 	Replaying bool
 	// IndexDown fails every read of content.
 	IndexDown bool
+	// Basis, if set, is that of every write.
+	Basis *wire.Point
 	// BeforeCommit, if set, runs between the planning of a put and its commit, and may fail it.
 	BeforeCommit func() error
 
@@ -65,10 +69,15 @@ func (s *Store) encode(message interface{ MarshalVT() ([]byte, error) }) []byte 
 	return encoded
 }
 
-func (s *Store) commit(cmd *wire.VersionCommand) (saved string, numbers []uint64, err error) {
+func (s *Store) commit(cmd *wire.VersionCommand) (saved string, result *wire.VersionResult, err error) {
+	return s.commitAs(&wire.Command{}, cmd)
+}
+
+func (s *Store) commitAs(command *wire.Command, cmd *wire.VersionCommand) (saved string, result *wire.VersionResult, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: s.encode(cmd)}), Protocol: wire.Protocol}
+	command.Body, command.Basis = s.encode(cmd), s.Basis
+	entry := &wire.LogEntry{Command: s.encode(command), Protocol: wire.Protocol}
 	if s.Replaying {
 		entry.Protocol = 0
 	}
@@ -78,9 +87,9 @@ func (s *Store) commit(cmd *wire.VersionCommand) (saved string, numbers []uint64
 	if effect.Rejection != nil {
 		return "", nil, effect.Rejection
 	}
-	var result wire.VersionResult
+	result = &wire.VersionResult{}
 	require.NoError(s.t, result.UnmarshalVT(effect.Outcome.Result))
-	return s.Backend.Token(token.PointOf(effect.Outcome.Point)), result.Versions, nil
+	return s.Backend.Token(token.PointOf(effect.Outcome.Point)), result, nil
 }
 
 // PutDocuments is that of the API.
@@ -91,13 +100,14 @@ func (s *Store) PutDocuments(
 	if err := validate.PutDocuments(req, embed.DefaultDimensions); err != nil {
 		return nil, err
 	}
+	body, err := proto.MarshalOptions{Deterministic: true}.Marshal(req)
+	require.NoError(s.t, err)
+	digest := sha256.Sum256(body)
+	command := &wire.Command{RequestId: req.GetRequestId(), Fingerprint: digest[:]}
 	for again := false; ; again = true {
 		plan, err := s.Plan(ctx, req, again)
 		if err != nil {
 			return nil, err
-		}
-		if plan.Token != "" {
-			return plan.Response(plan.Token, nil), nil
 		}
 		s.stage(plan.Command, req.GetDocuments())
 		if s.BeforeCommit != nil {
@@ -105,9 +115,9 @@ func (s *Store) PutDocuments(
 				return nil, err
 			}
 		}
-		saved, numbers, err := s.commit(plan.Command)
+		saved, result, err := s.commitAs(command, plan.Command)
 		if err == nil {
-			return plan.Response(saved, numbers), nil
+			return plan.Response(saved, result)
 		}
 		if refusal.ReasonOf(err) != versions.Replan {
 			return nil, err

@@ -1,8 +1,8 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"sort"
 	"strconv"
@@ -30,6 +30,8 @@ type Guard interface {
 	Closes(key []byte)
 	// Opens notes that the command's change to the key could give more access. The name is for messages.
 	Opens(key []byte, name string)
+	// OpensSince is Opens for a part of the command that names a basis of its own. A refusal is final.
+	OpensSince(basis *wire.Point, key []byte, name string)
 
 	// Replaying reports whether the entry is of protocol 1, and so must be applied as
 	// that protocol would have, whatever the replica had flushed.
@@ -69,9 +71,13 @@ type guard struct {
 	// recordedAfter is the header's ClosingsAfter.
 	recordedAfter uint64
 
+	// opened has the names of the keys that it could open, and bases those of their bases that aren't the command's.
 	opened map[uint64]string
+	bases  map[uint64]*wire.Point
 	closed []byte
 	late   []string
+	// final says that a newer basis for the command would not help.
+	final bool
 	// revisionUsed says that the command's outcome may depend on its revision.
 	revisionUsed bool
 }
@@ -111,6 +117,17 @@ func (g *guard) Opens(key []byte, name string) {
 	}
 }
 
+func (g *guard) OpensSince(basis *wire.Point, key []byte, name string) {
+	if g.Revision() == 0 {
+		return
+	}
+	if g.bases == nil {
+		g.bases = map[uint64]*wire.Point{}
+	}
+	hash := keys.HashBytes(key)
+	g.opened[hash], g.bases[hash] = name, basis
+}
+
 func (g *guard) OpensAfter(closed uint64, name string) {
 	if g.basis != nil && !g.Covers(g.basis, closed) {
 		g.late = append(g.late, name)
@@ -124,30 +141,43 @@ func (g *guard) Covers(point *wire.Point, revision uint64) bool {
 	return point.Revision >= max(revision, g.recordedAfter)
 }
 
-// findLate adds the opened keys that were closed after the basis. Where the
+// findLate adds the opened keys that were closed after their bases. Where the
 // record of closings can't tell, all of them count.
 func (g *guard) findLate(s *State) error {
 	if len(g.opened) == 0 {
 		return nil
 	}
-	unread := 0
-	var err error
-	if g.Covers(g.basis, max(g.Revision(), keptClosings)-keptClosings) {
-		unread = maxClosingsRead
-		err = s.closingsAfter(g.basis.Revision, func(hashes []byte) bool {
-			for hash := range slices.Chunk(hashes, hashSize) {
-				if name, ok := g.opened[binary.LittleEndian.Uint64(hash)]; ok {
-					g.late = append(g.late, name)
-				}
-			}
-			unread -= len(hashes)
-			return unread > 0
-		})
+	oldest := g.Revision()
+	for hash := range g.opened {
+		if basis := g.basisOf(hash); g.Covers(basis, max(g.Revision(), keptClosings)-keptClosings) {
+			oldest = min(oldest, basis.Revision)
+		} else {
+			g.noteLate(hash)
+		}
 	}
+	unread := maxClosingsRead
+	err := s.closingsAfter(oldest, func(c closingRecord) bool {
+		for encoded := range slices.Chunk(c.hashes, hashSize) {
+			hash := binary.LittleEndian.Uint64(encoded)
+			if _, ok := g.opened[hash]; ok && c.revision > g.basisOf(hash).Revision {
+				g.noteLate(hash)
+			}
+		}
+		unread -= len(c.hashes)
+		return unread > 0
+	})
 	if unread <= 0 {
-		g.late = slices.AppendSeq(g.late, maps.Values(g.opened))
+		for hash := range g.opened {
+			g.noteLate(hash)
+		}
 	}
 	return err
+}
+
+func (g *guard) basisOf(hash uint64) *wire.Point { return cmp.Or(g.bases[hash], g.basis) }
+
+func (g *guard) noteLate(hash uint64) {
+	g.late, g.final = append(g.late, g.opened[hash]), g.final || g.bases[hash] != nil
 }
 
 // recentClosings repeats in memory every closing after a revision. Nearly every basis is within it.
@@ -172,11 +202,11 @@ func (r *recentClosings) add(c closingRecord) {
 }
 
 // closingsAfter visits each later revision's closings, in order, until visit returns false.
-func (s *State) closingsAfter(revision uint64, visit func(hashes []byte) bool) error {
+func (s *State) closingsAfter(revision uint64, visit func(closingRecord) bool) error {
 	if revision >= s.recent.after {
 		closings := s.recent.closings
 		i := sort.Search(len(closings), func(i int) bool { return closings[i].revision > revision })
-		for i < len(closings) && visit(closings[i].hashes) {
+		for i < len(closings) && visit(closings[i]) {
 			i++
 		}
 		return nil
@@ -186,7 +216,7 @@ func (s *State) closingsAfter(revision uint64, visit func(hashes []byte) bool) e
 	if err != nil {
 		return err
 	}
-	for iter.First(); iter.Valid() && visit(iter.Value()); {
+	for iter.First(); iter.Valid() && visit(closingRecord{binary.BigEndian.Uint64(iter.Key()[1:]), iter.Value()}); {
 		iter.Next()
 	}
 	return iter.Close()
@@ -202,7 +232,7 @@ func (g *guard) rejection(command *wire.Command) error {
 	for i, name := range names {
 		names[i] = strconv.Quote(name)
 	}
-	if command.BasedOn {
+	if command.BasedOn || g.final {
 		return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict,
 			"based_on is too old to show that the write undoes no later restriction of %s: read again, and decide again", refusal.List(names))
 	}

@@ -1,11 +1,15 @@
 package versions
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
 )
+
+// A write that changes a record leaves its revision there. One that finds the record as it wants it, a confirmation,
+// closes the record's key instead: to rewrite every record would cost an unchanged night as much as a first import.
 
 // guardPut refuses a put whose writer, or whose sender, has not seen the document's
 // last put or retraction. Any put could bring back text that either of them closed.
@@ -19,19 +23,68 @@ func (w *writer) guardPut(p *wire.VersionCommand_Put, latest *wire.Version) {
 	}
 	switch {
 	case p.BasedOn != nil:
-		if !w.tx.Covers(p.BasedOn, closed) {
-			w.conflicts = append(w.conflicts, fmt.Sprintf("%q has been written or retracted since the token in based_on: read it again", p.Id))
-		}
+		w.expectNoneSince(p.Id, p.BasedOn, closed)
+		w.guardConfirmedSince(p.Id, p.BasedOn)
 	case (retracted(latest) || p.Revives) && p.ExpectedVersion != nil:
 		w.conflicts = append(w.conflicts, fmt.Sprintf(
 			"%q is retracted, wholly or in part, so a put with expected_version needs based_on: a token no older than the retraction", p.Id))
 	default:
 		w.tx.OpensAfter(closed, p.Id)
+		w.guardConfirmed(p.Id)
+	}
+}
+
+func (w *writer) expectNoneSince(id string, basedOn *wire.Point, written uint64) {
+	if !w.tx.Covers(basedOn, written) {
+		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has been written or retracted since the token in based_on: read it again", id))
 	}
 }
 
 func (w *writer) guardExpiry(id string, latest *wire.Version, expires *int64) {
 	if keys.Postpones(latest.Expires, expires) {
 		w.tx.OpensAfter(max(latest.Written, latest.ExpiryWritten), id)
+		w.guardConfirmed(id)
+	}
+}
+
+// checkConfirmed checks the conditions of a document that a load makes no version of, as put would, and confirms it.
+func (w *writer) checkConfirmed(seen *wire.VersionCommand_Seen) {
+	latest := w.load(seen.Id)
+	if w.expect(seen.Id, latest, seen.ExpectedVersion) && seen.BasedOn != nil && latest.Number > 0 {
+		w.expectNoneSince(seen.Id, seen.BasedOn, latest.Written)
+	}
+	w.confirm(seen.Id)
+}
+
+func (w *writer) confirm(id string) {
+	if !w.protocol3 {
+		w.tx.Closes(keys.VersionKey(id))
+		w.confirmed = true
+	}
+}
+
+// dateConfirmations ends a command.
+func (w *writer) dateConfirmations() {
+	if w.confirmed {
+		w.set(keys.ConfirmedKey, binary.AppendUvarint(nil, w.tx.Revision()))
+	}
+}
+
+// guardConfirmed refuses a command whose sender has not seen the document's last confirmation.
+func (w *writer) guardConfirmed(id string) {
+	if !w.protocol3 {
+		w.tx.Opens(keys.VersionKey(id), id)
+	}
+}
+
+// guardConfirmedSince does the same for a writer's own token. The store forgets old closings, and then refuses.
+// So it isn't asked if nothing at all has been confirmed since.
+func (w *writer) guardConfirmedSince(id string, basedOn *wire.Point) {
+	if w.protocol3 {
+		return
+	}
+	value, _ := w.get(keys.ConfirmedKey)
+	if last, _ := binary.Uvarint(value); !w.tx.Covers(basedOn, last) {
+		w.tx.OpensSince(basedOn, keys.VersionKey(id), id)
 	}
 }

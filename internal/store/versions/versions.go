@@ -30,15 +30,18 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	w := writer{tx: tx, err: raw.Apply(tx, cmd.Raw), protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4}
-	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts))}
+	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts)), Outcomes: cmd.Outcomes}
 	if len(cmd.Puts) > 0 && w.err == nil {
 		w.usedThrough, w.err = readNumber(tx, keys.VersionsUsedKey)
 	}
 	w.prefetch(cmd.Puts)
 	for _, seen := range cmd.Seen {
-		w.checkSeen(seen)
+		if w.checkSeen(seen); seen.Confirms {
+			w.checkConfirmed(seen)
+		}
 	}
 	w.followLinks(&cmd)
+	w.shareExpiries(cmd.Notes)
 	if !w.protocol2 && len(cmd.Retracts) == 0 { // the puts were planned with these marks, and may lift some
 		w.noteAll(cmd.Notes)
 		cmd.Notes = nil
@@ -55,7 +58,12 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	}
 	w.retractAll(cmd.Retracts)
 	w.noteAll(cmd.Notes)
-	w.retain(cmd.Retention)
+	if w.retain(cmd.Retention); !w.protocol3 {
+		result.Purge, result.PartlyErased = cmd.Retention.GetPurge(), w.isPartlyErased(cmd.Retention)
+	}
+	for _, file := range cmd.Withdrawals {
+		w.guardConfirmed(file.Id) // a later import may have found the file again
+	}
 	w.withdrawAll(cmd.Withdrawals)
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(cmd.Expire.GetIds()))) { // a record may be long
 		if v := w.existing(id); v != nil {
@@ -66,6 +74,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 			w.save(id, v)
 		}
 	}
+	w.dateConfirmations()
 	if !cmd.DryRun {
 		w.requireCopies()
 	}
@@ -111,6 +120,10 @@ type writer struct {
 	covered []versionName
 	// linking is explained in follow.go.
 	linking linking
+	// held lists the stored documents that the command has brought a hold to.
+	held []string
+	// confirmed says that the command has confirmed a document. See late.go.
+	confirmed bool
 	// protocol2 is set for an entry that release 0.1.1 or an earlier one left in the log. It must have the effect that it had
 	// then: it needs no copies, and its puts have the whole record, with marks.
 	protocol2 bool
@@ -156,7 +169,8 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 	case next == nil || !w.expect(p.Id, latest, p.ExpectedVersion):
 	case latest.SourceVersion != nil && next.SourceVersion == nil:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has a source_version, so a put must bring one", p.Id))
-	case latest.SourceVersion != nil && *next.SourceVersion <= *latest.SourceVersion:
+	case w.isOutdated(p, latest):
+		w.confirm(p.Id)
 	case retracted(latest) && !p.Reinstate:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is retracted, wholly or in part, so a put needs reinstate", p.Id))
 	case p.Unscreened && keys.HasRetractions(latest), p.Debts > keys.Debts(latest),
@@ -183,6 +197,17 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		return next.Number
 	}
 	return 0
+}
+
+// isOutdated goes by source_version. A load may write the same one again, to change what is held back of it.
+func (w *writer) isOutdated(p *wire.VersionCommand_Put, latest *wire.Version) bool {
+	if latest.SourceVersion == nil {
+		return false
+	}
+	if *p.Version.SourceVersion == *latest.SourceVersion {
+		return w.protocol3 || !p.WholeRecord
+	}
+	return *p.Version.SourceVersion < *latest.SourceVersion
 }
 
 func retracted(v *wire.Version) bool { return keys.RetractedExtent(v) > 0 }

@@ -1,0 +1,42 @@
+package search
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+// A shard applies a retraction just as it is asked, whichever of the search's asks that is.
+func TestAShortAnswerHasAllThatItsSnapshotAllows(t *testing.T) {
+	for at := 1; at <= 6; at++ {
+		runScript(t, func(s *script) {
+			s.put("stale", "a", 0, .9, .8, .7, .6, .5)
+			other := "b"
+			for s.layout.Home(other) != s.layout.Home("stale") {
+				other += "b"
+			}
+			s.put(other, "a", 0, .1)
+			s.move("stale", "secret")
+			s.retract(other, 0)
+			s.mu.Lock()
+			retracted := s.states[s.latest()]
+			s.states = s.states[:s.latest()]
+			s.beforeSearch = func() {
+				if s.searches == at {
+					s.states = append(s.states, retracted)
+					s.indexed = s.latest()
+				}
+			}
+			s.mu.Unlock()
+
+			resp, err := s.search(&picketv1.SearchRequest{Limit: 2})
+			require.NoError(t, err)
+			snapshot, err := s.service.Tokens.Decode(resp.Snapshot)
+			require.NoError(t, err)
+			require.False(t, resp.Partial)
+			require.Equal(t, s.states[snapshot.Pair[0].Revision][other].shows(0), len(resp.Results) == 1, "at ask %d", at)
+		})
+	}
+}
