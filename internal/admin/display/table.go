@@ -26,7 +26,8 @@ func NewTable(out io.Writer, asCSV bool, columns ...any) *Table {
 }
 
 // formula finds what a spreadsheet would run: at the start of a cell, or where another separator would begin one.
-var formula = regexp.MustCompile(`(^|[;\t\r\n])([\s"]*[=+\-@＝＋－＠])`)
+// Of several separators in a row, it matches from the last.
+var formula = regexp.MustCompile(`(^|[;\t\r\n])([ \f"]*[=+\-@＝＋－＠])`)
 
 // Row adds one. In CSV, whatever could be a formula gets an apostrophe before it.
 func (t *Table) Row(cells ...any) {

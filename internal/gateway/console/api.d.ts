@@ -9,7 +9,7 @@ type Result = {
   text?: string; title?: string; metadata?: Record<string, string>; snapshot: string;
   matches?: Match[]; titleMatches?: Match[]; metadataLists?: Record<string, string[]>; chunkMetadata?: Record<string, string>;
 };
-type Condition = { eq?: string; gte?: string; lte?: string; not?: Condition };
+type Condition = { eq?: string; oneOf?: string[]; gte?: string; lte?: string; not?: Condition };
 type Query = { user: string; text: string; limit: number; where: Record<string, Condition>; within?: { folders: string[] } };
 type Found = { results?: Result[]; snapshot: string; partial?: boolean; nextPageToken?: string };
 type Whole = { document: { id: string; title?: string; chunks?: { text?: string }[] }; version: string };
@@ -56,7 +56,7 @@ type Procedures = {
     { user: string; documentId: string; from?: string; limit: number; pageToken: string },
     Paged & { showings?: Showing[]; problems?: TrailProblem[]; uncertain?: TrailProblem[] },
   ];
-  "AuditService/ListChanges": [{ name: string; from?: string; pageToken: string }, Paged & { changes?: RecordedChange[]; keptSince?: string }];
+  "AuditService/ListChanges": [{ name: string; from?: string; pageToken: string }, Paged & { changes?: RecordedChange[]; snapshot?: string; keptSince?: string }];
   "RetentionService/ListKept": [{}, { holds?: { documentId: string; reason: string; author: string; time: string }[] }];
   "TokenService/DecodeToken": [{ token: string }, Decoded];
   "AuditService/Explain": [{ user: string; documentId: string; snapshot: string }, Explanation];

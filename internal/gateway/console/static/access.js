@@ -30,7 +30,7 @@ export async function explain(user, documentId, snapshot) {
   field("explain-user").value = user;
   field("explain-doc").value = documentId;
   field("explain-at").value = snapshot;
-  /** @type {string | undefined} */
+  /** It is empty once both names are known, which they then stay. @type {string | undefined} */
   let doubt;
   let verdict = "";
   await explanation.ask(async () => {
@@ -39,7 +39,7 @@ export async function explain(user, documentId, snapshot) {
     const before = verdict;
     verdict = JSON.stringify([found.allowed, found.version, found.retractedChunks]);
     if (verdict !== before && !isPast) dispatchEvent(new Event("verdict")); // so that no result contradicts it
-    doubt = found.allowed ? "" : doubt ?? await misspelt(`user:${user}`, `doc:${documentId}`);
+    doubt = found.allowed || doubt === "" ? "" : await misspelt(`user:${user}`, `doc:${documentId}`);
     return () => fill("explanation", el("div", !!doubt && el("p.notice.warn", doubt)), ...draw(`user:${user}`, found, isPast), el("p.faint", inFull(at)));
   });
   byId("access").scrollIntoView({ block: "nearest" });

@@ -31,9 +31,13 @@ export function endSession(why) {
   sessionStorage.setItem("picket.why", why);
 }
 
-/** Loading the page again leaves nothing that the credential was shown. @param {string} why */
+/**
+ * Loading the page again leaves nothing that the credential was shown. That waits for the gateway, so the screen is cleared first.
+ * @param {string} why
+ */
 export function signOut(why) {
   endSession(why);
+  document.body.replaceChildren("Signed out.");
   location.reload();
 }
 

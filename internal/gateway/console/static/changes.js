@@ -66,10 +66,15 @@ async function foresee(verb, relationship) {
   const doubt = await misspelt(relationship.subject, relationship.object);
   if (doubt || !mayPreview) return [!!doubt && el("p.notice.warn", doubt)];
   const { places = [], ...found } = await call("AccessService/Preview", { write: writeOf(verb, relationship) });
-  const [people, documents] = verb === "add" ? [found.peopleGaining, found.documentsGained] : [found.peopleLosing, found.documentsLost];
+  // A membership can bring a wall, and a removal can end one, so either change may do both.
+  const effects = [
+    { word: "gain", people: found.peopleGaining, documents: found.documentsGained, expected: verb === "add" },
+    { word: "lose", people: found.peopleLosing, documents: found.documentsLost, expected: verb === "remove" },
+  ];
   const guarded = places.filter((place) => place.peopleGaining && (place.walled || place.level));
   return [
-    el("p", el("b", plural(Number(people ?? 0), "user")), ` would ${verb === "add" ? "gain" : "lose"} `, el("b", plural(Number(documents ?? 0), "document")), "."),
+    ...effects.map(({ word, people, documents, expected }) => (expected || !!people) &&
+      el("p", el("b", plural(Number(people ?? 0), "user")), ` would ${word} `, el("b", plural(Number(documents ?? 0), "document")), ".")),
     guarded.length > 0 && el("p.notice.warn", "Some are in walled or classified places, such as ", name(guarded[0].place), "."),
   ];
 }

@@ -9,7 +9,7 @@ const compact = new Intl.NumberFormat("en", { notation: "compact", maximumFracti
 
 const mostRemembered = 20;
 
-/** When each trouble was last seen, the latest last. @type {Map<string, number>} */
+/** When each trouble was last seen, and whether the cluster has been well since, the latest last. @type {Map<string, {time: number, ended: boolean}>} */
 const troubles = new Map();
 
 /** It polls behind the other views too, so that the chart has their searches. */
@@ -19,6 +19,9 @@ export function startCluster() {
     fill("health");
     byId("cluster").classList.add("stale");
     byId("tab-cluster").className = "warn";
+    for (const row of document.querySelectorAll("#cluster .node")) {
+      row.replaceWith(nodeRow({ name: row.querySelector(".id")?.textContent ?? "", role: "", address: "", state: "unknown" }, ""));
+    }
     if (byId("figures").hasChildNodes() && !document.hidden) remember([notice.textContent ?? ""]);
   }, () => 1000);
   cluster.ask(async () => {
@@ -34,16 +37,21 @@ export function startCluster() {
   addEventListener("hashchange", drawChart);
 }
 
-/** Lists the troubles that have passed, so that a short one leaves a trace. @param {string[]} current */
+/**
+ * Lists the troubles that have passed, so that a short one leaves a trace. A trouble's wording changes, and one can
+ * hide another, so only a poll without any shows that it has.
+ * @param {string[]} current
+ */
 function remember(current) {
   for (const trouble of current) {
     troubles.delete(trouble);
-    troubles.set(trouble, Date.now());
+    troubles.set(trouble, { time: Date.now(), ended: false });
   }
   for (const trouble of [...troubles.keys()].slice(0, -mostRemembered)) troubles.delete(trouble);
-  const passed = [...troubles].filter(([trouble]) => !current.includes(trouble)).reverse();
+  for (const seen of troubles.values()) seen.ended ||= current.length === 0;
+  const passed = [...troubles].filter(([, { ended }]) => ended).reverse();
   fill("earlier", passed.length > 0 && el("section.card", el("h2", "Earlier, while this page was open"),
-    el("ul", ...passed.map(([trouble, time]) => el("li", el("span.faint", utc(time)), " ", trouble)))));
+    el("ul", ...passed.map(([trouble, { time }]) => el("li", el("span.faint", utc(time)), " ", trouble)))));
 }
 
 /** @param {ClusterStatus} status */

@@ -6,8 +6,13 @@ import { button, byId, el, field, fill, onSubmit, titled } from "./dom.js";
 
 const item = "picket.filters";
 
-/** @type {Record<string, (value: string) => Condition>} */
-const tests = { is: (eq) => ({ eq }), "is not": (eq) => ({ not: { eq } }), from: (gte) => ({ gte }), "up to": (lte) => ({ lte }) };
+/** Each adds to what the field's other filters ask. @type {Record<string, (value: string, others?: Condition) => Condition>} */
+const tests = {
+  is: (eq) => ({ eq }),
+  "is not": (value, others) => ({ not: { oneOf: [...(others?.not?.oneOf ?? []), value] } }),
+  from: (gte) => ({ gte }),
+  "up to": (lte) => ({ lte }),
+};
 
 /** @type {() => unknown} */
 let changed;
@@ -23,8 +28,12 @@ export function startFilters(search) {
   show();
 }
 
-/** It replaces the same test of the same field. @param {Filter} filter */
-export const addFilter = (filter) => set([...filters().filter(({ key, test }) => key !== filter.key || test !== filter.test), filter]);
+/** It replaces the same test of the same field, but exclusions add up. @param {Filter} filter */
+export function addFilter(filter) {
+  const replaces = (/** @type {Filter} */ { key, test, value }) =>
+    key === filter.key && test === filter.test && (test !== "is not" || value === filter.value);
+  set([...filters().filter((other) => !replaces(other)), filter]);
+}
 
 /** @param {Filter[]} wanted */
 function set(wanted) {
@@ -43,8 +52,8 @@ function show() {
 export function conditions() {
   /** @type {Record<string, Condition>} */
   const where = Object.create(null);
-  for (const { key, test, value } of filters()) if (key) where[key] = { ...where[key], ...tests[test](value) };
-  const folder = filters().find(({ key }) => !key);
+  for (const { key, test, value } of filters()) if (test !== "in") where[key] = { ...where[key], ...tests[test](value, where[key]) };
+  const folder = filters().find(({ test }) => test === "in");
   return { where, within: folder && { folders: [folder.value] } };
 }
 

@@ -1,12 +1,14 @@
 // Signs in, and shows the parts of the page that the credential may use. The gateway enforces the scopes.
 
 import { explain, startAccess } from "./access.js";
-import { call, hasKey, may, provider, redeem, setKey, signOut, whySignedOut } from "./api.js";
+import { call, hasKey, may, provider, redeem, setKey, signOut, Unanswered, whySignedOut } from "./api.js";
 import { startAudit } from "./audit.js";
 import { startChanges } from "./changes.js";
 import { startCluster } from "./cluster.js";
-import { byId, failure, field, fill, onSubmit } from "./dom.js";
+import { byId, el, failure, field, fill, onSubmit } from "./dom.js";
 import { startSearch } from "./search.js";
+
+const retryMs = 1000;
 
 /** @param {URLSearchParams} link */
 const signsIn = (link) => link.has("code") || link.has("key");
@@ -69,6 +71,22 @@ function start(caller, link) {
   if (user && doc) explain(user, doc, "");
 }
 
+/**
+ * Until the gateway says who has the tab's credential, the tab is still signed in, and says so.
+ * @param {URLSearchParams} link
+ */
+function resume(link) {
+  call("CredentialService/WhoAmI", {}).then((caller) => {
+    fill("session-error");
+    start(caller, link);
+  }, (error) => {
+    if (!hasKey()) return; // it was refused, and has signed out
+    byId("session").hidden = false;
+    fill("session-error", failure(error), el("p.faint", "This tab is still signed in."));
+    if (error instanceof Unanswered) setTimeout(resume, retryMs, link);
+  });
+}
+
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload()); // the Back button brings no old answer
 byId("sign-out").addEventListener("click", () => signOut(""));
 onSubmit("sign-in", () => {
@@ -77,7 +95,4 @@ onSubmit("sign-in", () => {
 });
 addEventListener("hashchange", () => signsIn(new URLSearchParams(location.hash.slice(1))) && location.reload());
 
-takeLink().then((link) => {
-  if (!hasKey()) return askForKey(whySignedOut());
-  return call("CredentialService/WhoAmI", {}).then((caller) => start(caller, link), askForKey);
-}, askForKey);
+takeLink().then((link) => (hasKey() ? resume(link) : askForKey(whySignedOut())), askForKey);

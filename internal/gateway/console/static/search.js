@@ -47,7 +47,10 @@ export function startSearch(caller, link) {
 
 function search() {
   const [user, text, limit] = formFields.map((id) => field(id).value);
-  if (!user || !text) return results.repeat();
+  if (!user || !text) {
+    results.ask();
+    return fill("results", el("p.empty", "A search shows exactly what that user may see, at one snapshot."));
+  }
   sessionStorage.setItem(formItem, JSON.stringify({ user, query: text, limit }));
   return turnTo({ user, text, limit: Number(limit), ...conditions() }, []);
 }
