@@ -15,6 +15,7 @@ import (
 const (
 	// These bound a note's size. While it lacks an end for want of room, every sync may be cut.
 	mostTailBytes, mostLostTails = 96 << 10, 32
+	fewLongTails                 = 8
 	// leastCutNames is how many different people or things a lost end must be about, to be no honest leaver's.
 	leastCutNames = 6
 )
@@ -68,8 +69,8 @@ func (n Note) WithTails(d *Diff, whole bool, now time.Time) Note {
 		n.BlindUntil = time.Time{}
 	}
 	var allFit bool
-	if n.Last, allFit = d.wanted.tails(mostLostAtTheEnd + 1); !allFit {
-		n.Last, allFit = d.wanted.tails(2)
+	if n.Last, allFit = d.wanted.tails(len(d.wanted.ends)); !allFit {
+		n.Last, allFit = d.wanted.tails(fewLongTails)
 	}
 	if !allFit || len(n.Lost) > mostLostTails {
 		n.Lost, n.BlindUntil = n.Lost[:min(len(n.Lost), mostLostTails)], now.Add(age.Memory)
@@ -77,10 +78,13 @@ func (n Note) WithTails(d *Diff, whole bool, now time.Time) Note {
 	return n
 }
 
-// tails returns the last rows of as many files as a note has room for.
-func (s *Set) tails(rows int) (tails []Tail, allFit bool) {
-	size := 0
-	for _, end := range s.ends {
+// tails returns the last rows of as many files as a note has room for. Some first ones get enough for LostEnd, and the rest two.
+func (s *Set) tails(long int) (tails []Tail, allFit bool) {
+	size, rows := 0, mostLostAtTheEnd+1
+	for i, end := range s.ends {
+		if i == long {
+			rows = 2
+		}
 		t := Tail{File: filepath.Base(end.file), Rows: lastRows(end.tail, rows), Terminated: !end.unterminated}
 		encoded, _ := json.Marshal(t) // it has only strings and numbers
 		if size += len(encoded); size > mostTailBytes {
