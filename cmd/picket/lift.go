@@ -4,11 +4,14 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/display"
 	"larkmoor.example/picket/internal/admin/importer"
+	"larkmoor.example/picket/internal/admin/importer/rules"
 )
 
 func liftCommand() *cobra.Command {
@@ -17,10 +20,12 @@ func liftCommand() *cobra.Command {
 		Short: "List or apply the changes that loads have held back",
 		Long: `List or apply the changes that were held back because they would open access:
 rows that a person or another source has closed, walls, levels and suspensions whose rows
-are missing or lower, and those that were kept on leaving a group or folder.
+are missing or lower, those that were kept on leaving a group or folder, and what was closed
+because a file seems to be, or to have text of, another.
 
 With no arguments it lists them. Given a row, a name or --all, it applies that row, the rows
-with that name, or all of them. That needs the scope lift.`,
+with that name, or all of them. That needs the scope lift. --all leaves what such a guess
+closed, since that may be all that protects a renamed file.`,
 		Example: `  picket lift --dir DIR
   picket lift --dir DIR doc:claim-17 blocked user:ben
   picket lift --dir DIR --all --source legal`,
@@ -28,7 +33,7 @@ with that name, or all of them. That needs the scope lift.`,
 	target := addClientFlags(cmd)
 	var filter importer.HeldFilter
 	cmd.Flags().StringArrayVar(&filter.Sources, "source", nil, "only what this source asked for; repeat the flag for more")
-	all := cmd.Flags().Bool("all", false, "apply everything that is listed")
+	all := cmd.Flags().Bool("all", false, "apply everything that is listed, except what a guess closed")
 	dryRun := cmd.Flags().Bool("dry-run", false, "list what would be applied, and write nothing")
 	asJSON := cmd.Flags().Bool("json", false, "print the changes as JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -41,13 +46,19 @@ with that name, or all of them. That needs the scope lift.`,
 			return err
 		}
 		held, err := importer.ListHeld(cmd.Context(), importer.Over(c), filter)
+		guesses := 0
+		if *all {
+			listed := len(held)
+			held = slices.DeleteFunc(held, func(wish rules.Wish) bool { return wish.Reason == picketv1.HeldChange_REASON_GUESSED })
+			guesses = listed - len(held)
+		}
 		summary := fmt.Sprintf("Held back: %d. To apply them, give a row, a name or --all.", len(held))
 		switch {
 		case err != nil:
 			return err
 		case len(held) == 0 && len(args) > 0:
 			return errors.New("no such change is held back; see picket lift, or use grant, revoke or resume")
-		case len(held) == 0:
+		case len(held)+guesses == 0:
 			summary = "Nothing is held back."
 		case !*dryRun && (*all || len(args) > 0):
 			lifted, err := importer.Lift(cmd.Context(), importer.Over(c), held)
@@ -55,6 +66,9 @@ with that name, or all of them. That needs the scope lift.`,
 				return err
 			}
 			summary = fmt.Sprintf("Lifted: %d.", lifted)
+		}
+		if guesses > 0 {
+			summary += fmt.Sprintf(" Left, since a guess closed them and each must be named: %d. picket lift lists them.", guesses)
 		}
 		if *asJSON {
 			return display.JSON(cmd.OutOrStdout(), held)

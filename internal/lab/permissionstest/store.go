@@ -29,6 +29,8 @@ type Store struct {
 	Replaying bool
 	// Protocol is that of the release whose entries the writes are. It begins as this one's.
 	Protocol uint32
+	// Basis, if set, makes the writes copies that were sent at that point.
+	Basis *wire.Point
 
 	t     testing.TB
 	state *state.State
@@ -60,8 +62,13 @@ func (s *Store) WritePermissions(
 
 // WriteUnchecked takes what only a gateway itself sends, such as the rename of a user.
 func (s *Store) WriteUnchecked(req *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
-	body := s.encode(&wire.PermissionCommand{Request: s.encode(req), MayLift: !s.NoLift && !s.Replaying})
-	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: body}), Protocol: s.Protocol}
+	return s.WriteWithRecords(req, nil)
+}
+
+// WriteWithRecords also stores some keys as they are, as SCIM does.
+func (s *Store) WriteWithRecords(req *picketv1.WritePermissionsRequest, raw *wire.RawWrite) (*picketv1.WritePermissionsResponse, error) {
+	body := s.encode(&wire.PermissionCommand{Request: s.encode(req), Raw: raw, MayLift: !s.NoLift && !s.Replaying})
+	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: body, Basis: s.Basis}), Protocol: s.Protocol}
 	if s.Replaying {
 		entry.Protocol = 0
 	}
@@ -75,6 +82,12 @@ func (s *Store) WriteUnchecked(req *picketv1.WritePermissionsRequest) (*picketv1
 	require.NoError(s.t, result.UnmarshalVT(effect.Outcome.Result))
 	resp := &picketv1.WritePermissionsResponse{Token: "p", Changed: result.Changed}
 	return resp, resp.UnmarshalVT(result.Details)
+}
+
+// Point is that of the last write.
+func (s *Store) Point() *wire.Point {
+	at, history := s.state.Applied()
+	return &wire.Point{History: history, Revision: at.Index}
 }
 
 // Keys returns the keys and values in some buckets, or with none given in all.

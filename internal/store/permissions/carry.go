@@ -20,19 +20,37 @@ type restrictions struct {
 	// groups and folder are what it is in, whose walls and level it has too.
 	groups []string
 	folder *folder
+	// link says how they come to the new name.
+	link linkKind
 }
 
 // copyRestrictions gives the new id of a document, folder, user or group what closed the old one.
 func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (changed bool) {
-	w.stopForwarding(c.To)
+	switch {
+	case w.protocol3:
+		w.relinkAsProtocol3(c)
+	case c.From == "": // see ForwardCommand
+		w.cutLinks(c.To)
+		return false
+	case c.Guessed && isUser(c.From):
+		return w.linkSpelling(c.From, c.To)
+	case c.Guessed && isGroup(c.From):
+		return w.carryRevokedMembers(c.From, c.To, source)
+	default:
+		w.relink(c)
+	}
 	if c.From == c.To {
 		w.mark(c.To)
 		return false
 	}
-	if c.Vacated {
-		w.startForwarding(c.From, c.To)
-	}
 	r := w.restrictionsOf(c.From)
+	switch {
+	case w.protocol3:
+	case departs(c) && !w.links.reused[c.From]: // a repeat, so the old id's parent may be the other file's by now
+		r.link = mergedLink
+	default:
+		r.link = w.kindOf(c)
+	}
 	if !c.Placed {
 		r.folder = nil // until the new id is in its folder, nobody can tell what it lacks there
 	}
@@ -68,7 +86,7 @@ func (w *writer) folderOf(object string) *folder {
 }
 
 // pinnedGrants returns the slots with a pin on a grant to a principal, or on a membership in it.
-// Pins are stored by their object, so it reads the keys of them all. Only a principal's rename does that.
+// Pins are stored by their object, so it reads the keys of them all. Only a principal's new name does that.
 func (w *writer) pinnedGrants(principal string) (slots []*slot) {
 	var found [][]byte
 	w.scan(keys.Pinned.Key(""), func(key, _ []byte) {
@@ -87,10 +105,14 @@ func (w *writer) pinnedGrants(principal string) (slots []*slot) {
 func (w *writer) carry(r restrictions, to, source string) (changed bool) {
 	for _, s := range r.own {
 		key := slices.Concat(keys.FactPrefix(to), s.key[len(keys.FactPrefix(r.name)):])
-		changed = w.carrySlot(s, w.load(key), source) || changed
+		if s.fact.Relation == keys.Parent && !w.protocol3 {
+			changed = w.carryParent(s, w.load(key), r.link, source) || changed
+		} else {
+			changed = w.carrySlot(s, w.load(key), r.link, source) || changed
+		}
 	}
 	for _, s := range r.against {
-		changed = w.carrySlot(s, w.load(keys.FactKey(s.fact.Name(), s.fact.Relation, to)), source) || changed
+		changed = w.carrySlot(s, w.load(keys.FactKey(s.fact.Name(), s.fact.Relation, to)), r.link, source) || changed
 	}
 	if r.folder != nil { // the name is treated as if it had left that folder for its own
 		lost := w.restrictionsLost(to, r.folder, w.folderOf(to))
@@ -120,7 +142,7 @@ func (w *writer) keepWallsOf(groups []string, principal, source string) (changed
 
 // carrySlot carries one fact or pin. A wall or level counts as made by hand, since no feed has a row for the
 // new id, and its next sync would list it as missing. One that was only kept stays so, and is listed again.
-func (w *writer) carrySlot(original, before *slot, source string) (changed bool) {
+func (w *writer) carrySlot(original, before *slot, link linkKind, source string) (changed bool) {
 	after, relation := before.clone(), original.fact.Relation
 	switch {
 	case original.isTempWall():
@@ -145,11 +167,10 @@ func (w *writer) carrySlot(original, before *slot, source string) (changed bool)
 	case original.wallsOnly:
 		w.carryWallsOnly(original, after)
 	case relation == keys.Parent:
-		placers := original.others(keys.FolderSource)
-		if len(placers) > 0 && len(before.others(keys.FolderSource)) == 0 && !before.pin.GetClosed() {
-			after.put(original.target, placers...)
-			w.tx.Opens(after.key, after.fact.Name())
-		}
+		w.carryParentAsProtocol3(original, before, after)
+	}
+	if link != exactLink || original.guess() != nil {
+		after.listAsGuessed(before)
 	}
 	return w.saveCarried(before, after, source)
 }

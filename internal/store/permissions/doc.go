@@ -6,7 +6,7 @@
 //  1. It is read as an edit of one key, and the key's slot is loaded (slot.go).
 //  2. decide.go says what the slot becomes, by the table below.
 //  3. The slot is saved. Whatever has thereby left a group or folder may keep its walls and level (keep.go).
-//  4. If the edit closes access under a name that has been renamed, it is repeated at the new one (forward.go).
+//  4. If the edit closes access, it is repeated under all later and other names of the same things (forward.go).
 //
 // # Words
 //
@@ -32,23 +32,26 @@
 //	                    source, hand is not   the last one ends it   if other feeds had it
 //	closed              defer                 agreed, if it had or   agreed                granted, with     closed
 //	                                          requested the row                            the feeds of old
-//	closed, and this    granted               -                      -                     as above          closed
-//	feed has agreed
+//	closed, and this    granted; other feeds  -                      -                     as above          closed
+//	feed has agreed     still wait
 //	------------------  --------------------  ---------------------  --------------------  ----------------  ---------------
 //	no restriction      restricted            -                      -                     restricted        -
 //	restricted          the feed is a source  defer, unless another  lifted if it alone    hand is a source  lifted
-//	                                          feed has it too        has it; else defer
+//	                    and nothing is listed feed has it too        has it; else defer
 //	kept                the feed is a source  stays deferred         defer                 hand is a source  lifted
 //
 // Lifting a restriction needs the scope lift. Without it a feed's edit is deferred, and a person's write fails.
 // A write with keep_pins, which may be stale or cut short, neither agrees nor profits by an earlier agreement.
+// Nor does it give up a claim: its source keeps a shared restriction, and a parent that it lacks stays reserved for it.
 //
 // The facts that have a value follow the same rows:
 //
-//   - A clearance is a grant. Lowering it is a removal, and raising it an addition.
-//   - A level is a restriction. A feed's lower level is always deferred.
-//   - A parent is a grant, and a feed's move is deferred while another source has placed the object.
-//     The source "folders" gives way to all.
+//   - A clearance is a grant (clearance.go). Lowering it is a removal, and raising it an addition.
+//     What a person leaves of a feed's clearance remains that feed's.
+//   - A level is a restriction (levels.go). A feed's lower level is always deferred, and lifting it
+//     uncovers the levels that other sources have set beneath.
+//   - A parent is a grant (place.go), and a feed's move is deferred while another source has placed the object,
+//     or would make a cycle with another's. The source "folders" gives way to all, and takes over from nobody.
 //
 // A membership or parent may be walls-only. It counts as present for walls, levels and removals, and as no grant
 // for an addition, which makes it an ordinary one. Adding it over a grant is a removal of that grant. A walls-only
@@ -57,6 +60,7 @@
 // What leaves a group or folder keeps the walls and level that it had there, as facts with the source "kept",
 // unless a person with the scope lift takes it out. A member that rejoins loses the walls that it kept.
 // A temporary wall, which a large load puts up while it writes, has no pin: its source takes it down.
+// One that was abandoned is listed, and one that was kept is an ordinary wall.
 //
 // # New names
 //
@@ -64,5 +68,10 @@
 // new name with one function (carry.go). A restriction arrives as made by hand, or as kept. A closed slot arrives
 // closed, with no feed's agreement, and a lowered clearance as the most that a feed may give.
 //
-// twin_test.go checks the table against a naive twin, and carry_test.go a renamed store against one that is not.
+// Whatever closes an old id later reaches every present place of its thing, by links (forward_links.go), and all of
+// a user's spellings (forward_directory.go). Only an exact link carries a parent (forward_parent.go). What a guessed
+// one closes is listed, as a deferred edit of "hand".
+//
+// twin_test.go checks the table against a naive twin, and claims_test.go the facts with a value. carry_test.go and
+// forward_parent_test.go check a renamed store against one that is not, and forward_links_test.go where closings go.
 package permissions

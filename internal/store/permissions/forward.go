@@ -2,118 +2,107 @@ package permissions
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
 )
 
-// People and feeds go on using the old id of a file, folder, user or group. What they close
-// there would protect nothing, so it is forwarded to the new id. What they open is not.
+// People and feeds go on using the old id of a file, folder, user or group. What they close there would
+// protect nothing, so it is repeated at every place that the id reaches (forward_links.go). What they open is not.
 
-// These begin keys in the bucket keys.Derived: one with an old id and a new one, and one with a user's old name.
-const forwardPrefix, oldUserPrefix = "f", "o"
+const guessed = picketv1.HeldChange_REASON_GUESSED
 
-func (w *writer) startForwarding(from, to string) {
-	w.set(indexKey(forwardPrefix, from, to), nil)
-	w.anyForwarded = new(true)
-	if isUser(from) {
-		w.set(keys.Derived.Key(oldUserPrefix+from), nil)
+// forwardChange follows a change that has just been applied to a slot.
+func (w *writer) forwardChange(change *picketv1.PermissionChange, before, after *slot, e edit) (changed bool) {
+	if w.protocol3 {
+		return w.forwardAsProtocol3(change, after, e)
 	}
-}
-
-func (w *writer) stopForwarding(from string) {
-	for _, to := range w.newIDs(from) {
-		w.delete(indexKey(forwardPrefix, from, to))
-		w.delete(keys.Derived.Key(oldUserPrefix + from))
-	}
-}
-
-// newIDs returns where an object has gone. A file that was split has gone to several.
-func (w *writer) newIDs(object string) []string {
-	if w.anyForwarded == nil {
-		w.anyForwarded = new(w.hasPrefix(keys.Derived.Key(forwardPrefix)))
-	}
-	if !*w.anyForwarded {
-		return nil
-	}
-	return w.suffixes(indexKey(forwardPrefix, object, ""))
-}
-
-// visits counts how often one walk has come to each place. Splits and merges make the paths to one without number.
-type visits map[visit]int
-
-type visit struct {
-	owner, target string
-	level         uint32
-}
-
-// enter reports whether the walk is to go on. It does so twice, since earlier releases followed every path and their
-// entries must keep their effect: a change that is applied a second time may alter a slot's sources, but never a third.
-func (v visits) enter(at visit) bool {
-	v[at]++
-	return v[at] <= 2
-}
-
-// forward repeats a change that has just been applied to a slot, if it closes access, at the new ids of both of its names.
-func (w *writer) forward(change *picketv1.PermissionChange, s *slot, e edit) (changed bool) {
-	if w.repeats == nil {
-		w.repeats = visits{}
-		defer func() { w.repeats = nil }()
-	}
-	owner, relation := s.fact.Name(), s.fact.Relation
-	// The last release forwarded fewer of a person's changes.
-	byHand := e.byHand() && !w.protocol2
-	switch {
-	case e.missing || e.lift || s.isTempWall():
+	if w.links.repeating || e.lift || after.isTempWall() {
 		return false
-	case relation == keys.Level && isUser(owner):
-		return byHand && w.forwardClearance(owner, e.strength(), s.closedToAll())
-	case relation == keys.Parent && !e.present:
-		return byHand && !s.present && w.forwardUnfiling(owner)
+	}
+	w.links.repeating = true
+	defer func() { w.links.repeating = false }()
+
+	owner, relation := after.fact.Name(), after.fact.Relation
+	if e.source != keys.DirectorySource && !e.missing {
+		changed = w.findSpelling(owner)
+		changed = namesPrincipal(relation) && w.findSpelling(string(after.fact.Target)) || changed
+	}
+	switch {
 	case relation == keys.Parent:
-		return e.byHand() && w.repeatAtNewIDs(change, s, true)
-	case s.fact.Restricts():
-		return e.present && w.repeatAtNewIDs(change, s, true)
+		return w.forwardParent(change, before, after, e)
+	case e.missing:
+	case relation == keys.Suspended && e.source == keys.DirectorySource:
+		return w.suspendSpellings(owner, e.present)
+	case relation == keys.Level && isUser(owner):
+		return e.byHand() && w.forwardClearance(owner, e.strength(), after.closedToAll()) || changed
+	case after.fact.Restricts() == e.present:
+		return w.repeatEverywhere(change, after, e) || changed
 	}
-	// A group's old name stays in use for its members, so a feed that drops a row there closes nothing elsewhere.
-	return !e.present && w.repeatAtNewIDs(change, s, byHand)
+	return changed
 }
 
-func (w *writer) repeatAtNewIDs(change *picketv1.PermissionChange, s *slot, groupsToo bool) (changed bool) {
-	owner, target := s.fact.Name(), string(s.fact.Target)
-	if groupsToo || !isGroup(owner) {
-		for _, to := range w.newIDs(owner) {
-			changed = w.repeat(change, to, target, s) || changed
-		}
+func namesPrincipal(relation keys.Relation) bool {
+	return relation == keys.Viewer || relation == keys.Blocked || relation == keys.MemberOf
+}
+
+// repeatEverywhere repeats a restriction or a revocation under all the other names of its owner and its target.
+func (w *writer) repeatEverywhere(change *picketv1.PermissionChange, s *slot, e edit) (changed bool) {
+	owners, targets := w.placesToClose(s.fact.Name(), e), []place{{name: string(s.fact.Target)}}
+	if namesPrincipal(s.fact.Relation) {
+		targets = w.placesToClose(targets[0].name, e)
 	}
-	namesPrincipal := s.fact.Relation == keys.Viewer || s.fact.Relation == keys.Blocked || s.fact.Relation == keys.MemberOf
-	if namesPrincipal && (groupsToo || !isGroup(target)) {
-		for _, to := range w.newIDs(target) {
-			changed = w.repeat(change, owner, to, s) || changed
+	for i, owner := range owners {
+		for j, target := range targets {
+			if i+j == 0 || owner.name == target.name || w.err != nil {
+				continue
+			}
+			if i > 0 {
+				w.vouchFor(owner.name)
+			}
+			if j > 0 {
+				w.vouchFor(target.name)
+			}
+			changed = w.repeat(w.renamed(change, owner.name, target.name, s), owner.link) || changed
 		}
 	}
 	return changed
 }
 
-// forwardUnfiling follows a person who has taken an old id out of its folder.
-func (w *writer) forwardUnfiling(object string) (changed bool) {
-	for _, to := range w.newIDs(object) {
-		if !w.repeats.enter(visit{owner: to}) {
-			continue
-		}
-		before := w.load(keys.FactKey(to, keys.Parent, ""))
-		after := before.clone()
-		after.carryRevocation()
-		changed = w.saveCarried(before, after, keys.ByHand) || changed
-		changed = w.forwardUnfiling(to) || changed
+// placesToClose begins with the name itself.
+func (w *writer) placesToClose(name string, e edit) []place {
+	switch {
+	case !isGroup(name) || e.present:
+		return w.reach(name)
+	case !e.byHand():
+		// A group's old name stays in use for its members, so a feed that drops a row there closes nothing elsewhere.
+		return []place{{name: name}}
 	}
+	// The directory's members are under a group's first name. The walls on its later names hold for them anyway.
+	return w.reach(slices.Insert(w.directoryNames(name), 0, name)...)
+}
+
+// repeat applies a change at a place, and lists what it closes there by a guess.
+func (w *writer) repeat(change *picketv1.PermissionChange, link linkKind) (changed bool) {
+	if link == exactLink {
+		return w.apply(change)
+	}
+	key, _, _ := factOf(change)
+	before := w.load(key)
+	changed = w.apply(change)
+	applied := w.load(key)
+	listed := applied.clone()
+	listed.listAsGuessed(before)
+	w.store(applied, listed)
 	return changed
 }
 
-// repeat applies a change to a slot once more, with another owner or target.
-func (w *writer) repeat(change *picketv1.PermissionChange, owner, target string, s *slot) (changed bool) {
+// renamed returns a change to a slot, with another owner and target.
+func (w *writer) renamed(change *picketv1.PermissionChange, owner, target string, s *slot) *picketv1.PermissionChange {
 	next, object, subject := proto.CloneOf(change), owner, target
 	if s.fact.Relation == keys.MemberOf {
 		object, subject = target, owner
@@ -129,40 +118,56 @@ func (w *writer) repeat(change *picketv1.PermissionChange, owner, target string,
 	default:
 		next.Change = &picketv1.PermissionChange_Suspend{Suspend: owner}
 	}
-	if !w.repeats.enter(visit{owner, target, next.GetSetLevel().GetLevel()}) {
-		return false
-	}
 	if s.fact.Restricts() {
 		next.Source = keys.ByHand // as in carrySlot
 	}
-	newID := owner
-	if owner == s.fact.Name() {
-		newID = target
-	}
-	if isUser(newID) || isGroup(newID) {
-		w.mark(newID)
-	} else {
-		w.hasContent[newID] = true // it is no misspelling, though this store may never have heard of it
-	}
-	return w.apply(next)
+	return next
 }
 
-// forwardClearance follows a person who has set the clearance of a user's old name. It lowers that of
-// the new name, and pins it if that was higher or the old one is pinned.
+// vouchFor notes that a new id is no misspelling, though this store may never have heard of it.
+func (w *writer) vouchFor(id string) {
+	if isPrincipal(id) {
+		w.mark(id)
+	} else {
+		w.hasContent[id] = true
+	}
+}
+
+// forwardClearance follows a person who has set the clearance of one of a user's names.
 func (w *writer) forwardClearance(user string, level int, pinned bool) (changed bool) {
-	for _, to := range w.newIDs(user) {
-		if !w.repeats.enter(visit{owner: to}) {
-			continue
-		}
-		before := w.load(keys.FactKey(to, keys.Level, ""))
-		after := before.clone()
-		if before.strength() > level {
-			after.decideClearance(clearance(keys.ByHand, level))
-		} else if pinned || before.allowedClearance() > level {
-			after.capClearance(level)
-		}
-		changed = w.saveCarried(before, after, keys.ByHand) || changed
-		changed = w.forwardClearance(to, level, pinned) || changed
+	for _, to := range w.reach(user)[1:] {
+		changed = w.lowerClearance(to.name, level, pinned) || changed
 	}
 	return changed
+}
+
+// lowerClearance also pins the clearance, if it was higher or that of the user's other name is pinned.
+func (w *writer) lowerClearance(user string, level int, pinned bool) (changed bool) {
+	before := w.load(keys.FactKey(user, keys.Level, ""))
+	after := before.clone()
+	if before.strength() > level {
+		after.decideClearance(clearance(keys.ByHand, level))
+	} else if pinned || before.allowedClearance() > level {
+		after.capClearance(level)
+	}
+	return w.saveCarried(before, after, keys.ByHand)
+}
+
+// guess returns the deferred edit that would undo what a guess has closed, or nil.
+func (s *slot) guess() *wire.PermissionPin_Wish {
+	if request := s.requestOf(keys.ByHand); reason(request.GetReason()) == guessed {
+		return request
+	}
+	return nil
+}
+
+// listAsGuessed lets a person lift what a guess has closed in a document's or folder's slot.
+func (s *slot) listAsGuessed(before *slot) {
+	switch earlier := before.guess(); {
+	case isPrincipal(s.fact.Name()):
+	case earlier != nil:
+		s.deferEdit(edit{source: keys.ByHand, present: earlier.Present, target: earlier.Target}, guessed)
+	case !s.sameFact(before):
+		s.deferEdit(edit{source: keys.ByHand, present: before.present, target: before.target}, guessed)
+	}
 }

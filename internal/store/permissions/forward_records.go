@@ -22,16 +22,16 @@ func ParseForward(key []byte) (Forward, bool) {
 	return Forward{From: string(rest[n:][:size]), To: string(rest[n:][size:])}, true
 }
 
-// ForwardCommand returns a command that stores forwards, and carries no restriction. Each new id stops
+// ForwardCommand returns a command that stores forwards, as guessed ones, and carries no restriction. Each new id stops
 // forwarding in the same step, so that no circle can form: send a chain's later links in a later command.
 func ForwardCommand(forwards []Forward) (*wire.PermissionCommand, error) {
 	raw, req := &wire.RawWrite{}, &picketv1.WritePermissionsRequest{}
 	for _, f := range forwards {
 		raw.Entries = append(raw.Entries, &wire.RawWrite_Entry{Key: indexKey(forwardPrefix, f.From, f.To)})
-		if isUser(f.From) {
-			raw.Entries = append(raw.Entries, &wire.RawWrite_Entry{Key: keys.Derived.Key(oldUserPrefix + f.From)})
+		if isPrincipal(f.From) {
+			raw.Entries = append(raw.Entries, &wire.RawWrite_Entry{Key: oldNameKey(f.From)})
 		}
-		stop := &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: &picketv1.CopyRestrictions{From: f.To, To: f.To}}
+		stop := &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: &picketv1.CopyRestrictions{To: f.To}}
 		req.Changes = append(req.Changes, &picketv1.PermissionChange{Change: stop})
 	}
 	encoded, err := req.MarshalVT()

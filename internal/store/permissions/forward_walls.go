@@ -12,43 +12,76 @@ func (w *writer) noteClosing(fact keys.Fact) {
 	switch name, target := fact.Name(), string(fact.Target); {
 	case fact.Relation == keys.Blocked && !isUser(target):
 		w.closings[target] = append(w.closings[target], fact)
-	case fact.Relation == keys.MemberOf && (!isUser(name) || len(w.newIDs(name)) > 0):
+	case fact.Relation == keys.MemberOf && (!isUser(name) || w.hasOtherNames(name)):
 		w.closings[name] = append(w.closings[name], fact)
 	}
 }
 
-// wallNewNames gives renamed users the walls that the request has put on their old names by way of groups.
+// wallNewNames gives renamed users and groups the walls that the request has put on their old names by way of groups.
 func (w *writer) wallNewNames() {
 	defer func(held int) { w.details.Held = w.details.Held[:held] }(len(w.details.Held)) // the request asked to lift none
 	oldNames := slices.Sorted(maps.Keys(w.closings))
 	if slices.ContainsFunc(oldNames, func(name string) bool { return !isUser(name) }) {
 		oldNames = w.suffixes(keys.Derived.Key(oldUserPrefix))
+		if !w.protocol3 {
+			oldNames = append(oldNames, w.oldGroups()...)
+		}
 	}
 	for _, old := range oldNames {
 		for _, principal := range slices.Sorted(maps.Keys(w.principals(old))) {
 			for _, fact := range w.closings[principal] {
 				if fact.Relation == keys.Blocked {
-					w.forwardWalls(old, principal, []string{fact.Name()}, visits{})
+					w.forwardWalls(old, principal, []string{fact.Name()})
 					continue
 				}
 				for _, group := range slices.Sorted(maps.Keys(w.principals(string(fact.Target)))) {
-					w.forwardWalls(old, group, w.walls.against(group), visits{})
+					w.forwardWalls(old, group, w.walls.against(group))
 				}
 			}
 		}
 	}
 }
 
-func (w *writer) forwardWalls(old, group string, objects []string, seen visits) {
-	for _, to := range w.newIDs(old) {
-		if !seen.enter(visit{owner: to}) {
-			continue
-		}
-		if !w.principals(to)[group] {
-			for _, object := range objects {
-				w.keepWall(object, to, group, keys.ByHand)
+// oldGroups returns the groups that have been renamed. Its first call in a store indexes those of release 0.1.2.
+func (w *writer) oldGroups() []string {
+	if indexed := keys.Derived.Key(groupsIndexedKey); w.isUsed(keys.Derived.Key(forwardPrefix)) && !w.has(indexed) {
+		groups := map[string]bool{}
+		w.scan(keys.Derived.Key(forwardPrefix), func(key, _ []byte) {
+			if f, ok := ParseForward(key); ok && isGroup(f.From) {
+				groups[f.From] = true
 			}
+		})
+		for _, group := range slices.Sorted(maps.Keys(groups)) {
+			w.set(oldNameKey(group), nil)
 		}
-		w.forwardWalls(to, group, objects, seen)
+		w.set(indexed, nil)
+	}
+	return w.suffixes(keys.Derived.Key(oldGroupPrefix))
+}
+
+func (w *writer) hasOtherNames(user string) bool {
+	return len(w.linksFrom(user)) > 0 || !w.protocol3 && len(w.spellings(user)) > 0
+}
+
+func (w *writer) forwardWalls(old, group string, objects []string) {
+	if w.protocol3 {
+		w.forwardWallsOnPaths(old, group, objects, visits{})
+		return
+	}
+	places := w.reach(old)
+	if slices.ContainsFunc(places, func(p place) bool { return p.name == group }) {
+		return // the wall is on one of a group's own names, and has been forwarded
+	}
+	for _, to := range places[1:] {
+		w.keepGroupWalls(to.name, group, objects)
+	}
+}
+
+// keepGroupWalls walls a principal off from some objects, unless it is in the group that is.
+func (w *writer) keepGroupWalls(principal, group string, objects []string) {
+	if !w.principals(principal)[group] {
+		for _, object := range objects {
+			w.keepWall(object, principal, group, keys.ByHand)
+		}
 	}
 }

@@ -18,8 +18,7 @@ type records struct {
 	hasContent map[string]bool
 	// noPins says that the store is known to hold none, as during a first load.
 	noPins bool
-	// repeats is nil except while a change is being forwarded.
-	repeats visits
+	links  linkCache
 }
 
 func newRecords(tx store.Txn, knownDocuments []string) *records {
@@ -172,3 +171,5 @@ func isDocument(name string) bool { return strings.HasPrefix(name, "doc:") }
 func isUser(name string) bool { return strings.HasPrefix(name, "user:") }
 
 func isGroup(name string) bool { return strings.HasPrefix(name, "group:") }
+
+func isPrincipal(name string) bool { return isUser(name) || isGroup(name) }

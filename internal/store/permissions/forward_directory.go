@@ -1,0 +1,123 @@
+package permissions
+
+import (
+	"encoding/json"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keys"
+)
+
+// A directory ignores the case of a name, and rules don't. So a user may have other spellings, each of which is
+// linked both ways with the name that the directory uses, and with no other.
+
+// spellingPrefix and two names, in the bucket keys.Derived, say that they are one user's.
+// The value is not empty if the first is the directory's.
+const spellingPrefix = "s"
+
+// directoryNames returns the names of the user or group that has, or last had, a name in the directory.
+func (w *writer) directoryNames(name string) []string {
+	if !w.isUsed(keys.Directory.Key("")) {
+		return nil
+	}
+	id, ok := w.get(keys.DirectoryHolderKey(name))
+	if !ok {
+		return nil
+	}
+	if last, ok := w.get(keys.DirectoryLeaverKey(string(id))); ok {
+		return []string{string(last)}
+	}
+	var record struct {
+		Names []string `json:"names"`
+	}
+	if encoded, ok := w.get(keys.DirectoryRecordKey(string(id))); ok && json.Unmarshal(encoded, &record) != nil {
+		return nil // a damaged record must not hold up a revocation
+	}
+	if isGroup(name) && !slices.Contains(record.Names, name) {
+		return nil
+	}
+	return record.Names
+}
+
+func (w *writer) spellings(name string) []string {
+	if !isUser(name) || !w.isUsed(keys.Derived.Key(spellingPrefix)) {
+		return nil
+	}
+	return w.suffixes(indexKey(spellingPrefix, name, ""))
+}
+
+// findSpelling links a name that a rule uses to the directory's user, if it differs from theirs only in case.
+func (w *writer) findSpelling(name string) (changed bool) {
+	if !isUser(name) || !w.isUsed(keys.Directory.Key("")) || w.links.looked[name] {
+		return false
+	}
+	put(&w.links.looked, name, true)
+	names := w.directoryNames(name)
+	return len(names) > 0 && names[0] != name && len(w.spellings(name)) == 0 && w.linkSpelling(name, names[0])
+}
+
+// linkSpelling closes each of the two names as far as the other is. An old name is no spelling: it has its own links.
+func (w *writer) linkSpelling(spelling, name string) (changed bool) {
+	if w.has(indexKey(spellingPrefix, name, spelling)) || len(w.linksFrom(spelling)) > 0 {
+		return false
+	}
+	w.unlinkSpellings(spelling)
+	w.setDerived(spellingPrefix, name, spelling, []byte{1})
+	w.setDerived(spellingPrefix, spelling, name, nil)
+	ofSpelling, ofName := w.restrictionsOf(spelling), w.restrictionsOf(name)
+	for _, r := range []*restrictions{&ofSpelling, &ofName} {
+		w.set(oldNameKey(r.name), nil)
+		r.own = slices.DeleteFunc(r.own, isSuspendedByDirectoryAlone)
+	}
+	changed = w.carry(ofSpelling, name, keys.DirectorySource)
+	changed = w.carry(ofName, spelling, keys.DirectorySource) || changed
+	if w.load(keys.FactKey(name, keys.Suspended, "")).has(keys.DirectorySource) {
+		changed = w.suspendSpellings(name, true) || changed
+	}
+	return changed
+}
+
+func isSuspendedByDirectoryAlone(s *slot) bool {
+	return s.fact.Relation == keys.Suspended && s.present && len(s.others(keys.DirectorySource)) == 0
+}
+
+func (w *writer) unlinkSpellings(name string) {
+	for _, other := range w.spellings(name) {
+		w.delete(indexKey(spellingPrefix, name, other))
+		w.delete(indexKey(spellingPrefix, other, name))
+	}
+}
+
+// suspendSpellings suspends or resumes a user's other spellings as the directory does, so that it can undo that.
+func (w *writer) suspendSpellings(name string, suspended bool) (changed bool) {
+	defer func(was bool) { w.links.repeating = was }(w.links.repeating)
+	w.links.repeating = true
+	for _, spelling := range w.spellings(name) {
+		if isDirectorys, _ := w.get(indexKey(spellingPrefix, name, spelling)); len(isDirectorys) == 0 {
+			continue
+		}
+		change := &picketv1.PermissionChange{Source: keys.DirectorySource, Change: &picketv1.PermissionChange_Resume{Resume: spelling}}
+		if suspended {
+			change.Change = &picketv1.PermissionChange_Suspend{Suspend: spelling}
+		}
+		w.mark(spelling)
+		changed = w.apply(change) || changed
+	}
+	return changed
+}
+
+// carryRevokedMembers takes out of a group whoever was revoked from a name that it is about to be nested in.
+func (w *writer) carryRevokedMembers(name, group, source string) (changed bool) {
+	for _, s := range w.pinnedGrants(name) {
+		if s.fact.Relation != keys.MemberOf || s.grants() || !s.closedTo(source) {
+			continue
+		}
+		before := w.load(keys.FactKey(s.fact.Name(), keys.MemberOf, group))
+		after := before.clone()
+		if after.carryRevocation(); before.has(source) {
+			after.deferEdit(edit{source: source, present: true}, pinned) // a directory never sends a row again
+		}
+		changed = w.saveCarried(before, after, source) || changed
+	}
+	return changed
+}

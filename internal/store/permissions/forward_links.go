@@ -1,0 +1,298 @@
+package permissions
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keys"
+)
+
+// A link leads from an id that a file, folder, user or group has left to one that it took. Only an id that nothing
+// has is the start of links. When one is used again, the links that led to it are made to lead where its own did.
+//
+// If another file takes an id at once, the version that left stands in for the id as a departure: the links that
+// led to the id lead to that, and from there to the new ids. So a repeat of the call moves no link a second time.
+
+// These begin keys in the bucket keys.Derived.
+const (
+	// forwardPrefix, an old id and a new one are a link.
+	forwardPrefix = "f"
+	// oldUserPrefix and oldGroupPrefix list the users and groups that have other names.
+	oldUserPrefix, oldGroupPrefix = "o", "g"
+	// groupsIndexedKey says that the list of groups is whole.
+	groupsIndexedKey = "indexed groups"
+)
+
+func oldNameKey(name string) []byte {
+	if isGroup(name) {
+		return keys.Derived.Key(oldGroupPrefix + name)
+	}
+	return keys.Derived.Key(oldUserPrefix + name)
+}
+
+// A linkKind says how far two ids are known to be one thing. A path is as weak as its weakest link.
+type linkKind byte
+
+const (
+	// exactLink is the only kind that may grant.
+	exactLink linkKind = iota
+	// guessedLink leads to a new id that seems to be the old one's file. Those of release 0.1.2 count as such.
+	guessedLink
+	// mergedLink leads to a document that has a place of its own, and has taken in text of the old id.
+	mergedLink
+)
+
+func (w *writer) kindOf(c *picketv1.CopyRestrictions) linkKind {
+	switch {
+	case !c.Guessed:
+		return exactLink
+	case c.Placed && !w.links.reused[c.To]:
+		return mergedLink
+	}
+	return guessedLink
+}
+
+// A link's value is its kind. A guessed one has none, like all that release 0.1.2 stored.
+func linkValue(kind linkKind) []byte {
+	if kind == guessedLink {
+		return nil
+	}
+	return []byte{byte(kind)}
+}
+
+func parseLinkKind(value []byte) linkKind {
+	if len(value) == 0 {
+		return guessedLink
+	}
+	return linkKind(value[0])
+}
+
+// A place is an id, and the kind of the link or path that leads to it.
+type place struct {
+	name string
+	link linkKind
+}
+
+// A linkCache is what one command has learned about links.
+type linkCache struct {
+	// used says, by prefix, whether the store has any such key.
+	used map[string]bool
+	// into has the ids that are linked to each id that the request copies from or to. It is nil until it is needed.
+	into map[string]map[string]bool
+	// departed says that the request's departures have been made.
+	departed bool
+	// reused has the ids that the request has given to something new.
+	reused map[string]bool
+	// looked has the users whom findSpelling has looked up.
+	looked map[string]bool
+	// repeating is set while a change is forwarded. visited is instead, for an entry of protocol 3.
+	repeating bool
+	visited   visits
+}
+
+// isUsed spares most stores the reads of the keys that only renames and directories make.
+func (w *writer) isUsed(prefix []byte) bool {
+	used, known := w.links.used[string(prefix)]
+	if !known {
+		used = w.hasPrefix(prefix)
+		put(&w.links.used, string(prefix), used)
+	}
+	return used
+}
+
+func put(set *map[string]bool, key string, value bool) {
+	if *set == nil {
+		*set = map[string]bool{}
+	}
+	(*set)[key] = value
+}
+
+func (w *writer) setDerived(prefix, name, other string, value []byte) {
+	w.set(indexKey(prefix, name, other), value)
+	put(&w.links.used, string(keys.Derived.Key(prefix)), true)
+}
+
+// linksFrom returns where an id's thing has gone. A file that was split has gone to several places.
+func (w *writer) linksFrom(name string) (next []place) {
+	if w.isUsed(keys.Derived.Key(forwardPrefix)) {
+		prefix := indexKey(forwardPrefix, name, "")
+		w.scan(prefix, func(key, value []byte) { next = append(next, place{string(key[len(prefix):]), parseLinkKind(value)}) })
+	}
+	return next
+}
+
+// linksInto is for an id in one of the request's copies. Links are stored by their start, so the first call reads them all.
+func (w *writer) linksInto(name string) (earlier []place) {
+	if w.links.into == nil {
+		w.links.into = map[string]map[string]bool{}
+		for _, change := range w.req.Changes {
+			if c := change.GetCopyRestrictions(); c != nil {
+				w.links.into[c.From], w.links.into[c.To] = map[string]bool{}, map[string]bool{}
+			}
+		}
+		w.scan(keys.Derived.Key(forwardPrefix), func(key, _ []byte) {
+			if f, ok := ParseForward(key); ok && w.links.into[f.To] != nil {
+				w.links.into[f.To][f.From] = true
+			}
+		})
+	}
+	for _, from := range slices.Sorted(maps.Keys(w.links.into[name])) {
+		value, _ := w.get(indexKey(forwardPrefix, from, name))
+		earlier = append(earlier, place{from, parseLinkKind(value)})
+	}
+	return earlier
+}
+
+func (w *writer) setLink(from, to string, kind linkKind) {
+	w.setDerived(forwardPrefix, from, to, linkValue(kind))
+	if isUser(from) || isGroup(from) && !w.protocol3 {
+		w.set(oldNameKey(from), nil)
+	}
+	if into := w.links.into[to]; into != nil {
+		into[from] = true
+	}
+}
+
+// addLink keeps a link that is there already, if it is surer.
+func (w *writer) addLink(from, to string, kind linkKind) {
+	if value, ok := w.get(indexKey(forwardPrefix, from, to)); from != to && (!ok || kind < parseLinkKind(value)) {
+		w.setLink(from, to, kind)
+	}
+}
+
+func (w *writer) deleteLink(from, to string) {
+	w.delete(indexKey(forwardPrefix, from, to))
+	delete(w.links.into[to], from)
+}
+
+func (w *writer) cutLinks(from string) {
+	for _, to := range w.linksFrom(from) {
+		w.deleteLink(from, to.name)
+		w.delete(oldNameKey(from))
+	}
+}
+
+// linksKey stands for all of an id's links, in the guard against late copies.
+func linksKey(name string) []byte { return indexKey(forwardPrefix, name, "") }
+
+// relink records what a copy says about where things are.
+func (w *writer) relink(c *picketv1.CopyRestrictions) {
+	w.makeDepartures()
+	if w.reuse(c.To) || c.From != c.To {
+		w.tx.Opens(linksKey(c.To), c.To)
+	}
+	switch kind := w.kindOf(c); {
+	case c.From == c.To:
+		if c.Guessed { // what has come to the id may not be what the links into it meant
+			w.weakenLinksInto(c.To, guessedLink)
+		}
+	case c.Vacated:
+		w.addLink(c.From, c.To, kind)
+		w.tx.Closes(linksKey(c.From))
+	case departs(c):
+		w.addLink(departureOf(c), c.To, kind)
+	case c.Refilled: // nobody knows which of the two files an earlier id meant
+		for _, earlier := range w.linksInto(c.From) {
+			w.addLink(earlier.name, c.To, max(earlier.link, kind, guessedLink))
+		}
+		if kind == exactLink {
+			w.weakenLinksInto(c.From, guessedLink)
+		}
+	}
+}
+
+// reuse gives an id to something new. It reports whether that ended links.
+func (w *writer) reuse(name string) bool {
+	if isUser(name) {
+		w.unlinkSpellings(name)
+	}
+	next := w.linksFrom(name)
+	if len(next) == 0 {
+		return false
+	}
+	for _, earlier := range w.linksInto(name) {
+		w.deleteLink(earlier.name, name)
+		for _, to := range next {
+			w.addLink(earlier.name, to.name, max(earlier.link, to.link))
+		}
+	}
+	w.cutLinks(name)
+	put(&w.links.reused, name, true)
+	return true
+}
+
+func (w *writer) weakenLinksInto(name string, kind linkKind) {
+	for _, earlier := range w.linksInto(name) {
+		w.setLink(earlier.name, name, max(earlier.link, kind))
+	}
+}
+
+func departs(c *picketv1.CopyRestrictions) bool {
+	return c.GetRefilled() && c.FromVersion != 0 && !c.Vacated && c.From != c.To
+}
+
+// departurePrefix begins no id, since each begins with its type.
+const departurePrefix = "@"
+
+func departureOf(c *picketv1.CopyRestrictions) string {
+	return departurePrefix + string(binary.BigEndian.AppendUint64(nil, c.FromVersion)) + c.From
+}
+
+// makeDepartures comes before the request's first link, which may lead to an id that a later copy refills.
+func (w *writer) makeDepartures() {
+	if w.links.departed {
+		return
+	}
+	w.links.departed = true
+	var leaving []*picketv1.CopyRestrictions
+	isSure := map[string]bool{}
+	for _, change := range w.req.Changes {
+		if c := change.GetCopyRestrictions(); departs(c) && len(w.linksFrom(departureOf(c))) == 0 {
+			leaving, isSure[c.From] = append(leaving, c), isSure[c.From] || !c.Guessed
+		}
+	}
+	for _, c := range leaving {
+		put(&w.links.reused, c.From, true)
+		w.tx.Closes(linksKey(c.From))
+		for _, earlier := range w.linksInto(c.From) {
+			w.addLink(earlier.name, departureOf(c), earlier.link)
+			if isSure[c.From] {
+				w.deleteLink(earlier.name, c.From)
+			}
+		}
+		w.weakenLinksInto(c.From, guessedLink)
+	}
+}
+
+// reach returns the first of some names, and then once each the others and every id that their links and spellings lead to.
+func (w *writer) reach(names ...string) []place {
+	best := map[string]linkKind{}
+	var order []string
+	var queue []place
+	for _, name := range names {
+		queue = append(queue, place{name: name})
+	}
+	for ; len(queue) > 0; queue = queue[1:] {
+		at := queue[0]
+		if kind, seen := best[at.name]; seen && kind <= at.link {
+			continue
+		} else if !seen && !strings.HasPrefix(at.name, departurePrefix) {
+			order = append(order, at.name)
+		}
+		best[at.name] = at.link
+		for _, next := range w.linksFrom(at.name) {
+			queue = append(queue, place{next.name, max(at.link, next.link)})
+		}
+		for _, spelling := range w.spellings(at.name) {
+			queue = append(queue, place{spelling, at.link})
+		}
+	}
+	places := make([]place, len(order))
+	for i, name := range order {
+		places[i] = place{name, best[name]}
+	}
+	return places
+}

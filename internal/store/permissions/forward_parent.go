@@ -1,0 +1,307 @@
+package permissions
+
+import (
+	"bytes"
+	"path"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keys"
+)
+
+// A parent both grants and closes: it keeps out the readers of wherever else the file would lie. So over an
+// exact link it follows the file. Over a guessed one the new id is left in no folder, until somebody places it.
+//
+// A feed's parent follows as a person's, since the feed has no row for the new id and would withdraw it.
+// The feed takes it back by naming the new id.
+
+// carriedPrefix and an id, in the bucket keys.Derived, hold the feeds for which its parent was carried or withheld.
+const carriedPrefix = "c"
+
+// carriedFor returns the feeds whose placement of an old id a parent's slot stands for.
+func (w *writer) carriedFor(s *slot) []string {
+	if !s.has(keys.ByHand) {
+		return nil
+	}
+	return w.oldIDsFeeds(s)
+}
+
+func (w *writer) oldIDsFeeds(s *slot) []string {
+	if !w.isUsed(keys.Derived.Key(carriedPrefix)) {
+		return nil
+	}
+	feeds, ok := w.get(indexKey(carriedPrefix, s.fact.Name(), ""))
+	if !ok {
+		return nil
+	}
+	return strings.Split(string(feeds), ",")
+}
+
+// placers returns who has decided where something lies. The source "folders" only supplies a default.
+func (w *writer) placers(s *slot) []string {
+	if feeds := w.carriedFor(s); feeds != nil {
+		return feeds
+	}
+	return s.others(keys.FolderSource)
+}
+
+// handBack returns a slot as a change is to find it: a carried parent is its feed's again once that names it.
+func (w *writer) handBack(s *slot, change *picketv1.PermissionChange, source string) *slot {
+	if w.protocol3 || s.fact.Relation != keys.Parent || change.Missing {
+		return s
+	}
+	if _, target, present := factOf(change); source == keys.ByHand && (!present || !bytes.Equal(target, s.target)) {
+		w.forgetCarried(s)
+	}
+	feeds := w.oldIDsFeeds(s)
+	if !slices.Contains(feeds, source) || w.req.KeepPins {
+		return s
+	}
+	w.forgetCarried(s)
+	after := s.clone()
+	if s.has(keys.ByHand) {
+		after.sources = feeds
+		w.store(s, after)
+	}
+	return after
+}
+
+func (w *writer) forgetCarried(s *slot) {
+	if w.isUsed(keys.Derived.Key(carriedPrefix)) {
+		w.delete(indexKey(carriedPrefix, s.fact.Name(), ""))
+	}
+}
+
+// carryParent is carrySlot for a parent.
+func (w *writer) carryParent(original, before *slot, link linkKind, source string) (changed bool) {
+	after := before.clone()
+	switch {
+	case original.grants():
+		w.carryPlacement(original, after, link)
+	case original.pin.GetClosed() && !original.pin.Reopened && original.guess() == nil && w.oldIDsFeeds(original) == nil:
+		if original.wallsOnly {
+			w.carryWallsOnly(original, after)
+		} else if after.carryRevocation(); link != exactLink {
+			after.listAsGuessed(before)
+		}
+	case original.wallsOnly && w.oldIDsFeeds(original) == nil:
+		w.carryWallsOnly(original, after)
+	case link != mergedLink && (!before.closedToAll() || before.pin.Reopened):
+		w.carryWaiting(original, after)
+	}
+	return w.saveCarried(before, after, source)
+}
+
+func (w *writer) carryPlacement(original, s *slot, link linkKind) {
+	placers, isThere := w.placers(original), bytes.Equal(s.target, original.target)
+	switch {
+	case len(placers) == 0:
+	case link == mergedLink:
+		if w.exposes(s, original.fact.Name(), original.target) {
+			w.withhold(s, original.target, placers)
+		}
+		s.releaseToFolders(original.target)
+	case !w.givesWay(s, placers), s.closedToAll() && !s.pin.Reopened && s.guess() == nil:
+	case isThere && len(w.placers(s)) > 0 && w.carriedFor(s) == nil: // a feed has the new id's row, and agrees
+	case link == exactLink && w.tree.check(s.fact.Name(), w.tree.folder(original.target)) == nil:
+		w.placeAs(s, original.target, placers)
+	case !isThere:
+		w.withhold(s, original.target, placers)
+	}
+}
+
+// carryWaiting is for an old id that lay in no folder, and that only some sources may place.
+func (w *writer) carryWaiting(original, s *slot) {
+	feeds, folder := w.oldIDsFeeds(original), original.target
+	if guess := original.guess(); guess != nil {
+		folder = guess.Target
+	}
+	switch {
+	case len(folder) > 0:
+		if w.givesWay(s, feeds) {
+			w.withhold(s, folder, feeds)
+		}
+	case original.isReserved():
+		if feeds = original.reservedFor(); w.givesWay(s, feeds) {
+			s.unplace(feeds)
+		}
+	case original.pin.GetReopened() && !slices.ContainsFunc(s.sources, func(placer string) bool { return !original.closedTo(placer) }):
+		s.pin = proto.CloneOf(original.pin)
+		s.displace()
+		s.remove()
+	}
+}
+
+// givesWay reports whether a new id's parent yields to its old id's, unlike one that a person or the same feed chose.
+func (w *writer) givesWay(s *slot, oldPlacers []string) bool {
+	if w.links.reused[s.fact.Name()] && s.has(keys.ByHand) { // that was said of what had the id before
+		return true
+	}
+	if w.carriedFor(s) != nil {
+		return true
+	}
+	return !slices.ContainsFunc(s.sources, func(source string) bool {
+		return source == keys.ByHand || slices.Contains(oldPlacers, source)
+	})
+}
+
+// exposes reports whether a mirrored document would show text of an old id to people whom that was filed away from.
+// It wasn't if its folder has readers, and they include all of its own directory's.
+func (w *writer) exposes(host *slot, old string, filedIn []byte) bool {
+	if !host.grants() || len(w.placers(host)) > 0 {
+		return false
+	}
+	allowed := w.viewers(filedIn)
+	if len(allowed) == 0 {
+		return true
+	}
+	isKeptOut := func(viewer string) bool {
+		principals := w.principals(viewer)
+		return !slices.ContainsFunc(allowed, func(name string) bool { return principals[name] })
+	}
+	_, id, _ := strings.Cut(old, ":")
+	directory := path.Dir(id)
+	isFiledAway := !w.known("folder:"+directory) || slices.ContainsFunc(w.viewers([]byte(directory)), isKeptOut)
+	return isFiledAway && slices.ContainsFunc(w.viewers(host.target), isKeptOut)
+}
+
+// viewers returns those of a folder and of all above it.
+func (w *writer) viewers(folder []byte) (principals []string) {
+	for f := range w.tree.chain(w.tree.folder(folder)) {
+		principals = append(principals, w.targets(f.name, keys.Viewer)...)
+	}
+	return principals
+}
+
+// placeAs puts a new id where its old one was placed.
+func (w *writer) placeAs(s *slot, folder []byte, placers []string) {
+	if !bytes.Equal(s.target, folder) {
+		s.displace()
+	}
+	if s.dropRequest(keys.ByHand); s.pin != nil {
+		s.pin.Closed, s.pin.Reopened, s.pin.Agreed = false, false, nil
+	}
+	s.put(folder, keys.ByHand)
+	w.tx.Opens(s.key, s.fact.Name())
+	w.noteCarried(s, placers)
+}
+
+func (w *writer) noteCarried(s *slot, placers []string) {
+	if w.forgetCarried(s); len(placers) > 0 && !slices.Contains(placers, keys.ByHand) {
+		w.setDerived(carriedPrefix, s.fact.Name(), "", []byte(strings.Join(placers, ",")))
+	}
+}
+
+// displace lists the rows that have placed something as held back.
+func (s *slot) displace() {
+	for _, source := range s.others(keys.ByHand) {
+		s.deferEdit(edit{source: source, present: true, target: s.target}, pinned)
+	}
+}
+
+// withhold takes a new id out of its folder, since it may belong in another. Only a person, or the feeds
+// that placed its old id, may place it again. Lifting the guess puts it in that other folder.
+func (w *writer) withhold(s *slot, folder []byte, placers []string) {
+	s.unplace(placers)
+	w.noteCarried(s, placers)
+	s.deferEdit(edit{source: keys.ByHand, present: true, target: folder}, guessed)
+}
+
+func (s *slot) unplace(placers []string) {
+	s.displace()
+	s.remove()
+	s.pinAgainstOthers(placers)
+}
+
+func (s *slot) reservedFor() (feeds []string) {
+	for _, request := range s.pin.Wishes {
+		if request.Reserves {
+			feeds = append(feeds, request.Source)
+		}
+	}
+	return feeds
+}
+
+func (s *slot) pinAgainstOthers(placers []string) {
+	pin := s.ensurePin()
+	pin.Closed, pin.Reopened = true, false
+	pin.Agreed = slices.DeleteFunc(slices.Clone(placers), func(source string) bool { return source == keys.ByHand })
+}
+
+// releaseToFolders ends the withholding of a new id that lies in the very folder where its old one was placed.
+func (s *slot) releaseToFolders(folder []byte) {
+	mirrored := s.requestOf(keys.FolderSource).GetTarget()
+	if !s.present && bytes.Equal(mirrored, folder) && bytes.Equal(s.guess().GetTarget(), folder) {
+		s.put(folder, keys.FolderSource)
+		s.pin = nil
+	}
+}
+
+// forwardParent follows a change to where an old id lies.
+func (w *writer) forwardParent(change *picketv1.PermissionChange, before, after *slot, e edit) (changed bool) {
+	isThere := after.present && bytes.Equal(after.target, e.target)
+	restricts := !bytes.Equal(before.requestOf(e.source).GetTarget(), e.target) || after.requestOf(e.source).GetRestricts()
+	if e.source == keys.FolderSource {
+		return false
+	}
+	for _, to := range w.reach(after.fact.Name())[1:] {
+		w.vouchFor(to.name)
+		switch {
+		case !e.present:
+			if !after.present && (e.byHand() || before.present) {
+				changed = w.unfile(to, e) || changed
+			}
+		case e.byHand() && to.link == exactLink:
+			changed = w.apply(w.renamed(change, to.name, "", after)) || changed
+		case e.byHand() || !after.sameFact(before) || !isThere && restricts:
+			changed = w.closeAsIfIn(to, e, before, isThere) || changed
+		}
+	}
+	return changed
+}
+
+// unfile follows a person or a feed that has taken an old id out of its folder.
+func (w *writer) unfile(to place, e edit) (changed bool) {
+	before := w.load(keys.FactKey(to.name, keys.Parent, ""))
+	after := before.clone()
+	switch {
+	case e.byHand():
+		if after.carryRevocation(); to.link != exactLink {
+			after.listAsGuessed(before)
+		}
+	case slices.Contains(w.carriedFor(before), e.source):
+		// The feed may have dropped the row because the name has changed, so no default takes its place.
+		after.sources, after.wallsOnly = []string{e.source}, true
+		after.pinAgainstOthers(after.sources)
+	}
+	return w.saveCarried(before, after, e.source)
+}
+
+// followsOldID reports whether a source that moves an old id out of a folder has a say in where the new one lies.
+func (w *writer) followsOldID(s *slot, left []byte, source string) bool {
+	switch {
+	case source == keys.ByHand:
+		return true
+	case s.has(source): // it knows the new id too
+		return false
+	case !s.present:
+		return !s.closedTo(source)
+	}
+	return bytes.Equal(s.target, left) || !slices.ContainsFunc(w.placers(s), func(placer string) bool { return placer != source })
+}
+
+// closeAsIfIn gives a place the walls and level of the folder that its old id is to go into, and none of the grants.
+// If the old id has gone there, the place also loses the readers that such a move would have cost it.
+func (w *writer) closeAsIfIn(to place, e edit, old *slot, moved bool) (changed bool) {
+	before := w.load(keys.FactKey(to.name, keys.Parent, ""))
+	after := before.clone()
+	follows := w.followsOldID(before, old.target, e.source) && (e.wallsOnly || !bytes.Equal(before.target, e.target))
+	if moved && follows && (to.link != mergedLink || w.exposes(before, old.fact.Name(), e.target)) {
+		w.withhold(after, e.target, []string{e.source})
+	}
+	w.heldMoves = append(w.heldMoves, heldMove{key: after.key, wanted: e.target, source: e.source})
+	return w.saveCarried(before, after, e.source)
+}
