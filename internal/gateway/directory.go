@@ -35,13 +35,15 @@ func (d directoryStore) Read(ctx context.Context, req *wire.GetRequest) ([]*wire
 	return d.g.getLatest(ctx, token.Permissions, req)
 }
 
-func (d directoryStore) Similar(ctx context.Context, name string) (string, error) {
+func (d directoryStore) Spellings(ctx context.Context, name string, mayWait bool) ([]string, error) {
 	m, err := d.g.follower.Mirror()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	err = d.g.serving(ctx) // so that the mirror has the names of the latest writes
-	return m.Similar(ctx, []string{name})[name], cmp.Or(err, ctx.Err())
+	if mayWait {
+		err = d.g.serving(ctx) // so that the mirror has the names of the latest writes
+	}
+	return m.Spellings(ctx, name), cmp.Or(err, ctx.Err())
 }
 
 func (d directoryStore) Write(

@@ -99,6 +99,9 @@ func splitUserset(name string) (plain, relation string) {
 	return name, ""
 }
 
+// Spelling refuses the name of a user or group that no rule could use.
+func Spelling(name string) error { return invalid(checkSpelling(name)) }
+
 // checkSpelling refuses other systems' ways to write a set of people, which would be stored as a name that is nobody's.
 func checkSpelling(names ...string) error {
 	for _, name := range names {

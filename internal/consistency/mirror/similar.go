@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"larkmoor.example/picket/internal/keys"
@@ -26,6 +27,20 @@ func (m *Mirror) Similar(ctx context.Context, names []string) map[string]string 
 		}
 	})
 	return similar
+}
+
+// Spellings returns all the names that Similar could give for one, sorted.
+func (m *Mirror) Spellings(ctx context.Context, name string) (spellings []string) {
+	wanted := keys.Folded(name)
+	var folded []byte
+	m.eachNameLike(ctx, []string{name}, func(prefix string, known []byte) {
+		folded = keys.AppendFolded(append(folded[:0], prefix...), known)
+		if string(folded) == wanted && prefix+string(known) != name {
+			spellings = append(spellings, prefix+string(known))
+		}
+	})
+	slices.Sort(spellings)
+	return spellings
 }
 
 // Longer maps each of the names to another that begins with it, if it knows one. It reads every name of those types.

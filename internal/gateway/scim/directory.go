@@ -10,11 +10,15 @@ import (
 	"github.com/google/uuid"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/refusal"
 )
 
 // mostMembersAStep keeps a large group from holding up other writes.
 const mostMembersAStep = 500
+
+// maxAttributes bounds a record, which is written again whenever its groups change.
+const maxAttributes = 64 << 10
 
 // An edit changes a resource's attributes, and says what becomes of its members. With an error, it has still done all
 // that it could read.
@@ -59,7 +63,9 @@ func (d directory) applyRemovals(ctx context.Context, k kind, id string, change 
 			return nil
 		}
 		r.Attributes["active"] = false
-		s.suspendUser(r)
+		if err := s.suspendUser(r); err != nil {
+			return err
+		}
 		return s.save(r)
 	})
 	if err != nil {
@@ -78,6 +84,9 @@ func (d directory) apply(ctx context.Context, k kind, change edit, load func(*st
 		before := maps.Clone(r.Attributes)
 		if members, err = change(r.Attributes); err != nil {
 			return err
+		}
+		if size := r.Attributes.size(); size > maxAttributes && size > before.size() {
+			return errTooLarge("the attributes that are kept may take %d bytes", maxAttributes)
 		}
 		if err := s.index(k, r, before); err != nil {
 			return err
@@ -101,7 +110,7 @@ func (d directory) apply(ctx context.Context, k kind, change edit, load func(*st
 // index checks a resource's name, and keeps the keys that find it.
 func (s *step) index(k kind, r *record, before object) error {
 	name := r.Attributes.text(k.nameAttribute)
-	if err := k.checkName(name); err != nil {
+	if err := k.checkName(name, before.text(k.nameAttribute)); err != nil {
 		return err
 	}
 	s.unindex(k, r.id, before)
@@ -132,15 +141,18 @@ func (s *step) nameGroup(r *record) error {
 	s.copyRestrictions(name, name, false) // it may be a deleted group's old name, and must stop forwarding
 	if r.Names = append(r.Names, name); len(r.Names) > 1 {
 		s.copyRestrictions(r.Names[len(r.Names)-2], name, true) // for members from other sources
+		s.equate(name, r.Names[0])
 		s.join(r.Names[0], name)
 	}
-	free, err := s.claim(holderKey(name), r.id)
+	free, err := s.claim(keys.DirectoryHolderKey(name), r.id)
 	if err != nil || !free {
 		return cmp.Or(err, errTaken("rules on %q still apply to the group that had this name: delete that, or choose another", name))
 	}
-	similar, err := s.store.Similar(s.ctx, name)
-	if similar != "" && !slices.Contains(r.Names, similar) {
-		return errTaken("rules on %q would not apply to %q, since case counts: spell it that way, or choose another name", similar, name)
+	spellings, err := s.store.Spellings(s.ctx, name, true)
+	for _, similar := range spellings {
+		if !slices.Contains(r.Names, similar) {
+			return errTaken("rules on %q would not apply to %q, since case counts: spell it that way, or choose another name", similar, name)
+		}
 	}
 	return err
 }
@@ -221,7 +233,7 @@ func (d directory) remove(ctx context.Context, k kind, id string) error {
 			}
 			members, err := s.idsUnder(memberKey(id, ""))
 			if hasMembers = len(members) > 0; err == nil && !hasMembers {
-				s.forget(k, r)
+				return s.forget(k, r)
 			}
 			return err
 		})
@@ -235,22 +247,22 @@ func (d directory) remove(ctx context.Context, k kind, id string) error {
 	return nil
 }
 
-func (s *step) forget(k kind, r *record) {
-	s.delete(recordKey(r.id))
+func (s *step) forget(k kind, r *record) error {
+	s.delete(keys.DirectoryRecordKey(r.id))
 	s.unindex(k, r.id, r.Attributes)
 	for _, id := range slices.Sorted(maps.Keys(r.Groups)) {
 		s.delete(memberKey(id, r.id))
 		s.leave(r.Names[0], r.Groups[id])
 	}
 	if !k.isGroup() {
-		s.suspendUser(r)
-		return
+		return s.forgetUser(r)
 	}
 	for i, name := range r.Names {
-		if s.delete(holderKey(name)); i > 0 {
+		if s.delete(keys.DirectoryHolderKey(name)); i > 0 {
 			s.leave(r.Names[0], name)
 		}
 	}
+	return nil
 }
 
 func (s *step) add(change *picketv1.PermissionChange) *picketv1.PermissionChange {
@@ -277,6 +289,14 @@ func (s *step) leave(member, group string) *picketv1.PermissionChange {
 }
 
 func (s *step) copyRestrictions(from, to string, vacated bool) {
-	c := &picketv1.CopyRestrictions{From: from, To: to, Vacated: vacated}
+	s.addCopy(&picketv1.CopyRestrictions{From: from, To: to, Vacated: vacated})
+}
+
+// equate tells the store that a user has another spelling, or that a group is about to be nested in a further name.
+func (s *step) equate(other, name string) {
+	s.addCopy(&picketv1.CopyRestrictions{From: other, To: name, Guessed: true})
+}
+
+func (s *step) addCopy(c *picketv1.CopyRestrictions) {
 	s.add(&picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: c}})
 }

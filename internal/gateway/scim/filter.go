@@ -14,7 +14,53 @@ import (
 // entraPath matches emails[type eq "work"].value eq "x", which Entra sends and the standard's grammar lacks.
 var entraPath = regexp.MustCompile(`(?i)^(emails\[.*?)\]\.(value eq ".*")$`)
 
+// The library's parser takes kilobytes for each open bracket.
+const maxFilter, maxNesting = 128 << 10, 32
+
+var (
+	quoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+	escape = regexp.MustCompile(`\\(?:u[0-9a-fA-F]{4}|.)`)
+	// selection splits a path such as emails[type eq "work"].value.
+	selection = regexp.MustCompile(`(?s)^([^\[]*)\[(.*)\](?:\.([\w$-]+))?$`)
+)
+
+func nesting(text string) (deepest int) {
+	depth := 0
+	for _, c := range quoted.ReplaceAllString(text, "") {
+		switch c {
+		case '(', '[':
+			depth++
+		case ')', ']':
+			depth = max(depth-1, 0)
+		}
+		deepest = max(deepest, depth)
+	}
+	return deepest
+}
+
+// parsePath reads a selector as a filter, since the library's paths join only two comparisons.
+func parsePath(text string) (filter.Path, error) {
+	parts := selection.FindStringSubmatch(text)
+	if parts == nil {
+		attribute, err := filter.ParseAttrPath([]byte(text))
+		return filter.Path{AttributePath: attribute}, err
+	}
+	path, err := parsePath(parts[1])
+	if err != nil {
+		return path, err
+	}
+	if parts[3] != "" {
+		path.SubAttribute = &parts[3]
+	}
+	path.ValueExpression, err = parseFilter(parts[2])
+	return path, err
+}
+
 func parseFilter(text string) (filter.Expression, error) {
+	if len(text) > maxFilter || nesting(text) > maxNesting {
+		return nil, scimerrors.ScimErrorInvalidFilter
+	}
+	text = escape.ReplaceAllStringFunc(text, func(s string) string { return s[:2] + strings.ToUpper(s[2:]) }) // as the library wants its digits
 	parsed, err := filter.ParseFilter([]byte(entraPath.ReplaceAllString(text, "$1 and $2]")))
 	return normal(parsed), err
 }

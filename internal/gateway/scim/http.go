@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	library "github.com/elimity-com/scim"
@@ -17,8 +19,8 @@ import (
 	"larkmoor.example/picket/internal/refusal"
 )
 
-// A group of 45,000 takes about a quarter of maxGroupBody.
-const maxUserBody, maxGroupBody = 64 << 10, 16 << 20
+// A group of 45,000 takes about a quarter of maxBody.
+const maxBody = 16 << 20
 
 // Handler serves all below credential.SCIMPath, at a gateway with the given URL.
 func Handler(store Store, gatewayURL string) http.Handler {
@@ -106,16 +108,14 @@ func (e endpoint) delete(r *http.Request) (object, error) {
 }
 
 func (e endpoint) bodyOf(r *http.Request) (body object, _ error) {
-	limit := int64(maxUserBody)
-	if e.kind.isGroup() {
-		limit = maxGroupBody
-	}
-	data, err := io.ReadAll(io.LimitReader(r.Body, limit+1))
+	data, err := io.ReadAll(io.LimitReader(r.Body, maxBody+1))
 	switch {
 	case err != nil:
 		return nil, err
-	case int64(len(data)) > limit:
-		return nil, scimerrors.ScimError{Status: http.StatusRequestEntityTooLarge, Detail: fmt.Sprintf("the limit is %d bytes", limit)}
+	case len(data) > maxBody:
+		return nil, errTooLarge("the limit is %d bytes", maxBody)
+	case !utf8.Valid(data): // decoding would garble a name, and its owner would never be suspended
+		return nil, refusal.Invalid("the body must be UTF-8")
 	case json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &body) != nil || body == nil:
 		return nil, scimerrors.ScimErrorInvalidSyntax
 	}
@@ -125,6 +125,10 @@ func (e endpoint) bodyOf(r *http.Request) (body object, _ error) {
 // answer sends No Content for a nil object.
 func answer(status int, serve func(*http.Request) (object, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if _, err := url.ParseQuery(r.URL.RawQuery); err != nil { // a filter that was passed over would match everybody
+			Refuse(w, r, refusal.Invalid("the query is malformed: %v", err))
+			return
+		}
 		switch body, err := serve(r); {
 		case err != nil:
 			Refuse(w, r, err)
@@ -163,7 +167,14 @@ func Refuse(w http.ResponseWriter, _ *http.Request, err error) {
 	if refused.Status == http.StatusBadRequest && refused.ScimType == "" {
 		refused.ScimType = scimerrors.ScimTypeInvalidValue
 	}
+	if refused.Status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
 	send(w, refused.Status, refused)
+}
+
+func errTooLarge(format string, args ...any) error {
+	return scimerrors.ScimError{Status: http.StatusRequestEntityTooLarge, Detail: fmt.Sprintf(format, args...)}
 }
 
 func errTaken(format string, args ...any) error {

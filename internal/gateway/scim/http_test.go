@@ -43,7 +43,7 @@ func (m memory) Write(_ context.Context, _ []*picketv1.PermissionChange, records
 	return nil
 }
 
-func (memory) Similar(context.Context, string) (string, error) { return "", nil }
+func (memory) Spellings(context.Context, string, bool) ([]string, error) { return nil, nil }
 
 func FuzzNoPatchOrFilterIsAServersError(f *testing.F) {
 	f.Add(`{"op": "Replace", "path": "emails[type eq \"work\"].value", "value": "a@b"}`, `emails[type eq "work"].value eq "a@b"`)

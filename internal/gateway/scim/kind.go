@@ -1,6 +1,7 @@
 package scim
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 
@@ -50,11 +51,15 @@ func (k kind) relative(path string) string {
 	return path
 }
 
-func (k kind) checkName(name string) error {
+// checkName lets a resource keep a name that an earlier release accepted, so that it can still be changed.
+func (k kind) checkName(name, had string) error {
 	if k.isGroup() && strings.HasPrefix("group:"+name, keys.HoldPrefix) {
 		return refusal.Invalid("the name %q is reserved", name)
 	}
-	return validate.ID(k.nameAttribute, name)
+	if err := validate.ID(k.nameAttribute, name); err != nil || name == had {
+		return err
+	}
+	return validate.Spelling(strings.ToLower(k.name) + ":" + name)
 }
 
 // An object is a resource, or a part of one, as JSON has it.
@@ -68,6 +73,11 @@ func (o object) get(name string) any {
 		}
 	}
 	return nil
+}
+
+func (o object) size() int {
+	encoded, _ := json.Marshal(o) // it was decoded from JSON
+	return len(encoded)
 }
 
 func (o object) text(name string) string {

@@ -63,7 +63,24 @@ func (v view) get(id string) (object, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v.show(r, v.wantsMembers())
+	return v.showAsAsked(r)
+}
+
+// showAsAsked heeds the parameters attributes and excludedAttributes. Asking for a part of an attribute gives all of it.
+func (v view) showAsAsked(r *record) (object, error) {
+	shown, err := v.show(r, v.wantsMembers())
+	lists := func(parameter, name string, partsToo bool) bool {
+		return slices.ContainsFunc(strings.Split(v.query.Get(parameter), ","), func(path string) bool {
+			whole, part, _ := strings.Cut(v.kind.relative(strings.TrimSpace(path)), ".")
+			return strings.EqualFold(whole, name) && (partsToo || part == "")
+		})
+	}
+	for name := range r.Attributes {
+		if lists("excludedAttributes", name, false) || v.query.Get("attributes") != "" && !lists("attributes", name, true) {
+			delete(shown, name)
+		}
+	}
+	return shown, err
 }
 
 func (v view) number(parameter string, unset int) (int, error) {
@@ -96,7 +113,7 @@ func (v view) list() (object, error) {
 	records, err := v.records(page[:min(max(count, 0), mostResults, len(page))]...)
 	resources := make([]object, len(records))
 	for i := 0; i < len(records) && err == nil; i++ {
-		resources[i], err = v.show(records[i], v.wantsMembers())
+		resources[i], err = v.showAsAsked(records[i])
 	}
 	return object{
 		"schemas":      []string{"urn:ietf:params:scim:api:messages:2.0:ListResponse"},

@@ -2,7 +2,10 @@ package scim
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
+	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -61,11 +64,11 @@ func (p *patch) apply(op, path string, value any) error {
 	}
 	path = p.kind.relative(path)
 	name := p.kind.attribute(path[:strings.IndexAny(path+".", ".[")])
-	if name == "" {
+	if name == "" && !p.kind.isMisspelt(path) {
 		return nil
 	}
-	parsed, err := filter.ParsePath([]byte(path))
-	if err != nil {
+	parsed, err := parsePath(path)
+	if err != nil || name == "" {
 		return refusal.Invalid("the path %.200q is malformed", path)
 	}
 	if op == "remove" && name != "members" {
@@ -79,11 +82,20 @@ func (p *patch) apply(op, path string, value any) error {
 	case "name":
 		p.setName(parsed.AttributePath.SubAttributeName(), value)
 	case "emails":
-		p.setEmails(op, parsed, value)
+		return p.setEmails(op, parsed, value)
 	default:
 		return p.setText(name, value)
 	}
 	return nil
+}
+
+// closingPath matches what ends with an attribute that can close access.
+var closingPath = regexp.MustCompile(`(?is)^(?:[^\[]*[^\w\[-])?(active|members|userName)\W*(?:\[.*)?$`)
+
+// isMisspelt reports whether an unknown path was meant for such an attribute, unlike one of an extension.
+func (k kind) isMisspelt(path string) bool {
+	lower, match := strings.ToLower(path), closingPath.FindStringSubmatch(path)
+	return match != nil && k.attribute(match[1]) != "" && (!strings.HasPrefix(lower, "urn:") || strings.Contains(lower, ":core:"))
 }
 
 func (p *patch) applyEach(op string, value any) error {
@@ -137,26 +149,58 @@ func (p *patch) setName(part string, value any) {
 }
 
 // setEmails handles the whole list, and paths like emails[type eq "work"].value.
-func (p *patch) setEmails(op string, path filter.Path, value any) {
+func (p *patch) setEmails(op string, path filter.Path, value any) error {
 	emails, given := items(p.attributes["emails"]), items(value)
-	if by, wanted, isFiltered := equality(path.ValueExpression); isFiltered {
-		matches := func(email object) bool { return strings.EqualFold(email.text(by), wanted) }
-		if part := path.SubAttributeName(); part != "" && value != nil {
-			given = []object{{by: wanted}}
-			if i := slices.IndexFunc(emails, matches); i >= 0 {
-				given[0] = emails[i]
-			}
-			given[0][part] = value
+	part := cmp.Or(path.SubAttributeName(), path.AttributePath.SubAttributeName())
+	switch comparison, _ := path.ValueExpression.(*filter.AttributeExpression); {
+	case path.ValueExpression == nil && part == "":
+		if op != "add" {
+			emails = nil
 		}
-		emails = slices.DeleteFunc(emails, matches)
-	} else if op != "add" {
-		emails = nil
+	case comparison == nil || !strings.EqualFold(string(comparison.Operator), string(filter.EQ)):
+		return refusal.Invalid(`emails are selected by one comparison, such as type eq "work"`)
+	case part == "":
+		emails = slices.DeleteFunc(emails, func(email object) bool { return isEqual(email, comparison) })
+	default:
+		emails, given = setPart(emails, comparison, part, value), nil
 	}
-	list := []any{}
+	list, seen := []any{}, map[string]bool{}
 	for _, email := range slices.Concat(emails, given) {
-		list = append(list, map[string]any(email))
+		if text := fmt.Sprintf("%#v", email); !seen[text] {
+			list, seen[text] = append(list, map[string]any(email)), true
+		}
 	}
 	p.attributes["emails"] = list
+	return nil
+}
+
+// setPart changes one part of the selected addresses, and adds an address if there is none. One that loses its value goes.
+func setPart(emails []object, selector *filter.AttributeExpression, part string, value any) (changed []object) {
+	if value != nil && !slices.ContainsFunc(emails, func(email object) bool { return isEqual(email, selector) }) {
+		emails = append(emails, object{selector.AttributePath.AttributeName: selector.CompareValue})
+	}
+	for _, email := range emails {
+		if isEqual(email, selector) {
+			if value == nil && strings.EqualFold(part, "value") {
+				continue
+			}
+			email = maps.Clone(email)
+			maps.DeleteFunc(email, func(name string, _ any) bool { return strings.EqualFold(name, part) })
+			if value != nil {
+				email[part] = value
+			}
+		}
+		changed = append(changed, email)
+	}
+	return changed
+}
+
+func isEqual(item object, comparison *filter.AttributeExpression) bool {
+	name := comparison.AttributePath.AttributeName
+	if text, ok := comparison.CompareValue.(string); ok {
+		return strings.EqualFold(item.text(name), text)
+	}
+	return reflect.DeepEqual(item.get(name), comparison.CompareValue)
 }
 
 func (p *patch) changeMembers(op string, selector filter.Expression, value any) error {

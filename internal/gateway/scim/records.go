@@ -23,7 +23,7 @@ import (
 )
 
 // Source is what the directory's permissions are recorded as coming from.
-const Source = "scim"
+const Source = keys.DirectorySource
 
 const recordFormat = 1
 
@@ -33,8 +33,9 @@ type Store interface {
 	Read(ctx context.Context, req *wire.GetRequest) ([]*wire.Op, error)
 	// Write applies both lists as one step.
 	Write(ctx context.Context, changes []*picketv1.PermissionChange, records []*wire.RawWrite_Entry) error
-	// Similar returns a known name that differs only in case, Unicode form or spaces, or "".
-	Similar(ctx context.Context, name string) (string, error)
+	// Spellings returns the known names that differ from one only in case, Unicode form or spaces.
+	// Unless it may wait, it can lack those of the latest writes.
+	Spellings(ctx context.Context, name string, mayWait bool) ([]string, error)
 }
 
 // A record is a user or a group.
@@ -47,7 +48,7 @@ type record struct {
 	// Names are Picket's, as "type:id". A user has one. A group's members are kept under its first,
 	// and that group is a member of each name that it has had since, so rules on any of them hold.
 	Names []string `json:"names"`
-	// Spelling is a name that Picket knew, and that differs from a user's only in case. It closes when they do.
+	// Spelling is the one other spelling that release 0.1.2 kept for a user. The store now links them all.
 	Spelling string `json:"spelling,omitempty"`
 	// Groups has the first name of each group that it is directly in, by that group's id.
 	Groups map[string]string `json:"groups"`
@@ -55,15 +56,11 @@ type record struct {
 	id string
 }
 
-// These make the keys of keys.Directory. All but a record's hold an id.
-func recordKey(id string) []byte        { return keys.Directory.Key("r/" + id) }
+// These make the keys of keys.Directory that only this package reads. Each holds an id.
 func memberKey(group, id string) []byte { return keys.Directory.Key("m/" + group + "/" + id) }
 func nameKey(k kind, name string) []byte {
 	return keys.Directory.Key("n/" + k.name + "/" + strings.ToLower(name))
 }
-
-// holderKey says who has, or last had, one of Picket's names.
-func holderKey(name string) []byte { return keys.Directory.Key("g/" + strings.ToLower(name)) }
 
 func externalKey(k kind, external, id string) []byte {
 	return keys.Directory.Key(fmt.Sprintf("x/%s/%q/%s", k.name, external, id))
@@ -125,13 +122,13 @@ func (s *step) idsUnder(prefix []byte) (ids []string, _ error) {
 func (s *step) records(ids ...string) (found []*record, _ error) {
 	wanted := make([][]byte, len(ids))
 	for i, id := range ids {
-		wanted[i] = recordKey(id)
+		wanted[i] = keys.DirectoryRecordKey(id)
 	}
 	if err := s.fetch(wanted...); err != nil {
 		return nil, err
 	}
 	for _, id := range ids {
-		if stored := s.read[string(recordKey(id))]; len(stored) > 0 {
+		if stored := s.read[string(keys.DirectoryRecordKey(id))]; len(stored) > 0 {
 			r := &record{id: id}
 			if err := json.Unmarshal(stored, r); err != nil || r.Format != recordFormat {
 				return nil, fmt.Errorf("the record of %s is damaged, or of a newer release", id)
@@ -156,7 +153,7 @@ func (s *step) delete(key []byte)         { s.written[string(key)] = nil }
 func (s *step) save(r *record) error {
 	r.Format, r.Modified = recordFormat, time.Now().UTC()
 	encoded, err := json.Marshal(r)
-	s.written[string(recordKey(r.id))] = encoded
+	s.written[string(keys.DirectoryRecordKey(r.id))] = encoded
 	return err
 }
 

@@ -1,0 +1,239 @@
+package scim
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/rules"
+	"larkmoor.example/picket/internal/gateway/credential"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/lab/permissionstest"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A rig is the endpoint before a real permission store.
+type rig struct {
+	t     *testing.T
+	store *permissionstest.Store
+}
+
+func newRig(t *testing.T) rig { return rig{t, permissionstest.New(t)} }
+
+func (g rig) Read(ctx context.Context, req *wire.GetRequest) ([]*wire.Op, error) {
+	all := memory{}
+	for _, op := range g.store.Keys(keys.NewSet(keys.Directory, keys.Control)) {
+		all[string(op.Key)] = op.Value
+	}
+	return all.Read(ctx, req)
+}
+
+func (g rig) Write(_ context.Context, changes []*picketv1.PermissionChange, records []*wire.RawWrite_Entry) error {
+	req := &picketv1.WritePermissionsRequest{Changes: changes, Source: Source, AllowUnknown: true}
+	_, err := g.store.WriteWithRecords(req, &wire.RawWrite{Entries: records})
+	return err
+}
+
+func (g rig) Spellings(_ context.Context, name string, _ bool) (found []string, _ error) {
+	for _, op := range g.store.Keys(keys.NewSet(keys.Seen)) {
+		if known := string(keys.Name(op.Key)); known != name && keys.Folded(known) == keys.Folded(name) {
+			found = append(found, known)
+		}
+	}
+	return found, nil
+}
+
+func (g rig) call(status int, method, path, body string) (answer object) {
+	g.t.Helper()
+	resp := httptest.NewRecorder()
+	Handler(g, "").ServeHTTP(resp, httptest.NewRequestWithContext(g.t.Context(), method, credential.SCIMPath+path, strings.NewReader(body)))
+	require.Equal(g.t, status/100, resp.Code/100, resp.Body.String())
+	_ = json.Unmarshal(resp.Body.Bytes(), &answer) // some have no body
+	return answer
+}
+
+func (g rig) user(name string) (id string) {
+	return g.call(http.StatusCreated, "POST", "/Users", fmt.Sprintf(`{"userName": %q}`, name)).text("id")
+}
+
+func (g rig) group(name, member string) (id string) {
+	return g.call(http.StatusCreated, "POST", "/Groups", fmt.Sprintf(`{"displayName": %q, "members": [{"value": %q}]}`, name, member)).text("id")
+}
+
+func (g rig) patch(status int, resource, op, path string, value any) object {
+	g.t.Helper()
+	body, err := json.Marshal(object{"Operations": []object{{"op": op, "path": path, "value": value}}})
+	require.NoError(g.t, err)
+	return g.call(status, "PATCH", resource, string(body))
+}
+
+func (g rig) set(resource, path string, value any) {
+	g.t.Helper()
+	g.patch(http.StatusOK, resource, "replace", path, value)
+}
+
+// write sends rows of CSV, of which those that begin with "-" are removals.
+func (g rig) write(source string, rows ...string) {
+	req := &picketv1.WritePermissionsRequest{Source: source, AllowUnknown: true}
+	for _, row := range rows {
+		row, remove := strings.CutPrefix(row, "-")
+		set := &rules.Set{}
+		require.NoError(g.t, set.ReadCSV("row", strings.NewReader(row), nil))
+		req.Changes = append(req.Changes, rules.Step{Rule: set.Sorted()[0], Remove: remove}.Change())
+	}
+	_, err := g.store.WritePermissions(g.t.Context(), req)
+	require.NoError(g.t, err)
+}
+
+func (g rig) has(row string) bool {
+	page, err := g.store.ListPermissions(g.t.Context(), &picketv1.ListPermissionsRequest{})
+	require.NoError(g.t, err)
+	return slices.ContainsFunc(page.Permissions, func(change *picketv1.PermissionChange) bool {
+		rule, err := rules.Listed(change)
+		return err == nil && rule.String() == row
+	})
+}
+
+// The twin knows whose each spelling is. The two people's names fold alike.
+func TestAClosingUnderAnyNameReachesAllOfThatPersonsAndNobodyElses(t *testing.T) {
+	type person struct {
+		path, name        string
+		spellings, known  []string
+		walls             []string
+		inactive, deleted bool
+	}
+	checked := 0
+	for seed := range uint64(120) {
+		g, r := newRig(t), rand.New(rand.NewPCG(seed, 1))
+		people := []*person{
+			{spellings: []string{"Jo Ann", "jo ann", "JO ANN"}},
+			{spellings: []string{"Joann", "joann", "JOANN"}},
+		}
+		for _, p := range people {
+			p.name = p.spellings[0]
+			p.known, p.path = []string{p.name}, "/Users/"+g.user(p.name)
+		}
+		var log []string
+		for step := range 14 {
+			p := people[r.IntN(2)]
+			spelling, doc := p.spellings[r.IntN(3)], fmt.Sprint("doc:", step)
+			act := []string{"grant", "wall", "group wall", "active", "active", "delete"}[r.IntN(6)]
+			log = append(log, act+" "+spelling)
+			switch {
+			case act == "grant":
+				g.write("hr", doc+",viewer,user:"+spelling)
+				p.known = append(p.known, spelling)
+			case act == "wall":
+				g.write("", doc+",blocked,user:"+spelling)
+				p.known, p.walls = append(p.known, spelling), append(p.walls, doc)
+			case act == "group wall":
+				g.write("hr", fmt.Sprintf("group:%d,member,user:%s", step, spelling))
+				g.write("", fmt.Sprintf("%s,blocked,group:%d", doc, step))
+				p.known = append(p.known, spelling)
+				for _, name := range p.known {
+					require.True(t, name == spelling || g.has(doc+",blocked,user:"+name), "seed %d: %q", seed, log)
+				}
+			case p.deleted:
+			case act == "active":
+				p.inactive = !p.inactive
+				g.set(p.path, "active", !p.inactive)
+			case step > 7:
+				p.deleted = true
+				g.call(http.StatusOK, "DELETE", p.path, "")
+			}
+			for _, p := range people {
+				for _, name := range p.known {
+					require.Equal(t, p.inactive || p.deleted, g.has("user:"+name+",suspended,true"), "seed %d, %s: %q", seed, name, log)
+					require.Equal(t, slices.Contains(p.walls, doc) || act == "group wall" && slices.Contains(p.spellings, spelling) && name != spelling,
+						g.has(doc+",blocked,user:"+name), "seed %d, %s: %q", seed, name, log)
+					for _, doc := range p.walls {
+						require.True(t, g.has(doc+",blocked,user:"+name), "seed %d, %s: %q", seed, name, log)
+						checked++
+					}
+				}
+			}
+		}
+	}
+	require.Greater(t, checked, 1000)
+}
+
+func TestEverySpellingLeavesWithARehire(t *testing.T) {
+	g := newRig(t)
+	g.write("hr", "doc:a,viewer,user:max lee", "doc:a,viewer,user:maxlee")
+	g.call(http.StatusOK, "DELETE", "/Users/"+g.user("Max Lee"), "")
+	rehire := g.user("Max Lee")
+	for _, name := range []string{"Max Lee", "max lee", "maxlee"} {
+		require.True(t, g.has("user:"+name+",suspended,true"))
+		g.write("", "user:"+name+",suspended,false")
+	}
+	g.set("/Users/"+rehire, "active", false)
+	require.True(t, g.has("user:max lee,suspended,true") && g.has("user:maxlee,suspended,true"))
+}
+
+func TestAUserWhoIsRenamedInCaseAloneStaysActive(t *testing.T) {
+	g := newRig(t)
+	g.write("hr", "doc:a,viewer,user:KIM")
+	kim := "/Users/" + g.user("Kim")
+	for _, name := range []string{"kim", "KIM", "Kim", "lee", "kim"} {
+		g.set(kim, "userName", name)
+		g.set(kim, "active", false)
+		g.set(kim, "active", true)
+		require.False(t, g.has("user:"+name+",suspended,true"), name)
+	}
+}
+
+func TestARevocationUnderAnyNameOfAGroupHolds(t *testing.T) {
+	g := newRig(t)
+	ana, ben, cy := g.user("ana"), g.user("ben"), g.user("cy")
+	g.write("", "-group:legal,member,user:cy", "doc:a,viewer,group:first")
+	group := "/Groups/" + g.group("first", cy)
+	g.patch(http.StatusOK, group, "add", "members", []object{{"value": ana}})
+	g.set(group, "displayName", "legal")
+	require.False(t, g.has("group:first,member,user:cy"))
+
+	g.set(group, "displayName", "last")
+	require.True(t, g.has("group:first,member,user:ana"))
+	g.write("", "-group:last,member,user:ana", "-group:legal,member,user:ben", "-doc:a,viewer,group:last")
+	g.patch(http.StatusOK, group, "add", "members", []object{{"value": ben}})
+	for _, row := range []string{"group:first,member,user:ana", "group:first,member,user:ben", "doc:a,viewer,group:first"} {
+		require.False(t, g.has(row), row)
+	}
+}
+
+func TestALeaversKeysEndBeforeTheNameIsAnothers(t *testing.T) {
+	g := newRig(t)
+	record := func(user string) []byte { return keys.Control.Key("key/" + strings.ToLower(user)) }
+	for _, user := range []string{"Ana", "ben", "cy"} {
+		value, err := (&wire.KeyRecord{User: user}).MarshalVT()
+		require.NoError(t, err)
+		require.NoError(t, g.Write(t.Context(), nil, []*wire.RawWrite_Entry{{Key: record(user), Value: value}}))
+	}
+	g.call(http.StatusOK, "DELETE", "/Users/"+g.user("ana"), "")
+	g.set("/Users/"+g.user("ben"), "userName", "benjamin")
+	g.user("ben")
+	g.set("/Users/"+g.user("cy"), "active", false)
+	for user, revoked := range map[string]bool{"Ana": true, "ben": true, "cy": false} {
+		stored, err := g.Read(t.Context(), &wire.GetRequest{Keys: [][]byte{record(user)}})
+		require.NoError(t, err)
+		var key wire.KeyRecord
+		require.NoError(t, key.UnmarshalVT(stored[0].Value))
+		require.Equal(t, revoked, key.Revoked, user)
+	}
+}
+
+func TestANameThatNoRuleCouldUseIsRefused(t *testing.T) {
+	g := newRig(t)
+	for _, name := range []string{"Claims #members", "Team[uk]", "*"} {
+		g.call(http.StatusBadRequest, "POST", "/Groups", fmt.Sprintf(`{"displayName": %q}`, name))
+		g.call(http.StatusBadRequest, "POST", "/Users", fmt.Sprintf(`{"userName": %q}`, name))
+	}
+}
