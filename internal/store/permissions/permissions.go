@@ -79,8 +79,6 @@ type writer struct {
 	shed      map[string]bool
 	// groups caches the groups that a group is directly a member of.
 	groups map[string][]string
-	// anyForwarded is nil until it is needed.
-	anyForwarded *bool
 	// unknown are the names that a restriction found unseen. A grant in the request can vouch for the unproven.
 	unknown, unproven []string
 	details           picketv1.WritePermissionsResponse
