@@ -184,11 +184,16 @@ func TestAMovedFileKeepsItsRestrictions(t *testing.T) {
 			c.change(s, c.to)
 			root, _, _ := strings.Cut(c.to, "/")
 			require.Equal(t, []importer.HeldDocument{{ID: c.to, Chunks: []uint32{1}}}, s.load(root).HeldDocuments)
-			require.Subset(
-				t,
-				s.rows(),
-				[]string{"doc:" + c.to + ",blocked,user:ben", "doc:" + c.to + ",parent,folder:quarantine"},
-			)
+			require.Contains(t, s.rows(), "doc:"+c.to+",blocked,user:ben")
+			placed := "doc:" + c.to + ",parent,folder:quarantine"
+			if name == "renamed and edited" || name == "over another file" { // a guess grants nothing, and is listed
+				require.NotContains(t, strings.Join(s.rows(), "\n"), "doc:"+c.to+",parent,")
+				held, err := importer.ListHeld(t.Context(), s, importer.HeldFilter{Words: strings.Split(placed, ",")})
+				require.NoError(t, err)
+				require.Len(t, held, 1)
+			} else {
+				require.Contains(t, s.rows(), placed)
+			}
 			live := s.live()
 			require.EqualValues(t, 7e15, live[c.to].GetExpiresAt().AsTime().UnixMicro())
 			require.NotContains(t, live[from].String(), prose("a"))
