@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -72,6 +74,11 @@ func (g *gateway) addCopies(
 	if err != nil {
 		return nil, err
 	}
+	if replanned {
+		if err := g.addHeirs(ctx, cmd, held); err != nil {
+			return nil, err
+		}
+	}
 	uncopied, err := g.copyLive(ctx, slices.Collect(maps.Keys(held)))
 	if err != nil {
 		return nil, err
@@ -111,6 +118,27 @@ func (g *gateway) addCopies(
 	}
 	err = reads.Wait()
 	return appendCopies(cmd, slices.Clone(docs), slices.Concat(copies, uncopied)), err
+}
+
+// addHeirs adds to the held documents those that a load would bring a hold to, from the documents that it names.
+func (g *gateway) addHeirs(ctx context.Context, cmd *wire.VersionCommand, held map[string]bool) error {
+	if !versions.MakesLinks(cmd) {
+		return nil
+	}
+	probe := &wire.VersionCommand{Notes: cmd.Notes}
+	for _, put := range cmd.Puts {
+		put = proto.CloneOf(put)
+		put.BasedOn, put.ExpectedVersion = nil, nil // a dry run has no revision to compare them with
+		probe.Puts = append(probe.Puts, put)
+	}
+	heirs, err := g.wouldHold(ctx, probe)
+	for _, id := range heirs {
+		held[id] = true
+	}
+	if err != nil && !refusal.MayPass(err) {
+		return nil // the commit gives that refusal, or the first answer to a repeat
+	}
+	return err
 }
 
 // vouchedMinute dates a kept version by the clocks of a majority. One wrong clock would have it dropped early, or never.

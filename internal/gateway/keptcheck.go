@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -61,7 +60,7 @@ func (g *gateway) findKeptFaults(ctx context.Context) (faults []string, _ error)
 			ids[i] = string(op.Key[len(keys.HoldsPrefix):])
 		}
 		found, failure := g.lostCopies(ctx, ids)
-		lost, err = append(lost, found...), cmp.Or(err, failure, g.makeLackingCopies(ctx, ids), g.noteEarlierMoves(ctx, ids))
+		lost, err = append(lost, found...), cmp.Or(err, failure, g.makeLackingCopies(ctx, ids))
 	}
 	if len(lost) > 0 {
 		faults = append(faults, "text that a legal hold kept is lost, and only an earlier backup may have it: "+
@@ -75,30 +74,6 @@ func (g *gateway) makeLackingCopies(ctx context.Context, held []string) error {
 	for i := 0; i < len(copies) && err == nil; i++ {
 		_, err = g.commitWithCopies(ctx, g.ownWrite(), &wire.VersionCommand{}, copies[i:i+1])
 	}
-	return err
-}
-
-// noteEarlierMoves records where held files went under an earlier release, so that a purge there finds their holds.
-func (g *gateway) noteEarlierMoves(ctx context.Context, held []string) error {
-	stored, err := g.readVersions(ctx, held...)
-	req, lacking := &wire.GetRequest{}, map[string]*wire.RawWrite_Entry{}
-	for id, v := range stored {
-		for _, to := range append([]string{v.MovedTo}, v.AlsoMovedTo...) {
-			if key := keys.Under(keys.MovesPrefix(to), id); to != "" {
-				value, _ := (&wire.MoveRecord{Last: v.Number}).MarshalVT() // numbers always encode
-				req.Keys, lacking[string(key)] = append(req.Keys, key), &wire.RawWrite_Entry{Key: key, Value: value, Expected: []byte{}}
-			}
-		}
-	}
-	noted, failure := g.getLatest(ctx, token.Versions, req)
-	for _, op := range noted {
-		delete(lacking, string(op.Key))
-	}
-	if err = cmp.Or(err, failure); err != nil || len(lacking) == 0 {
-		return err
-	}
-	moves := &wire.RawWrite{Entries: slices.Collect(maps.Values(lacking))}
-	_, err = g.ownWrite().commit(ctx, &wire.VersionCommand{Raw: moves}, &wire.VersionResult{})
 	return err
 }
 

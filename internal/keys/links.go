@@ -1,14 +1,18 @@
 package keys
 
-import "encoding/binary"
+import (
+	"encoding/binary"
 
-// A link between two documents is a wire.MoveRecord, stored once under each. Its keys have both ids, and the version
-// of the first at which it was made, since ids are used again. See store/versions/links.go.
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A link between two documents is a wire.MoveRecord, stored once under each. Its keys have both ids and both
+// version numbers, since ids are used again. See store/versions/links.go.
 
 var (
 	// AllMovesPrefix begins every MovesPrefix.
 	AllMovesPrefix = Retention.Key("m/")
-	// LinkedKey, in the version store, holds the first partition whose records may name moves that have no link.
+	// LinkedKey holds the version store's first partition whose records may name moves that have no link.
 	LinkedKey = Derived.Key("linked")
 )
 
@@ -22,15 +26,16 @@ func LinksToPrefix(doc string) []byte { return ofDocument("g/", doc) }
 func LinksBetweenPrefix(from, to string) []byte { return withDocument(LinksToPrefix(to), from) }
 
 // LinkKeys returns both keys of a link.
-func LinkKeys(from, to string, at uint64) [2][]byte {
+func LinkKeys(from, to string, link *wire.MoveRecord) [2][]byte {
+	versions := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, link.Last), link.First)
 	return [2][]byte{
-		binary.BigEndian.AppendUint64(withDocument(LinksFromPrefix(from), to), at),
-		binary.BigEndian.AppendUint64(LinksBetweenPrefix(from, to), at),
+		append(withDocument(LinksFromPrefix(from), to), versions...),
+		append(LinksBetweenPrefix(from, to), versions...),
 	}
 }
 
-// ParseLinkKey returns the ids in either key, in the order that it has them.
-func ParseLinkKey(key []byte) (doc, other string, at uint64) {
+// ParseLinkKey returns the ids in either key, in the order that it has them, and the number that it ends with.
+func ParseLinkKey(key []byte) (doc, other string, first uint64) {
 	doc, rest := cutDocument(Name(key)[len("f/"):])
 	other, _ = cutDocument(rest)
 	return doc, other, KeptNumber(key)

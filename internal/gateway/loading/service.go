@@ -3,7 +3,6 @@ package loading
 import (
 	"context"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -19,8 +18,9 @@ import (
 )
 
 const (
-	// pageDocuments is about how many documents a page of a listing holds.
+	// A page of a listing holds about pageDocuments documents, or fewer if their records take more than pageBytes.
 	pageDocuments = 20_000
+	pageBytes     = 32 << 20
 	// sketchTimeout is how long one request reads text for whole sketches.
 	sketchTimeout = 5 * time.Second
 )
@@ -91,6 +91,11 @@ func (s Service) DescribeDocuments(
 	if err != nil {
 		return nil, err
 	}
+	if req.GetPrefix() == "" {
+		if err := s.addNamedMoves(ctx, found); err != nil {
+			return nil, err
+		}
+	}
 	var unread map[string]bool
 	if req.GetWholeSketches() {
 		unread = s.widenSketches(ctx, found)
@@ -107,21 +112,49 @@ func (s Service) DescribeDocuments(
 	return resp, nil
 }
 
+// addNamedMoves gives each record that a feed has named in a moved_from, and not put since, a new id as its moved_to.
+func (s Service) addNamedMoves(ctx context.Context, found records) error {
+	req := &wire.GetRequest{}
+	for id, v := range found.of {
+		if v.Origin != wire.Version_ORIGIN_FILE && v.MovedTo == "" {
+			req.Prefixes = append(req.Prefixes, keys.LinksFromPrefix(id))
+		}
+	}
+	if len(req.Prefixes) == 0 {
+		return nil
+	}
+	resp, err := s.Backend.Read(ctx, req)
+	for _, op := range resp.GetOps() {
+		var link wire.MoveRecord
+		if err := link.UnmarshalVT(op.GetValue()); err != nil {
+			return fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
+		}
+		from, to, _ := keys.ParseLinkKey(op.GetKey())
+		if v := found.of[from]; link.Kind == wire.MoveRecord_KIND_NAMED && link.Last == v.Number {
+			v.MovedTo = to
+		}
+	}
+	return err
+}
+
 // readPage reads whole partitions from first on. The ids under a prefix are spread evenly over
 // them, so a few tell how many more fit. It returns the first that it didn't read, or 0.
 func (s Service) readPage(ctx context.Context, prefix string, first uint32) (map[string]*wire.Version, uint32, error) {
 	const sample = 8
-	found, next := map[string]*wire.Version{}, first
+	found, next, size := map[string]*wire.Version{}, first, 0
 	for _, most := range []uint32{sample, keys.Partitions} {
 		req := &wire.GetRequest{}
-		for end := min(next+min(most, uint32(sample*pageDocuments/(len(found)+1))), keys.Partitions); next < end; next++ {
+		fit := min(sample*pageDocuments/(len(found)+1), sample*pageBytes/(size+1))
+		for end := min(next+min(most, uint32(fit)), keys.Partitions); next < end; next++ {
 			req.Prefixes = append(req.Prefixes, keys.Bucket(next).Key(prefix))
 		}
 		part, err := s.readRecords(ctx, req)
 		if err != nil {
 			return nil, 0, err
 		}
-		maps.Copy(found, part.of)
+		for id, v := range part.of {
+			found[id], size = v, size+v.SizeVT()
+		}
 	}
 	return found, next % keys.Partitions, nil
 }
@@ -189,7 +222,7 @@ func (s Service) WithdrawFiles(
 		ids = append(ids, file.GetDocumentId())
 		cmd.Withdrawals = append(cmd.Withdrawals, &wire.VersionCommand_Withdraw{
 			Id: file.GetDocumentId(), Number: file.GetVersion(), MovedTo: file.GetMovedTo(),
-			AlsoMovedTo: file.GetAlsoMovedTo(),
+			AlsoMovedTo: file.GetAlsoMovedTo(), Guessed: file.GetGuessed(),
 		})
 	}
 	found, err := s.readDocuments(ctx, ids)
@@ -200,7 +233,7 @@ func (s Service) WithdrawFiles(
 		return nil, err
 	}
 	for _, t := range req.GetTransfers() {
-		transfer := &wire.Transfer{To: t.GetTo(), Passages: t.GetPassages()}
+		transfer := &wire.Transfer{To: t.GetTo(), Passages: t.GetPassages(), Left: t.GetLeft()}
 		cmd.Notes = append(cmd.Notes, &wire.VersionCommand_Note{Id: t.GetFrom(), Transfer: transfer})
 	}
 	saved, err := s.Backend.Write(ctx, req, cmd)

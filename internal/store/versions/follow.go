@@ -1,9 +1,167 @@
 package versions
 
-import "larkmoor.example/picket/internal/wire"
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
 
 // linking is what a writer remembers of the links while it applies one command.
-type linking struct{}
+type linking struct {
+	// converted has the documents whose moves of earlier releases are links by now.
+	converted map[string]bool
+	// earlierMoves has, by old id, the new ids in the records under keys.AllMovesPrefix. It is nil until they are read.
+	earlierMoves map[string][]string
+	// purged is the other places that the command's purge covers.
+	purged []place
+}
 
-// followLinks comes before a command's other work.
-func (w *writer) followLinks(*wire.VersionCommand) {}
+// followLinks comes before a command's other work. It records the links that the command names, and extends its
+// retractions, expiries and purge to the other places of their files.
+func (w *writer) followLinks(cmd *wire.VersionCommand) {
+	if w.protocol3 {
+		return
+	}
+	w.noticeRawMoves(cmd.Raw)
+	w.recordLinks(cmd)
+	for _, p := range cmd.Puts {
+		if cmd.DryRun { // its gateway is asking who would be held
+			p.Kept = w.isHeld(p.Id)
+		}
+	}
+	var purged []*wire.VersionCommand_Retract
+	if cmd.Retention.GetPurge() != nil {
+		purged = w.planPurge(cmd.Retention.Id)
+	}
+	cmd.Retracts = slices.Concat(cmd.Retracts, w.laterRetractions(cmd.Retracts), purged)
+	w.expireLater(cmd.Expire)
+}
+
+// A taker is a put or a note, which may name the documents that its text comes from.
+type taker interface {
+	GetId() string
+	GetMovedFrom() []string
+	GetMadeFrom() []string
+	GetTextFrom() []string
+}
+
+// recordLinks goes by the givers' versions before the command, as its gateway did.
+func (w *writer) recordLinks(cmd *wire.VersionCommand) {
+	for _, n := range cmd.Notes {
+		if n.Transfer.GetTo() != "" {
+			if l, ok := w.announce(n.Id, n.Transfer.To, part); ok {
+				w.holdOver(l, w.holds(n.Id))
+			}
+		}
+		if namesGivers(n) {
+			if v := w.load(n.Id); v.Number > 0 {
+				w.receiveAll(n, v.Number, v)
+			}
+		}
+	}
+	for _, p := range cmd.Puts {
+		if p.Version != nil && namesGivers(p) {
+			w.receiveAll(p, w.load(p.Id).Number+1, p.Version)
+		}
+	}
+}
+
+// MakesLinks reports whether a load names any giver, whose holds would then pass to other documents.
+func MakesLinks(cmd *wire.VersionCommand) bool {
+	return slices.ContainsFunc(cmd.Puts, namesGivers) || slices.ContainsFunc(cmd.Notes, namesGivers)
+}
+
+func namesGivers[T taker](t T) bool {
+	return len(t.GetMovedFrom())+len(t.GetMadeFrom())+len(t.GetTextFrom()) > 0
+}
+
+func (w *writer) receiveAll(t taker, number uint64, arrived *wire.Version) {
+	receive := func(kind wire.MoveRecord_Kind, givers []string) {
+		for _, from := range givers {
+			w.receive(from, t.GetId(), kind, number, arrived)
+		}
+	}
+	receive(named, t.GetMovedFrom())
+	receive(derived, t.GetMadeFrom())
+	receive(part, t.GetTextFrom())
+}
+
+// laterRetractions returns the retractions that others imply for the later places of their files.
+func (w *writer) laterRetractions(retracts []*wire.VersionCommand_Retract) (implied []*wire.VersionCommand_Retract) {
+	whole, asked := w.newWalk(), map[string]bool{}
+	for _, r := range retracts {
+		asked[r.Id] = true
+	}
+	later := map[string][]place{} // of the documents that lose some chunks
+	for _, r := range retracts {
+		if len(r.Chunks) == 0 {
+			for _, p := range presentAmong(whole.later(r.Id)) {
+				implied = append(implied, &wire.VersionCommand_Retract{Id: p.id})
+			}
+			continue
+		}
+		if _, ok := later[r.Id]; !ok {
+			later[r.Id] = presentAmong(w.newWalk().later(r.Id))
+		}
+		implied = append(implied, w.sameChunks(r, later[r.Id], asked)...)
+	}
+	return implied
+}
+
+// sameChunks repeats a retraction of chunks wherever a feed has moved their document unchanged. Positions mean nothing
+// in other text, so the request must name such a document too. refuseMoved answers for an id that a file has left.
+func (w *writer) sameChunks(
+	r *wire.VersionCommand_Retract, later []place, asked map[string]bool,
+) (same []*wire.VersionCommand_Retract) {
+	if len(later) == 0 {
+		return nil
+	}
+	v := w.load(r.Id)
+	for _, p := range later {
+		switch {
+		case isVacant(v) || !p.isLive():
+		case len(v.Digest) > 0 && bytes.Equal(v.Digest, p.latest.Digest):
+			same = append(same, &wire.VersionCommand_Retract{Id: p.id, Chunks: r.Chunks})
+		case !asked[p.id]:
+			w.conflicts = append(w.conflicts, fmt.Sprintf(
+				"%q has become %q, whose chunks may differ: retract the text from both in one request", r.Id, p.id))
+		}
+	}
+	return same
+}
+
+// expireLater brings forward the expiries of the documents that others have become. It postpones none.
+func (w *writer) expireLater(expire *wire.VersionCommand_Expire) {
+	k := w.newWalk()
+	for _, id := range expire.GetIds() {
+		for _, p := range presentAmong(k.later(id)) {
+			v := w.load(p.id)
+			w.joinExpiry(v, &wire.Version{Expires: expire.Expires})
+			w.save(p.id, v)
+		}
+	}
+}
+
+// refuseMoved refuses an expiry, or a retraction of chunks, at an id that its file has left, and says where that is.
+func (w *writer) refuseMoved(id string, v *wire.Version) {
+	if w.protocol3 {
+		w.refuseMovedByID(id, v)
+		return
+	}
+	if !isVacant(v) {
+		return
+	}
+	var now []string
+	for _, p := range presentAmong(w.newWalk().later(id)) {
+		if p.latest.MovedTo == "" {
+			now = append(now, strconv.Quote(p.id))
+		}
+	}
+	if len(now) > 0 {
+		w.conflicts = append(w.conflicts, fmt.Sprintf("the file %q has moved, and is now %s", id, refusal.List(now)))
+	}
+}

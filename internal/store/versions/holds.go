@@ -69,32 +69,31 @@ func (w *writer) hold(id string, hold *wire.HoldRecord) {
 	if len(w.holds(id)) >= mostHolds {
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has %d holds already", id, mostHolds))
 	}
-	w.holdFile(id, hold)
+	if w.protocol3 {
+		w.holdByID(id, hold)
+		return
+	}
+	k := w.newWalk()
+	k.parts = true
+	w.holdPlaces(k.later(id), hold)
+	w.addHolds(id, hold)
 }
 
-// passHolds is all that holds and purges need to hear of a file that has moved, or was merged or split.
-func (w *writer) passHolds(from, to string) {
-	holds := w.holds(from)
-	if !w.protocol2 {
-		w.noteMove(from, to)
-	}
-	switch {
-	case len(holds) == 0:
-	case !w.protocol2:
-		w.holdFile(to, holds...)
-	case w.isHeld(from):
-		w.addHolds(to, holds...)
+// holdOver passes holds to the new id of a link, and to all that its file has become.
+func (w *writer) holdOver(l link, holds []*wire.HoldRecord) {
+	if len(holds) > 0 {
+		k := w.newWalk()
+		k.parts = true
+		k.cross(l, false)
+		w.holdPlaces(k.onward(), holds...)
 	}
 }
 
-// holdFile holds a document and all that its file has become, even where that has yet to be put.
-func (w *writer) holdFile(id string, holds ...*wire.HoldRecord) {
-	for _, place := range append(w.laterPlaces(w.load(id)), id) {
-		w.addHolds(place, holds...)
-		for _, next := range nextPlaces(w.load(place)) {
-			if !w.protocol2 && w.load(next).Number == 0 && !keys.IsCopy(next) {
-				w.addHolds(next, holds...)
-			}
+// holdPlaces holds the documents that have a file, or will with their next put.
+func (w *writer) holdPlaces(places []place, holds ...*wire.HoldRecord) {
+	for _, p := range places {
+		if p.isPresent() || p.isPending() {
+			w.addHolds(p.id, holds...)
 		}
 	}
 }
@@ -112,6 +111,7 @@ func (w *writer) addHolds(id string, added ...*wire.HoldRecord) {
 		v.Held = true
 		w.save(id, v)
 		w.cover(id, v)
+		w.held = append(w.held, id)
 	}
 }
 

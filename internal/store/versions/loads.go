@@ -2,7 +2,6 @@ package versions
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strconv"
 
@@ -14,9 +13,6 @@ import (
 
 // Replan is the reason for refusing a command that a gateway must work out again from the present records.
 const Replan refusal.Reason = "CONCURRENT_WRITE"
-
-// mostMoves bounds how far a retraction follows a file.
-const mostMoves = 1000
 
 // checkSeen notes a record that has changed since the gateway read it.
 func (w *writer) checkSeen(seen *wire.VersionCommand_Seen) {
@@ -41,12 +37,15 @@ func inherit(p *wire.VersionCommand_Put, latest *wire.Version) {
 func (w *writer) noteAll(notes []*wire.VersionCommand_Note) {
 	for _, note := range notes {
 		w.note(note)
-		if note.Transfer == nil {
+		if note.Transfer.GetLeft() && note.Transfer.To != "" {
+			w.passOn(note.Id, note.Transfer.To)
+		}
+		if note.Transfer == nil || !w.protocol3 {
 			continue
 		}
 		// A file that loses a part and stays in its place is never withdrawn, so its holds must follow here.
 		if holds := w.holds(note.Id); len(holds) > 0 {
-			w.holdFile(note.Transfer.To, holds...)
+			w.holdByID(note.Transfer.To, holds...)
 		}
 	}
 }
@@ -56,6 +55,9 @@ func (w *writer) note(n *wire.VersionCommand_Note) {
 	v := w.load(n.Id)
 	if v.Number == 0 {
 		return
+	}
+	if v.MovedTo != "" && !w.protocol3 {
+		w.convertMoves(n.Id) // before learn forgets them
 	}
 	for _, from := range n.Inherits {
 		w.inherit(n.Id, v, from)
@@ -92,22 +94,48 @@ func (w *writer) learn(v, learned *wire.Version) {
 	noteErasure(v, learned.LabelErasure)
 }
 
+// withdrawAll has every file leave before any arrives, so that one which takes another's id passes nothing to that one.
 func (w *writer) withdrawAll(files []*wire.VersionCommand_Withdraw) {
+	var moved []*wire.VersionCommand_Withdraw
 	for _, file := range files {
-		w.withdraw(file)
+		if w.withdraw(file) {
+			moved = append(moved, file)
+		}
+	}
+	var links []link
+	holds := map[string][]*wire.HoldRecord{}
+	for _, file := range moved {
+		kind := exact
+		if holds[file.Id] = w.holds(file.Id); file.Guessed {
+			kind = guessed
+		}
+		for _, to := range append([]string{file.MovedTo}, file.AlsoMovedTo...) {
+			if l, ok := w.announce(file.Id, to, kind); ok {
+				links = append(links, l)
+			}
+		}
+	}
+	for _, l := range links {
+		if !w.awaitsOtherFile(l) {
+			w.passOn(l.from, l.to)
+		}
+		w.holdOver(l, holds[l.from])
 	}
 }
 
-// withdraw leaves a retracted document retracted.
-func (w *writer) withdraw(file *wire.VersionCommand_Withdraw) {
+// withdraw leaves a retracted document retracted. It reports whether the file has a new place that needs a link.
+func (w *writer) withdraw(file *wire.VersionCommand_Withdraw) (moved bool) {
 	v := w.load(file.Id)
 	if v.Number == 0 || v.Number != file.Number {
-		return
+		return false
+	}
+	if !w.protocol3 {
+		w.convertMoves(file.Id)
 	}
 	v.Retracted, v.Withdrawn = true, !keys.WhollyRetracted(v)
 	if v.Written = w.tx.Revision(); file.MovedTo == "" {
 		w.save(file.Id, v)
-		return
+		return false
 	}
 	others := slices.Clone(file.AlsoMovedTo)
 	if v.MovedTo == file.MovedTo { // an interrupted import is repeated, and names only the parts that it hasn't put
@@ -116,9 +144,14 @@ func (w *writer) withdraw(file *wire.VersionCommand_Withdraw) {
 	slices.Sort(others)
 	v.MovedTo, v.AlsoMovedTo = file.MovedTo, slices.Compact(others)
 	w.save(file.Id, v)
+	if !w.protocol3 {
+		return true
+	}
 	for _, id := range nextPlaces(v) {
 		w.passOn(file.Id, id)
+		w.passHolds(file.Id, id)
 	}
+	return false
 }
 
 func nextPlaces(v *wire.Version) []string {
@@ -133,25 +166,5 @@ func (w *writer) shorten(v, other *wire.Version) {
 	if keys.Postpones(other.Expires, v.Expires) {
 		v.Expires, v.ExpiryWritten = other.Expires, w.tx.Revision()
 		v.ExpirySource, v.ExpiryShortened = other.ExpirySource, other.ExpiryShortened
-	}
-}
-
-// laterPlaces returns the stored documents that a file has become since it had the record.
-func (w *writer) laterPlaces(v *wire.Version) (ids []string) {
-	for queue := nextPlaces(v); len(queue) > 0 && len(ids) < mostMoves; queue = queue[1:] {
-		if v = w.load(queue[0]); v.Number > 0 && !slices.Contains(ids, queue[0]) {
-			ids, queue = append(ids, queue[0]), append(queue, nextPlaces(v)...)
-		}
-	}
-	return ids
-}
-
-// refuseMoved refuses a restriction of a file's old place, where it would protect nothing.
-func (w *writer) refuseMoved(id string, v *wire.Version) {
-	if places := w.laterPlaces(v); len(places) > 0 {
-		w.conflicts = append(
-			w.conflicts,
-			fmt.Sprintf("the file %q has moved, and is now %q", id, places[len(places)-1]),
-		)
 	}
 }

@@ -15,7 +15,7 @@ import (
 //	marked     pages under keys.MarksPrefix         with a put that reinstates that very text
 //	forgotten  Version.forgotten                    with a load that says reinstate_unknown
 
-// passOn gives all of a document's restrictions in this store to a place that its file has moved to, or was split or
+// passOn gives a document's marks and expiry to a place that its file has moved to, or was split or
 // merged into. If that is stored already, its file may be unchanged, and then no load would name the old id.
 // The next load applies the marks.
 func (w *writer) passOn(fromID, id string) {
@@ -23,7 +23,7 @@ func (w *writer) passOn(fromID, id string) {
 	switch {
 	case v.Number == 0:
 	case !w.protocol2:
-		w.shorten(v, from)
+		w.joinExpiry(v, from)
 		if w.inherit(id, v, fromID); keys.HasRetractions(from) {
 			v.Written = w.tx.Revision() // a put that was planned without these is planned again
 		}
@@ -33,7 +33,14 @@ func (w *writer) passOn(fromID, id string) {
 		w.passMarksInRecord(from, v)
 		w.save(id, v)
 	}
-	w.passHolds(fromID, id)
+}
+
+// joinExpiry gives a record the earlier of two expiries. If two sources have set them, neither may postpone the result.
+func (w *writer) joinExpiry(v, from *wire.Version) {
+	shared := !w.protocol3 && v.Expires != nil && from.Expires != nil && v.ExpirySource != from.ExpirySource
+	if w.shorten(v, from); shared {
+		v.ExpirySource, v.ExpiryWritten = "", w.tx.Revision()
+	}
 }
 
 // passMarksInRecord is for the entries that the last release left in the log.
@@ -63,6 +70,9 @@ func (w *writer) carryOver(p *wire.VersionCommand_Put, latest *wire.Version) {
 		w.inherit(p.Id, next, from)
 	}
 	next.RetractedTitles, next.DoubtedTitles, next.Transfers = retracted, doubted, latest.Transfers
+	if !w.protocol3 {
+		w.succeed(p, latest)
+	}
 	if p.LiftsForgotten {
 		next.Forgotten = false
 	}

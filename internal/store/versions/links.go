@@ -1,0 +1,192 @@
+package versions
+
+import (
+	"cmp"
+	"slices"
+
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Ids are used again, so a link joins versions: the last of one document that had some text, and the first of another.
+//
+//	kind     made by                                  a later act on an older id follows it
+//	exact    a withdrawal, to the same text           always
+//	guessed  any other withdrawal                     always, but a purge erases nothing live
+//	named    a feed's moved_from                      always
+//	derived  a file's moved_from, with no withdrawal  like a guessed one, once the text has left its giver
+//	part     a transfer, or text_from                 only a hold does, once the text has left its giver
+//
+// Every link passes on the holds that its giver has when it is made. stays.go says where one file's versions end and
+// the next one's begin, and places.go walks over both.
+const (
+	exact   = wire.MoveRecord_KIND_EXACT
+	guessed = wire.MoveRecord_KIND_GUESSED
+	named   = wire.MoveRecord_KIND_NAMED
+	derived = wire.MoveRecord_KIND_DERIVED
+	part    = wire.MoveRecord_KIND_PART
+)
+
+// byStrength orders the kinds. Where two links join the same versions, the later kind counts.
+var byStrength = []wire.MoveRecord_Kind{part, derived, exact, guessed, named}
+
+type link struct {
+	from, to string
+	*wire.MoveRecord
+}
+
+// isMove reports whether the whole file has gone to the new id.
+func (l link) isMove() bool { return l.Kind != derived && l.Kind != part }
+
+// isPending reports whether the next put of the new id, which has the record, may be what brings the text.
+func (l link) isPending(to *wire.Version) bool { return l.Awaited && l.First >= to.Number }
+
+func (l link) strengthen(kind wire.MoveRecord_Kind) {
+	if slices.Index(byStrength, kind) > slices.Index(byStrength, l.Kind) {
+		l.Kind = kind
+	}
+}
+
+func (w *writer) parseMove(value []byte) *wire.MoveRecord {
+	move := &wire.MoveRecord{}
+	if w.err == nil {
+		w.err = move.UnmarshalVT(value)
+	}
+	return move
+}
+
+func (w *writer) linksFrom(id string) (links []link) {
+	w.convertMoves(id)
+	for _, op := range w.scan(keys.LinksFromPrefix(id)) {
+		_, to, _ := keys.ParseLinkKey(op.Key)
+		links = append(links, link{id, to, w.parseMove(op.Value)})
+	}
+	return links
+}
+
+// linksTo lacks the moves of earlier releases until the upgrade has ended.
+func (w *writer) linksTo(id string) []link { return w.scanLinksTo(keys.LinksToPrefix(id)) }
+
+func (w *writer) linksBetween(from, to string) []link {
+	w.convertMoves(from)
+	return w.scanLinksTo(keys.LinksBetweenPrefix(from, to))
+}
+
+func (w *writer) scanLinksTo(prefix []byte) (links []link) {
+	for _, op := range w.scan(prefix) {
+		to, from, _ := keys.ParseLinkKey(op.Key)
+		links = append(links, link{from, to, w.parseMove(op.Value)})
+	}
+	return links
+}
+
+func (w *writer) saveLink(l link) {
+	both := keys.LinkKeys(l.from, l.to, l.MoveRecord)
+	if value, ok := w.get(both[0]); ok {
+		l.strengthen(w.parseMove(value).Kind)
+	}
+	for _, key := range both {
+		w.setMessage(key, l.MoveRecord)
+	}
+}
+
+// changeLink stores a link under the keys that it has after a change.
+func (w *writer) changeLink(l link, change func()) {
+	for _, key := range keys.LinkKeys(l.from, l.to, l.MoveRecord) {
+		w.delete(key)
+	}
+	change()
+	w.saveLink(l)
+}
+
+// standingLinks returns the links from one document to the file that another has now, or is about to get.
+func (w *writer) standingLinks(from, to string) []link {
+	links := w.linksBetween(from, to)
+	if len(links) == 0 {
+		return nil
+	}
+	v := w.load(to)
+	since := w.history(to).startOf(v.Number)
+	if isVacant(v) {
+		since = v.Number + 1
+	}
+	return slices.DeleteFunc(links, func(l link) bool { return l.First < since && !l.isPending(v) })
+}
+
+// announce records that the text of a document's latest version is at another id, or will be with its next put.
+func (w *writer) announce(from, to string, kind wire.MoveRecord_Kind) (_ link, ok bool) {
+	giver, taker := w.load(from), w.load(to)
+	if giver.Number == 0 || from == to || keys.IsCopy(to) {
+		return link{}, false
+	}
+	for _, l := range w.standingLinks(from, to) {
+		if l.Last == giver.Number {
+			w.changeLink(l, func() { l.strengthen(kind); l.Kind = w.kindFor(l, taker) })
+			return l, true
+		}
+	}
+	l := link{from, to, &wire.MoveRecord{Kind: kind, Last: giver.Number, First: taker.Number, Awaited: true}}
+	if taker.Number == 0 || isVacant(taker) {
+		l.First++
+	} else if isSameText(giver, taker) {
+		l.Awaited = false
+	}
+	w.saveLink(l)
+	return l, true
+}
+
+// kindFor lowers an exact link to a guess if the version that it has brought about has other text.
+func (w *writer) kindFor(l link, arrived *wire.Version) wire.MoveRecord_Kind {
+	if l.Kind == exact && !l.Awaited && w.isOtherThanGiven(l, arrived) {
+		return guessed
+	}
+	return l.Kind
+}
+
+func (w *writer) isOtherThanGiven(l link, v *wire.Version) bool {
+	giver := w.load(l.from)
+	return giver.Number == l.Last && isOtherText(giver, v)
+}
+
+// settle says that a link's text is in the version with a number and a record.
+func (w *writer) settle(l link, first uint64, arrived *wire.Version) {
+	w.changeLink(l, func() {
+		l.First, l.Awaited = first, false
+		l.Kind = w.kindFor(l, arrived)
+	})
+}
+
+// receive records that a version of a document has text from another, and passes on that one's holds.
+// The version is the latest, or the one that the command is about to put.
+func (w *writer) receive(from, to string, kind wire.MoveRecord_Kind, number uint64, arrived *wire.Version) {
+	giver, taker := w.load(from), w.load(to)
+	if giver.Number == 0 || from == to {
+		return
+	}
+	var known, moved bool
+	links := w.standingLinks(from, to)
+	for _, l := range links {
+		pending := l.isPending(taker) && l.Last == links[len(links)-1].Last // an earlier one's text has come before
+		// A feed may repeat its word every night, whatever has come to the old id since.
+		if !pending && l.Last != giver.Number && (kind != named || l.Kind != named) {
+			continue
+		}
+		known, moved = true, moved || l.isMove()
+		w.changeLink(l, func() { l.strengthen(kind) })
+		if pending {
+			w.settle(l, number, arrived)
+		}
+	}
+	// An import gives a file under a vacant name the restrictions of that name's last file, in case it is back.
+	isNamesake := isVacant(taker) && cmp.Or(giver.FirstId, from) == cmp.Or(taker.FirstId, to) && isUnrelated(giver, arrived)
+	if kind == derived && isNamesake && !known {
+		return
+	}
+	l := link{from, to, &wire.MoveRecord{Kind: kind, Last: giver.Number, First: number}}
+	if !known {
+		w.saveLink(l)
+	}
+	if !moved { // a move has had every hold, and some may have been released since
+		w.holdOver(l, w.holds(from))
+	}
+}
