@@ -86,19 +86,28 @@ func (w *writer) folderOf(object string) *folder {
 }
 
 // pinnedGrants returns the slots with a pin on a grant to a principal, or on a membership in it.
-// Pins are stored by their object, so it reads the keys of them all. Only a principal's new name does that.
+// Pins are stored by their object, so a command's first call reads the keys of them all.
 func (w *writer) pinnedGrants(principal string) (slots []*slot) {
-	var found [][]byte
-	w.scan(keys.Pinned.Key(""), func(key, _ []byte) {
-		fact := w.parse(keys.Name(key), nil)
-		if string(fact.Target) == principal && (fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf) {
-			found = append(found, slices.Clone(keys.Name(key)))
+	if w.links.pinned == nil || w.protocol3 {
+		w.links.pinned = map[string][]string{}
+		w.scan(keys.Pinned.Key(""), func(key, _ []byte) { w.notePin(keys.Name(key)) })
+	}
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(w.links.pinned[principal]))) {
+		if s := w.load([]byte(key)); s.pin != nil {
+			slots = append(slots, s)
 		}
-	})
-	for _, key := range found {
-		slots = append(slots, w.load(key))
 	}
 	return slots
+}
+
+// notePin tells pinnedGrants of a fact's key that may have a pin.
+func (w *writer) notePin(key []byte) {
+	if w.links.pinned == nil {
+		return
+	}
+	if fact := w.parse(key, nil); fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf {
+		w.links.pinned[string(fact.Target)] = append(w.links.pinned[string(fact.Target)], string(key))
+	}
 }
 
 // carry closes a name at least as far as the restrictions closed theirs.
@@ -190,6 +199,7 @@ func (w *writer) carryWallsOnly(original, to *slot) {
 func (w *writer) saveCarried(before, after *slot, source string) (changed bool) {
 	w.carrying = !w.protocol2
 	defer func() { w.carrying = false }()
+	w.notePin(after.key)
 	if w.save(before, after, source) {
 		w.tx.Closes(after.key)
 	}

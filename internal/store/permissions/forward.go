@@ -21,6 +21,7 @@ func (w *writer) forwardChange(change *picketv1.PermissionChange, before, after 
 	if w.protocol3 {
 		return w.forwardAsProtocol3(change, after, e)
 	}
+	w.notePin(after.key)
 	if w.links.repeating || e.lift || after.isTempWall() {
 		return false
 	}

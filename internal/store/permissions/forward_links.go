@@ -82,6 +82,8 @@ type linkCache struct {
 	used map[string]bool
 	// into has the ids that are linked to each id that the request copies from or to. It is nil until it is needed.
 	into map[string]map[string]bool
+	// pinned has the keys of pinned grants by their principal. It too is nil until it is needed.
+	pinned map[string][]string
 	// departed says that the request's departures have been made.
 	departed bool
 	// reused has the ids that the request has given to something new.

@@ -194,3 +194,17 @@ func TestTheWallsOfAGroupsGroupsReachItsNewName(t *testing.T) {
 		require.Subset(t, f.rows(), []string{"doc:a,blocked,group:new", "doc:b,blocked,group:new"})
 	}
 }
+
+func TestARenameCarriesAPinFromEarlierInItsRequest(t *testing.T) {
+	f := newFixture(t)
+	rename := func(from, to string) *picketv1.PermissionChange {
+		return &picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: &copying{From: from, To: to}}}
+	}
+	revoke := rules.Step{Rule: rules.Rule{Object: "doc:a", Relation: rules.Viewer, Subject: "user:a"}, Remove: true}.Change()
+	_, err := f.WriteUnchecked(&request{AllowUnknown: true, Changes: []*picketv1.PermissionChange{
+		rename("user:x", "user:y"), revoke, rename("user:a", "user:b"), rename("user:b", "user:c"),
+	}})
+	require.NoError(t, err)
+	f.feed("doc:a,viewer,user:c")
+	require.Empty(t, f.rows())
+}
