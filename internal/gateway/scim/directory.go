@@ -139,9 +139,18 @@ func (s *step) nameGroup(r *record) error {
 		return nil
 	}
 	s.copyRestrictions(name, name, false) // it may be a deleted group's old name, and must stop forwarding
+	if err := s.fetch(deletedKey(name)); err != nil {
+		return err
+	}
+	s.delete(deletedKey(name))
 	if r.Names = append(r.Names, name); len(r.Names) > 1 {
 		s.copyRestrictions(r.Names[len(r.Names)-2], name, true) // for members from other sources
 		s.equate(name, r.Names[0])
+		if len(s.read[string(deletedKey(name))]) > 0 { // it has a deleted group's grants, so a person must let these members in
+			s.join(r.Names[0], name)
+			pin := s.join(r.Names[0], name)
+			pin.Source, pin.GetAdd().Relation = keys.ByHand, keys.MemberWalls
+		}
 		s.join(r.Names[0], name)
 	}
 	free, err := s.claim(keys.DirectoryHolderKey(name), r.id)
@@ -258,6 +267,7 @@ func (s *step) forget(k kind, r *record) error {
 		return s.forgetUser(r)
 	}
 	for i, name := range r.Names {
+		s.put(deletedKey(name), r.id)
 		if s.delete(keys.DirectoryHolderKey(name)); i > 0 {
 			s.leave(r.Names[0], name)
 		}
@@ -278,9 +288,9 @@ func (s *step) suspend(user string) *picketv1.PermissionChange {
 	return s.add(&picketv1.PermissionChange{Change: &picketv1.PermissionChange_Suspend{Suspend: user}})
 }
 
-func (s *step) join(member, group string) {
+func (s *step) join(member, group string) *picketv1.PermissionChange {
 	r := &picketv1.Relationship{Object: group, Relation: "member", Subject: member}
-	s.add(&picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: r}})
+	return s.add(&picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: r}})
 }
 
 func (s *step) leave(member, group string) *picketv1.PermissionChange {

@@ -237,3 +237,17 @@ func TestANameThatNoRuleCouldUseIsRefused(t *testing.T) {
 		g.call(http.StatusBadRequest, "POST", "/Users", fmt.Sprintf(`{"userName": %q}`, name))
 	}
 }
+
+func TestARenameBringsADeletedGroupsWallsAndItsGrantsWait(t *testing.T) {
+	g := newRig(t)
+	g.call(http.StatusOK, "DELETE", "/Groups/"+g.group("Board", g.user("chair")), "")
+	g.set("/Groups/"+g.group("Games", g.user("ben")), "displayName", "Board")
+	require.True(t, g.has("group:Board,member_walls,group:Games"))
+
+	page, err := g.store.ListPermissions(t.Context(), &picketv1.ListPermissionsRequest{OnlyHeld: true})
+	require.NoError(t, err)
+	require.Len(t, page.Held, 1)
+	_, err = g.store.WritePermissions(t.Context(), &picketv1.WritePermissionsRequest{Lift: true, Changes: []*picketv1.PermissionChange{page.Held[0].Change}})
+	require.NoError(t, err)
+	require.True(t, g.has("group:Board,member,group:Games"))
+}

@@ -62,6 +62,9 @@ func nameKey(k kind, name string) []byte {
 	return keys.Directory.Key("n/" + k.name + "/" + strings.ToLower(name))
 }
 
+// deletedKey says that a name's last group was deleted.
+func deletedKey(name string) []byte { return keys.Directory.Key("t/" + strings.ToLower(name)) }
+
 func externalKey(k kind, external, id string) []byte {
 	return keys.Directory.Key(fmt.Sprintf("x/%s/%q/%s", k.name, external, id))
 }
