@@ -1,0 +1,45 @@
+# Links between ids in the permission store
+
+The rule: whatever closes an old id reaches every present place of its file, user or group, and no other. Only an exact link may grant.
+
+## Reused ids
+
+When an id is used again, the links into it are made to lead where its own did. That needs the links by their end. An index would need a migration,
+and another after each restore, so the write scans the links' keys instead, once, and only if it reuses a linked id.
+
+An id that is refilled in the same import has no links of its own. Three ways were weighed:
+
+| way | what goes wrong |
+| --- | --- |
+| Add the new id to the earlier ids' links | A wall on the first name also closes the file that took its place. This remains for callers that give no version |
+| Move those links | An import sends each copy twice. In a rotation or a swap the second moves them on again, and the wall misses |
+| Move them to a stand-in for the id and the version that left | Chosen. A repeat finds the stand-in, and moves nothing |
+
+## Parents
+
+Carrying a feed's parent as that feed's loses it at the next sync. Carrying it as a person's stops the feed from ever moving or revoking it.
+So it is a person's, with a key that names the feed. The first version read the feeds from the pin's agreements, and the twin showed that a feed
+which drops a renamed row then seems to agree.
+
+Giving a guessed new id only the folder's walls was the first plan. But a folder also closes by lacking grants, so a file that a person had filed away
+would have come back to its open share on being renamed and edited. It lies in no folder instead.
+
+A document that takes in another's text is harder. Withholding it always hides a confidential file from its own readers when a public leaflet is pasted in.
+Never doing so serves quarantined text. It is withheld if the old id's folder kept out some reader of its own directory, and also keeps out one of the host's.
+
+A feed's move of an old id grants nothing even over an exact link, since the manual says that what is opened there isn't forwarded.
+
+## Listing guesses
+
+What a guess closes is listed, but `picket lift --all` leaves it: an operator who clears the kept walls of a reorganisation would otherwise lift an
+ethical wall from a file that was renamed and edited.
+
+## Old entries
+
+Visiting each place once is not quite what 0.1.2 did: a person's walls-only parent that is applied twice gains a source. So old entries visit each twice.
+
+## Spellings
+
+Spellings are linked both ways, apart from the links of renames, which a catch-up needs to be free of circles. The store reads SCIM's records to find
+a user's or group's names, so those that earlier releases stored need no migration. A catch-up copies neither the kinds of links nor spellings:
+its links count as guessed, and a spelling is linked again when a rule or the directory next names it.
