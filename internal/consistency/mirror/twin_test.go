@@ -194,6 +194,7 @@ func (m *memory) HasPrefix(prefix []byte) (bool, error) {
 
 // No write here is late.
 func (*memory) OpensSince(*wire.Point, []byte, string) {}
+func (*memory) Basis() *wire.Point                     { return nil }
 func (*memory) Closes([]byte)                          {}
 func (*memory) Opens([]byte, string)                   {}
 func (*memory) OpensAfter(uint64, string)              {}

@@ -41,6 +41,8 @@ type Guard interface {
 	Protocol() uint32
 	// Revision is the command's own. It is 0 while Replaying.
 	Revision() uint64
+	// Basis is the command's. It is nil unless the command is a client's.
+	Basis() *wire.Point
 	// OpensAfter notes that the command could open something that was last closed at a revision.
 	OpensAfter(closed uint64, name string)
 	// Covers reports whether a point of this store is known to be no older than a revision.
@@ -99,6 +101,8 @@ func (s *State) newGuard(entry *wire.LogEntry, command *wire.Command) *guard {
 func (g *guard) Replaying() bool { return g.at == nil }
 
 func (g *guard) Protocol() uint32 { return g.protocol }
+
+func (g *guard) Basis() *wire.Point { return g.basis }
 
 func (g *guard) Revision() uint64 {
 	g.revisionUsed = true

@@ -72,19 +72,24 @@ func (w *writer) dateConfirmations() {
 
 // guardConfirmed refuses a command whose sender has not seen the document's last confirmation.
 func (w *writer) guardConfirmed(id string) {
-	if !w.protocol3 {
+	if w.anyConfirmedSince(w.tx.Basis()) {
 		w.tx.Opens(keys.VersionKey(id), id)
 	}
 }
 
-// guardConfirmedSince does the same for a writer's own token. The store forgets old closings, and then refuses.
-// So it isn't asked if nothing at all has been confirmed since.
+// guardConfirmedSince does the same for a writer's own token.
 func (w *writer) guardConfirmedSince(id string, basedOn *wire.Point) {
-	if w.protocol3 {
-		return
-	}
-	value, _ := w.get(keys.ConfirmedKey)
-	if last, _ := binary.Uvarint(value); !w.tx.Covers(basedOn, last) {
+	if w.anyConfirmedSince(basedOn) {
 		w.tx.OpensSince(basedOn, keys.VersionKey(id), id)
 	}
+}
+
+// anyConfirmedSince spares an old basis the record of closings, which refuses what it has forgotten.
+func (w *writer) anyConfirmedSince(basis *wire.Point) bool {
+	if w.protocol3 {
+		return false
+	}
+	value, ok := w.get(keys.ConfirmedKey)
+	last, _ := binary.Uvarint(value)
+	return ok && !w.tx.Covers(basis, last)
 }
