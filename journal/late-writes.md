@@ -42,7 +42,7 @@ the old log. Had replayed entries recorded closings or revisions, replicas would
   revision was learned. After a stall of over 500 ms it doesn't believe the connection either, since a proxy may hide a hang-up.
 
 What this leaves: a bare caller that gives up without closing its connection, at a gateway that has not stalled, looks like one
-that is waiting. `based_on` covers that.
+that is waiting, unless [its write is held up](confirming-a-document.md#a-bare-write-behind-a-proxy). `based_on` covers that.
 
 The refusal of a stale basis is not remembered under the request id, since the repeat has the same id. A refusal for
 `based_on` is remembered: otherwise a copy could succeed later, once its change to the contested key had become a no-op.

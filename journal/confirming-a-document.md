@@ -1,0 +1,36 @@
+# A load that changes nothing
+
+A gateway used to answer such a load by itself. That left no receipt, checked no condition and overtook no late write.
+Now every acknowledged write is a log entry, and its answer is in its receipt. What remained to choose was the trace that a confirmation leaves.
+The options were compared on paper.
+
+| option | for | against |
+| --- | --- | --- |
+| Raise `Version.written` | No new state | Loads compare it with `retracted_at` to keep chunks retracted |
+| A new revision in each record | No horizon | An unchanged night rewrites every record, and sends it to every mirror, shard and the history |
+| **Close the record's key** | Eight bytes a document, outside the records | The store forgets closings, and then refuses old bases |
+
+An editor's `based_on` may be hours old. So one control record has the last revision that confirmed anything, and a basis that
+covers it is never checked against closings. A document's own `based_on` needed a basis for each opened key.
+
+I first checked every unchanged document's `expected_version`. That broke a second run of `picket import` on the same file,
+which is how an interrupted one is finished. The API is strict by default, and the importer says `rerunnable`.
+
+## Expiries that two sources name
+
+A date from a second source, earlier or not, leaves the expiry to people. Keeping each source's date would let the first postpone up to
+the second's. It needs a list in every record, and a way to drop a source that has gone, so I didn't build it.
+A stored flag wasn't needed either: an empty `expiry_source` already says it, and `expiry_shared` only lets a note clear that.
+
+## A bare write behind a proxy
+
+A gateway can't see that a caller has gone if a proxy keeps the connection.
+
+| option | why not, or why |
+| --- | --- |
+| Never give a bare write a newer basis than at its arrival | Of any concurrent bare puts to one document, all but one are refused |
+| A limit on the whole time since its arrival | The same for the end of a queue of writers that take turns |
+| **A limit of 250 ms on each attempt** | Whatever waits for a shard, a store or an embedding is past it. A slow turn counts for those queued behind it |
+
+A write that is past the limit may still use what the gateway knew 50 ms after reading it. Without that, a large put would be refused for its
+own caller's previous one. A caller that gives up within 250 ms, or during a queue of quick turns, still looks like one that waits.
