@@ -61,3 +61,15 @@ func TestACommandNamesEveryStoredGiver(t *testing.T) {
 		require.Equal(t, want, [][]string{note.Inherits, note.MovedFrom, note.MadeFrom, note.TextFrom})
 	}
 }
+
+func TestAFeedThatRepeatsMovedFromImposesNothingAgain(t *testing.T) {
+	f := newFeed(t)
+	f.load(expiring("old", 2020, flood))
+	moved := document("new", flood)
+	moved.MovedFrom = []string{"old"}
+	f.load(moved)
+	require.Equal(t, 2020, f.year("new"))
+	require.NoError(t, f.SetExpiry("new", nil))
+	require.Equal(t, picketv1.LoadOutcome_KIND_UNCHANGED, f.load(moved).Kind)
+	require.Equal(t, never, f.year("new"))
+}

@@ -164,6 +164,13 @@ func (l *load) isPartOf(whole *wire.Version) bool {
 	return l.latest == nil && 3*l.next.Chunks <= 2*whole.GetChunks()
 }
 
+// hasLittleOf reports whether a file has only taken a clause from a document, and is no later place or copy of it.
+func (l *load) hasLittleOf(giver *wire.Version) bool {
+	had := fingerprint.ParsePassages(giver.GetSketch())
+	_, has := fingerprint.Outline(l.doc.GetChunks())
+	return l.GetFiles() && giver.GetMovedTo() != l.doc.GetId() && 3*has.Count(had) < len(had)
+}
+
 // mayReinstate reports whether the caller asks for retracted text back, and knew of the last retraction.
 func (l *load) mayReinstate() (bool, error) {
 	last := token.Point{History: l.stored.at.History, Revision: l.next.RetractedAt}
@@ -270,7 +277,7 @@ func (l *load) write() step {
 	l.next.FirstId = l.latest.GetFirstId()
 	switch {
 	case len(l.movedFrom) == 0 || l.staysItself():
-	case l.isPartOf(l.stored.of[l.movedFrom[0]]):
+	case l.isPartOf(l.stored.of[l.movedFrom[0]]), l.hasLittleOf(l.stored.of[l.movedFrom[0]]):
 		l.next.RetractedSketch = nil // that of the whole would match the other parts
 	default:
 		l.next.FirstId = cmp.Or(l.stored.of[l.movedFrom[0]].GetFirstId(), l.movedFrom[0])
