@@ -62,6 +62,10 @@ func TestAHoldReachesNoLiveVersionWithoutItsCopy(t *testing.T) {
 	}
 }
 
+func TestAnEntryOfTheSecondReleaseReachesACopyAsItDidThen(t *testing.T) {
+	require.NoError(t, heldStore(t, 2)(retractionOf(keys.CopyID("held", 1))))
+}
+
 func TestNoCommandWritesACopyByName(t *testing.T) {
 	apply, id := heldStore(t, wire.Protocol), keys.CopyID("held", 1)
 	require.Error(t, apply(&wire.VersionCommand{Puts: []*wire.VersionCommand_Put{plainPut(id)}}))

@@ -50,7 +50,7 @@ func (w *writer) scan(prefix []byte) (found []*wire.Op) {
 // one, so that only retention.go can change a copy, whatever a command or a record names.
 func (w *writer) load(id string) *wire.Version {
 	v := &wire.Version{}
-	if keys.IsCopy(id) {
+	if w.isOutOfReach(id) {
 		return v
 	}
 	if value, ok := w.get(keys.VersionKey(id)); ok && w.err == nil {
@@ -59,8 +59,11 @@ func (w *writer) load(id string) *wire.Version {
 	return v
 }
 
+// isOutOfReach is false for the entries of release 0.1.1, which could reach a copy, and have on other replicas.
+func (w *writer) isOutOfReach(id string) bool { return keys.IsCopy(id) && !w.protocol2 }
+
 func (w *writer) save(id string, v *wire.Version) {
-	if keys.IsCopy(id) {
+	if w.isOutOfReach(id) {
 		w.conflicts = append(w.conflicts, strconv.Quote(id)+" is a kept version's copy")
 		return
 	}
