@@ -53,6 +53,9 @@ func (g *gateway) reportKept(status *wire.NodeStatus) {
 
 func (g *gateway) findKeptFaults(ctx context.Context) (faults []string, _ error) {
 	holds, err := g.getLatest(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.HoldsPrefix}})
+	if err == nil {
+		err = g.listEarlierLosses(ctx, holds)
+	}
 	var lost []string
 	for batch := range slices.Chunk(holds, keptCheckBatch) {
 		ids := make([]string, len(batch))

@@ -21,7 +21,7 @@ func CopyID(doc string, number uint64) string {
 	return CopyPrefix + hex.EncodeToString(sum[:16])
 }
 
-// These begin the keys of the bucket Retention.
+// These begin the version store's keys about retention.
 var (
 	// HoldsPrefix and a document hold wire.HoldRecords.
 	HoldsPrefix = Retention.Key("h/")
@@ -34,6 +34,8 @@ var (
 	// AllKeptPrefix begins every KeptKey, and AllMinutesPrefix every MinutePrefix.
 	AllKeptPrefix    = Retention.Key("v/")
 	AllMinutesPrefix = Retention.Key("t/")
+	// LossesListedKey exists once the held versions that release 0.1.1 lost are listed among the kept ones.
+	LossesListedKey = Derived.Key("losses listed")
 	// NextMinuteKey holds the first minute under which a kept version may still be listed.
 	NextMinuteKey = Retention.Key("next")
 )
