@@ -71,6 +71,15 @@ func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 	return setOf(found)
 }
 
+// AllValues returns, as Values.Exact has them, all values of a document's metadata.
+func AllValues(doc *picketv1.Document) []byte {
+	var all []mark
+	for _, value := range valuesOf(doc) {
+		all = append(all, valueMark(value))
+	}
+	return setOf(all)
+}
+
 // Has reports whether the value is one of these.
 func (v Values) Has(value string) bool {
 	if v.Phrases && isPhrase(value) {

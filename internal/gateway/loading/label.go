@@ -15,6 +15,26 @@ func Erasable(v *wire.Version) content.Omission {
 	return content.Omission{Title: v.TitleCheck.GetRetracted(), Values: fingerprint.Values{Exact: string(v.WithheldValues)}}
 }
 
+// isEmptied reports whether every chunk of a version is retracted. No reader is served it then, so its title and
+// metadata go, as they do when it is retracted whole. A later version may have them again.
+func isEmptied(v *wire.Version) bool { return v.Chunks > 0 && len(v.RetractedChunks) == int(v.Chunks) }
+
+// emptiedTitleCheck returns the check of such a version's title, or the given one if the title says no more than the id.
+func emptiedTitleCheck(doc *picketv1.Document, v *wire.Version, check *wire.TitleCheck) *wire.TitleCheck {
+	if title := fingerprint.Title(doc.GetTitle()); title == "" || title.IsIn([]*picketv1.Chunk{{Text: doc.GetId()}}) {
+		return check
+	}
+	return &wire.TitleCheck{RetractedChunks: v.Chunks, Retracted: true}
+}
+
+// withheldValues returns the values of metadata that a load's version is stored without.
+func (l *load) withheldValues() []byte {
+	if isEmptied(l.next) {
+		return fingerprint.AllValues(l.doc)
+	}
+	return l.past.marks.InMetadata(l.doc)
+}
+
 // labelNotes compares the latest version's title and metadata with what has been marked. It must be in the same command
 // as the notes that pay a debt, since paying ends the doubt. Whatever has marked some text has read the content.
 func (d *debtor) labelNotes(ctx context.Context) []*wire.VersionCommand_Note {
@@ -30,6 +50,10 @@ func (d *debtor) labelNotes(ctx context.Context) []*wire.VersionCommand_Note {
 		}
 	}
 	learned.WithheldValues = fingerprint.Marks(d.v.Marks).InMetadata(d.latest)
+	if d.latest != nil && isEmptied(d.v) {
+		learned.WithheldValues = fingerprint.AllValues(d.latest)
+		learned.TitleCheck = emptiedTitleCheck(d.latest, d.v, learned.TitleCheck)
+	}
 	if d.addErasure(ctx, learned) != nil {
 		learned = &wire.Version{WithheldValues: learned.WithheldValues} // the title stays withheld, and is checked again
 	}

@@ -117,6 +117,9 @@ func (l *load) screenTitle(ctx context.Context, reinstates bool) {
 		return
 	}
 	l.past.screenTitle(ctx, l.doc, l.next, l.past.unknown && !reinstates, reinstates)
+	if isEmptied(l.next) {
+		l.next.TitleCheck = emptiedTitleCheck(l.doc, l.next, l.next.TitleCheck)
+	}
 	if l.GetFiles() && l.next.TitleCheck.GetRetracted() {
 		l.doc.Metadata = content.MetadataWithout(l.doc.Title, l.doc.Metadata)
 		l.doc.Title = keys.FileTitle(l.doc.GetId())
