@@ -142,7 +142,7 @@ func (g *guard) Covers(point *wire.Point, revision uint64) bool {
 	if point.GetRevision() >= g.Revision() || point.GetHistory() != g.at.GetHistory() {
 		return false
 	}
-	return point.Revision >= max(revision, g.recordedAfter)
+	return point.GetRevision() >= max(revision, g.recordedAfter)
 }
 
 // findLate adds the opened keys that were closed after their bases. Where the

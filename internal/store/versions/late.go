@@ -86,7 +86,7 @@ func (w *writer) guardConfirmedSince(id string, basedOn *wire.Point) {
 
 // anyConfirmedSince spares an old basis the record of closings, which refuses what it has forgotten.
 func (w *writer) anyConfirmedSince(basis *wire.Point) bool {
-	if w.protocol3 {
+	if w.protocol3 || basis == nil {
 		return false
 	}
 	value, ok := w.get(keys.ConfirmedKey)
