@@ -128,7 +128,7 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 	}
 	next.Marked, l.put.Lifted = keys.RetractedExtent(next), l.past.lifted
 	l.screenTitle(ctx, l.reinstates)
-	next.WithheldValues = l.past.marks.InMetadata(l.doc)
+	next.WithheldValues = l.withheldValues()
 	return nil
 }
 
@@ -168,7 +168,7 @@ func (l *load) isPartOf(whole *wire.Version) bool {
 func (l *load) hasLittleOf(giver *wire.Version) bool {
 	had := fingerprint.ParsePassages(giver.GetSketch())
 	_, has := fingerprint.Outline(l.doc.GetChunks())
-	return l.GetFiles() && giver.GetMovedTo() != l.doc.GetId() && 3*has.Count(had) < len(had)
+	return l.GetFiles() && giver.GetMovedTo() != l.doc.GetId() && 3*has.Count(had) < max(len(had), has.InRangeOf(had))
 }
 
 // mayReinstate reports whether the caller asks for retracted text back, and knew of the last retraction.
