@@ -251,3 +251,41 @@ func TestARenameBringsADeletedGroupsWallsAndItsGrantsWait(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, g.has("group:Board,member,group:Games"))
 }
+
+func TestTheDirectorysRemovalReachesEveryNameOfAGroup(t *testing.T) {
+	g := newRig(t)
+	ana := g.user("ana")
+	group := "/Groups/" + g.group("Deals", ana)
+	g.set(group, "displayName", "Transactions")
+	g.write("hr", "group:Transactions,member,user:ana")
+	g.patch(http.StatusOK, group, "remove", "members", []object{{"value": ana}})
+	g.write("hr", "group:Transactions,member,user:ana")
+	require.False(t, g.has("group:Transactions,member,user:ana"))
+}
+
+func TestAReturnToANameGivesNoMoreClearanceThanAPersonHasSetSince(t *testing.T) {
+	for _, level := range []string{"", "0", "1"} {
+		g := newRig(t)
+		ben := "/Users/" + g.user("smith")
+		g.write("hr", "user:smith,level,3")
+		g.set(ben, "userName", "jones")
+		if level != "" {
+			g.write("", "user:jones,level,"+level)
+		}
+		g.set(ben, "userName", "brown")
+		g.set(ben, "userName", "smith")
+		require.Equal(t, level == "", g.has("user:smith,level,3"), level)
+	}
+}
+
+func TestALeaversFormerNamesAreSuspendedUnlessAnothers(t *testing.T) {
+	g := newRig(t)
+	ben := "/Users/" + g.user("smith")
+	g.set(ben, "userName", "jones")
+	g.set(ben, "userName", "brown")
+	g.user("jones")
+	g.write("", "user:smith,suspended,false", "user:jones,suspended,false")
+	g.call(http.StatusOK, "DELETE", ben, "")
+	require.True(t, g.has("user:smith,suspended,true"))
+	require.False(t, g.has("user:jones,suspended,true"))
+}

@@ -48,6 +48,8 @@ type record struct {
 	// Names are Picket's, as "type:id". A user has one. A group's members are kept under its first,
 	// and that group is a member of each name that it has had since, so rules on any of them hold.
 	Names []string `json:"names"`
+	// Former are a user's earlier names. A person may have resumed one.
+	Former []string `json:"former,omitempty"`
 	// Spelling is the one other spelling that release 0.1.2 kept for a user. The store now links them all.
 	Spelling string `json:"spelling,omitempty"`
 	// Groups has the first name of each group that it is directly in, by that group's id.

@@ -55,6 +55,7 @@ func (s *step) nameUser(r *record, name string) error {
 			s.leave(old, group).Missing = true // or it would be forwarded to the new name
 		}
 	}
+	r.Former = slices.DeleteFunc(append(r.Former, r.Names...), func(former string) bool { return former == name })
 	r.Names = []string{name}
 	return nil
 }
@@ -63,10 +64,20 @@ func (s *step) nameUser(r *record, name string) error {
 func (s *step) suspendUser(r *record) error {
 	spellings, _ := s.store.Spellings(s.ctx, r.Names[0], false)
 	doubtful, err := s.linkSpellings(r, spellings)
+	if err != nil {
+		return err
+	}
 	for _, name := range append(doubtful, r.Names[0]) {
 		s.suspend(name)
 	}
-	return err
+	for _, name := range r.Former {
+		if holder, err := s.holder(name); err != nil {
+			return err
+		} else if holder == r.id {
+			s.suspend(name)
+		}
+	}
+	return nil
 }
 
 // linkSpellings passes over the names that are, or were, somebody else's in the directory. Where there is

@@ -54,7 +54,8 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 	if !c.Placed {
 		r.folder = nil // until the new id is in its folder, nobody can tell what it lacks there
 	}
-	return w.carry(r, c.To, source)
+	changed = w.carry(r, c.To, source)
+	return !w.protocol3 && isUser(c.From) && w.carryClearance(c.From, c.To) || changed
 }
 
 func (w *writer) restrictionsOf(name string) restrictions {

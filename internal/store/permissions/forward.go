@@ -79,7 +79,7 @@ func (w *writer) placesToClose(name string, e edit) []place {
 	switch {
 	case !isGroup(name) || e.present:
 		return w.reach(name)
-	case !e.byHand():
+	case !e.byHand() && e.source != keys.DirectorySource:
 		// A group's old name stays in use for its members, so a feed that drops a row there closes nothing elsewhere.
 		return []place{{name: name}}
 	}
@@ -136,6 +136,7 @@ func (w *writer) vouchFor(id string) {
 
 // forwardClearance follows a person who has set the clearance of one of a user's names.
 func (w *writer) forwardClearance(user string, level int, pinned bool) (changed bool) {
+	w.noteClearance(user, level)
 	for _, to := range w.reach(user)[1:] {
 		changed = w.lowerClearance(to.name, level, pinned) || changed
 	}

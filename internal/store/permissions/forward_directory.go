@@ -106,6 +106,27 @@ func (w *writer) suspendSpellings(name string, suspended bool) (changed bool) {
 	return changed
 }
 
+// clearancePrefix and a user, in the bucket keys.Derived, hold the clearance that a person last set. A renamed user's
+// clearance stays with the old name, so setting a lower one under the new name lowers nothing, and leaves no pin.
+const clearancePrefix = "l"
+
+func (w *writer) noteClearance(user string, level int) {
+	if len(w.directoryNames(user)) > 0 {
+		w.set(indexKey(clearancePrefix, user, ""), []byte{byte(level)})
+	}
+}
+
+// carryClearance keeps a user who returns to a name from getting back more than a person has left them.
+func (w *writer) carryClearance(from, to string) (changed bool) {
+	set, ok := w.get(indexKey(clearancePrefix, from, ""))
+	if !ok {
+		return false
+	}
+	level := max(set[0], w.single(from, keys.Level).Level())
+	w.set(indexKey(clearancePrefix, to, ""), []byte{level})
+	return w.links.reused[to] && w.lowerClearance(to, int(level), false)
+}
+
 // carryRevokedMembers takes out of a group whoever was revoked from a name that it is about to be nested in.
 func (w *writer) carryRevokedMembers(name, group, source string) (changed bool) {
 	for _, s := range w.pinnedGrants(name) {

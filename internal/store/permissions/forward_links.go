@@ -210,6 +210,7 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 func (w *writer) reuse(name string) bool {
 	if isUser(name) {
 		w.unlinkSpellings(name)
+		w.delete(indexKey(clearancePrefix, name, ""))
 	}
 	next := w.linksFrom(name)
 	if len(next) == 0 {
