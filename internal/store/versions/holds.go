@@ -73,6 +73,9 @@ func (w *writer) hold(id string, hold *wire.HoldRecord) {
 		w.holdByID(id, hold)
 		return
 	}
+	if _, restored := w.get(keys.RestoredKey); restored { // a catch-up must tell that it was placed here, even if it changes nothing
+		w.set(keys.Derived.Key("held/"+id), nil)
+	}
 	k := w.newWalk()
 	k.parts = true
 	w.holdPlaces(k.later(id), hold)
