@@ -125,7 +125,7 @@ func (k *walk) onward() (places []place) {
 // awaitsOtherFile reports whether a move is known to bring an id another file than the one that has left it.
 func (w *writer) awaitsOtherFile(l link) bool {
 	v := w.load(l.to)
-	return l.Kind == exact && isVacant(v) && w.isOtherThanGiven(l, v)
+	return isVacant(v) && w.isOtherThanGiven(l, v) && (l.Kind == exact || isUnrelated(w.load(l.from), v))
 }
 
 // earlier returns the places that the text of a document has come from. It leaves out the givers of copies, which are

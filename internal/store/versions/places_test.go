@@ -151,18 +151,20 @@ func TestACopyGetsTheHoldsOfItsOriginalAndNoLaterAct(t *testing.T) {
 }
 
 func TestAFileThatTakesAnothersNamePassesNothingToThatOne(t *testing.T) {
-	a := newArchive(t)
-	today, yesterday := a.text(4), a.text(4)
-	a.file("log", today)
-	a.file("log.1", yesterday)
-	a.apply(holdOf("log"))
-	a.apply(expiryOf("log", 1))
-	a.withdraw(a.leaving("log", false, "log.1"), a.leaving("log.1", false, "log.2"))
-	require.Nil(t, a.record("log.1").Expires, "which log.2 would inherit")
-	a.file("log.2", yesterday, "log.1")
-	a.file("log.1", today, "log")
-	require.True(t, a.record("log.1").Held)
-	require.False(t, a.record("log.2").Held)
+	for _, guessed := range []bool{false, true} {
+		a := newArchive(t)
+		today, yesterday := a.text(4), a.text(4)
+		a.file("log", today)
+		a.file("log.1", yesterday)
+		a.apply(holdOf("log"))
+		a.apply(expiryOf("log", 1))
+		a.withdraw(a.leaving("log", guessed, "log.1"), a.leaving("log.1", false, "log.2"))
+		require.Nil(t, a.record("log.1").Expires, "which log.2 would inherit")
+		a.file("log.2", yesterday, "log.1")
+		a.file("log.1", today, "log")
+		require.True(t, a.record("log.1").Held)
+		require.False(t, a.record("log.2").Held)
+	}
 }
 
 func TestActsFollowAFeedsMovedFrom(t *testing.T) {
