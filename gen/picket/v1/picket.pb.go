@@ -2737,10 +2737,13 @@ func (x *CheckRequest) GetAtLeast() []string {
 type CheckResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each citation. What is forbidden, superseded, retracted, expired or unknown is false alike.
-	Allowed       []bool `protobuf:"varint,1,rep,packed,name=allowed,proto3" json:"allowed,omitempty"`
-	Snapshot      string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Allowed  []bool `protobuf:"varint,1,rep,packed,name=allowed,proto3" json:"allowed,omitempty"`
+	Snapshot string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The positions of the allowed citations whose document has a title or metadata that is withheld. A copy of those from
+	// before the retraction must not be shown: GetDocument has what is left.
+	LabelsWithheld []uint32 `protobuf:"varint,3,rep,packed,name=labels_withheld,json=labelsWithheld,proto3" json:"labels_withheld,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckResponse) Reset() {
@@ -2785,6 +2788,13 @@ func (x *CheckResponse) GetSnapshot() string {
 		return x.Snapshot
 	}
 	return ""
+}
+
+func (x *CheckResponse) GetLabelsWithheld() []uint32 {
+	if x != nil {
+		return x.LabelsWithheld
+	}
+	return nil
 }
 
 type GetDocumentRequest struct {
@@ -3331,10 +3341,11 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\fCheckRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x121\n" +
 	"\tcitations\x18\x02 \x03(\v2\x13.picket.v1.CitationR\tcitations\x12\x19\n" +
-	"\bat_least\x18\x03 \x03(\tR\aatLeast\"E\n" +
+	"\bat_least\x18\x03 \x03(\tR\aatLeast\"n\n" +
 	"\rCheckResponse\x12\x18\n" +
 	"\aallowed\x18\x01 \x03(\bR\aallowed\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"d\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12'\n" +
+	"\x0flabels_withheld\x18\x03 \x03(\rR\x0elabelsWithheld\"d\n" +
 	"\x12GetDocumentRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1f\n" +
 	"\vdocument_id\x18\x02 \x01(\tR\n" +
