@@ -18,16 +18,21 @@ const (
 	passageSize = 4
 	// separator is no passage's hash.
 	separator = 0
-	// A record has the lowest hashes, so that any two records sample the same sentences. That of
-	// a document with retracted text has more of them, so that even a small part of it is known.
-	storedPassages           = 24
-	storedPassagesIfRetracts = 1024
+	// A record has the lowest hashes, so that any two records sample the same sentences. That of a
+	// document with retracted text has them all, since the text is erased. Release 0.1.2 kept earlierMost.
+	storedPassages = 24
+	earlierMost    = 1024
+	// phraseSize is the letters of about eight words.
+	phraseSize = 40
 )
 
-func (f *folded) passages() Passages {
+func (f *folded) passages() Passages { return f.passagesUnder(math.MaxInt) }
+
+// passagesUnder leaves out the sentences that have a number of bytes or more.
+func (f *folded) passagesUnder(size int) Passages {
 	all, start := make(Passages, 0, len(f.sentenceEnds)), 0
 	for _, end := range f.sentenceEnds {
-		if end-start >= shortSentence {
+		if end-start >= shortSentence && end-start < size {
 			all = append(all, max(uint32(xxh3.Hash(f.text[start:end])), separator+1))
 		}
 		start = end
@@ -41,6 +46,9 @@ func Outline(chunks []*picketv1.Chunk) (Sketch, Passages) {
 	f := foldChunks(chunks)
 	return f.sketch(), f.passages()
 }
+
+// Phrases returns the passages of a text that are as short as a heading or a stock phrase.
+func Phrases(chunks []*picketv1.Chunk) Passages { return foldChunks(chunks).passagesUnder(phraseSize) }
 
 // Record returns what is stored of a file from which nothing is retracted.
 func Record(chunks []*picketv1.Chunk) []byte {
@@ -57,11 +65,11 @@ func WholeRecord(chunks []*picketv1.Chunk) []byte {
 // RecordWith returns what is stored of a file with retracted text. The retracted passages follow a
 // separator, since another file is no relative just for having those. earlier is the file's last record.
 func (s Sketch) RecordWith(kept, retracted []*picketv1.Chunk, earlier []byte) []byte {
-	record := foldChunks(kept).passages().appendTo(s.Bytes(), storedPassagesIfRetracts)
+	record := foldChunks(kept).passages().appendTo(s.Bytes(), math.MaxInt)
 	others := append(foldChunks(retracted).passages(), RetractedPassages(earlier)...)
 	others = append(others, separator)
 	slices.Sort(others)
-	return slices.Compact(others).appendTo(record, storedPassagesIfRetracts)
+	return slices.Compact(others).appendTo(record, math.MaxInt)
 }
 
 func (p Passages) appendTo(record []byte, most int) []byte {
@@ -130,7 +138,7 @@ func (p Passages) Union(others Passages) Passages {
 
 // MayBeSample reports whether a record has as many passages as it can hold, so that its text may have more.
 func (p Passages) MayBeSample() bool {
-	return len(p) == storedPassages || len(p) == storedPassagesIfRetracts
+	return len(p) == storedPassages || len(p) == earlierMost
 }
 
 // InRangeOf counts the passages that would be in a sample, if its text had them.

@@ -93,11 +93,33 @@ func addDebt(v *wire.Version, debt *wire.Debt) {
 	}
 }
 
-// AddTransfer records that some sentences have left a document's file for another.
+// EarlierCuts is how many sentences a record remembers of those that were cut from its file before the latest cut.
+const EarlierCuts = 4096
+
+// addCut records sentences that have left a document's file for no other.
+func addCut(v *wire.Version, cut *wire.Transfer) {
+	earlier, latest := 0, fingerprint.Passages(cut.Passages).Union(nil)
+	for _, t := range slices.Backward(v.Transfers) {
+		if t.To == "" {
+			t.Passages = fingerprint.Passages(t.Passages).Without(latest)
+			t.Passages = t.Passages[:min(len(t.Passages), EarlierCuts-earlier)]
+			earlier += len(t.Passages)
+		}
+	}
+	v.Transfers = slices.DeleteFunc(v.Transfers, func(t *wire.Transfer) bool { return len(t.Passages) == 0 })
+	v.Transfers = append(v.Transfers, &wire.Transfer{Passages: latest})
+}
+
+// AddTransfer records that some sentences have gone from a document's file to another, or to none.
 func AddTransfer(v *wire.Version, transfer *wire.Transfer) {
+	if transfer.To == "" { // no entry of an earlier protocol has this
+		addCut(v, transfer)
+		return
+	}
 	i := slices.IndexFunc(v.Transfers, func(t *wire.Transfer) bool { return t.To == transfer.To })
 	if i < 0 {
 		i, v.Transfers = len(v.Transfers), append(v.Transfers, &wire.Transfer{To: transfer.To})
 	}
 	v.Transfers[i].Passages = fingerprint.Passages(v.Transfers[i].Passages).Union(transfer.Passages)
+	v.Transfers[i].Left = v.Transfers[i].Left || transfer.Left
 }

@@ -12,11 +12,9 @@ import (
 
 const (
 	// MaxMovedFrom is how many earlier ids a document may name.
-	MaxMovedFrom = 100
-	// MaxTransferred is how many of a transfer's sentences are recorded.
-	MaxTransferred = 256
-	maxPath        = 32 << 10
-	maxHistory     = 1 << 20
+	MaxMovedFrom = MaxItems
+	maxPath      = 32 << 10
+	maxHistory   = 1 << 20
 )
 
 func checkLoad(load *picketv1.Load) error {
@@ -124,8 +122,9 @@ func WithdrawFiles(req *picketv1.WithdrawFilesRequest) error {
 }
 
 func checkTransfer(transfer *picketv1.Transfer) error {
-	if n := len(transfer.GetPassages()); n == 0 || n > MaxTransferred {
-		return fmt.Errorf("a transfer takes 1 to %d passages", MaxTransferred)
+	if len(transfer.GetPassages()) == 0 {
+		return errors.New("a transfer needs a passage")
 	}
-	return cmp.Or(checkKnown(transfer), checkID("from", transfer.GetFrom()), checkID("to", transfer.GetTo()))
+	to := cmp.Or(transfer.GetTo(), transfer.GetFrom()) // it may be empty
+	return cmp.Or(checkKnown(transfer), checkID("from", transfer.GetFrom()), checkID("to", to))
 }

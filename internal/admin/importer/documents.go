@@ -126,9 +126,13 @@ type loadKind struct {
 
 func (l *loader) kindOf(e entry) loadKind {
 	_, stale := l.stale[e.at.File]
-	// The text files come after all other sources.
-	isFile := e.ordinal >= len(l.done)-len(l.input.tree.Files)
+	isFile := l.isTextFile(e.ordinal)
 	return loadKind{files: isFile, stale: stale, historyDigest: l.historyDigest(e.doc.GetId(), isFile)}
+}
+
+// isTextFile goes by the text files' coming after all other sources.
+func (l *loader) isTextFile(ordinal int) bool {
+	return ordinal >= len(l.done)-len(l.input.tree.Files)
 }
 
 // shortenExpiries loads nothing of the documents but expiries that are earlier than the stored ones.
@@ -159,7 +163,7 @@ func (l *loader) entriesOf(ctx context.Context, b batch, which selection) (entri
 		if err != nil {
 			return nil, err
 		}
-		if doc.GetId() != id || !slices.Equal(doc.GetMovedFrom(), l.input.movedFrom[id]) {
+		if doc.GetId() != id || !l.isAsChecked(ordinal, doc) {
 			return nil, item.At.Wrap(errFileChanged)
 		}
 		if !l.onlyExpiries || doc.GetExpiresAt() != nil {
@@ -167,6 +171,14 @@ func (l *loader) entriesOf(ctx context.Context, b batch, which selection) (entri
 		}
 	}
 	return entries, nil
+}
+
+// isAsChecked reports whether a document still has all that its moves were planned by.
+func (l *loader) isAsChecked(ordinal int, doc *picketv1.Document) bool {
+	if l.isTextFile(ordinal) {
+		return l.input.tree.IsAsNoted(doc)
+	}
+	return slices.Equal(doc.GetMovedFrom(), l.input.movedFrom[doc.GetId()])
 }
 
 // put sends documents as a load, so the cluster skips those that are unchanged and holds back what is restricted.
@@ -192,7 +204,7 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 	}
 	for _, e := range entries {
 		if kind.files {
-			e.doc.MovedFrom = l.plannedMoves.Inherits[e.doc.GetId()]
+			e.doc.MovedFrom, e.doc.TextFrom = l.plannedMoves.Inherits[e.doc.GetId()], l.plannedMoves.TextFrom[e.doc.GetId()]
 		}
 		req.Documents = append(req.Documents, e.doc)
 	}

@@ -30,6 +30,8 @@ type work struct {
 	// boarded says that it has been served from the folder that eve is walled off from.
 	boarded bool
 	expires int64
+	// shed says that an import may have seen the common paragraph leave it.
+	shed bool
 }
 
 // An edition is a work as it lies on disk.
@@ -55,6 +57,8 @@ type history struct {
 	log     []string
 	// wentBack says that a file has been restored or cut since the last whole import. No other may be taken for stale.
 	wentBack bool
+	// report is that of the last import.
+	report *importer.Report
 }
 
 // common is a paragraph that several works have, and that is retracted from each on its own.
@@ -198,6 +202,22 @@ func (h *history) writeFiles() {
 	for id, e := range h.files {
 		h.writeText(id, e.text())
 	}
+	kept := map[*work]bool{}
+	for _, e := range h.files {
+		kept[e.work] = kept[e.work] || strings.Contains(squeeze(e.text()), squeeze(prose(common)))
+	}
+	for id, w := range h.workOf {
+		w.shed = w.shed || strings.HasPrefix(id, "hb/") && !kept[w]
+	}
+}
+
+// mayLackCommon reports whether the common paragraph has left another work from which it is retracted, and the last
+// import has listed the file. Nothing tells that from a clause that was moved.
+func (h *history) mayLackCommon(id string) bool {
+	return slices.ContainsFunc(h.report.HeldDocuments, func(doc importer.HeldDocument) bool { return doc.ID == id }) &&
+		strings.HasPrefix(id, "hb/") && slices.ContainsFunc(slices.Collect(maps.Values(h.workOf)), func(w *work) bool {
+		return w.shed && (w.retracted || w.paragraphs[common])
+	})
 }
 
 func (h *history) changeFeed() {
@@ -340,31 +360,31 @@ func (h *history) checkMirrored(editions map[string]edition, prefix string) {
 		if !strings.HasPrefix(id, prefix) || e.retracted {
 			continue
 		}
-		var want string
+		want, got := "", servedText(live[id])
+		lacksCommon := !strings.Contains(got, squeeze(prose(common))[:30]) && h.mayLackCommon(id)
 		for p := range strings.SplitSeq(e.text(), "\n\n") {
 			// A few letters of a retracted paragraph, at the end of a file that is cut short, may be served or not.
 			if name, _, _ := strings.Cut(
 				strings.Join(strings.Fields(p), " "),
 				" ",
 			); len(squeeze(p)) >= 30 &&
-				!e.work.paragraphs[name] {
+				!e.work.paragraphs[name] && (name != common || !lacksCommon) {
 				want += squeeze(p)
 			}
 		}
-		got := servedText(live[id])
 		h.must(strings.HasPrefix(got, want) && len(got) < len(want)+30, "%s serves %q, not %q", id, got, want)
 	}
 }
 
 // insist imports again with --as-of if a file is refused as stale. That too must lift nothing.
-func (h *history) insist(target string) error {
+func (h *history) insist(target string) (err error) {
 	options := importer.Options{Tree: tree.Options{MaxRemovals: new(100)}}
-	_, err := h.try(options, target)
+	h.report, err = h.try(options, target)
 	if _, stale := errors.AsType[*age.Error](err); stale && target != "feed.jsonl" {
 		h.must(h.wentBack, "%v", err)
 		h.checkClosed()
 		options.AsOf = time.Now()
-		_, err = h.try(options, target)
+		h.report, err = h.try(options, target)
 	}
 	return err
 }

@@ -70,6 +70,8 @@ type Report struct {
 	Held     Held     `json:"held_back,omitempty"`
 	// HeldDocuments is in the order of their ids.
 	HeldDocuments []HeldDocument `json:"held_documents,omitempty"`
+	// Guesses is in the order of their new ids.
+	Guesses []Guess `json:"guesses,omitempty"`
 }
 
 // Import checks all the files, loads them, and returns once they are searchable.
@@ -90,6 +92,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 		return nil, l.explain(err)
 	}
 	l.report.PermissionsChanged = l.changed
+	l.listGuesses()
 	if l.report.Held, err = l.heldByImport(ctx); err != nil {
 		return nil, l.explain(err)
 	}
@@ -108,6 +111,9 @@ func (l *loader) load(ctx context.Context) error {
 	}
 	plan, replacing, err := l.planPermissions(ctx)
 	if onlyRestricted(err) {
+		if l.unread != nil {
+			err = l.unread
+		}
 		return cmp.Or(l.shortenExpiries(ctx), err)
 	} else if err != nil {
 		return err
@@ -155,7 +161,8 @@ func (l *loader) planPermissions(ctx context.Context) (plan rules.Plan, replacin
 func onlyRestricted(err error) bool {
 	_, misspelt := errors.AsType[*MisspeltError](err)
 	_, stale := errors.AsType[*age.Error](err)
-	return misspelt || stale
+	_, unread := errors.AsType[*UnreadError](err)
+	return misspelt || stale || unread
 }
 
 // explain says where a failed run leaves the cluster.

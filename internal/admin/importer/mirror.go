@@ -9,8 +9,10 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/tree"
 	"larkmoor.example/picket/internal/validate"
 )
@@ -22,8 +24,26 @@ func (c catalog) Describe(ctx context.Context, ids []string, makeSketches bool) 
 	return c.describe(ctx, ids, &picketv1.DescribeDocumentsRequest{MakeSketches: makeSketches})
 }
 
-func (c catalog) WholeSketches(ctx context.Context, ids []string) ([]*picketv1.StoredDocument, error) {
-	return c.describe(ctx, ids, &picketv1.DescribeDocumentsRequest{WholeSketches: true})
+// WholeSketches asks again for the documents that a request had no time for, until one reads none of them.
+func (c catalog) WholeSketches(ctx context.Context, ids []string) (docs []*picketv1.StoredDocument, err error) {
+	for len(ids) > 0 {
+		found, err := c.describe(ctx, ids, &picketv1.DescribeDocumentsRequest{WholeSketches: true})
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(found, func(doc *picketv1.StoredDocument) bool { return !doc.GetUnread() }) {
+			return append(docs, found...), nil
+		}
+		ids = nil
+		for _, doc := range found {
+			if doc.GetUnread() {
+				ids = append(ids, doc.GetId())
+			} else {
+				docs = append(docs, doc)
+			}
+		}
+	}
+	return docs, nil
 }
 
 // describe sends a request for each batch of the ids.
@@ -64,6 +84,10 @@ type moves struct {
 	// stranded is the moved files that can't be put, because their walls can't be copied. unmovable says so.
 	stranded  map[string]bool
 	unmovable error
+	// closed has the moves, as "type:id", that have changed what closes their new ids.
+	closed map[tree.Move]bool
+	// unread is set if the plan may lack links. The import then only closes access.
+	unread *UnreadError
 }
 
 // leaveOldPlaces claims the roots' names, withdraws the documents of files that have gone or moved,
@@ -84,6 +108,11 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 		l.plannedMoves = &tree.Plan{}
 		return err
 	}
+	if len(plan.Unread) > 0 {
+		l.plannedMoves, l.unread = &tree.Plan{}, &UnreadError{plan.Unread}
+		l.refused = []age.Stale{{File: plan.Unread[0], Why: "it can't be compared"}}
+		return nil
+	}
 	if l.renumbered, err = l.findRenumbered(ctx); err != nil {
 		return err
 	}
@@ -99,25 +128,23 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 			return err
 		}
 	}
-	l.plannedMoves, l.successors = plan, map[string]bool{}
+	l.plannedMoves, l.successors, l.closed = plan, map[string]bool{}, map[tree.Move]bool{}
+	moved := map[string]bool{}
 	for _, file := range plan.Withdrawals {
+		moved[file.GetDocumentId()] = true
 		if file.GetMovedTo() != "" && l.input.tree.Has(file.GetDocumentId()) {
 			l.successors[file.GetDocumentId()] = true
 		}
 	}
-	l.report.Withdrawn, l.report.Moved = len(plan.Removed), len(plan.Withdrawals)-len(plan.Removed)
-	if len(plan.Duplicates) > 0 {
-		l.report.Warnings = append(l.report.Warnings, "withdrawn with their grants, as second copies of files "+
-			"that have longer ids: "+some(plan.Duplicates, len(plan.Duplicates)))
-	}
-	if copies := plan.ExpiringCopies; len(copies) > 0 {
-		l.report.Warnings = append(l.report.Warnings, "these files expire with the documents that their text "+
-			"comes from, unless picket expire gives them another date: "+some(copies, len(copies)))
-	}
+	l.report.Withdrawn, l.report.Moved = len(plan.Removed), len(moved)-len(plan.Removed)
+	l.warnOf(plan)
 	// Once a withdrawal names a stored document as the new place, no later run sees a move to finish.
 	if err := l.carryRestrictions(ctx, false); err != nil {
 		return err
 	}
+	plan.Withdrawals = slices.DeleteFunc(plan.Withdrawals, func(file *picketv1.WithdrawFilesRequest_File) bool {
+		return l.stranded[file.GetDocumentId()] && !l.successors[file.GetDocumentId()]
+	})
 	for _, file := range plan.Withdrawals {
 		if l.stranded[file.GetMovedTo()] && l.input.tree.Serves(file.GetMovedTo()) {
 			file.MovedTo = ""
@@ -129,8 +156,13 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 // withdraw records the transfers first, since no later run could find those of a file that is withdrawn.
 func (l *loader) withdraw(ctx context.Context, plan *tree.Plan) error {
 	var requests []*picketv1.WithdrawFilesRequest
-	for transfers := range slices.Chunk(plan.Transfers, batchItems) {
-		requests = append(requests, &picketv1.WithdrawFilesRequest{Transfers: transfers, RequestId: rand.Text()})
+	size := 0
+	for i, transfer := range plan.Transfers {
+		if size += proto.Size(transfer); i%batchItems == 0 || size > batchBytes {
+			requests, size = append(requests, &picketv1.WithdrawFilesRequest{RequestId: rand.Text()}), proto.Size(transfer)
+		}
+		last := requests[len(requests)-1]
+		last.Transfers = append(last.Transfers, transfer)
 	}
 	for files := range slices.Chunk(plan.Withdrawals, batchItems) {
 		requests = append(requests, &picketv1.WithdrawFilesRequest{Files: files, RequestId: rand.Text()})
@@ -147,41 +179,27 @@ func (l *loader) withdraw(ctx context.Context, plan *tree.Plan) error {
 // carryRestrictions gives the moved files and folders what closed their old ids. placed
 // says that the import's rows are written, so that all of them are in their new folders.
 func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
-	plan, files := l.plannedMoves, l.input.tree
-	var copies []*picketv1.CopyRestrictions
-	for _, id := range plan.ReusedFolders {
-		copies = append(copies, &picketv1.CopyRestrictions{From: "folder:" + id, To: "folder:" + id})
+	copies := l.copiesFor(placed)
+	changed, err := l.copyRestrictions(ctx, copies)
+	for i, c := range copies[:len(changed)] {
+		if changed[i] {
+			l.closed[tree.Move{From: c.GetFrom(), To: c.GetTo()}] = true
+		}
 	}
-	for _, id := range plan.Reused {
-		copies = append(copies, &picketv1.CopyRestrictions{From: "doc:" + id, To: "doc:" + id})
-	}
-	for _, move := range plan.FolderMoves {
-		copies = append(copies, &picketv1.CopyRestrictions{
-			From: "folder:" + move.From, To: "folder:" + move.To, Placed: placed, Vacated: true,
-			Guessed: !plan.Exact[move],
-		})
-	}
-	moved := map[string]bool{}
-	for _, move := range plan.Moves {
-		moved[move.To] = true
-		copies = append(copies, &picketv1.CopyRestrictions{
-			From: "doc:" + move.From, To: "doc:" + move.To,
-			Placed: placed || files.Serves(move.To), Vacated: files.HasLeft(move.From),
-			Guessed: !plan.Exact[move], Refilled: !files.HasLeft(move.From),
-		})
-	}
-	for _, r := range l.renumbered {
-		moved[r.To] = true
-		copies = append(copies, &picketv1.CopyRestrictions{
-			From: "doc:" + r.From, To: "doc:" + r.To, Placed: placed || r.isServed,
-			Vacated: !r.isRefilled, Refilled: r.isRefilled,
-		})
-	}
-	err := l.copyRestrictions(ctx, copies)
 	if connect.CodeOf(err) != connect.CodePermissionDenied {
 		return err
 	}
-	if maps.Copy(moved, l.successors); len(moved) > 0 {
+	moved := maps.Clone(l.successors)
+	for _, carry := range l.plannedMoves.Moves {
+		moved[carry.To] = true
+		if !carry.Succeeds && l.input.tree.Keeps(carry.To) {
+			moved[carry.From] = true // only the giver's stored version shows a later run that the text has left
+		}
+	}
+	for _, r := range l.renumbered {
+		moved[r.To] = true
+	}
+	if len(moved) > 0 {
 		l.stranded, l.unmovable = moved, fmt.Errorf("these files are not loaded, because they or their text "+
 			"came from another place: %s. "+
 			"Their walls and levels must move too, which this key may not do. All else is loaded. "+
@@ -189,6 +207,41 @@ func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
 			some(slices.Sorted(maps.Keys(moved)), len(moved)))
 	}
 	return nil
+}
+
+// copiesFor lists what the permission store must learn of the plan.
+func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
+	plan := l.plannedMoves
+	add := func(kind string, c tree.Carry, placed bool) {
+		copies = append(copies, &picketv1.CopyRestrictions{
+			From: kind + c.From, To: kind + c.To, Placed: placed, Guessed: !c.Exact,
+			Vacated: c.Vacated, Refilled: !c.Vacated && c.From != c.To, FromVersion: c.RefilledAfter,
+		})
+	}
+	for _, id := range plan.ReusedFolders {
+		add("folder:", tree.Carry{Move: tree.Move{From: id, To: id}, Exact: true}, false)
+	}
+	for _, id := range plan.Reused {
+		add("doc:", tree.Carry{Move: tree.Move{From: id, To: id}, Exact: true}, false)
+	}
+	for _, id := range plan.Replaced {
+		add("doc:", tree.Carry{Move: tree.Move{From: id, To: id}}, false)
+	}
+	for _, carry := range plan.FolderMoves {
+		add("folder:", carry, placed && !carry.Empty)
+	}
+	// A name passes on its earlier ids before another file brings its own.
+	for _, refilled := range []bool{true, false} {
+		for _, carry := range plan.Moves {
+			if refilled != carry.Vacated {
+				add("doc:", carry, placed || l.input.tree.Serves(carry.To))
+			}
+		}
+	}
+	for _, r := range l.renumbered {
+		add("doc:", tree.Carry{Move: r.Move, Exact: true, Vacated: !r.isRefilled}, placed || r.isServed)
+	}
+	return copies
 }
 
 // finishMoves also copies the walls that went up at the old places while the import ran.

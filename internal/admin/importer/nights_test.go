@@ -94,17 +94,19 @@ func TestRestrictionsFollowTextHoweverTheStepsFallAcrossImports(t *testing.T) {
 	}
 }
 
-func TestTheLastClauseOfAMostlyRetractedFileRelatesItToNoOther(t *testing.T) {
-	s := newSite(t)
-	s.write("hb/x.md", "bad", "worse", "worst", "usual")
-	s.write("hb/y.md", "y")
-	s.load("hb")
-	require.NoError(t, s.Retract("hb/x.md", 0, 1, 2))
-	s.relate("doc:hb/x.md", "blocked", "user:ben")
-	s.remove("hb/x.md")
-	s.write("hb/new.md", "a", "b", "usual", "c", "d")
-	s.load("hb")
-	require.Empty(t, s.restrictionsOf("doc:hb/new.md"))
+func TestTheLastClauseOfAMostlyRetractedFileBringsItsWallUnlessAStrangerHasIt(t *testing.T) {
+	for _, stranger := range [][]string{{"y"}, {"y", "y2", "y3", "usual"}} {
+		s := newSite(t)
+		s.write("hb/x.md", "bad", "worse", "worst", "usual")
+		s.write("hb/y.md", stranger...)
+		s.load("hb")
+		require.NoError(t, s.Retract("hb/x.md", 0, 1, 2))
+		s.relate("doc:hb/x.md", "blocked", "user:ben")
+		s.remove("hb/x.md")
+		s.write("hb/new.md", "a", "b", "usual", "c", "d")
+		s.load("hb")
+		require.Equal(t, len(stranger) == 1, len(s.restrictionsOf("doc:hb/new.md")) > 0)
+	}
 }
 
 func TestACopyThatInheritsAnExpiryIsNamed(t *testing.T) {

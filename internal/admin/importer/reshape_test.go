@@ -36,7 +36,7 @@ func TestWhatLeavesAFolderKeepsItsWallAndLevelUntilTheyAreLifted(t *testing.T) {
 		"doc:hb/open/x.md": func(s *site) { s.move("hb/board/m/x.md", "hb/open/x.md") },
 		"folder:hb/m":      func(s *site) { s.move("hb/board/m", "hb/m") },
 		"folder:hb/board-2026/m": func(s *site) {
-			s.move("hb/board", "hb/board-2026")
+			s.move("hb/board/m", "hb/board-2026/m")
 			s.write("hb/board/new.md", "new")
 		},
 		"doc:hb/twice.md": func(s *site) {
@@ -143,10 +143,14 @@ func TestTextKeepsItsRestrictionsInWhateverFileItGoesTo(t *testing.T) {
 			s.write("hb/2.md", "bad", "a", "b", "worse", "stamp")
 		}, nil, []string{"hb/x.md a b", "hb/2.md a b stamp", "hb/y.md y1 y2"}},
 		"the same clause in an unrelated file": {func(s *site) {
+			s.write("hb/2.md", "c", "bad", "d", "e")
+			s.write("hb/y.md", "y1", "y2", "worse")
+		}, nil, []string{"hb/x.md a b", "hb/2.md c bad d e", "hb/y.md y1 y2 worse"}},
+		"clauses that outlive their file": {func(s *site) {
 			s.remove("hb/x.md")
 			s.write("hb/2.md", "c", "bad", "d", "e")
 			s.write("hb/y.md", "y1", "y2", "worse")
-		}, nil, []string{"hb/2.md c bad d e", "hb/y.md y1 y2 worse"}},
+		}, []string{"hb/2.md", "hb/y.md"}, []string{"hb/2.md c d e", "hb/y.md y1 y2"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)

@@ -12,63 +12,78 @@ import (
 	"larkmoor.example/picket/internal/admin/importer/age"
 )
 
+// Both files had the clause when they were first imported, so nothing says that it went from one to the other.
 func TestAStaleFolderBringsNoClauseThatMovedUnrecorded(t *testing.T) {
 	main, rest, bad := paragraphs("m", 300), paragraphs("a", 300), []string{"bad"}
-	annex := slices.Concat(bad, rest)
-	gain := func(s *site, name string) { s.write(name, slices.Concat(main, bad)...) }
-	for name, move := range map[string]func(*site){
-		"copied one night and deleted another": func(s *site) {
-			gain(s, "hb/main.md")
-			s.load("hb")
-			s.write("hb/annex.md", rest...)
-			s.load("hb")
-		},
-		"into a folder that is imported apart": func(s *site) {
-			gain(s, "other/main.md")
-			s.load("other")
-			s.write("hb/annex.md", rest...)
-			s.load("hb")
-		},
-		"while the shard was down": func(s *site) {
-			gain(s, "hb/main.md")
-			s.write("hb/annex.md", rest...)
-			s.IndexDown = true
-			s.load("hb")
-			s.IndexDown = false
-		},
-	} {
+	for _, holder := range []string{"hb/main.md", "other/main.md"} {
 		for _, restriction := range []string{"wall", "retraction", "wall, and the shard is down"} {
-			t.Run(name+": "+restriction, func(t *testing.T) {
+			t.Run(holder+": "+restriction, func(t *testing.T) {
 				t.Parallel()
 				s := newSite(t)
-				yesterday := func() {
-					s.write("hb/main.md", main...)
-					s.write("hb/annex.md", annex...)
-				}
-				yesterday()
+				s.write("other/rest.md", "rest")
+				s.write(holder, slices.Concat(bad, main)...)
+				s.write("hb/annex.md", slices.Concat(bad, rest)...)
+				s.load("hb", "other")
+				s.write("hb/annex.md", rest...)
 				s.load("hb")
-				move(s)
-				holder, position := s.holder("bad")
+				want := holder
 				if restriction == "retraction" {
-					require.NoError(t, s.Retract(holder, position))
-					holder = ""
+					require.NoError(t, s.Retract(holder, 0))
+					want = ""
 				} else {
 					s.relate("doc:"+holder, "blocked", "user:ben")
 				}
 				s.IndexDown = restriction == "wall, and the shard is down"
 
-				yesterday()
+				s.write("hb/annex.md", slices.Concat(bad, rest)...)
 				for range 2 {
 					_, err := s.try(importer.Options{}, "hb")
 					require.ErrorAs(t, err, new(*age.Error))
 					require.ErrorContains(t, err, "annex.md is stale")
 					now, _ := s.holder("bad")
-					require.Equal(t, holder, now)
+					require.Equal(t, want, now)
 				}
 				s.IndexDown = false
 				_, err := s.try(importer.Options{AsOf: time.Now()}, "hb")
 				require.NoError(t, err)
 				s.load("hb")
+			})
+		}
+	}
+}
+
+func TestAStaleFolderBringsTheRestrictionsOfAClauseThatMovedInTwoSteps(t *testing.T) {
+	main, rest, bad := paragraphs("m", 300), paragraphs("a", 300), []string{"bad"}
+	for _, root := range []string{"hb", "other"} {
+		for _, restriction := range []string{"wall", "wall, and it is edited out", "retraction"} {
+			t.Run(root+": "+restriction, func(t *testing.T) {
+				t.Parallel()
+				s, holder := newSite(t), root+"/main.md"
+				s.write(holder, main...)
+				s.write("hb/annex.md", slices.Concat(bad, rest)...)
+				s.load("hb", root)
+				s.write(holder, slices.Concat(bad, main)...)
+				s.load(root)
+				s.write("hb/annex.md", rest...)
+				s.load("hb")
+				if restriction == "retraction" {
+					require.NoError(t, s.Retract(holder, 0))
+				} else {
+					s.relate("doc:"+holder, "blocked", "user:ben")
+				}
+				if restriction == "wall, and it is edited out" {
+					s.write(holder, main...)
+					s.load(root)
+				}
+
+				s.write("hb/annex.md", slices.Concat(bad, rest)...)
+				s.load("hb")
+				if restriction == "retraction" {
+					now, _ := s.holder("bad")
+					require.Empty(t, now)
+				} else {
+					require.Contains(t, s.rows(), "doc:hb/annex.md,blocked,user:ben")
+				}
 			})
 		}
 	}

@@ -153,8 +153,10 @@ func (s *session) writeInParts(ctx context.Context, batch []rules.Step) error {
 	return s.writeInParts(ctx, batch[half:])
 }
 
-// copyRestrictions gives new ids the walls, levels and revocations of old ones.
-func (s *session) copyRestrictions(ctx context.Context, copies []*picketv1.CopyRestrictions) error {
+// copyRestrictions gives new ids the walls, levels and revocations of old ones. It says which copies changed any.
+func (s *session) copyRestrictions(
+	ctx context.Context, copies []*picketv1.CopyRestrictions,
+) (changed []bool, err error) {
 	for batch := range slices.Chunk(copies, validate.MaxItems) {
 		var changes []*picketv1.PermissionChange
 		for _, c := range batch {
@@ -162,9 +164,11 @@ func (s *session) copyRestrictions(ctx context.Context, copies []*picketv1.CopyR
 				Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: c},
 			})
 		}
-		if _, err := s.send(ctx, changes, false); err != nil {
-			return err
+		resp, err := s.send(ctx, changes, false)
+		if err != nil {
+			return changed, err
 		}
+		changed = append(changed, resp.GetChanged()...)
 	}
-	return nil
+	return changed, nil
 }

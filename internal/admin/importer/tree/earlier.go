@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"context"
 	"maps"
 	"slices"
 
@@ -12,41 +11,35 @@ import (
 // By then the new files are no arrivals, so the text that a document loses is also sought in the stored ones.
 
 // matchEarlierParts gives a document's restrictions to the served files that keep text which it has lost.
-func (m *matcher) matchEarlierParts(
-	ctx context.Context, lost map[string]fingerprint.Passages, gone map[string]bool,
-) error {
+func (m *matcher) matchEarlierParts() {
+	lost := m.lostPassages()
+	m.matchEarlierCopies()
 	if len(lost) == 0 {
-		return nil
+		return
 	}
-	if err := m.readOtherRoots(ctx); err != nil {
-		return err
-	}
-	holders := m.findHolders(lost, gone)
+	holders := m.findHolders(lost)
 	for _, from := range slices.Sorted(maps.Keys(lost)) {
 		for _, id := range m.keepers(from, lost[from], holders) {
-			// Even a file that stays counts as moved, since only a withdrawal passes retractions to an unchanged one.
-			m.move(from, id)
+			if 2*len(lost[from]) > len(m.had(from).kept) || m.gone[from] {
+				m.move(from, id)
+			} else {
+				m.link(from, id, derives|left)
+			}
 		}
 	}
-	return nil
 }
 
 // lostPassages returns, by document, the sentences that are no longer in its file, nor in one that it is moving to.
-func (m *matcher) lostPassages(gone map[string]bool) map[string]fingerprint.Passages {
-	successors := map[string][]string{}
-	for _, move := range m.plan.Moves {
-		successors[move.From] = append(successors[move.From], move.To)
-	}
+func (m *matcher) lostPassages() map[string]fingerprint.Passages {
 	lost := map[string]fingerprint.Passages{}
 	for id, doc := range m.stored {
-		changed := gone[id] || m.hasText(id) && m.files[id].sketch != sketchOf(doc)
-		if !changed || doc.GetMovedTo() != "" {
+		if !m.isCovered(id) || m.isUnchanged(id) || doc.GetMovedTo() != "" {
 			continue
 		}
-		passages := fingerprint.ParsePassages(doc.GetSketch())
-		for _, place := range append(successors[id], id) {
-			if m.hasText(place) {
-				passages = slices.DeleteFunc(passages, m.files[place].passages.Has)
+		passages := m.had(id).kept.Without(m.has(id))
+		for _, l := range m.linksFrom[id] {
+			if l.is(left) {
+				passages = passages.Without(m.has(l.To))
 			}
 		}
 		if len(passages) > 0 {
@@ -57,19 +50,21 @@ func (m *matcher) lostPassages(gone map[string]bool) map[string]fingerprint.Pass
 }
 
 // findHolders returns, for each sentence of the documents that have lost some, a few served documents that have it.
-func (m *matcher) findHolders(lost map[string]fingerprint.Passages, gone map[string]bool) map[uint32][]string {
+func (m *matcher) findHolders(lost map[string]fingerprint.Passages) map[uint32][]string {
 	holders := map[uint32][]string{}
 	for id := range lost {
-		for _, hash := range fingerprint.ParsePassages(m.stored[id].GetSketch()) {
+		for _, hash := range m.had(id).kept {
 			holders[hash] = nil
 		}
 	}
 	for id, doc := range m.stored {
-		if !isServed(doc) || gone[id] {
+		if isServed(doc) && m.isRenamed(id) {
+			id = m.movedTo[id]
+		} else if !isServed(doc) || m.gone[id] {
 			continue
 		}
 		for _, hash := range m.passagesOf(id) {
-			if known, sought := holders[hash]; sought && len(known) < boilerplateArrivals {
+			if known, sought := holders[hash]; sought && len(known) < manyFiles {
 				holders[hash] = append(known, id)
 			}
 		}
@@ -77,17 +72,17 @@ func (m *matcher) findHolders(lost map[string]fingerprint.Passages, gone map[str
 	return holders
 }
 
-// passagesOf returns all the sentences of a file in this import, and the stored sample of any other.
+// passagesOf returns all the sentences of a file in this import, and the served ones of any other.
 func (m *matcher) passagesOf(id string) fingerprint.Passages {
 	if m.hasText(id) {
 		return m.files[id].passages
 	}
-	return fingerprint.ParsePassages(m.stored[id].GetSketch())
+	return m.had(id).kept
 }
 
 // keepers returns the documents that are made from another, and mostly from what that one has lost.
 func (m *matcher) keepers(from string, lost fingerprint.Passages, holders map[uint32][]string) (ids []string) {
-	sample := fingerprint.ParsePassages(m.stored[from].GetSketch())
+	sample := m.had(from).kept
 	shared := map[string]fingerprint.Passages{}
 	for _, hash := range sample {
 		if m.isBoilerplate(holders[hash], from) {
@@ -128,5 +123,5 @@ func (t *Tree) isBoilerplate(holders []string, of string) bool {
 		families[t.firstID(id)] = true
 	}
 	delete(families, t.firstID(of))
-	return len(families) > boilerplateDocuments || len(holders) == boilerplateArrivals
+	return len(families) > boilerplateDocuments || len(holders) == manyFiles
 }

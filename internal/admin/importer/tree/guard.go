@@ -14,12 +14,13 @@ import (
 const fewFiles = 10
 
 // guard refuses removals that look like a disk that isn't mounted, or a copy that was cut short.
-func (t *Tree) guard(plan *Plan) error {
+// renamed gives the id that a document would have in a folder which the import covers under a new name.
+func (t *Tree) guard(plan *Plan, renamed map[string]string) error {
 	var cause string
 	switch most := t.options.MaxRemovals; {
 	case len(plan.Removed) == 0:
 	case most == nil:
-		cause = cmp.Or(t.shrunkenScope(plan), t.emptyFolder(plan))
+		cause = cmp.Or(t.shrunkenScope(plan, renamed), t.emptyFolder(plan))
 	case len(plan.Removed) > *most:
 		cause = fmt.Sprintf("more than --max-removals %d files are gone", *most)
 	}
@@ -31,11 +32,11 @@ func (t *Tree) guard(plan *Plan) error {
 }
 
 // shrunkenScope describes a scope that has lost too many of its files, or returns "".
-func (t *Tree) shrunkenScope(plan *Plan) string {
+func (t *Tree) shrunkenScope(plan *Plan, renamed map[string]string) string {
 	type tally struct{ served, removed, files, added int }
 	tallies, scopeOf := map[scope]*tally{}, t.covering()
 	of := func(id string) *tally {
-		s, _ := scopeOf(id)
+		s, _ := scopeOf(cmp.Or(renamed[id], id))
 		if tallies[s] == nil {
 			tallies[s] = &tally{}
 		}

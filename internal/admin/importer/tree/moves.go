@@ -10,7 +10,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
-	"larkmoor.example/picket/internal/validate"
 )
 
 // Nothing on disk says that a file has moved, so its text must. Taking a new file for a moved
@@ -32,55 +31,119 @@ const (
 // A matcher pairs stored documents with arrivals: the files whose text is new under their ids.
 type matcher struct {
 	*Tree
-	plan   *Plan
+	// gone is the stored documents that the import covers, and has no text for.
+	gone map[string]bool
+
+	links     []*link
+	linked    map[Move]*link
+	linksFrom map[string][]*link
+	// movedTo is the first file that succeeds each stored document.
+	movedTo map[string]string
+
 	byText map[fingerprint.Sketch][]string
 	byName map[string][]string
 	byBand map[uint32][]string
+	// twins and namesakes count the served documents by their text and by their stems.
+	twins     map[fingerprint.Sketch]int
+	namesakes map[string]int
 	// explained is the arrivals that have some stored document's exact text.
 	explained map[string]bool
-	// movedTo is by stored document.
-	movedTo map[string]string
-	moved   map[Move]bool
 	// settled is some files that have stayed in their places.
 	settled []fingerprint.Sketch
+
+	// whole is what readSentences has read, and unread what it couldn't. sentences is what had has worked out.
+	whole     map[string]fingerprint.Passages
+	unread    map[string]bool
+	sentences map[string]sentences
+	// lost is, by stored document, the sentences that leave its file in this import.
+	lost map[string]fingerprint.Passages
 }
 
-// findMoves fills in the plan's Moves and Inherits, and returns the new id of each document that has moved.
-func (t *Tree) findMoves(ctx context.Context, gone map[string]bool, plan *Plan) (map[string]string, error) {
-	arrivals := t.arrivals()
-	if len(arrivals)+len(gone) == 0 || len(t.stored) == 0 && !t.roots.anyRecorded {
-		return nil, nil
+func (t *Tree) newMatcher() *matcher {
+	return &matcher{
+		Tree: t, gone: t.gone(), linked: map[Move]*link{}, linksFrom: map[string][]*link{}, movedTo: map[string]string{},
+		byText: map[fingerprint.Sketch][]string{}, byName: map[string][]string{}, byBand: map[uint32][]string{},
+		twins: map[fingerprint.Sketch]int{}, namesakes: map[string]int{}, explained: map[string]bool{},
+		whole: map[string]fingerprint.Passages{}, unread: map[string]bool{}, sentences: map[string]sentences{},
 	}
-	if len(arrivals) > 0 { // even a file that is only edited may have gained another's text
-		if err := t.readOtherRoots(ctx); err != nil {
-			return nil, err
+}
+
+// findLinks matches whole files first, and then their sentences.
+func (m *matcher) findLinks(ctx context.Context, plan *Plan) error {
+	arrivals, anyLeaves := m.arrivals(), false
+	for id := range m.gone {
+		anyLeaves = anyLeaves || m.stored[id].GetMovedTo() == ""
+	}
+	if len(arrivals) == 0 && !anyLeaves || len(m.stored) == 0 && !m.roots.anyRecorded {
+		return nil
+	}
+	if err := m.readOtherRoots(ctx); err != nil {
+		return err
+	}
+	if err := m.makeSketches(ctx, m.worthSketching(m.gone)); err != nil {
+		return err
+	}
+	m.matchFiles()
+	m.matchReturns(arrivals)
+	if m.hasChangedText() {
+		if err := m.readSentences(ctx); err != nil {
+			return err
 		}
 	}
-	if err := t.makeSketches(ctx, t.worthSketching(gone)); err != nil {
-		return nil, err
-	}
-	m := t.newMatcher(plan, t.arrivals())
-	ids := slices.Sorted(maps.Keys(t.stored))
+	m.matchParts()
+	m.matchEarlierParts()
+	x := m.newLedger()
+	x.matchClauses(plan)
+	m.finishTransfers(x.gained)
+	m.matchReturningText()
+	x.followCopies()
+	m.findUnread(plan, slices.Collect(maps.Keys(x.gained)))
+	return nil
+}
+
+// matchFiles finds the files that have been renamed or copied whole.
+func (m *matcher) matchFiles() {
+	m.indexFiles()
+	ids := slices.Sorted(maps.Keys(m.stored))
 	for _, id := range ids {
-		m.matchExactly(t.stored[id], gone[id])
+		m.matchExactly(m.stored[id], m.gone[id])
 	}
+	renamed := m.renamedInto()
 	for _, id := range ids {
+		m.matchCopies(m.stored[id], renamed)
 		if m.movedTo[id] == "" {
-			m.matchRoughly(t.stored[id], gone[id])
+			m.matchRoughly(m.stored[id], m.gone[id])
 		}
 	}
-	m.matchReturns(arrivals, gone)
-	if index := m.indexPassages(t.arrivals()); len(index.arrivals) > 0 {
-		for _, id := range ids {
-			m.matchParts(index, t.stored[id], gone[id])
+}
+
+// renamedInto returns the arrivals that are a document's file, unchanged. They bring no text from any other.
+func (m *matcher) renamedInto() map[string]bool {
+	renamed := map[string]bool{}
+	for _, l := range m.links {
+		doc := m.stored[l.From]
+		wasThere := !isVacant(doc) || doc.GetMovedTo() == l.To
+		if l.is(succeeds) && wasThere && m.hasText(l.To) && m.files[l.To].sketch == sketchOf(doc) {
+			renamed[l.To] = true
 		}
 	}
-	lost := m.lostPassages(gone)
-	m.matchEarlierCopies(gone)
-	if err := m.matchEarlierParts(ctx, lost, gone); err != nil {
-		return nil, err
+	return renamed
+}
+
+// newTexts returns the arrivals that may have text from several documents.
+func (m *matcher) newTexts() []string {
+	renamed := m.renamedInto()
+	return slices.DeleteFunc(m.arrivals(), func(id string) bool { return renamed[id] })
+}
+
+// hasChangedText reports whether any file does more than move or stay away.
+func (m *matcher) hasChangedText() bool {
+	for id, doc := range m.stored {
+		if m.isCovered(id) && !isVacant(doc) && !m.isUnchanged(id) && !m.isRenamed(id) {
+			return true
+		}
 	}
-	return m.movedTo, m.matchTransfers(ctx, gone)
+	return len(m.newTexts()) > 0
 }
 
 func sketchOf(doc *picketv1.StoredDocument) fingerprint.Sketch {
@@ -131,14 +194,10 @@ func (t *Tree) makeSketches(ctx context.Context, ids []string) error {
 // stem is a file's name without its folder, format, letter case and Unicode form.
 func stem(id string) string { return loose(strings.TrimSuffix(path.Base(id), path.Ext(id))) }
 
-func (t *Tree) newMatcher(plan *Plan, arrivals []string) *matcher {
-	m := &matcher{
-		Tree: t, plan: plan, explained: map[string]bool{}, movedTo: map[string]string{}, moved: map[Move]bool{},
-		byText: map[fingerprint.Sketch][]string{}, byName: map[string][]string{}, byBand: map[uint32][]string{},
-	}
-	for _, id := range arrivals {
-		sketch := t.files[id].sketch
-		if doc := t.stored[id]; isServed(doc) && len(doc.GetSketch()) == 0 {
+func (m *matcher) indexFiles() {
+	for _, id := range m.arrivals() {
+		sketch := m.files[id].sketch
+		if doc := m.stored[id]; isServed(doc) && len(doc.GetSketch()) == 0 {
 			continue // release 0.1.0 stored it, and it may well be unchanged
 		}
 		m.byText[sketch], m.byName[stem(id)] = append(m.byText[sketch], id), append(m.byName[stem(id)], id)
@@ -148,12 +207,17 @@ func (t *Tree) newMatcher(plan *Plan, arrivals []string) *matcher {
 			}
 		}
 	}
-	for _, f := range t.Files {
-		if len(m.settled) < rivals && isServed(t.stored[f.ID]) {
-			m.settled = append(m.settled, t.files[f.ID].sketch)
+	for _, f := range m.Files {
+		if len(m.settled) < rivals && isServed(m.stored[f.ID]) {
+			m.settled = append(m.settled, m.files[f.ID].sketch)
 		}
 	}
-	return m
+	for id, doc := range m.stored {
+		if !isVacant(doc) {
+			m.twins[sketchOf(doc)]++
+			m.namesakes[stem(id)]++
+		}
+	}
 }
 
 // hasArrived reports whether a document's file moved earlier, and is stored at its new place.
@@ -180,7 +244,7 @@ func (m *matcher) matchExactly(doc *picketv1.StoredDocument, gone bool) {
 	for _, id := range same {
 		m.explained[id] = true
 		if doc.GetHasRetractions() && !m.hasArrived(doc) { // a copy counts too
-			m.inherit(id, from)
+			m.link(from, id, derives)
 		}
 	}
 	replaced := m.hasText(from) && m.ownLikeness(from) < 1
@@ -199,6 +263,19 @@ func (m *matcher) matchExactly(doc *picketv1.StoredDocument, gone bool) {
 				m.move(from, id)
 			}
 		}
+	}
+}
+
+// matchCopies links a document to its exact copies, unless it is one of many, such as a blank form.
+func (m *matcher) matchCopies(doc *picketv1.StoredDocument, renamed map[string]bool) {
+	if isVacant(doc) || m.twins[sketchOf(doc)] >= manyFiles {
+		return
+	}
+	for _, id := range m.byText[sketchOf(doc)] {
+		if id == doc.GetId() || renamed[id] {
+			continue
+		}
+		m.link(doc.GetId(), id, derives)
 	}
 }
 
@@ -239,7 +316,7 @@ func (m *matcher) matchRoughly(doc *picketv1.StoredDocument, gone bool) {
 	case !templated || likeness == 0 || stem(best) == stem(from):
 		m.move(from, best)
 	case doc.GetHasRetractions() && !doc.GetRetracted() && doc.GetExpiresAt() == nil:
-		m.inherit(best, from) // which matters only if it has the retracted text
+		m.link(from, best, derives) // which matters only if it has the retracted text
 	}
 }
 
@@ -267,10 +344,12 @@ func (m *matcher) resembling(doc *picketv1.StoredDocument) (ids []string) {
 func (m *matcher) score(doc *picketv1.StoredDocument, id string, gone bool) float64 {
 	likeness, named := sketchOf(doc).Likeness(m.files[id].sketch), stem(id) == stem(doc.GetId())
 	unknown := len(doc.GetSketch()) == 0
+	// Where each folder has a letter.md, the name tells something only together with the folder's.
+	isTelling := m.namesakes[stem(id)] == 1 || commonEnd(id, doc.GetId()) > 1
 	switch {
 	case m.explained[id] && (unknown || !named), m.stored[id] != nil && m.ownLikeness(id) >= likeness:
 		return 0
-	case named && (likeness >= faintlyAlike || unknown || gone && isServed(doc)):
+	case named && (likeness >= faintlyAlike || unknown || gone && isServed(doc) && isTelling):
 		return likeness + alike
 	case likeness >= alike:
 		return likeness
@@ -279,28 +358,39 @@ func (m *matcher) score(doc *picketv1.StoredDocument, id string, gone bool) floa
 }
 
 // matchReturns gives a file that is back in an old place what it was given in all of its others.
-func (m *matcher) matchReturns(arrivals []string, gone map[string]bool) {
+func (m *matcher) matchReturns(arrivals []string) {
+	places := m.placesByFirstID()
+	for _, id := range arrivals {
+		if m.stored[id] == nil || !isVacant(m.stored[id]) || m.isNewcomer(id) {
+			continue
+		}
+		for _, from := range slices.Concat([]string{m.firstID(id)}, places[m.firstID(id)]) {
+			if from != id && m.stored[from] != nil {
+				m.takePart(from, id)
+			}
+		}
+	}
+}
+
+// isNewcomer reports whether a file plainly has nothing of the one that had its id before.
+func (m *matcher) isNewcomer(id string) bool {
+	record, has := m.stored[id].GetSketch(), m.files[id].passages
+	return len(record) > 0 && len(has) > 0 && m.ownLikeness(id) < alike &&
+		has.Count(fingerprint.ParsePassages(record))+has.Count(fingerprint.RetractedPassages(record)) == 0
+}
+
+// placesByFirstID returns, in order, the later places and the copies of each file that has any.
+func (t *Tree) placesByFirstID() map[string][]string {
 	places := map[string][]string{}
-	for id, doc := range m.stored {
+	for id, doc := range t.stored {
 		if first := doc.GetFirstId(); first != "" && first != id {
 			places[first] = append(places[first], id)
 		}
 	}
-	for _, id := range arrivals {
-		if m.stored[id] == nil || !isVacant(m.stored[id]) {
-			continue
-		}
-		others := slices.Sorted(slices.Values(places[m.firstID(id)]))
-		for _, from := range slices.Insert(others, 0, m.firstID(id)) {
-			switch {
-			case from == id || m.stored[from] == nil:
-			case gone[from] && m.stored[from].GetMovedTo() == "":
-				m.move(from, id)
-			case m.inherit(id, from):
-				m.plan.Moves = append(m.plan.Moves, Move{from, id})
-			}
-		}
+	for _, ids := range places {
+		slices.Sort(ids)
 	}
+	return places
 }
 
 // firstID is the same for all the places and copies of a file.
@@ -309,22 +399,4 @@ func (t *Tree) firstID(id string) string { return cmp.Or(t.stored[id].GetFirstId
 // isVacant reports whether a place had no file when it was last imported.
 func isVacant(doc *picketv1.StoredDocument) bool {
 	return doc == nil || doc.GetWithdrawn() || doc.GetMovedTo() != ""
-}
-
-func (m *matcher) move(from, to string) {
-	m.inherit(to, from)
-	m.movedTo[from] = cmp.Or(m.movedTo[from], to)
-	if move := (Move{from, to}); !m.moved[move] {
-		m.moved[move], m.plan.Moves = true, append(m.plan.Moves, move)
-	}
-}
-
-// inherit reports whether it added anything.
-func (m *matcher) inherit(id, from string) bool {
-	earlier := m.plan.Inherits[id]
-	if slices.Contains(earlier, from) || len(earlier) == validate.MaxMovedFrom {
-		return false
-	}
-	m.plan.Inherits[id] = append(earlier, from)
-	return true
 }

@@ -12,9 +12,10 @@ import (
 // documents, and a document's text may be in several arrivals. Sentences show that. Retracted
 // ones are no evidence, since the same clause may be in an unrelated document, and nor is boilerplate.
 const (
-	// A sentence is boilerplate if this many other documents have it, or this many arrivals.
+	// A sentence that this many other documents have doesn't show what a file is made from.
 	boilerplateDocuments = 2
-	boilerplateArrivals  = 16
+	// A sentence that stays in manyFiles links none.
+	manyFiles = 16
 	// severalSentences is more than most clauses have.
 	severalSentences = 4
 )
@@ -36,17 +37,16 @@ func (m *matcher) indexPassages(arrivals []string) passageIndex {
 		}
 		var had fingerprint.Passages
 		if !isVacant(m.stored[id]) { // a file that is back may bring its text from anywhere
-			record := m.stored[id].GetSketch()
-			had = fingerprint.ParsePassages(record).Union(fingerprint.RetractedPassages(record))
+			had = m.had(id).all
 		}
 		for _, hash := range m.files[id].passages {
-			if !had.Has(hash) && len(x.arrivals[hash]) < boilerplateArrivals {
+			if !had.Has(hash) && len(x.arrivals[hash]) < manyFiles {
 				x.arrivals[hash] = append(x.arrivals[hash], id)
 			}
 		}
 	}
 	for id, doc := range m.stored {
-		for _, hash := range fingerprint.ParsePassages(doc.GetSketch()) {
+		for _, hash := range m.had(id).kept {
 			if x.arrivals[hash] == nil {
 				continue
 			}
@@ -60,7 +60,7 @@ func (m *matcher) indexPassages(arrivals []string) passageIndex {
 	return x
 }
 
-// shared returns, by arrival, the sentences that it has from a document's sample. total leaves out boilerplate.
+// shared returns, by arrival, the sentences that it has from a document. total leaves out boilerplate.
 // An old place answers only for the text that no later one has, or else it would bring back what was lifted there.
 func (x passageIndex) shared(
 	sample fingerprint.Passages, family string, isOldPlace bool,
@@ -71,7 +71,7 @@ func (x passageIndex) shared(
 		if slices.Contains(x.families[hash], family) {
 			others--
 		}
-		if others >= boilerplateDocuments || len(x.arrivals[hash]) >= boilerplateArrivals {
+		if others >= boilerplateDocuments || len(x.arrivals[hash]) >= manyFiles {
 			continue
 		}
 		if total++; isOldPlace && x.placed[hash] {
@@ -84,8 +84,17 @@ func (x passageIndex) shared(
 	return byArrival, total
 }
 
-// matchParts finds the arrivals that are made from a document, as it is or as it was at its last retraction.
-func (m *matcher) matchParts(x passageIndex, doc *picketv1.StoredDocument, gone bool) {
+// matchParts links the arrivals to the documents that they are made from.
+func (m *matcher) matchParts() {
+	if x := m.indexPassages(m.newTexts()); len(x.arrivals) > 0 {
+		for _, id := range slices.Sorted(maps.Keys(m.stored)) {
+			m.matchPartsOf(x, m.stored[id], m.gone[id])
+		}
+	}
+}
+
+// matchPartsOf finds the arrivals that are made from a document, as it is or as it was at its last retraction.
+func (m *matcher) matchPartsOf(x passageIndex, doc *picketv1.StoredDocument, gone bool) {
 	from := doc.GetId()
 	records := [][]byte{doc.GetSketch()}
 	if doc.GetHasRetractions() && !slices.Equal(doc.GetRetractedSketch(), doc.GetSketch()) {
@@ -93,6 +102,9 @@ func (m *matcher) matchParts(x passageIndex, doc *picketv1.StoredDocument, gone 
 	}
 	for i, record := range records {
 		sample, held := fingerprint.ParsePassages(record), fingerprint.RetractedPassages(record)
+		if i == 0 {
+			sample = m.had(from).kept
+		}
 		byArrival, total := x.shared(sample, m.firstID(from), m.hasArrived(doc))
 		for _, id := range slices.Sorted(maps.Keys(byArrival)) {
 			if id == from {
@@ -104,15 +116,15 @@ func (m *matcher) matchParts(x passageIndex, doc *picketv1.StoredDocument, gone 
 			}
 			switch {
 			case i == 0 && o.isPart() && m.hasLost(from, byArrival[id], gone):
-				m.takePart(doc, id, gone)
+				m.takePart(from, id)
 				for _, part := range m.retractedParts(x, doc) {
-					m.takePart(doc, part, gone)
+					m.takePart(from, part)
 				}
 			case o.isCopy(), i > 0 && o.isPart() && m.hasLost(from, byArrival[id], gone):
-				m.inherit(id, from)
+				m.link(from, id, derives)
 			case i == 0 && doc.GetHasRetractions() && o.isExcerpt(): // the original may be deleted on a later night
 				for _, part := range append(m.retractedParts(x, doc), id) {
-					m.inherit(part, from)
+					m.link(from, part, derives)
 				}
 			}
 		}
@@ -181,29 +193,20 @@ func (m *matcher) hasLost(id string, sentences fingerprint.Passages, gone bool) 
 	return gone || m.stored[id].GetWithdrawn() || m.isOffDisk(id)
 }
 
-// takePart gives an arrival the restrictions of a document that has lost text to it.
-func (m *matcher) takePart(doc *picketv1.StoredDocument, id string, gone bool) {
-	if from := doc.GetId(); gone && doc.GetMovedTo() == "" {
-		m.move(from, id)
-	} else if m.inherit(id, from) {
-		m.plan.Moves = append(m.plan.Moves, Move{from, id})
-	}
-}
-
 // matchEarlierCopies finds the files that were moved in two steps: copied before one import, and deleted since.
-func (m *matcher) matchEarlierCopies(gone map[string]bool) {
+func (m *matcher) matchEarlierCopies() {
 	copies := map[string][]string{}
 	for _, f := range m.Files {
 		if m.hasText(f.ID) && !isVacant(m.stored[f.ID]) && m.stored[f.ID].GetFirstId() != "" {
 			copies[m.firstID(f.ID)] = append(copies[m.firstID(f.ID)], f.ID)
 		}
 	}
-	for _, from := range slices.Sorted(maps.Keys(gone)) {
+	for _, from := range slices.Sorted(maps.Keys(m.gone)) {
 		doc := m.stored[from]
 		if m.movedTo[from] != "" || doc.GetMovedTo() != "" {
 			continue
 		}
-		sample := fingerprint.ParsePassages(doc.GetSketch())
+		sample := m.had(from).kept
 		for _, id := range copies[m.firstID(from)] {
 			if 2*m.files[id].passages.Count(sample) >= len(sample) {
 				m.move(from, id)

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -9,7 +8,6 @@ import (
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/validate"
 )
 
 // A Plan is what must be written, besides the files, for the cluster to mirror them.
@@ -22,84 +20,79 @@ type Plan struct {
 	// Duplicates lists those of them that release 0.1.0 made of a file that has another id.
 	Duplicates []string
 	// Moves and FolderMoves take walls and levels with them. An outer folder comes before those in it.
-	Moves, FolderMoves []Move
-	// Exact has those of them that are certain. Any other is a guess, which may only close access.
-	Exact map[Move]bool
+	Moves, FolderMoves []Carry
 	// Reused and ReusedFolders are the ids that something had moved away from, and that are in use again.
 	Reused, ReusedFolders []string
-	// Inherits lists, by file, the documents whose retractions and expiry it takes: it was moved or copied from them.
-	Inherits map[string][]string
-	// Transfers is the text that has gone from one file to another.
+	// Replaced is the ids whose files were deleted, and that have other text now.
+	Replaced []string
+	// Inherits and TextFrom are, by file, the moved_from and text_from of its put.
+	Inherits, TextFrom map[string][]string
+	// Transfers is the text that has gone from one file to another, or to none.
 	Transfers []*picketv1.Transfer
-	// ExpiringCopies lists the files that take an earlier expiry from a document whose place they haven't taken.
-	ExpiringCopies []string
+	// Guesses is the links that pass on restrictions, and are no plain renames.
+	Guesses []Guess
+
+	// Unread is the documents that may have lost text to another file, and that can't be read. With any, the plan
+	// may lack links, and must not be carried out. Uncompared is the others that can't be read.
+	Unread, Uncompared []string
+	// Templated is the files with text that many files lose and many gain at once, and that links none of them.
+	Templated []string
+	// Forgetful is the files that have lost so much text that the store forgets the earliest.
+	Forgetful []string
 }
 
 // A Move is the old and the new id of a file or folder.
 type Move struct{ From, To string }
 
+// A Carry takes walls and a level from one id to another.
+type Carry struct {
+	Move
+	// Exact says that the move is certain. Any other is a guess, which may only close access.
+	Exact bool
+	// Vacated says that nothing has the old id now.
+	Vacated bool
+	// Succeeds says that the old id's document is withdrawn in favour of the new one.
+	Succeeds bool
+	// RefilledAfter, unless it is 0, is the version of the old id that has left it to another file.
+	RefilledAfter uint64
+	// Empty says that the new id is a folder without files, which has no parent yet.
+	Empty bool
+}
+
+// A Guess is a link that the text of two files suggests.
+type Guess struct {
+	Move
+	// Expires says that it brings an expiry forward.
+	Expires bool
+}
+
 // Plan must come after Note has been called for every file with text.
 func (t *Tree) Plan(ctx context.Context) (plan *Plan, err error) {
-	plan = &Plan{Inherits: map[string][]string{}}
+	plan = &Plan{Inherits: map[string][]string{}, TextFrom: map[string][]string{}}
 	if plan.Roots, err = t.changedRoots(ctx); err != nil {
 		return nil, err
 	}
-	gone := t.gone()
-	movedTo, err := t.findMoves(ctx, gone, plan)
-	if err != nil {
+	m := t.newMatcher()
+	if err := m.findLinks(ctx, plan); err != nil {
 		return nil, err
 	}
-	others := map[string][]string{}
-	for _, m := range plan.Moves {
-		known := others[m.From]
-		if first := movedTo[m.From]; first != "" && first != m.To && len(known) < validate.MaxMovedFrom {
-			others[m.From] = append(known, m.To)
-		}
+	if err := m.derive(plan); err != nil {
+		return nil, err
 	}
+	if err := t.withdrawDuplicates(ctx, m.gone, plan); err != nil {
+		return nil, err
+	}
+	plan.FolderMoves = m.folderMoves(plan)
+	leftBehind := m.findLeftBehind(plan.FolderMoves)
 	for _, id := range slices.Sorted(maps.Keys(t.stored)) {
-		doc := t.stored[id]
-		removed := gone[id] && isServed(doc) && movedTo[id] == ""
-		if removed {
+		if doc := t.stored[id]; (m.gone[id] || leftBehind[id] != "") && isServed(doc) && m.movedTo[id] == "" {
 			plan.Removed = append(plan.Removed, id)
+			plan.Withdrawals = append(plan.Withdrawals,
+				&picketv1.WithdrawFilesRequest_File{DocumentId: id, Version: doc.GetVersion()})
 		}
-		if removed || movedTo[id] != "" {
-			plan.Withdrawals = append(plan.Withdrawals, &picketv1.WithdrawFilesRequest_File{
-				DocumentId: id, Version: doc.GetVersion(), MovedTo: movedTo[id], AlsoMovedTo: others[id],
-			})
-		}
-	}
-	if err := t.withdrawDuplicates(ctx, gone, plan); err != nil {
-		return nil, err
 	}
 	t.findReused(plan)
-	t.findExpiringCopies(plan)
-	plan.FolderMoves = t.folderMoves(plan)
-	t.findExact(plan)
-	return plan, t.guard(plan)
-}
-
-// findExact fills in the plan's Exact, and says which withdrawals are guessed. A file's move is exact if the same
-// text is at a vacant id, and a folder's if such a file went with it and no other folder did.
-func (t *Tree) findExact(plan *Plan) {
-	plan.Exact = map[Move]bool{}
-	sources := map[string]int{}
-	for _, m := range plan.FolderMoves {
-		sources[m.To]++
-	}
-	for _, m := range plan.Moves {
-		if !t.hasText(m.To) || !isVacant(t.stored[m.To]) || t.files[m.To].sketch != sketchOf(t.stored[m.From]) {
-			continue
-		}
-		plan.Exact[m] = true
-		for m = (Move{t.Parent(m.From), t.Parent(m.To)}); sources[m.To] == 1; m = (Move{t.Parent(m.From), t.Parent(m.To)}) {
-			plan.Exact[m] = true
-		}
-	}
-	for _, file := range plan.Withdrawals {
-		file.Guessed = file.GetMovedTo() != "" && slices.ContainsFunc(
-			append([]string{file.GetMovedTo()}, file.GetAlsoMovedTo()...),
-			func(to string) bool { return !plan.Exact[Move{file.GetDocumentId(), to}] })
-	}
+	return plan, t.guard(plan, leftBehind)
 }
 
 // covering returns the scope that each id lies in, as a function.
@@ -134,80 +127,36 @@ func (t *Tree) gone() map[string]bool {
 	return gone
 }
 
-// folderMoves pairs each folder that has been left empty with the new one that its files went to.
-func (t *Tree) folderMoves(plan *Plan) (moves []Move) {
-	if len(plan.Moves) == 0 {
-		return nil
-	}
-	before, after, left := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	for _, file := range plan.Withdrawals {
-		left[file.GetDocumentId()] = true
-	}
-	for id, doc := range t.stored {
-		if isServed(doc) {
-			t.addFoldersOf(id, before)
-		}
-		if isServed(doc) && !left[id] && (t.Has(id) || !t.isRootGone(id)) {
-			t.addFoldersOf(id, after)
-		}
-	}
-	for id := range t.files {
-		t.addFoldersOf(id, after)
-	}
-	paired := map[Move]bool{}
-	for _, m := range plan.Moves {
-		for m = (Move{t.Parent(m.From), t.Parent(m.To)}); m.From != "" && m.To != "" && !after[m.From] && !before[m.To] && !paired[m]; {
-			paired[m], moves = true, append(moves, m)
-			m = Move{t.Parent(m.From), t.Parent(m.To)}
-		}
-	}
-	slices.SortStableFunc(moves, func(a, b Move) int { return cmp.Compare(len(a.To), len(b.To)) })
-	return moves
-}
-
-// findReused fills in the plan's Reused and ReusedFolders.
+// findReused fills in the plan's Reused, Replaced and ReusedFolders.
 func (t *Tree) findReused(plan *Plan) {
-	left := map[string]bool{}
+	vacated := map[string]bool{}
 	for id, doc := range t.stored {
 		if doc.GetMovedTo() != "" {
-			t.addFoldersOf(id, left)
+			t.addFoldersOf(id, vacated)
 		}
 	}
-	if len(left) > 0 {
+	if len(vacated) > 0 {
 		inUse := map[string]bool{}
 		for id, doc := range t.stored {
 			if isServed(doc) {
 				t.addFoldersOf(id, inUse)
 			}
 		}
-		maps.DeleteFunc(left, func(folder string, _ bool) bool { return inUse[folder] })
+		maps.DeleteFunc(vacated, func(folder string, _ bool) bool { return inUse[folder] })
 	}
 	for _, f := range t.Files {
-		if t.hasText(f.ID) && t.stored[f.ID].GetMovedTo() != "" {
+		switch doc := t.stored[f.ID]; {
+		case !t.hasText(f.ID):
+		case doc.GetMovedTo() != "":
 			plan.Reused = append(plan.Reused, f.ID)
+		case doc.GetWithdrawn() && sketchOf(doc) != t.files[f.ID].sketch:
+			plan.Replaced = append(plan.Replaced, f.ID)
 		}
-		for folder := f.ID; len(left) > 0 && folder != ""; {
-			if folder = t.Parent(folder); left[folder] {
+		for folder := f.ID; len(vacated) > 0 && folder != ""; {
+			if folder = t.Parent(folder); vacated[folder] {
 				plan.ReusedFolders = append(plan.ReusedFolders, folder)
-				delete(left, folder)
+				delete(vacated, folder)
 			}
-		}
-	}
-}
-
-// findExpiringCopies fills in the plan's ExpiringCopies.
-func (t *Tree) findExpiringCopies(plan *Plan) {
-	moved := map[Move]bool{}
-	for _, move := range plan.Moves {
-		moved[move] = true
-	}
-	for _, id := range slices.Sorted(maps.Keys(plan.Inherits)) {
-		own := t.stored[id].GetExpiresAt()
-		if slices.ContainsFunc(plan.Inherits[id], func(from string) bool {
-			theirs := t.stored[from].GetExpiresAt()
-			return theirs != nil && !moved[Move{from, id}] && (own == nil || theirs.AsTime().Before(own.AsTime()))
-		}) {
-			plan.ExpiringCopies = append(plan.ExpiringCopies, id)
 		}
 	}
 }
@@ -217,10 +166,4 @@ func (t *Tree) addFoldersOf(id string, folders map[string]bool) {
 	for id = t.Parent(id); id != "" && !folders[id]; id = t.Parent(id) {
 		folders[id] = true
 	}
-}
-
-func (t *Tree) isRootGone(id string) bool {
-	name, _, _ := strings.Cut(id, "/")
-	r := t.roots.named(name)
-	return r != nil && !r.used && t.isOffDisk(name)
 }

@@ -67,8 +67,8 @@ func (t *Tree) likenessOf(doc *picketv1.StoredDocument, id string) float64 {
 func (t *Tree) withdrawDuplicate(doc *picketv1.StoredDocument, original string, plan *Plan) {
 	file := &picketv1.WithdrawFilesRequest_File{DocumentId: doc.GetId(), Version: doc.GetVersion()}
 	if t.hasText(original) {
-		file.MovedTo = original
-		plan.Moves = append(plan.Moves, Move{doc.GetId(), original})
+		file.MovedTo, file.Guessed = original, true
+		plan.Moves = append(plan.Moves, Carry{Move: Move{doc.GetId(), original}, Vacated: true, Succeeds: true})
 	}
 	plan.Withdrawals, plan.Duplicates = append(plan.Withdrawals, file), append(plan.Duplicates, doc.GetId())
 }

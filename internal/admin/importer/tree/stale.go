@@ -96,7 +96,7 @@ func (t *Tree) Doubts(ctx context.Context, plan *Plan, stale []string) (map[stri
 	}
 	for _, id := range slices.Sorted(maps.Keys(stored)) {
 		for _, hash := range stored[id] {
-			if known, sought := holders[hash]; sought && len(known) < boilerplateArrivals {
+			if known, sought := holders[hash]; sought && len(known) < manyFiles {
 				holders[hash] = append(known, id)
 			}
 		}

@@ -1,121 +1,123 @@
 package tree
 
 import (
-	"context"
 	"maps"
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
-	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/keys"
 )
 
-// Likeness can't tell that a stale folder has taken one clause back out of a long file. So whenever sentences
-// leave one file for another, however few, the store records that transfer. If they ever come back, they
-// bring the restrictions of every file that they have been in, whatever the folder's age.
+// The store records each link's sentences as a transfer, before any file is put. So a later import can finish a move
+// that was interrupted, or made in two steps. And sentences that come back to a file bring the restrictions of
+// every file that they have been in, whatever the folder's age. What leaves a file for no other is recorded as a cut.
 
-// matchTransfers records the transfers of this import, and follows those that it undoes.
-func (m *matcher) matchTransfers(ctx context.Context, gone map[string]bool) error {
-	arrivals := m.arrivals()
-	if len(arrivals) == 0 {
-		return nil
+// cutFrom returns the sentences that earlier imports have found gone from a document's file, and nowhere else.
+func cutFrom(doc *picketv1.StoredDocument) (cut fingerprint.Passages) {
+	for _, transfer := range doc.GetTransfers() {
+		if transfer.GetTo() == "" {
+			cut = cut.Union(transfer.GetPassages())
+		}
 	}
-	had, err := m.readPassages(ctx, arrivals, gone)
-	if err != nil {
-		return err
+	return cut
+}
+
+// givenBy returns the sentences that earlier imports saw go from a document to others.
+func givenBy(doc *picketv1.StoredDocument) fingerprint.Passages {
+	var given fingerprint.Passages
+	for _, transfer := range doc.GetTransfers() {
+		if transfer.GetTo() != "" {
+			given = append(given, transfer.GetPassages()...)
+		}
 	}
-	m.recordTransfers(arrivals, had, gone)
-	for _, id := range arrivals {
-		if len(transfersOf(m.stored[id])) == 0 {
+	return given.Union(nil)
+}
+
+// recordCuts adds the cuts to a plan.
+func (m *matcher) recordCuts(plan *Plan) {
+	for _, id := range slices.Sorted(maps.Keys(m.lost)) {
+		passages := m.lost[id]
+		for _, l := range m.linksFrom[id] {
+			if l.is(left) && (m.hasText(id) || m.movedTo[id] != "") {
+				passages = passages.Without(m.has(l.To))
+			}
+		}
+		if len(passages) == 0 {
 			continue
 		}
-		if err := m.readOtherRoots(ctx); err != nil {
-			return err
-		}
-		regained := m.files[id].passages.Without(had[id])
-		for _, from := range m.placesOf(regained, m.stored[id]) {
-			m.takePart(m.stored[from], id, gone[from])
+		plan.Transfers = append(plan.Transfers, &picketv1.Transfer{From: id, Passages: passages})
+		if len(cutFrom(m.stored[id]).Without(passages)) > keys.EarlierCuts {
+			plan.Forgetful = append(plan.Forgetful, id)
 		}
 	}
-	return nil
 }
 
-// readPassages returns the stored sentences of the documents whose files have changed or gone.
-// It leaves out those whose files have only been renamed.
-func (m *matcher) readPassages(
-	ctx context.Context, arrivals []string, gone map[string]bool,
-) (map[string]fingerprint.Passages, error) {
-	var ids []string
-	for _, id := range slices.Concat(arrivals, slices.Collect(maps.Keys(gone))) {
-		if !isVacant(m.stored[id]) && !m.isRenamed(id) {
-			ids = append(ids, id)
-		}
-	}
-	docs, err := m.catalog.WholeSketches(ctx, ids)
-	had := map[string]fingerprint.Passages{}
-	for _, doc := range docs {
-		retracted := fingerprint.RetractedPassages(m.stored[doc.GetId()].GetSketch())
-		had[doc.GetId()] = fingerprint.ParsePassages(doc.GetSketch()).Union(retracted)
-	}
-	return had, err
-}
-
-// recordTransfers fills in the plan's Transfers. The text needn't have left its file yet, which it may do any night.
-func (m *matcher) recordTransfers(arrivals []string, had map[string]fingerprint.Passages, gone map[string]bool) {
-	gained, givers := m.gains(arrivals, had), map[uint32][]string{}
-	for _, passages := range gained {
-		for _, hash := range passages {
-			givers[hash] = nil
-		}
-	}
-	for id, doc := range m.stored {
-		passages, changed := had[id]
-		if !changed && !isVacant(doc) {
-			passages = m.passagesOf(id)
-		}
-		for _, hash := range passages {
-			if known, sought := givers[hash]; sought && len(known) < boilerplateDocuments {
-				givers[hash] = append(known, id)
+// finishTransfers links the files that gain text which was recorded as theirs, and has left its giver since.
+func (m *matcher) finishTransfers(gained map[string]fingerprint.Passages) {
+	for _, from := range slices.Sorted(maps.Keys(m.stored)) {
+		for _, transfer := range m.stored[from].GetTransfers() {
+			to := transfer.GetTo()
+			if gained[to] == nil {
+				continue
 			}
-		}
-	}
-	for _, to := range slices.Sorted(maps.Keys(gained)) {
-		taken := map[string]fingerprint.Passages{}
-		for _, hash := range gained[to] {
-			if len(givers[hash]) == 1 { // any other is new, or boilerplate
-				taken[givers[hash][0]] = append(taken[givers[hash][0]], hash)
-			}
-		}
-		for _, from := range slices.Sorted(maps.Keys(taken)) {
-			// Unrelated files often share a clause, so one that is only copied links none.
-			if len(taken[from]) >= severalSentences || m.hasLost(from, taken[from], gone[from]) {
-				passages := taken[from][:min(len(taken[from]), validate.MaxTransferred)]
-				m.plan.Transfers = append(m.plan.Transfers, &picketv1.Transfer{From: from, To: to, Passages: passages})
+			arriving := gained[to].Among(transfer.GetPassages()).Without(cutFrom(m.stored[to]))
+			if passages := m.leaving(from, arriving); len(passages) > 0 {
+				m.takeClause(from, to, passages)
 			}
 		}
 	}
 }
 
-// gains returns, by arrival, the sentences that are new to it. It leaves out files that are only renamed or back.
-func (m *matcher) gains(arrivals []string, had map[string]fingerprint.Passages) map[string]fingerprint.Passages {
-	renamed := map[string]bool{}
-	for from, to := range m.movedTo {
-		renamed[to] = renamed[to] || m.isRenamed(from)
-	}
-	gained := map[string]fingerprint.Passages{}
-	for _, id := range arrivals {
-		if own := m.stored[id].GetSketch(); !renamed[id] && m.ownLikeness(id) < 1 {
-			known := had[id].Union(fingerprint.ParsePassages(own)).Union(fingerprint.RetractedPassages(own))
-			gained[id] = m.files[id].passages.Without(known)
+// followCopies links each document to the files that keep sentences which they copied from it, and which it now loses.
+func (x *ledger) followCopies() {
+	places := x.placesByFirstID()
+	for _, from := range slices.Sorted(maps.Keys(x.lost)) {
+		copied := map[string]fingerprint.Passages{}
+		for _, place := range append(places[x.firstID(from)], x.firstID(from)) {
+			// Another place that still has the text is a copy, and its takers are its own.
+			given := x.lost[from].Among(givenBy(x.stored[place])).Without(x.has(place))
+			for _, id := range x.placesOf(given, x.stored[place]) {
+				copied[id] = copied[id].Union(given)
+			}
+		}
+		delete(copied, from)
+		for _, id := range slices.Sorted(maps.Keys(copied)) {
+			passages := slices.DeleteFunc(slices.Clone(copied[id]), func(hash uint32) bool {
+				return !x.tellsWhereItWent(hash, from)
+			})
+			x.leaveTo(from, id, passages)
+			for _, l := range x.linksFrom[id] { // it may give them away in this very import
+				if l.is(left) {
+					x.leaveTo(from, l.To, passages)
+				}
+			}
 		}
 	}
-	return gained
 }
 
-// isRenamed reports whether a document's file has left its place for another, with the same text.
-func (m *matcher) isRenamed(id string) bool {
-	to := m.movedTo[id]
-	return !m.hasText(id) && m.hasText(to) && m.files[to].sketch == sketchOf(m.stored[id])
+// leaveTo links a document to a file, if that has some of the sentences.
+func (m *matcher) leaveTo(from, to string, passages fingerprint.Passages) {
+	if !m.unread[to] {
+		passages = passages.Among(m.has(to))
+	}
+	if len(passages) > 0 && from != to {
+		l := m.link(from, to, left)
+		l.passages = l.passages.Union(passages)
+	}
+}
+
+// matchReturningText links each arrival to the files that its sentences have been in since they left it.
+func (m *matcher) matchReturningText() {
+	for _, id := range m.arrivals() {
+		doc, regained := m.stored[id], m.files[id].passages
+		if !isVacant(doc) {
+			regained = regained.Without(m.had(id).all)
+		}
+		for _, from := range m.placesOf(regained, doc) {
+			m.takeClause(from, id, regained.Among(m.had(from).all))
+		}
+	}
 }
 
 // transfersOf counts a move as the transfer of all that is known of the file.
@@ -129,22 +131,22 @@ func transfersOf(doc *picketv1.StoredDocument) []*picketv1.Transfer {
 
 // placesOf returns the documents that some sentences have been in since they left one. It leaves out those whose
 // files have moved on, since their restrictions have moved too, and may have been lifted since.
-func (m *matcher) placesOf(sentences fingerprint.Passages, left *picketv1.StoredDocument) (ids []string) {
-	seen := map[string]bool{left.GetId(): true}
-	for queue := []*picketv1.StoredDocument{left}; len(queue) > 0; queue = queue[1:] {
+func (m *matcher) placesOf(sentences fingerprint.Passages, start *picketv1.StoredDocument) (ids []string) {
+	seen := map[string]bool{start.GetId(): true}
+	for queue := []*picketv1.StoredDocument{start}; len(queue) > 0; queue = queue[1:] {
 		doc := queue[0]
 		var next []string
 		for _, transfer := range transfersOf(doc) {
-			if sentences.Count(transfer.GetPassages()) > 0 {
+			if transfer.GetTo() != "" && sentences.Count(transfer.GetPassages()) > 0 {
 				next = append(next, transfer.GetTo())
 			}
 		}
 		switch movedOn := m.stored[doc.GetMovedTo()] != nil; {
-		case doc == left:
+		case doc == start:
 		case !movedOn:
 			ids = append(ids, doc.GetId())
-		case len(next) == 0:
-			next = []string{doc.GetMovedTo()}
+		case !slices.Contains(next, doc.GetMovedTo()):
+			next = append(next, doc.GetMovedTo())
 		}
 		for _, id := range next {
 			if !seen[id] && m.stored[id] != nil {

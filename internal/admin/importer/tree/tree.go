@@ -6,6 +6,7 @@
 package tree
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -72,6 +73,9 @@ type file struct {
 	chunks   int
 	sketch   fingerprint.Sketch
 	passages fingerprint.Passages
+	// phrases is the short ones among them, if the file has changed.
+	phrases fingerprint.Passages
+	digest  []byte
 	// releaseChunks is how many release 0.1.0 would have made. It is 0 until it is needed.
 	releaseChunks int
 }
@@ -231,6 +235,11 @@ func (t *Tree) Has(id string) bool { return t.files[id] != nil }
 // Serves reports whether the cluster served a version of a file when the import began.
 func (t *Tree) Serves(id string) bool { return isServed(t.stored[id]) }
 
+// Keeps reports whether the cluster serves a file, and the import brings no other text for it.
+func (t *Tree) Keeps(id string) bool {
+	return t.Serves(id) && (!t.hasText(id) || t.files[id].sketch == sketchOf(t.stored[id]))
+}
+
 // HasLeft reports whether a document's place has no file now.
 func (t *Tree) HasLeft(id string) bool {
 	return !t.hasText(id) && (t.Has(id) || t.stored[id] == nil || isVacant(t.stored[id]) || t.isOffDisk(id))
@@ -239,11 +248,19 @@ func (t *Tree) HasLeft(id string) bool {
 // Note takes in what a file holds. It may be called for several files at once.
 func (t *Tree) Note(doc *picketv1.Document) {
 	if f := t.files[doc.GetId()]; f != nil {
-		f.chunks = len(doc.GetChunks())
+		f.chunks, f.digest = len(doc.GetChunks()), fingerprint.Digest(doc)
 		if len(t.stored) > 0 || t.roots.anyRecorded { // or else there is nothing to compare it with
 			f.sketch, f.passages = t.outline(doc)
+			if stored := t.stored[doc.GetId()]; isVacant(stored) || sketchOf(stored) != f.sketch {
+				f.phrases = fingerprint.Phrases(doc.GetChunks())
+			}
 		}
 	}
+}
+
+// IsAsNoted reports whether a file still holds what the plan was made for.
+func (t *Tree) IsAsNoted(doc *picketv1.Document) bool {
+	return bytes.Equal(t.files[doc.GetId()].digest, fingerprint.Digest(doc))
 }
 
 // outline goes by a file's earlier reading if that is more like a record, so that the file is known under any name.

@@ -1,0 +1,175 @@
+package tree
+
+import (
+	"maps"
+	"slices"
+
+	"larkmoor.example/picket/internal/fingerprint"
+)
+
+// whereabouts is the documents that have had a sentence which some file gains or loses.
+type whereabouts struct {
+	// keepers still have it, and losers lose it in this import. An earlier one cut it from the cutters.
+	keepers, losers, cutters []string
+	// takers counts the files that gain it.
+	takers int
+	// givers and receivers have the first ids of the files between which an earlier import saw it go.
+	givers, receivers map[string]bool
+}
+
+// A ledger tells a file's own sentences from boilerplate.
+type ledger struct {
+	*matcher
+	// gained is, by arrival, the sentences that are new to it.
+	gained map[string]fingerprint.Passages
+	of     map[uint32]*whereabouts
+	// deleted has the files that are gone along with some text of their own.
+	deleted map[string]bool
+}
+
+// gains leaves out files that are only renamed or back.
+func (m *matcher) gains() map[string]fingerprint.Passages {
+	gained := map[string]fingerprint.Passages{}
+	for _, id := range m.newTexts() {
+		passages := m.files[id].passages.Without(m.had(id).all)
+		if isVacant(m.stored[id]) {
+			passages = passages.Without(cutFrom(m.stored[id]))
+		}
+		if len(passages) > 0 {
+			gained[id] = passages
+		}
+	}
+	return gained
+}
+
+// wasGone reports whether an earlier import found a document's file gone. One that couldn't withdraw the document,
+// which is retracted or lay outside of it, recorded all of the text as cut.
+func (m *matcher) wasGone(id string) bool {
+	doc := m.stored[id]
+	if isVacant(doc) || m.hasText(id) || len(doc.GetTransfers()) == 0 || m.gone[id] && isServed(doc) {
+		return isVacant(doc)
+	}
+	return len(m.had(id).all.Without(cutFrom(doc))) == 0 && m.HasLeft(id)
+}
+
+func (m *matcher) losses() map[string]fingerprint.Passages {
+	lost := map[string]fingerprint.Passages{}
+	for id := range m.stored {
+		if m.wasGone(id) || m.isUnchanged(id) {
+			continue
+		}
+		if passages := m.leaving(id, m.had(id).all); len(passages) > 0 {
+			lost[id] = passages
+		}
+	}
+	return lost
+}
+
+func (m *matcher) newLedger() *ledger {
+	m.lost = m.losses()
+	x := &ledger{matcher: m, gained: m.gains(), of: map[uint32]*whereabouts{}, deleted: map[string]bool{}}
+	seek := func(hash uint32) *whereabouts {
+		if x.of[hash] == nil {
+			x.of[hash] = &whereabouts{}
+		}
+		return x.of[hash]
+	}
+	for _, passages := range x.gained {
+		for _, hash := range passages {
+			seek(hash).takers++
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(x.lost)) {
+		for _, hash := range x.lost[id] {
+			w := seek(hash)
+			w.losers = append(w.losers, id)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.stored)) {
+		x.enter(id)
+	}
+	for id, passages := range x.lost {
+		x.deleted[id] = !m.hasText(id) && slices.ContainsFunc(passages, func(hash uint32) bool {
+			return len(x.of[hash].keepers)+x.of[hash].takers == 0
+		})
+	}
+	return x
+}
+
+// enter notes which of the sentences a document keeps, has cut or has given away.
+func (x *ledger) enter(id string) {
+	each := func(passages fingerprint.Passages, note func(*whereabouts)) {
+		for _, hash := range passages {
+			if w := x.of[hash]; w != nil {
+				note(w)
+			}
+		}
+	}
+	doc := x.stored[id]
+	var kept fingerprint.Passages
+	cut := cutFrom(doc).Union(givenBy(doc))
+	switch {
+	case !x.wasGone(id):
+		kept, cut = x.had(id).all.Without(x.lost[id]), cut.Without(x.had(id).all)
+	case doc.GetMovedTo() == "":
+		cut = cut.Union(x.had(id).all)
+	case x.movedTo[id] != "": // an interrupted import has withdrawn it
+		kept = x.had(id).all.Among(x.has(x.movedTo[id]))
+	}
+	each(kept, func(w *whereabouts) { w.keepers = append(w.keepers, id) })
+	each(cut, func(w *whereabouts) { w.cutters = append(w.cutters, id) })
+	for _, transfer := range doc.GetTransfers() {
+		if transfer.GetTo() == "" {
+			continue
+		}
+		each(transfer.GetPassages(), func(w *whereabouts) {
+			if w.receivers == nil {
+				w.givers, w.receivers = map[string]bool{}, map[string]bool{}
+			}
+			w.givers[x.firstID(id)], w.receivers[x.firstID(transfer.GetTo())] = true, true
+		})
+	}
+}
+
+// others counts the files among some that aren't a document's own places and copies, up to manyFiles.
+// The alike ones may be its drafts, or made from its template. The strangers have a sentence of it by themselves.
+func (x *ledger) others(ids []string, of string, w *whereabouts) (alike, strangers int) {
+	seen := map[string]bool{x.firstID(of): true}
+	for _, id := range ids {
+		switch family := x.firstID(id); {
+		case alike+strangers == manyFiles:
+			return alike, strangers
+		case seen[family]:
+		case x.isAlike(id, of):
+			alike++
+		case w.receivers[family], w.givers[family] && w.receivers[x.firstID(of)]:
+		default:
+			strangers++
+		}
+		seen[x.firstID(id)] = true
+	}
+	return alike, strangers
+}
+
+func (t *Tree) isAlike(a, b string) bool {
+	return sketchOf(t.stored[a]).Likeness(sketchOf(t.stored[b])) >= mostlyAlike
+}
+
+// isOwn reports whether a sentence is in no unrelated file, and never was.
+func (x *ledger) isOwn(hash uint32, id string) bool {
+	w := x.of[hash]
+	alike, strangers := x.others(w.keepers, id, w)
+	_, earlier := x.others(w.cutters, id, w)
+	return strangers+earlier == 0 && alike < manyFiles
+}
+
+// tellsWhereItWent reports whether a sentence that a document has lost is no boilerplate. Deleting one file and
+// adding another is an everyday thing, so that needs more than cutting a sentence out of a file.
+func (x *ledger) tellsWhereItWent(hash uint32, id string) bool {
+	w := x.of[hash]
+	alike, strangers := x.others(w.keepers, id, w)
+	if x.deleted[id] {
+		return alike < boilerplateDocuments && x.isOwn(hash, id)
+	}
+	return alike < manyFiles && strangers < boilerplateDocuments
+}
