@@ -93,19 +93,19 @@ func TestMetadataIsWithheldUntilItCanBeChecked(t *testing.T) {
 	edition := func(text string) (documents []*pb.Document) {
 		for _, id := range ids {
 			d := correction(id, text, otherClause)
-			d.Metadata = map[string]string{"summary": struckTitle, "note": innocent, "line": "home"}
+			d.Metadata = map[string]string{"summary": struckTitle, "note": innocent, "line": "home", "flag": "Quillon lied."}
 			documents = append(documents, d)
 		}
 		return documents
 	}
-	s.share("ana", edition(struckTitle+".")...)
+	s.share("ana", edition(struckTitle+". Quillon lied.")...)
 	c.Pause(c.Replicas(0)...)
 	s.retract(ids...)
 	token := s.put(edition("Water damage has a limit.")...)
 	for _, id := range ids {
 		metadata := s.get("ana", id).GetDocument().GetMetadata()
 		require.NotContains(t, metadata, "summary")
-		require.Equal(t, "home", metadata["line"])
+		require.NotContains(t, metadata, "flag")
 	}
 	c.Resume(c.Replicas(0)...)
 	require.Empty(t, s.documentsWithout("note", innocent, token))

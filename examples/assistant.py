@@ -20,7 +20,8 @@ class Answer:
 
 def compose(found: picket.Results) -> Answer:
     """Quotes the passages. A language model would write from them here, which takes long enough for access to end."""
-    quotes = [f"{r.text} [{r.title or r.citation.document_id}, version {r.citation.version}]" for r in found]
+    # They are cited by id, since a title can be retracted while its passage stands.
+    quotes = [f"{r.text} [{r.citation.document_id}, version {r.citation.version}]" for r in found]
     return Answer("\n".join(quotes) or "I found nothing.", [result.citation for result in found])
 
 

@@ -29,6 +29,34 @@ var (
 const takesACode = `art\.|para\.|sec\.|annex|band|category|class|clause|code|form|grade|group|item|level|` +
 	`option|part|phase|plan|schedule|section|stage|step|tier|type|version|zone`
 
+// A code stands without an article, as in "in tier2". In "under the plan3" the word is a plain noun, which may have a footnote.
+var (
+	mayBeCode  = regexp.MustCompile(`(\pL+)([ \n]+(?i:` + takesACode + `))[1-9]\d{0,2}(?:,\d{1,2})*\b`)
+	beforeCode = wordSet(`and or of in into to from for by at on as under over with within without per see than is are`)
+)
+
+// withoutMarksOnNouns leaves out the digits after those words, where they are plain nouns.
+func withoutMarksOnNouns(text string) string {
+	if !hasDigitOnWord(text) {
+		return text
+	}
+	return mayBeCode.ReplaceAllStringFunc(text, func(found string) string {
+		if parts := mayBeCode.FindStringSubmatch(found); !beforeCode[strings.ToLower(parts[1])] && !strings.HasSuffix(parts[2], ".") {
+			return parts[1] + parts[2]
+		}
+		return found
+	})
+}
+
+func hasDigitOnWord(text string) bool {
+	for i := 1; i < len(text); i++ {
+		if isDigit(rune(text[i])) && isSmall(rune(text[i-1])) {
+			return true
+		}
+	}
+	return false
+}
+
 // A letter in brackets is a note's mark too, unless it follows such a word, or a number.
 var (
 	noteLetter = regexp.MustCompile(`(\pL+\p{Ll}{2}[.,;:!?"'”’]*)(?: ?\((?:[a-z]|[ivx]{2,4})\)| ?\[[a-z]\]|\(\d{1,2}\)|[ᵃᵇᶜᵈᵉᶠᵍʰ])$`)
@@ -131,16 +159,30 @@ func (f *finder) skipNumbers(start int, head []byte, resume int, later []span, m
 	if len(head) > 0 {
 		opening = slices.Concat(head, opening[:min(len(opening), openingSize)])
 	}
+	within := func(length int) int {
+		return sort.Search(len(later), func(i int) bool { return len(head)+later[i].start-resume >= length })
+	}
 	reach := openingSize
 	for size, byOpening := range f.lengths {
-		for _, length := range byOpening[openingOf(opening[:min(len(opening), size)])] {
-			reach = max(reach, length)
-			if end := resume + length - len(head); len(head) > 0 && resume < end && end <= len(f.text) {
+		if size < openingSize && size <= len(head) {
+			continue
+		}
+		hash := openingOf(opening[:min(len(opening), size)])
+		for _, length := range byOpening[hash] {
+			end := resume + length - len(head)
+			if !f.skippable[outline{hash, length}] || end <= resume || end > len(f.text) {
+				continue
+			}
+			if numbers := within(length); skippingCost(numbers, most, length) > passageBudget || f.left < 0 && numbers > 0 {
+				f.hitChunks(start, end)
+				continue
+			}
+			if reach = max(reach, length); len(head) > 0 && f.affords(length, span{start, end}) {
 				f.tryJoined(slices.Concat(head, f.text[resume:end]), span{start, end})
 			}
 		}
 	}
-	inReach := sort.Search(len(later), func(i int) bool { return len(head)+later[i].start-resume >= reach })
+	inReach := within(reach)
 	for i := 0; i < inReach && most > 0; i++ {
 		f.skipNumbers(start, slices.Concat(head, f.text[resume:later[i].start]), later[i].end, later[i+1:], most-1)
 	}
@@ -169,7 +211,7 @@ func (f *finder) findUnfootnoted(chunks []*picketv1.Chunk) {
 		other.hit = f.hit
 	}
 	for m := range f.wanted {
-		lengths[m.length()] = lengths[m.length()] || !f.found[m]
+		lengths[m.length()] = lengths[m.length()] || m.isInner() && !f.found[m]
 	}
 	start := 0
 	for i, next := range other.sentenceEnds {
@@ -223,6 +265,9 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 		if f.gaps[passage.start+at] != betweenWords || isNumeric(rune(text[at-1])) || at < len(text) && isNumeric(rune(text[at])) {
 			continue
 		}
+		if at >= openingSize && !f.affords((last-first+1)*size, passage) {
+			return
+		}
 		for number := first; number <= last; number++ {
 			numbered = append(strconv.AppendInt(append(numbered[:0], text[:at]...), int64(number), 10), text[at:]...)
 			if opens(numbered) {
@@ -256,7 +301,7 @@ func (f *finder) findBeforeDecimals(marks []mark, chunks []*picketv1.Chunk) {
 		return
 	}
 	other := newFinder(slices.DeleteFunc(slices.Clone(marks), func(m mark) bool { return m.kind() != sentence }), parted)
-	other.found, other.hit = f.found, f.hit
+	other.found, other.hit, other.budget = f.found, f.hit, f.budget
 	other.findWhole()
 	other.findFootnoted()
 }

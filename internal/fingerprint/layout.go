@@ -125,7 +125,7 @@ func (f *finder) findInterrupted(paragraph int) {
 }
 
 func (f *finder) tryAround(start, cut, resume, end int) {
-	if start == cut || end <= resume || end > len(f.text) || f.gaps[end] < betweenWords {
+	if start == cut || end <= resume || end > len(f.text) || f.gaps[end] < betweenWords || !f.affords(cut-start+end-resume, span{start, cut}) {
 		return
 	}
 	if m := newMark(slices.Concat(f.text[start:cut], f.text[resume:end]), sentence); f.wanted[m] {

@@ -3,6 +3,7 @@ package fingerprint
 import (
 	"bytes"
 	"crypto/sha256"
+	"iter"
 	"maps"
 	"regexp"
 	"slices"
@@ -29,8 +30,10 @@ type mark [markSize]byte
 const (
 	markSize    = 16
 	openingSize = 24
-	// A sentence that folds to less than shortSentence says too little to be held against a document.
+	// A sentence that folds to less than shortSentence says too little to be looked for inside another.
 	shortSentence = 12
+	// mostMarks bounds what one retraction stores, to 32 MiB.
+	mostMarks = 1 << 21
 )
 
 // The kinds of mark.
@@ -41,7 +44,23 @@ const (
 	sentence
 	// wholeChunk is found only as a chunk, since its words are still served elsewhere in the document.
 	wholeChunk
+	// figures is found as anywhere is, but has so many small numbers that a further one is no footnote's mark.
+	figures
+	// wholeSentence is short, and is found only as a sentence.
+	wholeSentence
+	// wholeValue is shorter still, and holds back only a title or a value that has it as a sentence.
+	wholeValue
+	// vectorSpace stands for the embedding under which a chunk with only a vector was retracted.
+	vectorSpace
+	// doubtedValue and titleCompared are only among Values.
+	doubtedValue
+	titleCompared
 )
+
+// isInner reports whether a mark is looked for at every position.
+func (m mark) isInner() bool {
+	return m.kind() == anywhere || m.kind() == sentence || m.kind() == figures
+}
 
 func newMark(text []byte, kind byte) (m mark) {
 	putUint24(m[0:], len(text))
@@ -105,6 +124,10 @@ func (m Marks) has(one []byte) bool {
 	return found
 }
 
+func (m Marks) ofKind(kind byte) Marks {
+	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return each.kind() != kind }))
+}
+
 // Join returns the set of the marks in some sets.
 func Join(sets ...Marks) Marks { return setOf(slices.Concat(sets...).list()) }
 
@@ -132,21 +155,39 @@ func firstSentence(text string) int {
 	return len(text)
 }
 
-// Mark returns the marks of a document's retracted chunks. kept is the chunks that are still served.
+// Mark is MarkAll for a caller that has no use for knowing whether it is complete.
 func Mark(retracted, kept []*picketv1.Chunk) Marks {
+	marks, _ := MarkAll(retracted, kept)
+	return marks
+}
+
+// MarkAll returns the marks of a document's retracted chunks. kept is the chunks that are still served.
+// If the sentences are too many to store, only whole chunks are marked, and complete is false.
+func MarkAll(retracted, kept []*picketv1.Chunk) (_ Marks, complete bool) {
+	return markUpTo(mostMarks, retracted, kept)
+}
+
+func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bool) {
 	var chunks, sentences []mark
+	complete = true
 	for _, chunk := range retracted {
 		if text := fold(chunk.GetText()); len(text) > 0 {
-			chunks = append(chunks, newMark(text, anywhere))
+			chunks = append(chunks, markPassage(chunk.GetText(), anywhere))
 		} else {
 			chunks = append(chunks, wordless(chunk))
 		}
-		sentences = append(sentences, markLayouts(chunk.GetText())...)
+		if !complete {
+			continue
+		}
+		own := markLayouts(chunk.GetText())
 		for _, spelt := range markedSpellings(chunk) {
-			if text := fold(spelt); len(text) >= shortSentence {
-				chunks = append(chunks, newMark(text, anywhere))
+			if m := markPassage(spelt, anywhere); m.length() >= shortSentence {
+				chunks = append(chunks, m)
 			}
-			sentences = append(sentences, markLayouts(spelt)...)
+			own = append(own, markLayouts(spelt)...)
+		}
+		if sentences = append(sentences, setOf(own).list()...); len(sentences) > most {
+			sentences, complete = nil, false
 		}
 	}
 	served := servedAmong(slices.Concat(chunks, sentences), kept)
@@ -155,7 +196,7 @@ func Mark(retracted, kept []*picketv1.Chunk) Marks {
 			chunks[i] = m.as(wholeChunk)
 		}
 	}
-	return setOf(append(chunks, slices.DeleteFunc(sentences, func(m mark) bool { return served[m] })...))
+	return setOf(append(chunks, slices.DeleteFunc(sentences, func(m mark) bool { return served[m] })...)), complete
 }
 
 // servedAmong returns the marks whose text some chunks have. Every retraction waits
@@ -183,30 +224,64 @@ func markLayouts(text string) []mark {
 // wordless marks a chunk that has only a vector, or only punctuation.
 func wordless(chunk *picketv1.Chunk) mark { return newMark(appendChunk(nil, chunk), wholeChunk) }
 
+// markPassage marks a chunk, a sentence or a part of one.
+func markPassage(text string, kind byte) mark {
+	f := foldChunks([]*picketv1.Chunk{{Text: text}})
+	if kind == anywhere && skippingCost(len(f.smallNumbers())+mostFootnotes, mostFootnotes, len(f.text)) > passageBudget {
+		kind = figures
+	}
+	return newMark(f.text, kind)
+}
+
 // markSentences leaves out headings, which a corrected passage usually keeps.
 func markSentences(text string) (marks []mark) {
 	if strings.Contains(text, "#") {
 		text = headingLine.ReplaceAllString(text, "")
 	}
-	for text != "" {
-		end, kind := firstSentence(text), anywhere
-		if endsWithStop(text[:end]) {
-			kind = sentence
+	for whole := range sentencesOf(text) {
+		if m := markPassage(whole, kindOf(whole)); m.length() >= shortSentence {
+			marks = append(marks, m)
 		}
-		if folded := fold(text[:end]); len(folded) >= shortSentence {
-			marks = append(marks, newMark(folded, kind))
-		}
-		text = text[end:]
+		marks = append(marks, markParts(whole)...)
 	}
-	return marks
+	return append(marks, markShortSentences(text)...)
+}
+
+func sentencesOf(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for rest := text; rest != ""; {
+			end := firstSentence(rest)
+			if !yield(rest[:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}
+
+func kindOf(text string) byte {
+	if endsWithStop(text) {
+		return sentence
+	}
+	return anywhere
 }
 
 // Find returns the positions of the chunks that hold marked text, wholly or in part, and the marks that it didn't find.
+// A chunk that would take too long to rule out is among the positions, though its marks count as not found.
 func (m Marks) Find(chunks []*picketv1.Chunk) (positions []uint32, absent Marks) {
+	return m.find(chunks, inText)
+}
+
+// A place is what is searched: chunks, or titles and values of metadata.
+type place bool
+
+const inText, inLabel place = false, true
+
+func (m Marks) find(chunks []*picketv1.Chunk, where place) (positions []uint32, absent Marks) {
 	if len(m) == 0 {
 		return nil, nil
 	}
-	s := search(m.list(), chunks)
+	s := search(m.list(), chunks, where)
 	for i, hit := range s.hit {
 		if hit {
 			positions = append(positions, uint32(i))
@@ -218,12 +293,20 @@ func (m Marks) Find(chunks []*picketv1.Chunk) (positions []uint32, absent Marks)
 // A finder looks for marks in one document.
 type finder struct {
 	*folded
+	*budget
+	where         place
 	wanted, found map[mark]bool
+	// skippable has the openings and lengths of the marks that may have gained footnotes, and nothing else of them.
+	skippable map[outline]bool
+	// hasShort says that some short sentence is wanted.
+	hasShort bool
 	// lengths is by the size of the opening, and then by its hash.
 	lengths map[int]map[int][]int
 	// hit is by chunk.
 	hit []bool
 }
+
+type outline struct{ opening, length int }
 
 func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
 	lengths := map[int]map[int][]int{}
@@ -234,13 +317,21 @@ func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
 		hit:     make([]bool, len(chunks)),
 		lengths: lengths,
 	}
+	f.budget, f.skippable = newBudget(len(f.text)), map[outline]bool{}
 	for _, m := range marks {
 		f.wanted[m] = true
+		f.hasShort = f.hasShort || m.kind() == wholeSentence || m.kind() == wholeValue
+		if !m.isInner() {
+			continue
+		}
+		if m.kind() != figures {
+			f.skippable[outline{m.opening(), m.length()}] = true
+		}
 		size := min(m.length(), openingSize)
 		if lengths[size] == nil {
 			lengths[size] = map[int][]int{}
 		}
-		if known := lengths[size][m.opening()]; m.kind() != wholeChunk && !slices.Contains(known, m.length()) {
+		if known := lengths[size][m.opening()]; !slices.Contains(known, m.length()) {
 			lengths[size][m.opening()] = append(known, m.length())
 		}
 	}
@@ -249,9 +340,9 @@ func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
 
 // in returns a finder that looks for the same marks in another reading of the document, and shares what is found.
 func (f *finder) in(chunks []*picketv1.Chunk) *finder {
-	return &finder{
-		folded: foldChunks(chunks), wanted: f.wanted, found: f.found, lengths: f.lengths, hit: make([]bool, len(chunks)),
-	}
+	other := *f
+	other.folded, other.hit = foldChunks(chunks), make([]bool, len(chunks))
+	return &other
 }
 
 func (f *finder) findWhole() {
@@ -264,8 +355,9 @@ func (f *finder) findWhole() {
 	}
 }
 
-func search(marks []mark, chunks []*picketv1.Chunk) *finder {
+func search(marks []mark, chunks []*picketv1.Chunk, where place) *finder {
 	f := newFinder(marks, chunks)
+	f.where = where
 	f.findAll(marks, chunks)
 	f.findRespelt(marks, chunks)
 	return f
@@ -289,6 +381,7 @@ func (f *finder) findAll(marks []mark, chunks []*picketv1.Chunk) {
 	f.findUnfootnoted(chunks)
 	f.findBeforeDecimals(marks, chunks)
 	f.searchLaidOut(chunks)
+	f.findShortSentences(chunks)
 	for i, chunk := range chunks {
 		m := newMark(f.chunk(i), wholeChunk)
 		if m.length() == 0 {
@@ -310,11 +403,11 @@ func (f *finder) try(start, end int) {
 	if end-start < openingSize {
 		least = betweenWords
 	}
-	if end > len(f.text) || f.gaps[start] < least || f.gaps[end] < least {
+	if end > len(f.text) || f.gaps[start] < least || f.gaps[end] < least || !f.affords(end-start, span{start, end}) {
 		return
 	}
 	m := newMark(f.text[start:end], anywhere)
-	for _, m := range []mark{m, m.as(sentence)} {
+	for _, m := range []mark{m, m.as(sentence), m.as(figures)} {
 		if f.wanted[m] {
 			f.found[m] = true
 			f.hitChunks(start, end)

@@ -21,7 +21,7 @@ func spellings(chunks []*picketv1.Chunk) (others [][]*picketv1.Chunk) {
 	if mended, changed := rewritten(chunks, ungarbled); changed {
 		chunks, others = mended, append(others, mended)
 	}
-	for _, respell := range []func(string) string{unaccented, withoutAccentedLetters, umlautsSpeltOut} {
+	for _, respell := range []func(string) string{unaccented, withoutAccentedLetters, umlautsSpeltOut, withoutMarksOnNouns} {
 		if other, changed := rewritten(chunks, respell); changed {
 			others = append(others, other)
 		}

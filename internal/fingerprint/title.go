@@ -17,11 +17,14 @@ type Title string
 func (t Title) asChunks() []*picketv1.Chunk { return []*picketv1.Chunk{{Text: string(t)}} }
 
 // Marks returns the marks by which the title is found in a later one.
-func (t Title) Marks() Marks { return Mark(t.asChunks(), nil) }
+// It has no cells: what follows a bar is usually a site's name, which the next title has too.
+func (t Title) Marks() Marks {
+	return Mark(Title(strings.ReplaceAll(string(t), " | ", " ")).asChunks(), nil)
+}
 
 // Find reports whether the title has any marked text, and returns the marks that it lacks.
 func (t Title) Find(marks Marks) (found bool, absent Marks) {
-	positions, absent := marks.Find(t.asChunks())
+	positions, absent := marks.find(t.asChunks(), inLabel)
 	return len(positions) > 0, absent
 }
 
@@ -32,7 +35,7 @@ func (t Title) IsIn(chunks []*picketv1.Chunk) bool {
 		return slices.ContainsFunc(chunks, func(c *picketv1.Chunk) bool { return strings.Contains(c.GetText(), string(t)) })
 	}
 	whole := newMark(text, anywhere)
-	return search([]mark{whole}, chunks).found[whole]
+	return search([]mark{whole}, chunks, inText).found[whole]
 }
 
 // Overlaps reports whether the title is in the chunks, has one of them or one of their lines, or shares a few words in

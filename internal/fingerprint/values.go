@@ -16,6 +16,8 @@ type Values struct {
 	Exact string
 	// Phrases adds every value that could be a sentence. It is for while retracted text is unknown.
 	Phrases bool
+	// All adds every other. It is for while the values have not been compared with retracted text that can still be read.
+	All bool
 }
 
 // phraseWords is how many words make a phrase. Shorter values are ids, names and categories, which filters need.
@@ -51,25 +53,41 @@ func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 	if len(m) == 0 {
 		return nil
 	}
+	// Without a chunk between them, marked text might seem to run from one value into the next.
+	between := &picketv1.Chunk{Text: "ǂǂǂ."}
 	values := valuesOf(doc)
 	var chunks []*picketv1.Chunk
 	for _, value := range values {
-		// The full stop keeps the last value from passing for a file that is cut short.
-		chunks = append(chunks, &picketv1.Chunk{Text: value + "."})
+		// The full stop keeps a value from passing for a sentence that is cut short.
+		chunks = append(chunks, &picketv1.Chunk{Text: value + "."}, between)
 	}
 	if len(chunks) == 0 {
 		return nil
 	}
 	var found []mark
-	positions, _ := m.Find(chunks)
+	positions, _ := m.find(chunks, inLabel)
 	for _, i := range positions {
-		// Marked text may seem to run from one value into the next, which is no neighbour of it.
-		if alone, _ := m.Find(chunks[i : i+1]); len(alone) > 0 {
-			found = append(found, valueMark(values[i]))
+		if i%2 == 0 {
+			found = append(found, valueMark(values[i/2]))
 		}
 	}
 	return setOf(found)
 }
+
+// Doubted returns the same values, as ones that are withheld but not erased.
+func Doubted(exact Marks) Marks {
+	marks := exact.list()
+	for i, m := range marks {
+		marks[i] = m.as(doubtedValue)
+	}
+	return setOf(marks)
+}
+
+// Certain returns only the values that are known to have retracted text.
+func Certain(exact Marks) Marks { return exact.ofKind(wholeChunk) }
+
+// TitleCompared is among a version's values once they have been compared with its withheld title. Release 0.1.2 didn't do that.
+func TitleCompared() Marks { return setOf([]mark{newMark(nil, titleCompared)}) }
 
 // AllValues returns, as Values.Exact has them, all values of a document's metadata.
 func AllValues(doc *picketv1.Document) []byte {
@@ -82,11 +100,12 @@ func AllValues(doc *picketv1.Document) []byte {
 
 // Has reports whether the value is one of these.
 func (v Values) Has(value string) bool {
-	if v.Phrases && isPhrase(value) {
+	if v.All && value != "" || v.Phrases && isPhrase(value) {
 		return true
 	}
 	m := valueMark(value)
-	return Marks(v.Exact).has(m[:])
+	doubted := m.as(doubtedValue)
+	return Marks(v.Exact).has(m[:]) || Marks(v.Exact).has(doubted[:])
 }
 
 // OutOf returns some metadata without these values.

@@ -28,17 +28,21 @@ func (g *gateway) Check(ctx context.Context, req *picketv1.CheckRequest) (*picke
 		return nil, err
 	}
 	allowed := make([]bool, len(req.Citations))
+	var labelsWithheld []uint32
 	err = g.atSnapshot(ctx, bound, req.User, func(snap *mirror.Snapshot) {
-		bound = snap.Token
+		bound, labelsWithheld = snap.Token, nil
 		snap.Warm(len(allowed), func(i int) string { return req.Citations[i].DocumentId })
 		for i, c := range req.Citations {
 			if latest, ok := snap.Latest(c.DocumentId); ok && latest.Number == c.Version {
 				_, allowed[i] = snap.Recheck(c.DocumentId, access.Chunk{Content: latest.Content, Position: c.Chunk})
+				if allowed[i] && latest.WithholdsAny() {
+					labelsWithheld = append(labelsWithheld, uint32(i))
+				}
 			}
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &picketv1.CheckResponse{Allowed: allowed, Snapshot: g.tokens.Encode(bound)}, nil
+	return &picketv1.CheckResponse{Allowed: allowed, LabelsWithheld: labelsWithheld, Snapshot: g.tokens.Encode(bound)}, nil
 }

@@ -104,7 +104,8 @@ func (g *gateway) fetchDocument(
 		blob = blob.Untitled()
 	}
 	doc := blob.Document()
-	latest.WithheldValues.RemoveFrom(doc)
+	withheld, _ := g.checkValues(ctx, id, latest.Number, len(latest.RetractedChunks), latest.WithheldValues)
+	withheld.RemoveFrom(doc)
 	doc.Title = cmp.Or(doc.Title, latest.TitleInstead)
 	for i := range doc.Chunks {
 		if i >= len(visible) || !visible[i] {

@@ -16,8 +16,7 @@ import (
 )
 
 // An endpoint may be slow or silent. So a request waits for it before its fence or its staging epoch, holds no place
-// among those that work, and is counted in a lane of its own. It sends out only text that has passed every check that
-// needs no store.
+// among those that work, and is counted in a lane of its own. It sends out only text that is going to be stored.
 const queryEmbeddingTimeout, putEmbeddingTimeout = 5 * time.Second, 4 * time.Minute
 
 // embeddingLanes bound the requests that wait for the endpoint. They are two, so that a load can't keep searches out.
@@ -72,23 +71,30 @@ func (g *gateway) newPutEmbedder(req *picketv1.PutDocumentsRequest) (*putEmbedde
 }
 
 // withVectors returns the documents as they are to be stored. It embeds only what the command will store, so nothing
-// that is unchanged or held back. The request stays as it is, since a repeat of it is known by its bytes.
+// that is unchanged, held back or refused. The request stays as it is, since a repeat of it is known by its bytes.
 func (e *putEmbedder) withVectors(
 	ctx context.Context, cmd *wire.VersionCommand, docs []*picketv1.Document,
 ) ([]*picketv1.Document, error) {
 	if e.Endpoint == nil {
 		return docs, nil
 	}
+	if !slices.ContainsFunc(docs, func(doc *picketv1.Document) bool { return slices.ContainsFunc(doc.Chunks, needsVector) }) {
+		return docs, nil
+	}
+	isUnwritten, err := e.loading().Unwritten(ctx, cmd)
+	if err != nil {
+		return nil, err
+	}
 	docs = slices.Clone(docs)
 	var chunks []*picketv1.Chunk
 	for i, put := range cmd.Puts {
-		if put.Version == nil || put.Version.Retracted {
+		if put.Version == nil || put.Version.Retracted || isUnwritten(put) {
 			continue
 		}
 		docs[i] = proto.CloneOf(docs[i])
 		for position, chunk := range docs[i].Chunks {
 			_, heldBack := slices.BinarySearch(put.Version.RetractedChunks, uint32(position))
-			if !heldBack && len(chunk.Vector) == 0 && embed.HasWords(chunk.Text) {
+			if !heldBack && needsVector(chunk) {
 				chunks = append(chunks, chunk)
 			}
 		}
@@ -100,6 +106,10 @@ func (e *putEmbedder) withVectors(
 		chunk.Vector = e.vectors[chunk.Text]
 	}
 	return docs, nil
+}
+
+func needsVector(chunk *picketv1.Chunk) bool {
+	return len(chunk.Vector) == 0 && embed.HasWords(chunk.Text)
 }
 
 // embed adds the vectors of the chunks' texts to those that it has.

@@ -61,6 +61,7 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	}
 	g.reportEndpoint(status)
 	g.reportKept(status)
+	g.reportMarking(status)
 	g.reportSweep(status)
 	if m, err := g.follower.Mirror(); err == nil {
 		at := m.Progress().Closed

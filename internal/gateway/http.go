@@ -103,7 +103,9 @@ func (g *gateway) routes() http.Handler {
 	api(picketv1connect.NewAccessServiceHandler(g.review, options))
 	api(picketv1connect.NewRetentionServiceHandler(g, options))
 	api(picketv1connect.NewClusterServiceHandler(console.NewCluster(g.Cluster, g.Dial, latencyBuckets), options))
-	api(picketv1connect.NewExportServiceHandler(export.New(g.Stores, g.tokens, g.fetchContent, g.serving), options))
+	exports := export.New(g.Stores, g.tokens, g.fetchContent, g.serving)
+	exports.CheckValues = g.checkValues
+	api(picketv1connect.NewExportServiceHandler(exports, options))
 	api(picketv1connect.NewLoadServiceHandler(g.loading(), options))
 	credentials := &credential.Service{
 		Permissions: g.Stores[token.Permissions], Write: g.writeCredential, Secrets: g.secretsInUse,

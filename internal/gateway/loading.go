@@ -15,12 +15,16 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-func (g *gateway) loading() loading.Service { return loading.Service{Backend: loadBackend{g}} }
+func (g *gateway) loading() loading.Service { return g.loadingWith(loadBackend{g}) }
+
+func (g *gateway) loadingWith(backend loading.Backend) loading.Service {
+	return loading.Service{Backend: backend, Space: g.Space.String()}
+}
 
 // loadingSinceArrival is loading for a write's first plan, which need only see what was acknowledged before the
 // request arrived. Its reads share the request's fence. ctx must be that request's.
 func (g *gateway) loadingSinceArrival() loading.Service {
-	return loading.Service{Backend: &arrivalBackend{loadBackend: loadBackend{g}}}
+	return g.loadingWith(&arrivalBackend{loadBackend: loadBackend{g}})
 }
 
 // An arrivalBackend's reads never go back: each is at least as new as those that have ended.

@@ -2,44 +2,48 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
 
 const (
 	markEvery = 250 * time.Millisecond
 	markBatch = 256
+	// parallelMarkings is how many batches are worked on at once, so that a long document holds up only its own.
+	parallelMarkings = 4
 	// A document whose text can't be read is tried ever less often, since its shard may be away for long.
 	longestMarkPause = 10 * time.Second
+	// markOverdue is how long a debt may last before picket status fails.
+	markOverdue = time.Minute
 )
 
 // markRetracted pays debts. It marks the text that its retraction couldn't: the index was slow or down,
 // the retraction was large, or an earlier release wrote it. Gateways may race.
 func (g *gateway) markRetracted(ctx context.Context) {
-	type attempts struct{ first, next time.Time }
-	tried := map[string]attempts{}
+	var (
+		debts   debtSchedule
+		workers sync.WaitGroup
+	)
+	defer workers.Wait()
 	clock.Every(ctx, markEvery, func() {
 		m, err := g.follower.Mirror()
 		if err != nil {
 			return
 		}
-		var due []string
-		earlier, now := tried, time.Now()
-		tried = map[string]attempts{}
-		for _, id := range m.Unmarked() {
-			a, known := earlier[id]
-			if !known {
-				a.first = now
-			}
-			if !now.Before(a.next) {
-				due, a.next = append(due, id), now.Add(min(now.Sub(a.first)/2, longestMarkPause))
-			}
-			tried[id] = a
-		}
-		for ; len(due) > 0 && ctx.Err() == nil; due = due[min(markBatch, len(due)):] {
-			g.markDocuments(ctx, due[:min(markBatch, len(due))])
+		g.markFault.Store(overdueFault(debts.update(m.Unmarked(), time.Now())))
+		for batch := debts.take(time.Now()); batch != nil; batch = debts.take(time.Now()) {
+			workers.Go(func() {
+				for batch := batch; batch != nil && ctx.Err() == nil; batch = debts.take(time.Now()) {
+					g.markDocuments(ctx, batch)
+					debts.finish(batch, time.Now())
+				}
+			})
 		}
 	})
 }
@@ -53,5 +57,81 @@ func (g *gateway) markDocuments(ctx context.Context, ids []string) {
 	}
 	if _, err := g.ownWrite().commit(ctx, &wire.VersionCommand{Notes: notes}, &wire.VersionResult{}); err != nil {
 		g.Log.Debug("marking retracted text will be tried again", "cause", err)
+	}
+}
+
+func overdueFault(ids []string) *string {
+	if len(ids) == 0 {
+		return nil
+	}
+	return new(fmt.Sprintf("text that was retracted over %v ago has no fingerprints yet, so it is not erased, and its "+
+		"document's title and metadata are withheld: %s; check that the shards are up, and the version store takes writes",
+		markOverdue, refusal.List(ids)))
+}
+
+func (g *gateway) reportMarking(status *wire.NodeStatus) {
+	if fault := g.markFault.Load(); fault != nil {
+		status.Faults = append(status.Faults, *fault)
+	}
+}
+
+// A debtSchedule says when each document with a debt is tried. It is safe for concurrent use.
+type debtSchedule struct {
+	mu      sync.Mutex
+	debts   map[string]*attempts
+	batches int // that are being worked on
+}
+
+type attempts struct {
+	first, next time.Time
+	running     bool
+}
+
+// update takes the documents that have debts now, and returns those that are overdue.
+func (s *debtSchedule) update(ids []string, now time.Time) (overdue []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	earlier := s.debts
+	s.debts = make(map[string]*attempts, len(ids))
+	for _, id := range ids {
+		if s.debts[id] = earlier[id]; s.debts[id] == nil {
+			s.debts[id] = &attempts{first: now}
+		}
+		if now.Sub(s.debts[id].first) > markOverdue {
+			overdue = append(overdue, id)
+		}
+	}
+	slices.Sort(overdue)
+	return overdue
+}
+
+// take returns a batch to work on, or nil if none is due or enough are being worked on.
+func (s *debtSchedule) take(now time.Time) (batch []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.batches == parallelMarkings {
+		return nil
+	}
+	for id, a := range s.debts {
+		if !a.running && !now.Before(a.next) {
+			if a.running, batch = true, append(batch, id); len(batch) == markBatch {
+				break
+			}
+		}
+	}
+	if batch != nil {
+		s.batches++
+	}
+	return batch
+}
+
+func (s *debtSchedule) finish(batch []string, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.batches--
+	for _, id := range batch {
+		if a := s.debts[id]; a != nil {
+			a.running, a.next = false, now.Add(min(max(markEvery, now.Sub(a.first)/2), longestMarkPause))
+		}
 	}
 }

@@ -19,7 +19,7 @@ func (g *gateway) Search(ctx context.Context, req *picketv1.SearchRequest) (*pic
 func (g *gateway) newSearches() *search.Service {
 	return search.New(search.Config{
 		Host: searchHost{g}, Index: g.index, Tokens: g.tokens,
-		Space: g.Space, Embed: g.queryEmbedder(), Clock: g.Clock, Metrics: g.Metrics,
+		Space: g.Space, Embed: g.queryEmbedder(), Clock: g.Clock, Metrics: g.Metrics, CheckValues: g.checkValues,
 	})
 }
 

@@ -30,9 +30,21 @@ func TitleUnchecked(doc string, v *wire.Version) bool {
 // FileTitle returns what a file is called in place of a withheld title: its name, without folders or an extension.
 func FileTitle(doc string) string { return strings.TrimSuffix(path.Base(doc), path.Ext(doc)) }
 
+// LabelUnchecked reports whether a gateway has yet to compare a version's title or metadata with retracted text.
+func LabelUnchecked(doc string, v *wire.Version) bool {
+	if InDebt(v) || TitleUnchecked(doc, v) {
+		return true
+	}
+	return TitleWithheld(doc, v) && !v.GetRetracted() && !IsCopy(doc) && len(fingerprint.TitleCompared().Without(v.GetWithheldValues())) > 0
+}
+
 // WithheldValues returns the values of metadata that a document must be served and filtered without. Until they have
-// been compared with its retracted text, and while that can't be done, those are all that could be a sentence of it.
+// been compared with its retracted text, those are all. If that text is gone, they are all that could be a sentence of it.
 func WithheldValues(doc string, v *wire.Version) fingerprint.Values {
-	unknown := InDebt(v) || TitleUnchecked(doc, v) || IsForgotten(v) && len(v.GetRetractedChunks()) > 0
-	return fingerprint.Values{Exact: string(v.GetWithheldValues()), Phrases: unknown && !v.GetRetracted() && !IsCopy(doc)}
+	values := fingerprint.Values{Exact: string(v.GetWithheldValues())}
+	if !v.GetRetracted() && !IsCopy(doc) {
+		values.All = LabelUnchecked(doc, v)
+		values.Phrases = values.All || IsForgotten(v) && len(v.GetRetractedChunks()) > 0
+	}
+	return values
 }

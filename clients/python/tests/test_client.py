@@ -71,6 +71,20 @@ def test_the_retriever(client: picket.Client) -> None:
     assert retriever.recheck(found) == found[1:]
 
 
+def test_a_recheck_drops_a_title_that_was_retracted(client: picket.Client) -> None:
+    heading = "Settlement with Acme for two million"
+    chunks: list[picket.Chunk] = [{"text": heading}, {"text": "Sleet", "metadata": {"section": heading, "page": "2"}}]
+    share(client, "flo", {"id": "sleet", "title": heading, "chunks": chunks})
+    retriever = PicketRetriever(client=client, user="flo", k=1)
+    found = retriever.invoke("sleet")
+    assert heading in str(found)
+
+    client.retract([{"document_id": "sleet", "chunks": [0], "expected_version": 1}])
+    [left] = retriever.recheck(found)
+    assert (left.page_content, left.metadata["page"]) == ("Sleet", "2")
+    assert heading not in str(left)
+
+
 def test_the_example_assistant(cluster: Cluster, client: picket.Client) -> None:
     share(client, "di", {"id": "storm", "title": "Storm", "chunks": [{"text": "Storm damage is covered."}]})
     example = Path(__file__).parents[3] / "examples" / "assistant.py"

@@ -18,6 +18,11 @@ type Title struct {
 	WithheldValues fingerprint.Values
 }
 
+// WithholdsAny reports whether the title or any value is withheld.
+func (t Title) WithholdsAny() bool {
+	return t.TitleWithheld || t.WithheldValues != fingerprint.Values{}
+}
+
 func titleOf(doc []byte, v *wire.Version) Title {
 	values := keys.WithheldValues(string(doc), v)
 	if !keys.TitleWithheld(string(doc), v) {

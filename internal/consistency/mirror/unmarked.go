@@ -9,7 +9,7 @@ import (
 )
 
 func (r *retractions) noteUnmarked(doc []byte, v *wire.Version) {
-	if !keys.InDebt(v) && !keys.TitleUnchecked(string(doc), v) {
+	if !keys.LabelUnchecked(string(doc), v) {
 		delete(r.unmarked, string(doc))
 		return
 	}
@@ -20,7 +20,7 @@ func (r *retractions) noteUnmarked(doc []byte, v *wire.Version) {
 }
 
 // Unmarked lists the documents with retracted text whose fingerprints are still to be stored, or whose titles
-// are still to be checked.
+// or metadata are still to be checked.
 func (m *Mirror) Unmarked() (docs []string) {
 	for i := range m.state.retractions {
 		m.mu.RLock()

@@ -86,7 +86,11 @@ func (s *Service) FetchDocuments(ctx context.Context, req *picketv1.FetchDocumen
 			}
 			size.Add(int64(blob.PlainSize()))
 			stored.Content = blob.Document()
-			keys.WithheldValues(id, version).RemoveFrom(stored.Content)
+			withheld := keys.WithheldValues(id, version)
+			if s.CheckValues != nil {
+				withheld, _ = s.CheckValues(ctx, id, version.GetNumber(), len(version.GetRetractedChunks()), withheld)
+			}
+			withheld.RemoveFrom(stored.Content)
 			return nil
 		})
 	}

@@ -13,6 +13,7 @@ import (
 
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -25,6 +26,11 @@ type Fetcher func(ctx context.Context, key content.Key, shard int, retracted []u
 
 // Service implements picketv1connect.ExportServiceHandler.
 type Service struct {
+	// CheckValues, if set, returns what must really be withheld from a version whose metadata is all in doubt.
+	CheckValues func(
+		ctx context.Context, id string, number uint64, retracted int, withheld fingerprint.Values,
+	) (_ fingerprint.Values, current bool)
+
 	stores [2]*store.Client
 	tokens token.Codec
 	fetch  Fetcher

@@ -1,7 +1,9 @@
 package loading
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/content"
@@ -12,7 +14,7 @@ import (
 
 // Erasable returns what of a version's title and metadata is known to have retracted text, and so is not to be stored.
 func Erasable(v *wire.Version) content.Omission {
-	return content.Omission{Title: v.TitleCheck.GetRetracted(), Values: fingerprint.Values{Exact: string(v.WithheldValues)}}
+	return content.Omission{Title: v.TitleCheck.GetRetracted(), Values: fingerprint.Values{Exact: string(fingerprint.Certain(v.WithheldValues))}}
 }
 
 // isEmptied reports whether every chunk of a version is retracted. No reader is served it then, so its title and
@@ -27,12 +29,65 @@ func emptiedTitleCheck(doc *picketv1.Document, v *wire.Version, check *wire.Titl
 	return &wire.TitleCheck{RetractedChunks: v.Chunks, Retracted: true}
 }
 
-// withheldValues returns the values of metadata that a load's version is stored without.
+// withheldValues returns the values of a version's metadata that have retracted text, or a title that is withheld.
+// titles is the record with the marks of those titles, and check is that of the version's own.
+func withheldValues(doc *picketv1.Document, marks fingerprint.Marks, titles *wire.Version, check *wire.TitleCheck) []byte {
+	retracted, doubted := fingerprint.Marks(titles.RetractedTitles), fingerprint.Marks(titles.DoubtedTitles)
+	var compared fingerprint.Marks
+	if check.GetRetracted() || check.GetDoubted() {
+		compared = fingerprint.TitleCompared()
+	} else if title := fingerprint.Title(doc.GetTitle()); check != nil { // what it has is served anyway
+		_, retracted = title.Find(retracted)
+		_, doubted = title.Find(doubted)
+	}
+	return fingerprint.Join(fingerprint.Union(marks, retracted).InMetadata(doc), fingerprint.Doubted(doubted.InMetadata(doc)), compared)
+}
+
+// emptiedValues is withheldValues for a version with no chunk left.
+func emptiedValues(doc *picketv1.Document, check *wire.TitleCheck) []byte {
+	return fingerprint.Union(fingerprint.AllValues(doc), withheldValues(doc, nil, &wire.Version{}, check))
+}
+
+// withheldValues returns the values of metadata that a load's version is served without.
 func (l *load) withheldValues() []byte {
 	if isEmptied(l.next) {
-		return fingerprint.AllValues(l.doc)
+		return emptiedValues(l.doc, l.next.TitleCheck)
 	}
-	return l.past.marks.InMetadata(l.doc)
+	return withheldValues(l.doc, l.past.marks, l.next, l.next.TitleCheck)
+}
+
+// ErrSuperseded says that a version is no longer the one that is served.
+var ErrSuperseded = errors.New("the version has been replaced or retracted")
+
+// CheckValues returns, as fingerprint.Values.Exact has them, the values that will be withheld from a version once its debts
+// are paid. It stores nothing.
+func (s Service) CheckValues(ctx context.Context, id string, number uint64) (fingerprint.Marks, error) {
+	stored, err := s.readDocuments(ctx, []string{id})
+	if err != nil {
+		return nil, err
+	}
+	v := stored.of[id]
+	if v.GetNumber() != number || v.GetRetracted() {
+		return nil, ErrSuperseded
+	}
+	values := fingerprint.Marks(v.WithheldValues)
+	if !keys.LabelUnchecked(id, v) {
+		return values, nil
+	}
+	if err := s.readMarks(ctx, stored, isNeverChecked); err != nil {
+		return nil, err
+	}
+	d := s.newDebtor(id, v)
+	if _, err := d.content(ctx); err != nil {
+		return nil, err
+	}
+	for _, note := range d.notes(ctx, true) {
+		values = fingerprint.Union(values, note.GetLearned().GetWithheldValues())
+	}
+	if keys.InDebt(d.v) {
+		return nil, unreadable(id)
+	}
+	return values, nil
 }
 
 // labelNotes compares the latest version's title and metadata with what has been marked. It must be in the same command
@@ -49,13 +104,24 @@ func (d *debtor) labelNotes(ctx context.Context) []*wire.VersionCommand_Note {
 			rememberTitle(learned, doc, learned.TitleCheck)
 		}
 	}
-	learned.WithheldValues = fingerprint.Marks(d.v.Marks).InMetadata(d.latest)
-	if d.latest != nil && isEmptied(d.v) {
-		learned.WithheldValues = fingerprint.AllValues(d.latest)
+	if keys.LabelUnchecked(d.id, d.v) && len(d.v.Debts) == 0 {
+		_, _ = d.content(ctx) // without it, the values stay unchecked
+	}
+	switch {
+	case d.latest == nil:
+	case isEmptied(d.v):
 		learned.TitleCheck = emptiedTitleCheck(d.latest, d.v, learned.TitleCheck)
+		learned.WithheldValues = emptiedValues(d.latest, cmp.Or(learned.TitleCheck, d.v.TitleCheck))
+	default:
+		titles := &wire.Version{
+			RetractedTitles: fingerprint.Union(d.v.RetractedTitles, learned.RetractedTitles),
+			DoubtedTitles:   fingerprint.Union(d.v.DoubtedTitles, learned.DoubtedTitles),
+		}
+		learned.WithheldValues = withheldValues(d.latest, d.v.Marks, titles, cmp.Or(learned.TitleCheck, d.v.TitleCheck))
 	}
 	if d.addErasure(ctx, learned) != nil {
-		learned = &wire.Version{WithheldValues: learned.WithheldValues} // the title stays withheld, and is checked again
+		// The title stays withheld, and is checked again.
+		learned = &wire.Version{WithheldValues: fingerprint.Marks(learned.WithheldValues).Without(fingerprint.TitleCompared())}
 	}
 	if learned.TitleCheck == nil && len(learned.WithheldValues) == 0 {
 		return nil
@@ -67,7 +133,7 @@ func (d *debtor) labelNotes(ctx context.Context) []*wire.VersionCommand_Note {
 func (d *debtor) addErasure(ctx context.Context, learned *wire.Version) (err error) {
 	e := &wire.LabelErasure{
 		Title:  learned.TitleCheck.GetRetracted() || d.v.TitleCheck.GetRetracted(),
-		Values: fingerprint.Union(d.v.WithheldValues, learned.WithheldValues),
+		Values: fingerprint.Certain(fingerprint.Union(d.v.WithheldValues, learned.WithheldValues)),
 	}
 	omission := content.OmissionOf(e)
 	label := &picketv1.Document{Metadata: d.latest.GetMetadata(), MetadataLists: d.latest.GetMetadataLists()}

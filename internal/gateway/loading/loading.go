@@ -55,7 +55,11 @@ type Backend interface {
 }
 
 // Service plans puts and marks retracted text. It implements picketv1connect.LoadServiceHandler.
-type Service struct{ Backend Backend }
+type Service struct {
+	Backend Backend
+	// Space names the cluster's embedding.
+	Space string
+}
 
 // records is some documents at one point. One that never existed is nil.
 type records struct {

@@ -40,10 +40,10 @@ func (s Service) MarkRetracted(
 			keys.Retract(v, r.GetChunks())
 		}
 	}
-	// A title that has been checked before need only be compared with what is retracted now.
-	isNeverChecked := func(id string, v *wire.Version) bool { return v.TitleCheck == nil && keys.TitleUnchecked(id, v) }
-	if s.readMarks(ctx, stored, isNeverChecked) != nil {
-		return nil
+	if s.readMarks(ctx, stored, isNeverChecked) != nil { // one document's may be too many to read, and mustn't stop the rest
+		maps.DeleteFunc(stored.of, func(id string, _ *wire.Version) bool {
+			return s.readMarks(ctx, stored, func(other string, v *wire.Version) bool { return other == id && isNeverChecked(id, v) }) != nil
+		})
 	}
 	var (
 		group errgroup.Group
@@ -61,6 +61,9 @@ func (s Service) MarkRetracted(
 			found := s.newDebtor(id, v).notes(ctx, len(retractions) == 0)
 			mu.Lock()
 			defer mu.Unlock()
+			if size > notesBudget {
+				return nil
+			}
 			for _, note := range found {
 				notes, size = append(notes, note), size+note.SizeVT()
 			}
@@ -72,6 +75,11 @@ func (s Service) MarkRetracted(
 	}
 	_ = group.Wait() // what is left out stays a debt, and is tried again
 	return notes
+}
+
+// isNeverChecked says whose marks are needed. A title that has been checked need only be compared with what is retracted now.
+func isNeverChecked(id string, v *wire.Version) bool {
+	return v.TitleCheck == nil && keys.TitleUnchecked(id, v)
 }
 
 // A debtor marks one document's retracted text. It changes its copy of the record as the store will.
@@ -119,7 +127,7 @@ func (d *debtor) payLatest(ctx context.Context) []*wire.VersionCommand_Note {
 	if err != nil && !errors.Is(err, ErrErased) {
 		return nil
 	}
-	learned := mark(d.v, doc)
+	learned := d.mark(d.v, doc)
 	if doc != nil {
 		learned.Sketch = sketchAfterRetraction(d.v, doc.GetChunks())
 	}
@@ -130,15 +138,16 @@ func (d *debtor) payLatest(ctx context.Context) []*wire.VersionCommand_Note {
 // payEarlier marks what was retracted from versions that have been superseded. No put could
 // bring new text since then without reinstate, so whatever the latest version serves is lifted.
 func (d *debtor) payEarlier(ctx context.Context) (notes []*wire.VersionCommand_Note) {
+	size := 0
 	d.v.Debts = slices.DeleteFunc(slices.Clone(d.v.Debts), func(debt *wire.Debt) bool {
-		if debt.Id != d.id {
+		if debt.Id != d.id || size > notesBudget {
 			return false
 		}
 		doc, err := d.read(ctx, debt.Version)
 		if err != nil && !errors.Is(err, ErrErased) {
 			return false
 		}
-		learned := mark(debt.Version, doc)
+		learned := d.mark(debt.Version, doc)
 		learned.Content, learned.Number = debt.Version.Content, d.v.Number
 		learned.RetractedTitles = retractedTitleOf(doc, debt.Version)
 		if !d.v.Retracted && len(learned.Marks) > 0 {
@@ -149,7 +158,7 @@ func (d *debtor) payEarlier(ctx context.Context) (notes []*wire.VersionCommand_N
 			_, served := partition(d.v, latest.GetChunks())
 			_, learned.Marks = fingerprint.Marks(learned.Marks).Find(served)
 		}
-		notes = append(notes, d.noteOf(debt.Version, learned))
+		notes, size = append(notes, d.noteOf(debt.Version, learned)), size+len(learned.Marks)
 		return true
 	})
 	return notes
@@ -192,12 +201,14 @@ func (d *debtor) noteOf(v, learned *wire.Version) *wire.VersionCommand_Note {
 }
 
 // mark returns what there is to learn from what is left of a version with retracted text. That is nil if it is erased.
-func mark(v *wire.Version, doc *picketv1.Document) *wire.Version {
+// Text with more sentences than can be stored is forgotten too, so all new text in its document is held back.
+func (s Service) mark(v *wire.Version, doc *picketv1.Document) *wire.Version {
 	retracted, kept := partition(v, doc.GetChunks())
 	readable := slices.DeleteFunc(slices.Clone(retracted), isErased)
+	marks, complete := fingerprint.MarkAll(readable, kept)
 	return &wire.Version{
-		Marks: fingerprint.Mark(readable, kept), Marked: keys.RetractedExtent(v),
-		Forgotten: doc == nil || len(retracted)-len(readable) > int(v.Marked),
+		Marks: fingerprint.Union(marks, fingerprint.Space(s.Space).Mark(readable)), Marked: keys.RetractedExtent(v),
+		Forgotten: doc == nil || !complete || len(retracted)-len(readable) > int(v.Marked),
 	}
 }
 

@@ -24,11 +24,12 @@ type past struct {
 	notes []*wire.VersionCommand_Note
 	// debtors is the records, as they will be after the notes.
 	debtors []*debtor
+	space   fingerprint.Space
 }
 
 // recall reads the past of the first of some documents, which inherits from the others.
 func (s Service) recall(ctx context.Context, stored records, ids []string) *past {
-	p := &past{}
+	p := &past{space: fingerprint.Space(s.Space)}
 	for _, id := range ids {
 		v := stored.of[id]
 		if keys.InDebt(v) {
@@ -72,7 +73,8 @@ func (d *debtor) servedMarks(ctx context.Context) fingerprint.Marks {
 // digest is the document's, or nil.
 func (p *past) suspects(ctx context.Context, doc *picketv1.Document, digest []byte) ([]uint32, error) {
 	if !p.unknown {
-		return nil, nil
+		positions, _ := p.space.Suspects(p.marks, doc.GetChunks())
+		return positions, nil
 	}
 	var harmless []*picketv1.Chunk
 	for i, d := range p.debtors {
@@ -97,6 +99,8 @@ func (p *past) suspects(ctx context.Context, doc *picketv1.Document, digest []by
 func (p *past) reinstate(put *wire.VersionCommand_Put, chunks []*picketv1.Chunk) bool {
 	put.Debts = keys.Debts(p.debtors[0].v)
 	found, absent := p.marks.Find(chunks)
+	suspects, spaces := p.space.Suspects(p.marks, chunks)
+	found, absent = append(found, suspects...), absent.Without(spaces)
 	if len(found) > 0 {
 		p.lifted, p.marks = fingerprint.Union(p.lifted, p.marks.Without(absent)), absent
 	}

@@ -110,14 +110,13 @@ func needsMarks(req *picketv1.PutDocumentsRequest) func(string, *wire.Version) b
 	}
 	return func(id string, v *wire.Version) bool {
 		doc := onlyLifts[id]
-		return !req.GetLoad().GetOnlyExpiries() && (doc == nil || v.MarkPages <= manyPages || labelMayRepeat(doc, v))
+		return !req.GetLoad().GetOnlyExpiries() && (doc == nil || v.MarkPages <= manyPages || labelMayRepeat(doc))
 	}
 }
 
 // labelMayRepeat reports whether only the marks can tell that a put's title and metadata have no retracted text.
-func labelMayRepeat(doc *picketv1.Document, latest *wire.Version) bool {
-	suspect := fingerprint.Values{Exact: string(latest.WithheldValues), Phrases: true}
-	return suspect.AnyIn(doc) || judgeTitle(doc, &wire.Version{}, nil, true).Doubted
+func labelMayRepeat(doc *picketv1.Document) bool {
+	return fingerprint.Values{All: true}.AnyIn(doc) || judgeTitle(doc, &wire.Version{}, nil, true).Doubted
 }
 
 func (s Service) planDocument(
@@ -164,7 +163,7 @@ func (s Service) planPut(
 	}
 	put.Version.RetractedSketch = latest.RetractedSketch
 	p.screenPutTitle(ctx, doc, put, latest)
-	put.Version.WithheldValues = p.marks.InMetadata(doc)
+	put.Version.WithheldValues = withheldValues(doc, p.marks, put.Version, put.Version.TitleCheck)
 	return step{put: put, notes: p.notes, read: ids}, ctx.Err()
 }
 

@@ -146,8 +146,9 @@ type checkInput struct {
 }
 
 type checkOutput struct {
-	Allowed  []bool `json:"allowed" jsonschema:"one for each citation; a passage that is not allowed must not be shown or used"`
-	Snapshot string `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
+	Allowed        []bool   `json:"allowed" jsonschema:"one for each citation; a passage that is not allowed must not be shown or used"`
+	LabelsWithheld []uint32 `json:"labels_withheld,omitempty" jsonschema:"positions of citations whose earlier title and metadata must not be shown"`
+	Snapshot       string   `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
 }
 
 func (t tools) check(ctx context.Context, in checkInput) (checkOutput, error) {
@@ -156,5 +157,7 @@ func (t tools) check(ctx context.Context, in checkInput) (checkOutput, error) {
 		req.Citations = append(req.Citations, &picketv1.Citation{DocumentId: c.DocumentID, Version: c.Version, Chunk: c.Chunk})
 	}
 	checked, err := t.api.Check(ctx, req)
-	return checkOutput{Allowed: append([]bool{}, checked.GetAllowed()...), Snapshot: checked.GetSnapshot()}, err
+	return checkOutput{
+		Allowed: append([]bool{}, checked.GetAllowed()...), LabelsWithheld: checked.GetLabelsWithheld(), Snapshot: checked.GetSnapshot(),
+	}, err
 }

@@ -21,6 +21,7 @@ import (
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/metadata"
 	"larkmoor.example/picket/internal/transport"
@@ -102,6 +103,10 @@ func newScript(t testing.TB) (s *script, stop func()) {
 	s.layout, err = index.Layout(nil)
 	require.NoError(t, err)
 	s.service = New(Config{Host: s, Index: index, Tokens: token.NewCodec(secret), Space: embed.DefaultSpace})
+	s.service.CheckValues = func(_ context.Context, _ string, _ uint64, _ int, v fingerprint.Values) (fingerprint.Values, bool) {
+		v.All = false // no value repeats a chunk
+		return v, true
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	running.Go(func() { index.Run(ctx) })
 	time.Sleep(time.Second)

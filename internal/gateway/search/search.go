@@ -157,6 +157,9 @@ func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again b
 	if len(missing) > 0 && !s.refenced { // perhaps reclaimed, so a newer snapshot has no use for it
 		return true, s.refence(ctx)
 	}
+	if !s.checkValues(ctx, v) && !s.refenced {
+		return true, s.refence(ctx)
+	}
 	for i, c := range v.winners {
 		title, metadata := labelOf(c, v.versions[i])
 		if !c.Opened || !s.passesFilter(c, metadata, v.versions[i].WithheldValues) {

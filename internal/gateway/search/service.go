@@ -16,6 +16,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/fingerprint"
 )
 
 // A Host is what a search needs of its gateway.
@@ -47,7 +48,11 @@ type Config struct {
 	Tokens token.Codec
 	Space  embed.Space
 	// Embed asks the cluster's endpoint for a text's vector. It is nil if there is none.
-	Embed   func(ctx context.Context, text string) ([]float32, error)
+	Embed func(ctx context.Context, text string) ([]float32, error)
+	// CheckValues returns what must really be withheld from a version whose metadata is all in doubt.
+	CheckValues func(
+		ctx context.Context, id string, number uint64, retracted int, withheld fingerprint.Values,
+	) (_ fingerprint.Values, current bool)
 	Clock   clock.Clock
 	Metrics prometheus.Registerer
 }

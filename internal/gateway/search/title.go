@@ -3,6 +3,8 @@ package search
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"larkmoor.example/picket/internal/consistency/mirror"
@@ -28,13 +30,35 @@ func labelOf(c *fanout.Candidate, version mirror.Version) (title string, shown m
 	return c.Title, shown
 }
 
+// checkValues has the winners' metadata compared with retracted text that has no marks yet. It reports false if it finds
+// that one of them has been replaced.
+func (s *search) checkValues(ctx context.Context, v *verdict) bool {
+	var (
+		group    sync.WaitGroup
+		replaced atomic.Bool
+	)
+	for i, c := range v.winners {
+		if version := &v.versions[i]; version.WithheldValues.All {
+			group.Go(func() {
+				values, current := s.CheckValues(ctx, c.Doc, version.Number, len(version.RetractedChunks), version.WithheldValues)
+				if version.WithheldValues = values; !current {
+					replaced.Store(true)
+				}
+			})
+		}
+	}
+	group.Wait()
+	return !replaced.Load()
+}
+
 // passesFilter applies the filter to what may be shown of a candidate's metadata. A value that is only in doubt is
 // probably innocent, so its document passes no clause on that key, not even one that excludes.
 func (s *search) passesFilter(c *fanout.Candidate, shown map[string]string, withheld fingerprint.Values) bool {
 	if withheld.Phrases {
-		doubted := fingerprint.Values{Phrases: true}
+		doubted := fingerprint.Values{Phrases: true, All: withheld.All}
 		for _, clause := range s.where {
 			if doubted.Has(c.Metadata[clause.Key]) || slices.ContainsFunc(metadata.Items(c.Lists[clause.Key]), doubted.Has) {
+				s.lostText = s.lostText || withheld.All
 				return false
 			}
 		}

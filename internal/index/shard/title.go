@@ -33,9 +33,17 @@ type omission struct {
 	values metadata.Value
 }
 
+// unindexedValues spares the short values that are only unchecked, which filters need. A gateway checks those in each
+// document that it is about to return.
+func (u Update) unindexedValues() fingerprint.Values {
+	values := keys.WithheldValues(u.Doc, u.Version)
+	values.All = false
+	return values
+}
+
 func (u Update) omission() omission {
 	o := omission{title: u.untitled()}
-	if values := keys.WithheldValues(u.Doc, u.Version); values != (fingerprint.Values{}) {
+	if values := u.unindexedValues(); values != (fingerprint.Values{}) {
 		o.values = metadata.ValueOf(strconv.AppendBool([]byte(values.Exact), values.Phrases))
 	}
 	return o
@@ -67,7 +75,7 @@ func (s *Shard) readIndexed(u Update) (content.Blob, []metadata.Term, error) {
 	if o.values != (metadata.Value{}) {
 		terms = append(terms, metadata.Term{Field: withheldField, Value: o.values})
 	}
-	blob = blob.Without(content.Omission{Title: o.title, Values: keys.WithheldValues(u.Doc, u.Version)}, nil)
+	blob = blob.Without(content.Omission{Title: o.title, Values: u.unindexedValues()}, nil)
 	return blob, blob.AppendTerms(terms), nil
 }
 

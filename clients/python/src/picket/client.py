@@ -71,11 +71,17 @@ class AsyncClient:
 
     async def check(self, citations: Iterable[Citation], *, user: str = "") -> list[bool]:
         """Says which passages the user may still see. Each 1,000 are judged at one snapshot."""
-        allowed: list[bool] = []
+        return [allowed for allowed, _ in await self.check_labels(citations, user=user)]
+
+    async def check_labels(self, citations: Iterable[Citation], *, user: str = "") -> list[tuple[bool, bool]]:
+        """Is check, but also says of each passage whether its title or some of its metadata is now withheld."""
+        verdicts: list[tuple[bool, bool]] = []
         left = iter(citations)
         while batch := [asdict(citation) for citation in islice(left, MOST_CITATIONS)]:
-            allowed += (await self._read("Check", {"user": user, "citations": batch}))["allowed"]
-        return allowed
+            answer = await self._read("Check", {"user": user, "citations": batch})
+            withheld = set(answer.get("labelsWithheld", []))
+            verdicts += [(allowed, i in withheld) for i, allowed in enumerate(answer["allowed"])]
+        return verdicts
 
     async def write_permissions(self, changes: Sequence[Change], **options: Unpack[PermissionOptions]) -> Written:
         """Applies the changes in order, as one step."""
@@ -154,6 +160,9 @@ class Client:
 
     def check(self, citations: Iterable[Citation], *, user: str = "") -> list[bool]:
         return self._wait(self._calls.check(citations, user=user))
+
+    def check_labels(self, citations: Iterable[Citation], *, user: str = "") -> list[tuple[bool, bool]]:
+        return self._wait(self._calls.check_labels(citations, user=user))
 
     def write_permissions(self, changes: Sequence[Change], **options: Unpack[PermissionOptions]) -> Written:
         return self._wait(self._calls.write_permissions(changes, **options))

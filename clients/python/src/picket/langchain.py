@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 from dataclasses import asdict
+from functools import cache
 from typing import Any
 
 from langchain_core.callbacks import AsyncCallbackManagerForRetrieverRun, CallbackManagerForRetrieverRun
@@ -11,7 +12,8 @@ from langchain_core.retrievers import BaseRetriever
 from pydantic import Field
 
 from picket.client import Client
-from picket.messages import Citation, Result
+from picket.errors import PicketError
+from picket.messages import Citation, Passage, Result, StoredDocument
 
 
 class PicketRetriever(BaseRetriever):
@@ -39,10 +41,31 @@ class PicketRetriever(BaseRetriever):
         return [_document(result) for result in self.client.search(query, user=self.user, **options)]
 
     def recheck(self, documents: Sequence[Document]) -> list[Document]:
-        """Returns those of some retrieved documents that the user may still see."""
+        """Returns the retrieved documents that the user may still see, less any title or metadata since withheld."""
         citations = [Citation(d.metadata["document_id"], d.metadata["version"], d.metadata["chunk"]) for d in documents]
-        allowed = self.client.check(citations, user=self.user)
-        return [document for document, ok in zip(documents, allowed, strict=True) if ok]
+        verdicts = self.client.check_labels(citations, user=self.user)
+        read = cache(self._read)
+        kept: list[Document] = []
+        for document, citation, (allowed, withheld) in zip(documents, citations, verdicts, strict=True):
+            if allowed and not withheld:
+                kept.append(document)
+            elif allowed and (stored := read(citation.document_id)):
+                kept += [_relabelled(document, stored, p) for p in stored.passages if p.citation == citation]
+        return kept
+
+    def _read(self, document_id: str) -> StoredDocument | None:
+        try:
+            return self.client.get(document_id, user=self.user)
+        except PicketError as error:
+            if error.code != "not_found":
+                raise
+            return None
+
+
+def _relabelled(document: Document, stored: StoredDocument, passage: Passage) -> Document:
+    own = {**stored.metadata, **stored.metadata_lists, **passage.chunk_metadata}
+    metadata = {**own, "title": stored.title, "score": document.metadata.get("score"), **asdict(passage.citation)}
+    return Document(document.page_content, metadata=metadata)
 
 
 def _document(result: Result) -> Document:

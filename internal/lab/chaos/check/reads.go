@@ -175,10 +175,14 @@ func (c *Checker) judgeDocument(e *history.Event, req *picketv1.GetDocumentReque
 		return
 	}
 	same := got.GetId() == id && s.mayBeTitled(got.GetTitle()) &&
-		maps.Equal(got.GetMetadata(), s.version.GetMetadata()) && len(got.GetChunks()) == len(s.version.Chunks) &&
-		sameLists(got.GetMetadataLists(), s.version.GetMetadataLists())
+		s.mayHaveValues(got.GetMetadata(), s.version.GetMetadata()) && len(got.GetChunks()) == len(s.version.Chunks) &&
+		s.mayHaveLists(got.GetMetadataLists())
 	if e.ReadBack && s.mustBeTitled() {
 		same = same && got.GetTitle() == s.version.GetTitle()
+	}
+	if e.ReadBack {
+		same = same && maps.Equal(got.GetMetadata(), s.version.GetMetadata()) &&
+			sameLists(got.GetMetadataLists(), s.version.GetMetadataLists())
 	}
 	for i, chunk := range got.GetChunks() {
 		if s.withdrawn(i) {
@@ -186,7 +190,7 @@ func (c *Checker) judgeDocument(e *history.Event, req *picketv1.GetDocumentReque
 				"chunk %d of %s is retracted", i, id)
 		} else {
 			same = same && chunk.GetText() == s.version.Chunks[i].GetText() &&
-				maps.Equal(chunk.GetMetadata(), s.version.Chunks[i].GetMetadata())
+				s.mayHaveValues(chunk.GetMetadata(), s.version.Chunks[i].GetMetadata())
 		}
 	}
 	c.expect(orReadBack(Text, DocumentsKept, e), e, same, "this is not version %d of %s: %v", s.number(), id, got)

@@ -1,0 +1,155 @@
+package fingerprint
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+// What looks like one sentence may be several things: the cells of a row, or a label and the paragraph under it. Any of
+// them can change while the others stay. So each part that says something is marked by itself too, beside the whole.
+
+// A part without a full stop says something if it has so many words. A shorter one is a state, a name or an amount.
+const statementWords = 4
+
+var (
+	// openers have a capital only where a sentence begins.
+	openers = wordSet(`The This That These Those There An It Its He His She Her They Their If When Where While After Before`)
+	// No sentence ends with one of joiners.
+	joiners = wordSet(`the a an of to and or in on at by for from with as under that than is are any each your our its their`)
+)
+
+func wordSet(words string) map[string]bool {
+	set := map[string]bool{}
+	for word := range strings.FieldsSeq(words) {
+		set[word] = true
+	}
+	return set
+}
+
+// markParts marks a sentence's cells, and within those what lies before, between and after the likely starts of sentences.
+func markParts(whole string) (marks []mark) {
+	add := func(part string) {
+		if len(part) == len(whole) || !endsWithStop(part) && countWords(part) < statementWords {
+			return
+		}
+		if m := markPassage(part, kindOf(part)); m.length() >= shortSentence && countWords(part) > 1 {
+			marks = append(marks, m)
+		}
+	}
+	for cell := range strings.FieldsFuncSeq(whole, isCellBreak) {
+		add(cell)
+		starts := likelyStarts(cell)
+		from := 0
+		for i, start := range starts {
+			add(cell[from:start])
+			if from = start; i < mostLabels || i == len(starts)-1 {
+				add(cell[start:])
+			}
+		}
+	}
+	return marks
+}
+
+// mostLabels is from how many starts a cell is marked to its end. From the others it is marked only up to the next.
+const mostLabels = 3
+
+func isCellBreak(r rune) bool { return r == '|' || r == '¦' || r == '\t' }
+
+// likelyStarts returns where a sentence may begin though no full stop comes before. That is at a line that doesn't begin with
+// a small letter, or at a word that only a sentence's start would give a capital, unless the words before plainly go on.
+func likelyStarts(text string) (starts []int) {
+	previous, end := "", 0
+	for word := range strings.FieldsSeq(text) {
+		start := end + strings.Index(text[end:], word)
+		bare := strings.TrimLeft(word, `*_"“`)
+		first, _ := utf8.DecodeRuneInString(bare)
+		beginsLine := strings.Contains(text[end:start], "\n")
+		afterLabel := strings.HasSuffix(strings.TrimRight(previous, "*_"), ":")
+		goesOn := joiners[previous] || strings.HasSuffix(previous, ",")
+		if previous != "" && !goesOn && (beginsLine && !unicode.IsLower(first) || afterLabel && unicode.IsUpper(first) || openers[bare]) {
+			starts = append(starts, start)
+		}
+		previous, end = word, start+len(word)
+	}
+	return starts
+}
+
+// countWords leaves out figures. In a script without spaces, two letters count as a word.
+func countWords(text string) (words int) {
+	unspaced := 0
+	for word := range strings.FieldsSeq(text) {
+		if strings.ContainsFunc(word, unicode.IsLetter) {
+			words++
+		}
+	}
+	for _, r := range text {
+		if r >= firstUnspaced && unicode.Is(unicode.Lo, r) {
+			unspaced++
+		}
+	}
+	return max(words, unspaced/2)
+}
+
+// markShortSentences marks the finished sentences that are too short to be looked for inside others. Text is searched for
+// those by marking it in the same way.
+func markShortSentences(text string) (marks []mark) {
+	for whole := range sentencesOf(text) {
+		if !endsWithStop(whole) {
+			continue
+		}
+		cells := strings.FieldsFunc(strings.TrimSpace(whole), isCellBreak)
+		last := cells[len(cells)-1]
+		parts := []string{whole, last}
+		if starts := likelyStarts(last); len(starts) > 0 {
+			parts = append(parts, last[starts[len(starts)-1]:])
+		}
+		for _, part := range slices.Compact(parts) {
+			if m, ok := markShort(part); ok {
+				marks = append(marks, m)
+			}
+		}
+	}
+	return marks
+}
+
+// markShort tells a statement, such as "Quillon lied.", from what may be an abbreviation or a single word.
+func markShort(text string) (_ mark, isShort bool) {
+	// A word with fewer letters, such as "No" or "Open", is too common to say anything.
+	const fewestLetters = 5
+	words := strings.Fields(text)
+	if len(words) == 0 || len(words) >= shortSentence {
+		return mark{}, false
+	}
+	folded := fold(text)
+	if len(folded) < fewestLetters || len(folded) >= shortSentence || countWords(text) == 0 {
+		return mark{}, false
+	}
+	first, _ := utf8.DecodeRuneInString(strings.TrimLeft(words[0], `*_"“`))
+	last, _ := utf8.DecodeRuneInString(words[len(words)-1])
+	if countWords(text) > 1 && unicode.IsUpper(first) && unicode.IsLower(last) {
+		return newMark(folded, wholeSentence), true
+	}
+	return newMark(folded, wholeValue), true
+}
+
+func (f *finder) findShortSentences(chunks []*picketv1.Chunk) {
+	if !f.hasShort {
+		return
+	}
+	for i, chunk := range chunks {
+		// The full stops finish what a cell or the chunk leaves unfinished.
+		text := strings.ReplaceAll(chunk.GetText(), "|", ". ")
+		for _, own := range markShortSentences(strings.ReplaceAll(strings.TrimRight(text, " \n."), "\n\n", ".\n\n") + ".") {
+			for _, m := range []mark{own.as(wholeSentence), own.as(wholeValue)} {
+				if f.wanted[m] {
+					f.found[m] = true
+					f.hit[i] = f.hit[i] || m.kind() == wholeSentence || f.where == inLabel
+				}
+			}
+		}
+	}
+}
