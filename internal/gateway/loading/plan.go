@@ -64,7 +64,8 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 			ids = append(append(ids, doc.GetId()), giversOf(doc)...)
 		}
 		var err error
-		if stored, err = s.readDocuments(ctx, ids); err != nil {
+		slices.Sort(ids) // the parts of a split all name one giver
+		if stored, err = s.readDocuments(ctx, slices.Compact(ids)); err != nil {
 			return nil, err
 		}
 		if err := s.readMarks(ctx, stored, needsMarks(req)); err != nil {
