@@ -54,6 +54,24 @@ func markParts(whole string) (marks []mark) {
 	return marks
 }
 
+// MissingParts returns the marks that the set lacks of the parts of its sentences, where some held chunks have those.
+// Release 0.1.2 marked no parts, and has erased the text. So they can be learned only when a load brings it again.
+func (m Marks) MissingParts(held, kept []*picketv1.Chunk) Marks {
+	var parts []mark
+	for _, chunk := range held {
+		for whole := range sentencesOf(headingLine.ReplaceAllString(chunk.GetText(), "")) {
+			if own := newMark(fold(whole), kindOf(whole)); m.has(own[:]) {
+				parts = append(parts, markParts(whole)...)
+			}
+		}
+	}
+	if parts = setOf(parts).Without(m).list(); len(parts) == 0 {
+		return nil
+	}
+	served := servedAmong(parts, kept)
+	return setOf(slices.DeleteFunc(parts, func(part mark) bool { return served[part] }))
+}
+
 // mostLabels is from how many starts a cell is marked to its end. From the others it is marked only up to the next.
 const mostLabels = 3
 

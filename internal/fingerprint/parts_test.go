@@ -138,3 +138,12 @@ func TestTooManySentencesLeaveOnlyTheMarksOfChunks(t *testing.T) {
 	_, complete = markUpTo(4, retracted, nil)
 	require.True(t, complete)
 }
+
+func TestARowThatTheLastReleaseMarkedGainsTheMarksOfItsCells(t *testing.T) {
+	const row, edited = "Claim 17 | Open | The adjuster suspects arson.", "Claim 17 | Closed | The adjuster suspects arson."
+	stored := setOf([]mark{newMark(fold(row), sentence)})
+	marks := Union(stored, stored.MissingParts(texts(row+" Claim 18 | Open | The roof has been mended."), nil))
+	positions, _ := marks.Find(texts(row, edited, "The roof has been mended."))
+	require.Equal(t, []uint32{0, 1}, positions)
+	require.Empty(t, marks.MissingParts(texts(row), nil))
+}
