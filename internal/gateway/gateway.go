@@ -78,6 +78,8 @@ type gateway struct {
 	markFault atomic.Pointer[string]
 	// keptFaults is what checkKept last found, or nil until it has looked.
 	keptFaults atomic.Pointer[[]string]
+	// keptWarnings is the rest of what it found.
+	keptWarnings atomic.Pointer[[]string]
 	// sweepRefusal points to the error, perhaps nil, with which the store answered the last sweep of kept versions.
 	sweepRefusal atomic.Pointer[error]
 	// hurryEpoch asks for the staging epoch to be closed early.
