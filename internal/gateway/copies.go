@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
@@ -29,11 +31,13 @@ type stagedPut struct {
 func (g *gateway) confirmCopies(ctx context.Context, put *stagedPut, result *wire.VersionResult) (err error) {
 	var blobs []content.Blob
 	var shards []int
+	epoch := *put.command.Epoch
 	// A repeated request gets the first one's result, and that one's gateway may have died before this step.
 	if result.FirstContent != put.firstContent {
 		if blobs, shards, err = g.contentToRepeat(ctx, put, result.Versions); err != nil {
 			return err
 		}
+		epoch = 0 // committed content needs no open epoch, and only a later one would replace a sound copy
 	} else {
 		for i, p := range put.command.Puts {
 			if result.Versions[i] != 0 && put.blobs[i] != nil {
@@ -41,7 +45,7 @@ func (g *gateway) confirmCopies(ctx context.Context, put *stagedPut, result *wir
 			}
 		}
 	}
-	if err := g.index.Confirm(ctx, put.layout, put.history, *put.command.Epoch, blobs, shards); err != nil {
+	if err := g.index.Confirm(ctx, put.layout, put.history, epoch, blobs, shards); err != nil {
 		return refusal.Unavailable(refusal.NoMajority,
 			"the put is recorded, but its content may have too few copies: send it again with the same request_id (%s)",
 			refusal.Message(err))
@@ -50,7 +54,7 @@ func (g *gateway) confirmCopies(ctx context.Context, put *stagedPut, result *wir
 }
 
 // contentToRepeat makes again the content of those of the first request's versions that are still live, and says where
-// each was staged. A copy that is sent again replaces the one there, so it must be whole. But a repeated load has
+// each was staged. A copy that is sent again may become the only one, so it must be whole. But a repeated load has
 // found its documents unchanged, and embedded none. It does so now, unless there is no need to send them.
 func (g *gateway) contentToRepeat(ctx context.Context, put *stagedPut, numbers []uint64) ([]content.Blob, []int, error) {
 	versions, err := g.stillLive(ctx, put.command.Puts, numbers)
@@ -68,7 +72,12 @@ func (g *gateway) contentToRepeat(ctx context.Context, put *stagedPut, numbers [
 	}
 	sealAll := func() (blobs []content.Blob) {
 		for i, doc := range docs {
-			blobs = append(blobs, g.seal(live.Puts[i].Version, doc))
+			version := live.Puts[i].Version
+			if keys.Unmarked(version) { // its fingerprints may be taken from this copy, which is blanked afterwards
+				version = proto.CloneOf(version)
+				version.RetractedChunks = nil
+			}
+			blobs = append(blobs, g.seal(version, doc))
 		}
 		return blobs
 	}

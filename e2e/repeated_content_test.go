@@ -39,3 +39,27 @@ func TestARepeatedLoadSendsContentAgainOnlyWithItsVectors(t *testing.T) {
 	require.Len(t, vector, 16)
 	require.InDelta(t, 1, cosine(embedtest.Vector("flood damage", 16), vector), 0.001)
 }
+
+func TestARepeatedLoadKeepsTheTextThatIsStillToBeMarked(t *testing.T) {
+	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}})
+	load := func(requestID, last string) []uint32 {
+		loaded, err := s.PutDocuments(s.ctx(), &pb.PutDocumentsRequest{
+			RequestId: requestID, Load: &pb.Load{Source: "feed"}, Documents: []*pb.Document{doc("claim", "The kitchen burnt.", last)},
+		})
+		require.NoError(t, err)
+		return loaded.GetOutcomes()[0].GetHeldChunks()
+	}
+	const secret = "The insured set the fire himself."
+	load("night-1", secret)
+	c.Kill("index-0-0")
+	c.Wipe("index-0-0")
+	_, err := s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{
+		{DocumentId: "claim", Chunks: []uint32{1}, ExpectedVersion: new(uint64(1))},
+	}})
+	require.NoError(t, err)
+	c.Start("index-0-0")
+	load("night-1", secret)
+	c.WaitReady()
+	require.Empty(t, load("night-2", "The roof is sound."), "innocent text is held back")
+	require.Equal(t, []uint32{1}, load("night-3", secret))
+}
