@@ -99,11 +99,11 @@ const EarlierCuts = 4096
 // addCut records sentences that have left a document's file for no other.
 func addCut(v *wire.Version, cut *wire.Transfer) {
 	earlier, latest := 0, fingerprint.Passages(cut.Passages).Union(nil)
-	for _, t := range slices.Backward(v.Transfers) {
+	for i, t := range slices.Backward(v.Transfers) {
 		if t.To == "" {
-			t.Passages = fingerprint.Passages(t.Passages).Without(latest)
-			t.Passages = t.Passages[:min(len(t.Passages), EarlierCuts-earlier)]
-			earlier += len(t.Passages)
+			rest := fingerprint.Passages(t.Passages).Without(latest)
+			rest = rest[:min(len(rest), EarlierCuts-earlier)]
+			v.Transfers[i], earlier = &wire.Transfer{Passages: rest}, earlier+len(rest)
 		}
 	}
 	v.Transfers = slices.DeleteFunc(v.Transfers, func(t *wire.Transfer) bool { return len(t.Passages) == 0 })
@@ -120,6 +120,8 @@ func AddTransfer(v *wire.Version, transfer *wire.Transfer) {
 	if i < 0 {
 		i, v.Transfers = len(v.Transfers), append(v.Transfers, &wire.Transfer{To: transfer.To})
 	}
-	v.Transfers[i].Passages = fingerprint.Passages(v.Transfers[i].Passages).Union(transfer.Passages)
-	v.Transfers[i].Left = v.Transfers[i].Left || transfer.Left
+	known := v.Transfers[i]
+	v.Transfers[i] = &wire.Transfer{
+		To: known.To, Passages: fingerprint.Passages(known.Passages).Union(transfer.Passages), Left: known.Left || transfer.Left,
+	}
 }

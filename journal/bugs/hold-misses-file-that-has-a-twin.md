@@ -1,13 +1,8 @@
-# hold-misses-file-that-has-a-twin
+# A hold missed the parts of a file that had a twin
 
-**Found by** the check of holds and audit, which a model ran.
-
-**How it showed.** A held file with a draft beside it was split, archived or copied. The new file had no hold.
-
-**Cause.** Holds then travelled only by a transfer, and the importer made those only for sentences with one giver.
-
-**Fix.** Every giver that a put names gets a link, and every link passes holds. See [links between versions](../links-between-versions.md).
-
-**Test.** `TestAHoldFollowsEveryGiverThatALoadNames` in `e2e/`, and `TestACopyGetsTheHoldsOfItsOriginalAndNoLaterAct`.
-
-**Cost.** More copies are held, and each is released on its own.
+- **Found by** the check of holds and audit, which a model ran.
+- **It showed** when a version that was written during the hold was destroyed by the next edit.
+- **Cause.** A transfer was recorded only for sentences with one giver.
+- **Fix.** Every giver is linked, and holds follow every link. See [the options](../links-between-files.md).
+- **Test.** `TestEachTwinIsRecordedAsTheGiverOfAPart`.
+- **Cost.** A held file's hold also reaches files that copy one rare clause of it.

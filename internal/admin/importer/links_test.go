@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -325,4 +326,60 @@ func TestAFileThatIsDeletedFromARenamedRootIsWithdrawn(t *testing.T) {
 	s.remove("2027")
 	_, err := s.try(importer.Options{}, "2028")
 	require.ErrorContains(t, err, "--max-removals 18")
+}
+
+func TestARotatedFileGivesItsExpiryToNoOther(t *testing.T) {
+	s := newSite(t)
+	s.write("hb/log.md", "a", "b")
+	s.write("hb/log1.md", "c", "d")
+	s.load("hb")
+	require.NoError(t, s.SetExpiry("hb/log.md", new(int64(7e15))))
+	s.move("hb/log1.md", "hb/log2.md")
+	s.move("hb/log.md", "hb/log1.md")
+	s.load("hb")
+	require.Equal(t, map[string]closures{"hb/log1.md": {"expiry": true}, "hb/log2.md": {}}, closedAt(s))
+}
+
+func TestASplitIntoThousandsFitsInItsWrites(t *testing.T) {
+	s := newSite(t)
+	var manual strings.Builder
+	parts := map[string]string{}
+	for _, p := range paragraphs("p", 1500) {
+		for i := range 30 {
+			parts[p] += fmt.Sprintf("Rule %d of part %s applies. ", i, p)
+		}
+		manual.WriteString(parts[p] + "\n\n")
+	}
+	s.writeText("hb/manual.md", manual.String())
+	s.load("hb")
+	s.relate("doc:hb/manual.md", "blocked", "user:ben")
+	s.remove("hb/manual.md")
+	var ids []string
+	for p, text := range parts {
+		s.writeText("hb/"+p+".md", text)
+		ids = append(ids, "hb/"+p+".md")
+	}
+	s.load("hb")
+	s.requireWalled(ids...)
+}
+
+// Holds follow each transfer, so every giver needs one.
+func TestEachTwinIsRecordedAsTheGiverOfAPart(t *testing.T) {
+	s, text := newSite(t), paragraphs("p", 6)
+	twins := []string{"hb/claim.md", "hb/draft1.md", "hb/draft2.md"}
+	for _, id := range twins {
+		s.write(id, text...)
+	}
+	s.load("hb")
+	s.write("hb/claim.md", text[:3]...)
+	s.write("hb/new.md", append(text[3:], "admission")...)
+	s.load("hb")
+	resp, err := s.DescribeDocuments(t.Context(), &picketv1.DescribeDocumentsRequest{DocumentIds: twins})
+	require.NoError(t, err)
+	require.Len(t, resp.GetDocuments(), len(twins))
+	for _, doc := range resp.GetDocuments() {
+		require.True(t, slices.ContainsFunc(doc.GetTransfers(), func(transfer *picketv1.Transfer) bool {
+			return transfer.GetTo() == "hb/new.md"
+		}), doc.GetId())
+	}
 }

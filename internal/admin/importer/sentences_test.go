@@ -280,6 +280,9 @@ func (s *share) importAll() {
 		s.must(err == nil, "%v", err)
 	}
 	s.settleCopies()
+	s.must(maps.EqualFunc(closedAt(s.sites[0]), closedAt(s.sites[1]), maps.Equal), "the two end with other walls")
+	s.must(maps.EqualFunc(servedParagraphs(s.sites[0]), servedParagraphs(s.sites[1]), slices.Equal),
+		"the two end with other text")
 	for _, site := range s.sites {
 		s.checkClosed(site)
 		for id, closed := range closedAt(site) {

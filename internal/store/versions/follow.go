@@ -18,6 +18,7 @@ type linking struct {
 	earlierMoves map[string][]string
 	// purged is the other places that the command's purge covers.
 	purged []place
+	giver  decodedGiver
 }
 
 // followLinks comes before a command's other work. It records the links that the command names, and extends its

@@ -36,16 +36,51 @@ func inherit(p *wire.VersionCommand_Put, latest *wire.Version) {
 
 func (w *writer) noteAll(notes []*wire.VersionCommand_Note) {
 	for _, note := range notes {
-		w.note(note)
-		if note.Transfer.GetLeft() && note.Transfer.To != "" {
-			w.passOn(note.Id, note.Transfer.To)
+		if note.Transfer != nil && !w.protocol3 {
+			continue
 		}
-		if note.Transfer == nil || !w.protocol3 {
+		if w.note(note); note.Transfer == nil {
 			continue
 		}
 		// A file that loses a part and stays in its place is never withdrawn, so its holds must follow here.
 		if holds := w.holds(note.Id); len(holds) > 0 {
 			w.holdByID(note.Transfer.To, holds...)
+		}
+	}
+	if !w.protocol3 {
+		w.addTransfers(notes)
+	}
+}
+
+// addTransfers saves each giver's record once, since a file may be split into thousands.
+func (w *writer) addTransfers(notes []*wire.VersionCommand_Note) {
+	var givers []string
+	given := map[string][]*wire.Transfer{}
+	for _, note := range notes {
+		if note.Transfer == nil {
+			continue
+		}
+		if given[note.Id] == nil {
+			givers = append(givers, note.Id)
+		}
+		given[note.Id] = append(given[note.Id], note.Transfer)
+	}
+	for _, id := range givers {
+		v := w.load(id)
+		if v.Number == 0 {
+			continue
+		}
+		if v.MovedTo != "" {
+			w.convertMoves(id)
+		}
+		for _, transfer := range given[id] {
+			keys.AddTransfer(v, transfer)
+		}
+		w.save(id, v)
+		for _, transfer := range given[id] {
+			if transfer.Left && transfer.To != "" && w.load(transfer.To).Number > 0 {
+				w.passOn(id, transfer.To)
+			}
 		}
 	}
 }

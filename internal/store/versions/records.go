@@ -1,8 +1,11 @@
 package versions
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
+
+	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
@@ -53,10 +56,32 @@ func (w *writer) load(id string) *wire.Version {
 	if w.isOutOfReach(id) {
 		return v
 	}
-	if value, ok := w.get(keys.VersionKey(id)); ok && w.err == nil {
-		w.err = v.UnmarshalVT(value)
+	value, ok := w.get(keys.VersionKey(id))
+	switch {
+	case !ok || w.err != nil:
+	case w.linking.giver.record != nil && bytes.Equal(value, w.linking.giver.value):
+		v = proto.CloneOf(w.linking.giver.record)
+		v.Transfers = slices.Clone(w.linking.giver.transfers)
+	default:
+		if w.err = v.UnmarshalVT(value); len(v.Transfers) > manyTransfers {
+			transfers := v.Transfers
+			v.Transfers = nil
+			w.linking.giver = decodedGiver{bytes.Clone(value), proto.CloneOf(v), transfers}
+			v.Transfers = slices.Clone(transfers)
+		}
 	}
 	return v
+}
+
+// manyTransfers is how many make a record worth decoding only once.
+const manyTransfers = 32
+
+// A decodedGiver is the record of a file that was split into many parts, each of which has it loaded several times.
+// Those loads share its transfers, which keys.AddTransfer replaces and never changes.
+type decodedGiver struct {
+	value     []byte
+	record    *wire.Version
+	transfers []*wire.Transfer
 }
 
 // isOutOfReach is false for the entries of release 0.1.1, which could reach a copy, and have on other replicas.

@@ -87,7 +87,7 @@ func (m *matcher) takeClause(from, to string, passages fingerprint.Passages) {
 	l := m.link(from, to, left)
 	l.passages = l.passages.Union(passages)
 	// Retracted sentences don't show that a file is made from another.
-	doc, shared := m.stored[from], len(l.passages.Without(m.had(from).all.Without(m.had(from).kept)))
+	doc, shared := m.stored[from], len(l.passages.Without(fingerprint.RetractedPassages(m.stored[from].GetSketch())))
 	if 2*shared > len(m.has(to)) && !doc.GetRetracted() || shared > 0 && shared == len(m.has(to)) {
 		m.takePart(from, to)
 	}

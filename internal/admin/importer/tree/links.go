@@ -107,14 +107,15 @@ func (m *matcher) carryOf(l *link) Carry {
 	return c
 }
 
-// transferOf has no passages for a rename, since its withdrawal says all.
+// transferOf returns nil for a rename, whose withdrawal says all. Over another file, a transfer would reach that one.
 func (m *matcher) transferOf(l *link) *picketv1.Transfer {
-	if m.isExact(l) && !m.hasText(l.From) {
+	isRename := m.movedTo[l.From] == l.To && m.isRenamed(l.From)
+	if isRename && !isVacant(m.stored[l.To]) || m.isExact(l) && !m.hasText(l.From) {
 		return nil
 	}
 	passages := l.passages
 	if l.is(derives) {
-		passages = passages.Union(m.had(l.From).all.Among(m.has(l.To)))
+		passages = passages.Union(m.has(l.To).Among(m.had(l.From).all))
 	}
 	return &picketv1.Transfer{From: l.From, To: l.To, Passages: passages, Left: l.is(left)}
 }

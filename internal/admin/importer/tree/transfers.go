@@ -43,6 +43,10 @@ func (m *matcher) recordCuts(plan *Plan) {
 				passages = passages.Without(m.has(l.To))
 			}
 		}
+		if m.hasText(id) && len(m.has(id).Without(m.had(id).all)) > 0 {
+			// A retracted clause that is reworded hasn't moved, and other documents may go on having it.
+			passages = passages.Without(fingerprint.RetractedPassages(m.stored[id].GetSketch()))
+		}
 		if len(passages) == 0 {
 			continue
 		}
