@@ -2,28 +2,21 @@ package mirror
 
 import (
 	"math"
-	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"larkmoor.example/picket/internal/consistency/access"
 )
 
-const (
-	// manyMembers is the size from which a group is quicker to add as a bitmap.
-	manyMembers = 256
-	// mostCachedFolders bounds an audience's memory among a million folders.
-	mostCachedFolders = 4096
-)
+// mostCachedFolders bounds an audience's memory among a million folders.
+const mostCachedFolders = 4096
 
 // An audience applies the permission store's half of the rule to many users at once. Each has a bit, by their position.
 type audience struct {
 	*state
-	size    uint
-	members map[access.Principal][]uint32
-	bitmaps map[access.Principal]*bitset.BitSet
-	// wallsOnly has, for each group, those who have only its walls.
-	wallsOnly map[access.Principal][]uint32
+	size uint
+	// grants has the memberships that grant, and walls also those that bring only a group's walls.
+	grants, walls *membership
 	// cleared has, by level, those who have it and are not suspended.
 	cleared [256]*bitset.BitSet
 	users   []access.User
@@ -37,60 +30,28 @@ type crowdChain struct {
 	walled           bool
 }
 
-func newAudience(s *state, users []string) *audience {
-	a := &audience{
-		state: s, size: uint(len(users)), members: map[access.Principal][]uint32{},
-		bitmaps: map[access.Principal]*bitset.BitSet{}, chains: map[uint32]crowdChain{},
-		wallsOnly: map[access.Principal][]uint32{},
-	}
+func newAudience(e *effort, s *state, users []string) *audience {
+	a := &audience{state: s, size: uint(len(users)), chains: map[uint32]crowdChain{}}
+	ids := make([]id, len(users))
 	for position, name := range users {
-		user := s.user(name)
-		for _, p := range user.Principals.Members {
-			a.members[p] = append(a.members[p], uint32(position))
-		}
-		for _, p := range user.WallsOnly() {
-			a.wallsOnly[p] = append(a.wallsOnly[p], uint32(position))
-		}
-		a.users = append(a.users, access.User{Level: user.Level, Suspended: user.Suspended})
+		ids[position] = s.principals.find([]byte("user:" + name))
+		p, _ := s.principals.row(ids[position])
+		a.users = append(a.users, access.User{Level: p.level, Suspended: p.suspended})
 	}
-	for p, members := range a.members {
-		if len(members) >= manyMembers {
-			bitmap := bitset.New(a.size)
-			a.addTo(bitmap, p)
-			a.bitmaps[p] = bitmap
-		}
-	}
+	a.grants = newMembership(e, s, ids, func(member access.Principal) []access.Principal {
+		p, in := s.principals.row(id(member))
+		return in.subjects(p.groups).Members
+	})
+	a.walls = newMembership(e, s, ids, s.allGroupsOf)
 	return a
 }
 
-func (a *audience) addTo(set *bitset.BitSet, principals ...access.Principal) {
-	for _, p := range principals {
-		if bitmap := a.bitmaps[p]; bitmap != nil {
-			set.InPlaceUnion(bitmap)
-			continue
-		}
-		for _, position := range a.members[p] {
-			set.Set(uint(position))
-		}
+// with returns a set that also has the users of some subjects.
+func (m *membership) with(set *bitset.BitSet, subjects access.Subjects) *bitset.BitSet {
+	if len(subjects.Members) > 0 {
+		set = set.Clone()
+		m.addTo(set, subjects.Members...)
 	}
-}
-
-// addWalledTo is addTo for the principals of walls.
-func (a *audience) addWalledTo(set *bitset.BitSet, principals ...access.Principal) {
-	a.addTo(set, principals...)
-	for _, p := range principals {
-		for _, position := range a.wallsOnly[p] {
-			set.Set(uint(position))
-		}
-	}
-}
-
-func (a *audience) with(set *bitset.BitSet, subjects access.Subjects, add func(*bitset.BitSet, ...access.Principal)) *bitset.BitSet {
-	if !slices.ContainsFunc(subjects.Members, func(p access.Principal) bool { return a.members[p] != nil || a.wallsOnly[p] != nil }) {
-		return set
-	}
-	set = set.Clone()
-	add(set, subjects.Members...)
 	return set
 }
 
@@ -109,8 +70,8 @@ func (a *audience) chain(folder uint32, steps int) crowdChain {
 			above.granted = bitset.New(a.size)
 		}
 		c = crowdChain{
-			granted: a.with(above.granted, in.subjects(r.viewers), a.addTo),
-			blocked: a.with(above.blocked, in.subjects(r.blocked), a.addWalledTo),
+			granted: a.grants.with(above.granted, in.subjects(r.viewers)),
+			blocked: a.walls.with(above.blocked, in.subjects(r.blocked)),
 			level:   max(above.level, r.level), walled: above.walled || r.blocked != 0,
 		}
 	}
@@ -128,13 +89,13 @@ func (a *audience) admitted(set, scratch *bitset.BitSet, r *rule, in *sets) (lev
 	if above.granted.Copy(set); r.wallsOnly {
 		set.ClearAll()
 	}
-	a.addTo(set, in.subjects(r.viewers).Members...)
+	a.grants.addTo(set, in.subjects(r.viewers).Members...)
 	set.InPlaceIntersection(a.clearedFor(level))
 	if above.walled {
 		set.InPlaceDifference(above.blocked)
 	}
 	if r.blocked != 0 {
-		a.addWalledTo(scratch.ClearAll(), in.subjects(r.blocked).Members...)
+		a.walls.addTo(scratch.ClearAll(), in.subjects(r.blocked).Members...)
 		set.InPlaceDifference(scratch)
 	}
 	return level, above.walled || r.blocked != 0

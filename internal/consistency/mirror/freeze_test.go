@@ -90,7 +90,9 @@ func TestListingsAndPreviewsMatchTheTwin(t *testing.T) {
 				}
 			}
 			for doc := range maps.Keys(w.twin.docs) {
-				for _, user := range frozen.WhoCan(doc) {
+				users, err := frozen.WhoCan(t.Context(), doc)
+				require.NoError(t, err)
+				for _, user := range users {
 					byDocument[[2]string{user, doc}] = true
 				}
 			}
@@ -142,7 +144,7 @@ func BenchmarkQuestions(b *testing.B) {
 	removal := opsOf(len(wide), func(i int) *wire.Op { return deleted(wide[i]) })
 	for name, ask := range map[string]func() int{
 		"freeze":  func() int { f, _ := m.Freeze(b.Context(), token.Token{}); return len(f.state.documents.shards) },
-		"who-can": func() int { return len(frozen.WhoCan("d7")) },
+		"who-can": func() int { users, _ := frozen.WhoCan(b.Context(), "d7"); return len(users) },
 		"can-see": func() int { return len(frozen.CanSee("ana")) },
 		"preview": func() int { impact, _ := frozen.Impact(b.Context(), removal); return int(impact.Total) },
 	} {

@@ -25,23 +25,23 @@ func (f *Frozen) Impact(ctx context.Context, ops []*wire.Op) (*picketv1.PreviewR
 	users := slices.Concat(f.state.users(), after.users())
 	slices.Sort(users)
 	users = slices.Compact(users)
-	size := uint(len(users))
+	size, work := uint(len(users)), newEffort(ctx)
 	c := &comparison{
-		names: users, before: newAudience(f.state, users), after: newAudience(after, users), touched: touched,
+		names: users, before: newAudience(work, f.state, users), after: newAudience(work, after, users), touched: touched,
 		gainers: bitset.New(size), losers: bitset.New(size),
 		could: bitset.New(size), can: bitset.New(size), scratch: bitset.New(size), result: &picketv1.PreviewResponse{},
 	}
 	c.noteDifferences()
 	plain, ruled := c.sortDocuments(f)
 	for folder, documents := range plain {
-		if ctx.Err() == nil && c.mayDiffer(&rule{parent: folder}, nil) {
+		if work.spend(1) && c.mayDiffer(&rule{parent: folder}, nil) {
 			name := func() string { return "folder:" + string(f.state.folders.name(id(folder))) }
 			c.compare(name, documents, &rule{parent: folder}, &sets{}, &rule{parent: folder}, &sets{})
 		}
 	}
 	for _, doc := range ruled {
 		was, wasIn := f.state.documents.row(doc.id)
-		if ctx.Err() == nil && (touched[doc.id] || c.mayDiffer(&was.rule, wasIn)) {
+		if work.spend(1) && (touched[doc.id] || c.mayDiffer(&was.rule, wasIn)) {
 			is, isIn := after.documents.row(doc.id) // a document with a version keeps its id
 			name := func() string { return "doc:" + string(f.state.documents.name(doc.id)) }
 			c.compare(name, 1, &was.rule, wasIn, &is.rule, isIn)
@@ -49,7 +49,7 @@ func (f *Frozen) Impact(ctx context.Context, ops []*wire.Op) (*picketv1.PreviewR
 	}
 	c.keepFirstPlaces()
 	c.result.PeopleGaining, c.result.PeopleLosing = uint64(c.gainers.Count()), uint64(c.losers.Count())
-	return c.result, ctx.Err()
+	return c.result, work.err
 }
 
 // with returns the state after some ops, and the documents that those name. It shares the shards that they leave alone.
@@ -91,7 +91,7 @@ type comparison struct {
 	names         []string
 	before, after *audience
 	touched       map[id]bool
-	// regrouped has the principals whose members differ, or have another level or suspension.
+	// regrouped has the principals whose members may differ, or have another level or suspension.
 	regrouped map[access.Principal]bool
 	// folders remembers whether each one's chain may differ.
 	folders map[uint32]bool
@@ -101,23 +101,32 @@ type comparison struct {
 	result              *picketv1.PreviewResponse
 }
 
+// noteDifferences goes up from the groups whose direct members differ, and from the users who differ themselves. It
+// needs only the later memberships, since the group of one that has ended is among those.
 func (c *comparison) noteDifferences() {
 	c.regrouped, c.folders = map[access.Principal]bool{}, map[uint32]bool{}
-	for _, side := range []*audience{c.before, c.after} {
-		for p := range side.members {
-			c.regrouped[p] = !slices.Equal(c.before.members[p], c.after.members[p])
+	var found []access.Principal
+	note := func(p access.Principal) {
+		if !c.regrouped[p] {
+			c.regrouped[p], found = true, append(found, p)
 		}
 	}
-	for _, side := range []*audience{c.before, c.after} {
-		for p := range side.wallsOnly {
-			c.regrouped[p] = c.regrouped[p] || !slices.Equal(c.before.wallsOnly[p], c.after.wallsOnly[p])
-		}
+	differs := func(was, is *membership, p access.Principal) bool {
+		return !slices.EqualFunc(was.directMembers(p), is.directMembers(p), func(a, b *member) bool { return a.principal == b.principal })
 	}
+	c.after.principals.each(func(i id, _ *principal, _ *sets) {
+		if p := access.Principal(i); differs(c.before.grants, c.after.grants, p) || differs(c.before.walls, c.after.walls, p) {
+			note(p)
+		}
+	})
 	for position, was := range c.before.users {
 		if is := c.after.users[position]; is.Level != was.Level || is.Suspended != was.Suspended {
-			for _, p := range c.before.user(c.names[position]).Principals.Members {
-				c.regrouped[p] = true // whatever names them may now admit them, or not
-			}
+			note(access.Principal(c.after.principals.find([]byte("user:" + c.names[position]))))
+		}
+	}
+	for i := 0; i < len(found); i++ { //nolint:intrange // it grows on the way
+		for _, group := range c.after.allGroupsOf(found[i]) {
+			note(group)
 		}
 	}
 }

@@ -2,8 +2,10 @@ package mirror
 
 import (
 	"bytes"
+	"context"
 	"slices"
-	"strings"
+
+	"github.com/bits-and-blooms/bitset"
 
 	"larkmoor.example/picket/internal/consistency/access"
 )
@@ -19,13 +21,24 @@ func (s *state) users() (ids []string) {
 }
 
 // WhoCan returns the users who may see some of a document, sorted.
-func (f *Frozen) WhoCan(doc string) []string {
-	users := slices.DeleteFunc(f.state.users(), func(user string) bool {
-		_, visible := f.state.snapshot(f.Token, user).Latest(doc)
-		return !visible
-	})
-	slices.SortFunc(users, strings.Compare)
-	return users
+func (f *Frozen) WhoCan(ctx context.Context, doc string) (found []string, _ error) {
+	i := f.state.document(doc)
+	d, in := f.state.documents.row(i)
+	if f.heldChunks(i, d) == 0 {
+		return nil, nil
+	}
+	users, work := f.state.users(), newEffort(ctx)
+	slices.Sort(users)
+	a := newAudience(work, f.state, users)
+	admitted := bitset.New(a.size)
+	a.admitted(admitted, bitset.New(a.size), &d.rule, in)
+	if work.err != nil {
+		return nil, work.err
+	}
+	for position := range admitted.EachSet() {
+		found = append(found, users[position])
+	}
+	return found, nil
 }
 
 // A Visible is a document that a user may see.

@@ -64,9 +64,10 @@ func (s *Service) WhoCan(ctx context.Context, req *picketv1.WhoCanRequest) (*pic
 			return nil, err
 		}
 		return s.ask(ctx, func(f *mirror.Frozen) (*listing, error) {
-			return listingOf(f.WhoCan(req.DocumentId), func(users []string, p page) transport.Message {
+			all, err := f.WhoCan(ctx, req.DocumentId)
+			return listingOf(all, func(users []string, p page) transport.Message {
 				return &picketv1.WhoCanResponse{Users: users, Total: p.total, Snapshot: p.snapshot, NextPageToken: p.next}
-			}), nil
+			}), err
 		})
 	})
 }
