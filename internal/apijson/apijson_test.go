@@ -52,7 +52,7 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 
 func TestPartsCountsWhatIsCostlyToDecode(t *testing.T) {
 	parts := func(m proto.Message, before, after string) int {
-		return Parts([]byte(before+strings.Repeat("1,", 999)+"1"+after), m.ProtoReflect().Descriptor())
+		return Count([]byte(before+strings.Repeat("1,", 999)+"1"+after), m.ProtoReflect().Descriptor()).Parts
 	}
 	put := &picketv1.PutDocumentsRequest{}
 	require.Equal(t, 3, parts(put, `{"documents": [{"chunks": [{"vector": [`, `]}]}]}`))

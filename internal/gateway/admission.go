@@ -156,7 +156,7 @@ func (l *lanes) takeTurns(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-type ticketKey struct{}
+type ticketKey = admission.TicketKey
 
 // ticketOf returns nil outside of a request.
 func ticketOf(ctx context.Context) *admission.Ticket {

@@ -13,29 +13,39 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/apijson"
+	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/validate"
 )
 
-// maxParts bounds the items of all a request's lists together. Two bytes can
-// decode to two hundred, so the limit on bytes alone would allow gigabytes.
-const maxParts = 2_000_000
+const (
+	// A request of up to uncounted bytes is decoded at once. So is one of up to unchargedParts.
+	uncounted      = 4 << 10
+	unchargedParts = uncounted / 2
+)
 
-// A codec is one of Connect's, with two differences. An unknown JSON field is
-// an error, since a misspelt "expiresAt" must not mean "never". And its errors
-// are refusals like any other.
+// A codec is one of Connect's, with three differences. An unknown JSON field is
+// an error, since a misspelt "expiresAt" must not mean "never". Its errors
+// are refusals like any other. And it counts a request's parts before it decodes them.
 type codec struct {
 	name      string
 	marshal   func([]byte, proto.Message) ([]byte, error)
 	unmarshal func([]byte, proto.Message) error
-	parts     func([]byte, protoreflect.MessageDescriptor) int
+	count     func([]byte, protoreflect.MessageDescriptor) validate.Census
+}
+
+var codecs = []*codec{
+	{"proto", appendBinary, unmarshalBinary, validate.CountBinary},
+	{"json", protojson.MarshalOptions{}.MarshalAppend, apijson.Unmarshal, apijson.Count},
+	{"json; charset=utf-8", protojson.MarshalOptions{}.MarshalAppend, apijson.Unmarshal, apijson.Count},
 }
 
 func withCodecs() connect.HandlerOption {
-	return connect.WithHandlerOptions(
-		connect.WithCodec(&codec{"proto", appendBinary, unmarshalBinary, binaryParts}),
-		connect.WithCodec(&codec{"json", protojson.MarshalOptions{}.MarshalAppend, apijson.Unmarshal, apijson.Parts}),
-		connect.WithCodec(&codec{"json; charset=utf-8", protojson.MarshalOptions{}.MarshalAppend, apijson.Unmarshal, apijson.Parts}),
-	)
+	var options []connect.HandlerOption
+	for _, c := range codecs {
+		options = append(options, connect.WithCodec(c))
+	}
+	return connect.WithHandlerOptions(options...)
 }
 
 // unmarshalBinary ignores unknown fields, as protobuf clients expect. It also drops
@@ -65,54 +75,71 @@ func (c *codec) MarshalAppend(b []byte, v any) ([]byte, error) {
 	return c.marshal(b, v.(proto.Message))
 }
 
-// causeField is a field number that no message has.
-const causeField = protowire.MaxValidNumber
+// Unmarshal has no context, so it leaves word for refuseUnparsed in fields that no message has.
+const (
+	// causeField says why the request is refused.
+	causeField = protowire.MaxValidNumber - iota
+	// putOffField has the number of a request's parts. Its codec's position and its bytes follow.
+	putOffField
+)
 
-// Unmarshal never fails, because Connect would answer by itself, with no reason.
-// It leaves the message empty but for the cause, and refuseUnparsed does the rest.
+// Unmarshal never fails, because Connect would answer by itself, with no reason. If the request
+// is bad, or has many parts, it leaves the message empty, and refuseUnparsed does the rest.
 func (c *codec) Unmarshal(data []byte, v any) error {
 	m := v.(proto.Message)
-	var err error
-	if len(data) > 2*maxParts && c.parts(data, m.ProtoReflect().Descriptor()) > maxParts {
-		err = fmt.Errorf("its lists have more than %d items in all", maxParts)
-	} else if err = c.unmarshal(data, m); err == nil {
-		return nil
+	var census validate.Census
+	if len(data) > uncounted {
+		census = c.count(data, m.ProtoReflect().Descriptor())
+	}
+	var word []byte
+	switch err := census.Err; {
+	case err == nil && census.Parts > unchargedParts:
+		word = protowire.AppendVarint(protowire.AppendTag(nil, putOffField, protowire.VarintType), uint64(census.Parts))
+		word = slices.Concat(word, []byte{byte(slices.Index(codecs, c))}, data)
+	case err == nil:
+		if err = c.unmarshal(data, m); err == nil {
+			return nil
+		}
+		fallthrough
+	default:
+		word = protowire.AppendString(protowire.AppendTag(nil, causeField, protowire.BytesType), whyUnparsed(err))
 	}
 	proto.Reset(m)
-	m.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, causeField, protowire.BytesType), fmt.Sprintf("%.300s", err)))
+	m.ProtoReflect().SetUnknown(word)
 	return nil
+}
+
+func whyUnparsed(cause error) string {
+	return fmt.Sprintf("the request can't be parsed: %.300s", cause)
 }
 
 // refuseUnparsed must come before all that reads a request.
 func refuseUnparsed(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		unknown := req.Any().(proto.Message).ProtoReflect().GetUnknown()
-		if number, _, n := protowire.ConsumeTag(unknown); number == causeField {
-			cause, _ := protowire.ConsumeString(unknown[n:])
-			return nil, refusal.Invalid("the request can't be parsed: %s", cause)
+		if err := finishDecoding(ctx, req.Any().(proto.Message)); err != nil {
+			return nil, err
 		}
 		return next(ctx, req)
 	}
 }
 
-// binaryParts counts the strings and messages in lists and maps, up to any damage.
-func binaryParts(data []byte, of protoreflect.MessageDescriptor) (parts int) {
-	for len(data) > 0 && parts <= maxParts {
-		number, kind, n := protowire.ConsumeField(data)
-		if n < 0 {
-			break
+// finishDecoding decodes a request of many parts only if its lane has room for them.
+func finishDecoding(ctx context.Context, m proto.Message) error {
+	word := m.ProtoReflect().GetUnknown()
+	switch number, _, n := protowire.ConsumeTag(word); number {
+	case causeField:
+		cause, _ := protowire.ConsumeString(word[n:])
+		return refusal.Invalid("%s", cause)
+	case putOffField:
+		proto.Reset(m)
+		parts, size := protowire.ConsumeVarint(word[n:])
+		if err := admission.ChargeParts(ctx, int(parts)); err != nil {
+			return err
 		}
-		if field := of.Fields().ByNumber(number); field != nil && kind == protowire.BytesType {
-			if field.Cardinality() == protoreflect.Repeated {
-				parts++
-			}
-			if field.Message() != nil {
-				_, _, tag := protowire.ConsumeTag(data)
-				inner, _ := protowire.ConsumeBytes(data[tag:])
-				parts += binaryParts(inner, field.Message())
-			}
+		c, data := codecs[word[n+size]], word[n+size+1:]
+		if err := c.unmarshal(data, m); err != nil {
+			return refusal.Invalid("%s", whyUnparsed(err))
 		}
-		data = data[n:]
 	}
-	return parts
+	return nil
 }

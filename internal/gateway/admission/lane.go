@@ -99,6 +99,8 @@ type Ticket struct {
 	// The lane's mutex guards these.
 	used [resources]int
 	cost int
+	// decoded is the part of its bytes that ChargeParts has counted.
+	decoded int
 	// began is when it last started to work.
 	began    time.Time
 	isSearch bool
@@ -175,11 +177,11 @@ func (t *Ticket) Charge(n int) error {
 // Caller returns whose request it is.
 func (t *Ticket) Caller() string { return t.account.name }
 
-// Bytes returns what has been charged.
+// Bytes returns what has been charged, other than for decoding.
 func (t *Ticket) Bytes() int {
 	t.lane.mu.Lock()
 	defer t.lane.mu.Unlock()
-	return t.used[bytes]
+	return t.used[bytes] - t.decoded
 }
 
 // Begin returns once the request may work, unless it fails. It ends any earlier work of the request's.

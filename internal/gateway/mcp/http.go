@@ -1,8 +1,11 @@
 package mcp
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -14,6 +17,8 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/oauthex"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/apijson"
+	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/refusal"
 )
@@ -24,6 +29,8 @@ const (
 
 	challengeHeader = "WWW-Authenticate"
 	maxRequestBytes = 1 << 20
+	// maxRequestParts is many times what a tool's largest valid call has.
+	maxRequestParts = 50_000
 )
 
 // An Endpoint is a gateway's MCP server. It keeps no sessions, so any gateway takes any request.
@@ -50,6 +57,10 @@ func (e *Endpoint) Handler() http.Handler {
 			refuse(w, r, "%s names no user: sign in, or use a key from picket key create --user", who.Name)
 			return
 		}
+		if err := checkBody(r); err != nil {
+			_ = connect.NewErrorWriter().Write(w, r, err) // the client has gone
+			return
+		}
 		protocol.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), bearerKey{}, r.Header["Authorization"])))
 	}))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -62,6 +73,25 @@ func (e *Endpoint) Handler() http.Handler {
 		w.Header().Set(challengeHeader, fmt.Sprintf("Bearer resource_metadata=%q", metadata))
 		guarded.ServeHTTP(w, r)
 	})
+}
+
+// checkBody bounds a request's depth and parts, which the protocol's library decodes several times over.
+// That refuses one that is too long.
+func checkBody(r *http.Request) error {
+	body, err := io.ReadAll(io.LimitReader(r.Body, maxRequestBytes+1))
+	if r.Body = io.NopCloser(bytes.NewReader(body)); err != nil || len(body) > maxRequestBytes {
+		return err
+	}
+	census := apijson.CountAll(body)
+	switch {
+	case census.Err != nil:
+		return refusal.Invalid("the request can't be parsed: %v", census.Err)
+	case census.Parts > maxRequestParts:
+		return refusal.Invalid("the request has more than %d names and values", maxRequestParts)
+	case len(body) > 0 && !json.Valid(body): // the count ends at the damage, where a lenient parser might go on
+		return refusal.Invalid("the request is not JSON")
+	}
+	return admission.ChargeParts(r.Context(), census.Parts)
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, format string, args ...any) {

@@ -15,6 +15,8 @@ import (
 	scimerrors "github.com/elimity-com/scim/errors"
 	"github.com/elimity-com/scim/optional"
 
+	"larkmoor.example/picket/internal/apijson"
+	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/refusal"
 )
@@ -116,7 +118,16 @@ func (e endpoint) bodyOf(r *http.Request) (body object, _ error) {
 		return nil, errTooLarge("the limit is %d bytes", maxBody)
 	case !utf8.Valid(data): // decoding would garble a name, and its owner would never be suspended
 		return nil, refusal.Invalid("the body must be UTF-8")
-	case json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &body) != nil || body == nil:
+	}
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	census := apijson.CountAll(data)
+	if census.Err != nil {
+		return nil, errTooLarge("%v", census.Err)
+	}
+	if err := admission.ChargeParts(r.Context(), census.Parts); err != nil {
+		return nil, err
+	}
+	if json.Unmarshal(data, &body) != nil || body == nil {
 		return nil, scimerrors.ScimErrorInvalidSyntax
 	}
 	return body, nil
