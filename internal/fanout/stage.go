@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// stageBytes keeps a call well within a frame, unless one blob is larger.
+	stageBytes   = 64 << 20
 	stageTimeout = 30 * time.Second
 	// standInAfter is how long a shard that answers probes may take over a stage before another is asked too.
 	standInAfter = 5 * time.Second
@@ -33,15 +35,24 @@ func (x *Index) Stage(
 	group, ctx := errgroup.WithContext(ctx)
 	for home, members := range byHome {
 		group.Go(func() error {
-			req := &wire.StageRequest{History: history, Epoch: epoch}
-			for _, i := range members {
-				req.Blobs = append(req.Blobs, blobs[i])
+			for len(members) > 0 {
+				req, size := &wire.StageRequest{History: history, Epoch: epoch}, 0
+				for _, i := range members {
+					if size += len(blobs[i]); size > stageBytes && len(req.Blobs) > 0 {
+						break
+					}
+					req.Blobs = append(req.Blobs, blobs[i])
+				}
+				holder, err := x.stage(ctx, l, home, req)
+				if err != nil {
+					return err
+				}
+				for _, i := range members[:len(req.Blobs)] {
+					shards[i] = holder
+				}
+				members = members[len(req.Blobs):]
 			}
-			holder, err := x.stage(ctx, l, home, req)
-			for _, i := range members {
-				shards[i] = holder
-			}
-			return err
+			return nil
 		})
 	}
 	return shards, group.Wait()

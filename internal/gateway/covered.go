@@ -11,13 +11,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -44,11 +42,11 @@ func (g *gateway) writeWithCopies(
 		if code := connect.CodeOf(err); err != nil && code != connect.CodeNotFound && code != connect.CodeFailedPrecondition {
 			return "", err
 		}
-		uncopied, err := g.uncopied(ctx, held)
+		_, uncopied, err := g.readWithCopies(ctx, held)
 		if err != nil {
 			return "", err
 		}
-		copies, err := g.copyStored(ctx, uncopied)
+		copies, err := g.copyAll(ctx, g.toCover(uncopied))
 		if err != nil {
 			return "", err
 		}
@@ -94,11 +92,11 @@ type uncopiedVersion struct {
 	purged bool
 }
 
-// uncopied returns those of the documents whose latest version has no copy.
-func (g *gateway) uncopied(ctx context.Context, ids []string) (map[string]uncopiedVersion, error) {
+// readWithCopies returns the documents' latest versions, and those of them that have no copy.
+func (g *gateway) readWithCopies(ctx context.Context, ids []string) (map[string]*wire.Version, map[string]uncopiedVersion, error) {
 	stored, err := g.readVersions(ctx, ids...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	req, found, byKeptKey := &wire.GetRequest{}, map[string]uncopiedVersion{}, map[string]string{}
 	for id, v := range stored {
@@ -116,64 +114,29 @@ func (g *gateway) uncopied(ctx context.Context, ids []string) (map[string]uncopi
 			found[string(id)] = uncopiedVersion{v.Version, v.Number <= through}
 		}
 	}
-	return found, err
+	return stored, found, err
 }
 
 // copyLive returns the copies that held documents' live versions lack. Only an earlier release leaves any such.
 func (g *gateway) copyLive(ctx context.Context, held []string) ([]keptCopy, error) {
-	uncopied, err := g.uncopied(ctx, held)
+	_, uncopied, err := g.readWithCopies(ctx, held)
 	if err != nil {
 		return nil, err
 	}
 	maps.DeleteFunc(uncopied, func(_ string, v uncopiedVersion) bool { return v.Retracted })
-	return g.copyStored(ctx, uncopied)
+	return g.copyAll(ctx, g.toCover(uncopied))
 }
 
-// copyStored leaves out the versions that are erased or purged.
-func (g *gateway) copyStored(ctx context.Context, versions map[string]uncopiedVersion) ([]keptCopy, error) {
-	ids := slices.Sorted(maps.Keys(versions))
-	copies := make([]keptCopy, len(ids))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelCopies)
-	for i, id := range ids {
-		v := versions[id]
-		if v.purged {
-			continue
+// toCover returns the versions that a hold must keep. It leaves out those that are purged.
+func (g *gateway) toCover(versions map[string]uncopiedVersion) (wanted []storedVersion) {
+	for _, id := range slices.Sorted(maps.Keys(versions)) {
+		if v := versions[id]; !v.purged {
+			// With a minute, it is swept if the document turns out not to be held.
+			of := &wire.VersionCommand_CopyOf{Id: id, Number: v.Number, Since: keys.Minute(g.Clock.Now())}
+			wanted = append(wanted, storedVersion{Version: v.Version, of: of})
 		}
-		reads.Go(func() error {
-			blob, err := g.remainsOf(ctx, id, v.Version)
-			if blob != nil {
-				// With a minute, it is swept if the document turns out not to be held.
-				of := &wire.VersionCommand_CopyOf{Id: id, Number: v.Number, Since: keys.Minute(g.Clock.Now())}
-				copies[i] = copyOf(blob.Document(), blob.Blanks(), of)
-				copies[i].doc.Id = keys.CopyID(id, v.Number)
-				copies[i].put.Id = copies[i].doc.Id
-			}
-			return err
-		})
 	}
-	err := reads.Wait()
-	return slices.DeleteFunc(copies, func(c keptCopy) bool { return c.put == nil }), err
-}
-
-// remainsOf returns nil, and no error, only if the version is retracted and known to be erased.
-func (g *gateway) remainsOf(ctx context.Context, id string, v *wire.Version) (content.Blob, error) {
-	layout, err := g.currentLayout(ctx)
-	if err != nil {
-		return nil, err
-	}
-	brief, cancel := context.WithTimeout(ctx, erasedPatience)
-	defer cancel()
-	key := content.Key{Doc: id, ID: v.Content}
-	blob, err := g.index.FetchRemains(brief, layout, key, int(v.Shard))
-	if err == nil || v.Retracted && g.isErased(ctx, key) {
-		return blob, nil
-	}
-	if refusal.ReasonOf(err) == refusal.Overload {
-		return nil, err
-	}
-	return nil, refusal.Unavailable(refusal.Unreachable,
-		"nothing was done, since a legal hold must keep version %d of %q, which can't be read: %s", v.Number, id, refusal.Message(err))
+	return wanted
 }
 
 // isErased reports whether a majority of each shard says that it lacks some content, and no node that it has it.

@@ -99,6 +99,10 @@ func (g *gateway) ReadKept(ctx context.Context, req *picketv1.ReadKeptRequest) (
 		return nil, cmp.Or(err, refusal.New(connect.CodeNotFound, refusal.Unknown,
 			"version %d of %q is not kept", req.Version, req.DocumentId))
 	}
+	if v.Retracted {
+		return nil, refusal.New(connect.CodeNotFound, refusal.Unknown,
+			"version %d of %q should be kept, but is lost: only an earlier backup may have it", req.Version, req.DocumentId)
+	}
 	blob, err := g.fetchContent(ctx, content.Key{Doc: kept.Copy, ID: v.Content}, int(v.Shard), v.RetractedChunks)
 	if err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -18,9 +17,6 @@ import (
 	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/wire"
 )
-
-// parallelCopies is how many superseded versions one put reads at a time.
-const parallelCopies = 16
 
 // A keptCopy is a put that keeps a version, with its content. See store/versions/retention.go.
 type keptCopy struct {
@@ -38,6 +34,18 @@ func copyOf(doc *picketv1.Document, blank []uint32, of *wire.VersionCommand_Copy
 	}
 	version := &wire.Version{Chunks: uint32(len(kept.Chunks)), RetractedChunks: blank}
 	return keptCopy{&wire.VersionCommand_Put{Id: kept.Id, Version: version, CopyOf: of}, kept}
+}
+
+// lostCopy lists a version as kept, by a copy without content. So its loss is reported for as long as it would be kept.
+func lostCopy(of *wire.VersionCommand_CopyOf) keptCopy {
+	return keptCopy{put: &wire.VersionCommand_Put{Id: keys.CopyPrefix + rand.Text(), Version: &wire.Version{Retracted: true}, CopyOf: of}}
+}
+
+// storedCopy dates a copy that the store has. If that has been dropped meanwhile, the store sends the command back.
+func storedCopy(of *wire.VersionCommand_CopyOf) keptCopy {
+	stored := lostCopy(of)
+	stored.put.Kept = true
+	return stored
 }
 
 func (g *gateway) readVersions(ctx context.Context, ids ...string) (map[string]*wire.Version, error) {
@@ -66,10 +74,6 @@ func (g *gateway) addCopies(
 	for i, put := range cmd.Puts {
 		ids[i] = put.Id
 	}
-	stored, err := g.readVersions(ctx, ids...)
-	if err != nil {
-		return nil, err
-	}
 	held, err := g.heldAmong(ctx, ids)
 	if err != nil {
 		return nil, err
@@ -79,7 +83,11 @@ func (g *gateway) addCopies(
 			return nil, err
 		}
 	}
-	uncopied, err := g.copyLive(ctx, slices.Collect(maps.Keys(held)))
+	toKeep := slices.Collect(maps.Keys(held))
+	if keepsSuperseded {
+		toKeep = slices.Compact(slices.Sorted(slices.Values(append(toKeep, ids...))))
+	}
+	stored, uncopied, err := g.readWithCopies(ctx, toKeep)
 	if err != nil {
 		return nil, err
 	}
@@ -89,35 +97,38 @@ func (g *gateway) addCopies(
 			return nil, err
 		}
 	}
-	copies := make([]keptCopy, len(cmd.Puts))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(parallelCopies)
+	var copies []keptCopy
+	var wanted []storedVersion
+	replacing := map[string]*uint32{}
 	for i, put := range cmd.Puts {
-		latest, of := stored[put.Id], &wire.VersionCommand_CopyOf{Id: put.Id, Put: new(uint32(i))}
 		if put.Version == nil {
 			continue
 		}
+		latest, of := stored[put.Id], &wire.VersionCommand_CopyOf{Id: put.Id, Put: new(uint32(i))}
+		replacing[put.Id] = of.Put
 		if put.Kept = held[put.Id]; put.Kept && !put.Version.Retracted {
-			copies[i] = copyOf(asStored(put.Version, docs[i]), put.Version.RetractedChunks, of)
+			copies = append(copies, copyOf(asStored(put.Version, docs[i]), put.Version.RetractedChunks, of))
 		}
 		if !keepsSuperseded || put.Kept {
 			continue
 		}
-		if cmd.Seen = append(cmd.Seen, keys.AsSeen(put.Id, latest)); latest != nil && !latest.Retracted {
-			of.Number, of.Since = latest.Number, minute
-			reads.Go(func() error {
-				old, err := loadBackend{g}.Content(ctx, put.Id, latest)
-				if err != nil {
-					return refusal.Unavailable(refusal.Unreachable,
-						"the version of %q that this supersedes must be kept, and can't be read: %s", put.Id, refusal.Message(err))
-				}
-				copies[i] = copyOf(asStored(latest, old), latest.RetractedChunks, of)
-				return nil
-			})
+		if cmd.Seen = append(cmd.Seen, keys.AsSeen(put.Id, latest)); latest == nil || latest.Retracted {
+			continue
+		}
+		of.Number, of.Since = latest.Number, minute
+		if _, lacks := uncopied[put.Id]; lacks {
+			wanted = append(wanted, storedVersion{Version: latest, of: of})
+		} else {
+			copies = append(copies, storedCopy(of))
 		}
 	}
-	err = reads.Wait()
-	return appendCopies(cmd, slices.Clone(docs), slices.Concat(copies, uncopied)), err
+	maps.DeleteFunc(uncopied, func(id string, v uncopiedVersion) bool { return !held[id] || v.Retracted })
+	wanted = append(wanted, g.toCover(uncopied)...)
+	for i, v := range wanted {
+		wanted[i].replacedBy = replacing[v.of.Id]
+	}
+	old, err := g.copyAll(ctx, wanted)
+	return appendCopies(cmd, slices.Clone(docs), append(copies, old...)), err
 }
 
 // addHeirs adds to the held documents those that a load would bring a hold to, from the documents that it names.
@@ -150,9 +161,7 @@ func (g *gateway) vouchedMinute(ctx context.Context) (uint64, error) {
 // appendCopies adds the copies to a command, and returns the content of all of its puts.
 func appendCopies(cmd *wire.VersionCommand, docs []*picketv1.Document, copies []keptCopy) []*picketv1.Document {
 	for _, c := range copies {
-		if c.put != nil {
-			cmd.Puts, docs = append(cmd.Puts, c.put), append(docs, c.doc)
-		}
+		cmd.Puts, docs = append(cmd.Puts, c.put), append(docs, c.doc)
 	}
 	return docs
 }

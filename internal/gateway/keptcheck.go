@@ -35,15 +35,20 @@ func (g *gateway) checkKept(ctx context.Context) {
 		}
 		began := time.Now()
 		faults, err := g.findKeptFaults(ctx)
+		warnings, failure := g.findKeptWarnings(ctx)
 		pause = max(keptCheckInterval, 100*time.Since(began))
-		if err != nil {
+		if err = cmp.Or(err, failure); err != nil {
 			faults, pause = append(faults, "it can't confirm that all held text is kept: "+refusal.Message(err)), keptCheckRetry*10
 		}
+		g.keptWarnings.Store(&warnings)
 		g.keptFaults.Store(&faults)
 	}
 }
 
 func (g *gateway) reportKept(status *wire.NodeStatus) {
+	if warnings := g.keptWarnings.Load(); warnings != nil {
+		status.Warnings = append(status.Warnings, *warnings...)
+	}
 	if faults := g.keptFaults.Load(); faults != nil {
 		status.Faults = append(status.Faults, *faults...)
 	} else if status.Ready {
@@ -70,6 +75,24 @@ func (g *gateway) findKeptFaults(ctx context.Context) (faults []string, _ error)
 			refusal.List(lost)+"; this is reported until the hold is released")
 	}
 	return faults, err
+}
+
+// findKeptWarnings names the versions that were found lost when a put replaced them.
+func (g *gateway) findKeptWarnings(ctx context.Context) ([]string, error) {
+	listed, err := g.getLatest(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.LostPrefix}})
+	if len(listed) == 0 {
+		return nil, err
+	}
+	lost := make([]string, len(listed))
+	for i, op := range listed {
+		lost[i] = describeKept(op.Key[len(keys.LostPrefix):])
+	}
+	return []string{"replaced versions that should be kept were already lost, and only an earlier backup may have them: " +
+		refusal.List(lost) + "; this is reported until their time is up"}, err
+}
+
+func describeKept(key []byte) string {
+	return fmt.Sprintf("version %d of %q", keys.KeptNumber(key), keys.KeptDocument(key))
 }
 
 func (g *gateway) makeLackingCopies(ctx context.Context, held []string) error {
@@ -104,7 +127,7 @@ func (g *gateway) lostCopies(ctx context.Context, ids []string) (lost []string, 
 		var v wire.Version
 		err = cmp.Or(err, v.UnmarshalVT(values[string(copyKeys[i])]))
 		if bytes.Equal(values[string(op.Key)], op.Value) && (v.Number == 0 || v.Retracted) {
-			lost = append(lost, fmt.Sprintf("version %d of %q", keys.KeptNumber(op.Key), keys.KeptDocument(op.Key)))
+			lost = append(lost, describeKept(op.Key))
 		}
 	}
 	return lost, cmp.Or(failure, err)

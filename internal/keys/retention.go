@@ -36,6 +36,8 @@ var (
 	AllMinutesPrefix = Retention.Key("t/")
 	// LossesListedKey exists once the held versions that release 0.1.1 lost are listed among the kept ones.
 	LossesListedKey = Derived.Key("losses listed")
+	// LostPrefix and a KeptKey exist while that lists a version that was lost before it could be copied.
+	LostPrefix = Derived.Key("lost/")
 	// NextMinuteKey holds the first minute under which a kept version may still be listed.
 	NextMinuteKey = Retention.Key("next")
 )

@@ -3,6 +3,7 @@ package versions
 import (
 	"encoding/binary"
 	"slices"
+	"strconv"
 
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
@@ -46,7 +47,14 @@ func (w *writer) putCopy(p *wire.VersionCommand_Put, numbers []uint64) (stored u
 	}
 	key := keys.KeptKey(of.Id, number)
 	kept := w.kept(key)
+	if kept == nil && p.Kept && !w.protocol3 { // the gateway had found a copy, and has brought none
+		w.unseen = append(w.unseen, strconv.Quote(of.Id))
+		return 0
+	}
 	if kept == nil {
+		if p.Version.Retracted && !w.protocol3 {
+			w.set(slices.Concat(keys.LostPrefix, key), nil)
+		}
 		kept, stored = &wire.KeptVersion{Copy: p.Id}, 1
 		p.Version.Number, p.Version.Expires, p.Version.Marked = 1, new(int64(0)), keys.RetractedExtent(p.Version)
 		w.setMessage(keys.VersionKey(p.Id), p.Version)
@@ -76,6 +84,10 @@ func (w *writer) nextMinute() uint64 {
 func (w *writer) drop(key []byte, kept *wire.KeptVersion) {
 	w.delete(keys.VersionKey(kept.GetCopy()))
 	w.delete(key)
+	lost := slices.Concat(keys.LostPrefix, key)
+	if _, listed := w.get(lost); listed {
+		w.delete(lost)
+	}
 }
 
 func (w *writer) retain(r *wire.VersionCommand_Retention) {
