@@ -14,7 +14,7 @@ func (s *slot) decideClearance(e edit) {
 	if allowed := min(e.strength(), s.allowedClearance()); allowed > s.strength() {
 		s.replace(clearance(e.source, allowed)) // the user had this much under their old name, or before a stale load
 	}
-	confirms := e.byHand() && s.pin.GetClosed() && !s.protocol3
+	confirms := e.byHand() && !s.protocol3 // as a lowering does: a restore may have lost the feed's higher one
 	switch want, have := e.strength(), s.strength(); {
 	case want < have, want == have && confirms:
 		s.close(e)

@@ -38,6 +38,8 @@ type edit struct {
 	lift bool
 	// mayLift says that the caller has the scope lift.
 	mayLift bool
+	// mayUndoLostMove makes a person's placement count as a move, even to where the object is.
+	mayUndoLostMove bool
 	// protocol2 is the writer's.
 	protocol2 bool
 }

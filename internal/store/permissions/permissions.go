@@ -125,7 +125,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	before := w.handBack(w.load(key), change, source)
 	e := edit{
 		source: source, present: present, target: target, wallsOnly: keys.IsWallsOnly(change.GetAdd().GetRelation()),
-		missing: change.Missing, mayLift: w.mayLift, protocol2: w.protocol2,
+		missing: change.Missing, mayLift: w.mayLift, protocol2: w.protocol2, mayUndoLostMove: w.mayUndoLostMove(before, source),
 	}
 	e.lift = w.req.Lift && !before.isClosedBy(e)
 	after := before.clone()

@@ -45,6 +45,9 @@ func (s *slot) confirmParent(e edit) {
 		if len(s.others(keys.FolderSource)) == 0 {
 			s.addSource(e.source)
 		}
+		if e.mayUndoLostMove {
+			s.pinInPlace()
+		}
 		return
 	case e.source == keys.FolderSource:
 		s.dropRequest(e.source)
@@ -56,6 +59,22 @@ func (s *slot) confirmParent(e edit) {
 		s.agree(e.source)
 	}
 	s.adopt(e.source)
+}
+
+// mayUndoLostMove reports whether a person's placement may be meant to undo a feed's move that this store has never
+// had, since it was restored or has gone back.
+func (w *writer) mayUndoLostMove(s *slot, source string) bool {
+	return !w.protocol3 && source == keys.ByHand && s.fact.Relation == keys.Parent && (w.has(keys.RestoredKey) || w.has(keys.LossKey))
+}
+
+// pinInPlace keeps the feeds that have placed an object from moving it until they have named its folder again.
+func (s *slot) pinInPlace() {
+	for _, feed := range s.others(keys.ByHand, keys.FolderSource) {
+		pin := s.ensurePin()
+		pin.Reopened, pin.Closed = pin.Reopened || !pin.Closed, true
+		pin.Agreed = slices.DeleteFunc(pin.Agreed, func(source string) bool { return source == feed })
+		s.deferEdit(edit{source: feed, present: true, target: s.target}, notSentSince)
+	}
 }
 
 // reserve follows a load in doubt that lacks the object's row. The folder's grants may end, but the
