@@ -12,6 +12,8 @@ import (
 var (
 	// AllMovesPrefix begins every MovesPrefix.
 	AllMovesPrefix = Retention.Key("m/")
+	// AllLinksPrefix begins every LinksFromPrefix.
+	AllLinksPrefix = Retention.Key("f/")
 	// LinkedKey holds the version store's first partition whose records may name moves that have no link.
 	LinkedKey = Derived.Key("linked")
 )

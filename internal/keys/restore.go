@@ -7,6 +7,9 @@ var (
 	RestoredKey = Control.Key("restored")
 )
 
+// HeldHereKey is written with every hold in a restored cluster, so that its history shows even one that changes nothing.
+func HeldHereKey(doc string) []byte { return Derived.Key("held/" + doc) }
+
 // HoldsData reports whether a key in the bucket shows that a store has been used.
 // The buckets after Seen only describe the records of earlier ones.
 func (b Bucket) HoldsData() bool { return b <= Seen && b != Control }

@@ -64,6 +64,9 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string) error {
 	if err := c.open(paths, scratch); err != nil {
 		return err
 	}
+	if err := c.forgetLostProgress(ctx); err != nil {
+		return err
+	}
 	if c.closed != "" && !slices.ContainsFunc(c.best[token.Permissions], c.isNews) {
 		return errEarlierRun
 	}
@@ -99,6 +102,7 @@ func (c *catchUp) open(paths []string, scratch string) error {
 }
 
 func (c *catchUp) add(old *survivor) {
+	c.origin.shared[old.history()] = max(c.origin.shared[old.history()], old.sharedWith(c.origin.Backup.part(old.of)))
 	best := c.best[old.of]
 	i := slices.IndexFunc(best, func(other *survivor) bool { return other.history() == old.history() })
 	if i < 0 {
@@ -136,7 +140,21 @@ func (c *catchUp) apply(ctx context.Context) error {
 			return err
 		}
 	}
+	lacking, err := c.readUnkept(ctx)
+	if err != nil {
+		return err
+	}
+	c.sayUnkept(lacking)
 	return c.origin.update(ctx, c.Session, func() { c.origin.CatchingUp = false })
+}
+
+// forgetLostProgress starts again if this cluster's permission store has gone back since an earlier run.
+func (c *catchUp) forgetLostProgress(ctx context.Context) error {
+	now, err := c.Fence(ctx, token.Permissions)
+	if err != nil {
+		return err
+	}
+	return c.origin.update(ctx, c.Session, func() { c.origin.keepProgressIn(now.History) })
 }
 
 func (c *catchUp) isNews(old *survivor) bool {
@@ -144,6 +162,16 @@ func (c *catchUp) isNews(old *survivor) bool {
 		return true
 	}
 	return old.end.Index > c.origin.has(old.of, old.history()) && c.origin.CaughtUp[old.history()].End.before(old.end)
+}
+
+// hasLaterHistory reports whether a permission store that outlasted the survivor's has been caught up with.
+func (c *catchUp) hasLaterHistory(old *survivor) bool {
+	for history, made := range c.origin.CaughtUp {
+		if history != old.history() && made.Into != 0 && made.LastEntry > old.lastEntry.UnixMicro() {
+			return true
+		}
+	}
+	return false
 }
 
 // wholeList sorts what the operator must repeat, and leaves none of it out.
@@ -161,9 +189,15 @@ func (c *catchUp) sayNoNews(old *survivor) {
 }
 
 func (c *catchUp) noteCaughtUp(ctx context.Context, old *survivor) error {
-	return c.origin.update(ctx, c.Session, func() {
-		c.origin.CaughtUp[old.history()] = progress{End: old.end, Committed: old.certain()}
-	})
+	made := progress{End: old.end, Committed: old.certain(), LastEntry: max(0, old.lastEntry.UnixMicro())}
+	if old.of == token.Permissions {
+		now, err := c.Fence(ctx, old.of)
+		if err != nil {
+			return err
+		}
+		made.Into = now.History
+	}
+	return c.origin.update(ctx, c.Session, func() { c.origin.CaughtUp[old.history()] = made })
 }
 
 // reach says how far a store's survivors go, and returns an error if acknowledged writes may have come after.
@@ -183,15 +217,21 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 		case slices.ContainsFunc(c.best[of.Other()], func(other *survivor) bool { return c.wentPast(old, other) }):
 			problems = errors.Join(problems, fmt.Errorf(
 				"the %s went on past what survives of it: repeat the %s made after %s", of, lost, until))
+		case old.loss != "":
+			problems = errors.Join(problems, fmt.Errorf("the old %s had lost acknowledged writes (%s): repeat the %s made since %s",
+				of, old.loss, lost, backup.Taken.Format(time.RFC3339)))
+		case old.history() == backup.part(of).History && old.end.Index < backup.part(of).Revision:
+			problems = errors.Join(problems, fmt.Errorf("what survives of the %s is older than the backup: repeat the %s made since %s",
+				of, lost, backup.Taken.Format(time.RFC3339)))
 		case old.isMajority():
 			c.Say("The %s is known to its end: %s.", of, until)
 		case old.voters == 0:
 			c.Say("The %s is known until %s. Unless %d is a majority of its replicas, repeat any %s made after that.",
-				of, until, len(old.owners), lost)
+				of, until, old.counted(), lost)
 		default:
 			problems = errors.Join(problems, fmt.Errorf(
 				"only %d of the %d replicas of the %s were read: repeat any %s made after %s",
-				len(old.owners), old.voters, of, lost, until))
+				old.counted(), old.voters, of, lost, until))
 		}
 	}
 	return problems

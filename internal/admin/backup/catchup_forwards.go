@@ -1,76 +1,156 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"maps"
 	"slices"
+	"strings"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/store/permissions"
+	"larkmoor.example/picket/internal/wire"
 )
 
-// forwards are some of one store's records of renames and moves.
-type forwards struct {
-	// from has all of that store's, by their old id.
-	from map[string][]permissions.Forward
-	// wanted are those to be written.
-	wanted []permissions.Forward
+// forwards are one store's renames and moves, by their old id.
+type forwards map[string][]string
+
+// reach returns a name, and all that it has become.
+func (fs forwards) reach(name string) []string {
+	names, seen := []string{name}, map[string]bool{name: true}
+	for i := 0; i < len(names); i++ {
+		for _, next := range fs[names[i]] {
+			if !seen[next] {
+				names, seen[next] = append(names, next), true
+			}
+		}
+	}
+	return names
 }
 
-// carryForwards brings in the old cluster's renames and moves, so that a later wall on an old id reaches the new one.
-// Those that were made here are the later ones, and are written again last.
-func (c *catchUp) carryForwards(ctx context.Context, old *survivor, edited *edits) error {
-	ours, theirs := forwards{from: map[string][]permissions.Forward{}}, forwards{from: map[string][]permissions.Forward{}}
-	err := compare(ctx, c.Session, old, keys.NewSet(keys.Derived), func(p pair) error {
-		f, ok := permissions.ParseForward(p.key)
-		if ok && p.ours != nil {
-			ours.add(f, p.theirs == nil && edited.mayHaveChanged(p.key))
+// present returns the ids that a name's thing has now.
+func (fs forwards) present(name string) []string {
+	return slices.DeleteFunc(fs.reach(name), func(id string) bool { return len(fs[id]) > 0 || permissions.IsDeparture(id) })
+}
+
+// renames are both clusters' forwards.
+type renames struct {
+	ours, theirs forwards
+	// madeHere has the old ids of those of ours that may be later than the restore.
+	madeHere map[string]bool
+	// entries bring in theirs.
+	entries []*wire.RawWrite_Entry
+}
+
+// readRenames leaves the links from an id as they are if this cluster has since given that id to something else.
+func (c *catchUp) readRenames(ctx context.Context, old *survivor, edited *edits) (*renames, error) {
+	r := &renames{ours: forwards{}, theirs: forwards{}, madeHere: map[string]bool{}}
+	return r, compare(ctx, c.Session, old, keys.NewSet(keys.Derived), func(p pair) error {
+		if !permissions.IsAboutNames(p.key) {
+			return nil
 		}
-		if ok && p.theirs != nil {
-			theirs.add(f, p.ours == nil && !edited.areOursAlone(p))
+		f, isForward := permissions.ParseForward(p.key)
+		if isForward && p.theirs != nil {
+			r.theirs[f.From] = append(r.theirs[f.From], f.To)
+		}
+		if isForward && p.ours != nil {
+			r.ours[f.From] = append(r.ours[f.From], f.To)
+			if _, isEdited := edited.before[string(p.key)]; isEdited || p.theirs == nil && edited.before == nil {
+				r.madeHere[f.From] = true
+			}
+		}
+		switch {
+		case p.ours == nil && !edited.areOursAlone(p) && isForward:
+			r.entries = append(r.entries, p.set(f.WithoutGrants(p.theirs.Value)))
+			if key := f.OldNameKey(); key != nil {
+				r.entries = append(r.entries, &wire.RawWrite_Entry{Key: key})
+			}
+		case p.ours == nil && !edited.areOursAlone(p):
+			r.entries = append(r.entries, &wire.RawWrite_Entry{Key: bytes.Clone(p.key), Value: bytes.Clone(p.theirs.Value)})
+		case p.theirs == nil && isForward && c.followsOurs(old) && !edited.mayHaveChanged(p.key) && !edited.isCatchUps(p.key):
+			// The old cluster has used the id again, and linked its earlier ones onward.
+			r.entries = append(r.entries, &wire.RawWrite_Entry{Key: bytes.Clone(p.key), Delete: true})
 		}
 		return nil
 	})
-	if err != nil || len(theirs.from) == 0 {
-		return err
-	}
-	if err := c.writeForwards(ctx, theirs); err != nil {
-		return err
-	}
-	if err := c.writeForwards(ctx, ours); err != nil {
-		return err
-	}
-	return c.repeatUnderNewNames(ctx, edited, func(name string) bool { return len(theirs.from[name]) > 0 })
 }
 
-func (fs *forwards) add(f permissions.Forward, wanted bool) {
-	fs.from[f.From] = append(fs.from[f.From], f)
-	if wanted {
-		fs.wanted = append(fs.wanted, f)
+// carryRenames gives what has been renamed here all that the old cluster has closed, under whichever name that knew
+// it by. It then brings in the old cluster's renames, and repeats under those names what was closed here.
+func (c *catchUp) carryRenames(ctx context.Context, r *renames, edited *edits) error {
+	copies := batcher[*picketv1.PermissionChange]{send: func(changes []*picketv1.PermissionChange) error {
+		req, err := (&picketv1.WritePermissionsRequest{Changes: changes, AllowUnknown: true, KeepWalls: true}).MarshalVT()
+		if err == nil {
+			_, err = send(ctx, c.Session, token.Permissions, operator.Write{Bulk: true}, &wire.PermissionCommand{Request: req, MayLift: true})
+		}
+		return err
+	}, size: func(*picketv1.PermissionChange) int { return batchBytes / copiesAWrite }}
+	for _, start := range slices.Sorted(maps.Keys(r.madeHere)) {
+		name := permissions.DepartedID(start)
+		ours, theirs := r.ours.present(start), r.theirs.present(name)
+		for _, from := range except(theirs, ours) {
+			if from == name && edited.caughtUp != nil && !edited.caughtUp[name] {
+				continue
+			}
+			for _, to := range except(ours, theirs) {
+				// An id that has been refilled here is in use, and may start no link.
+				if err := copies.add(copyOf(from, to, from != name || name == start)); err != nil {
+					return err
+				}
+			}
+		}
 	}
+	out := c.writer(ctx, token.Permissions)
+	for _, step := range []func() error{copies.flush, func() error { return out.add(r.entries...) }, out.flush} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return c.repeatUnderNewNames(ctx, edited, func(name string) bool { return len(r.theirs[name]) > 0 })
 }
 
-// writeForwards writes the wanted links, and then in turn those that follow them. One store's never form a circle.
-func (c *catchUp) writeForwards(ctx context.Context, fs forwards) error {
-	for links := fs.wanted; len(links) > 0; {
-		for batch := range slices.Chunk(links, batchRecords) {
-			command, err := permissions.ForwardCommand(batch)
-			if err == nil {
-				_, err = send(ctx, c.Session, token.Permissions, operator.Write{Bulk: true}, command)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		var next []permissions.Forward
-		reached := map[string]bool{}
-		for _, link := range links {
-			if !reached[link.To] {
-				next, reached[link.To] = append(next, fs.from[link.To]...), true
-			}
-		}
-		links = next
+// copiesAWrite keeps the walls that one write's copies must keep within the store's bound.
+const copiesAWrite = 100
+
+func copyOf(from, to string, vacated bool) *picketv1.PermissionChange {
+	c := &picketv1.CopyRestrictions{From: from, To: to, Vacated: vacated}
+	change := &picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: c}}
+	if strings.HasPrefix(from, "user:") || strings.HasPrefix(from, "group:") {
+		change.Source = keys.DirectorySource // which suspends an old name, and means nothing by that for the new one
+	} else {
+		c.Guessed, c.Placed = true, true
 	}
-	return nil
+	return change
+}
+
+func except(names, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(others, name) })
+}
+
+// repeatUnderNewNames writes again what was closed here under a name that is now forwarded, and so forwards it.
+func (c *catchUp) repeatUnderNewNames(ctx context.Context, edited *edits, isForwarded func(name string) bool) error {
+	out := batcher[restriction]{send: func(batch []restriction) error { return c.restrict(ctx, batch) }}
+	for _, key := range slices.Sorted(maps.Keys(edited.before)) {
+		fact, err := keys.ParseFact([]byte(key), nil)
+		if err != nil || !isForwarded(fact.Name()) && !isForwarded(string(fact.Target)) {
+			continue // it is no fact, or is about other names
+		}
+		stored, err := c.Read(ctx, token.Permissions, &wire.GetRequest{Keys: [][]byte{[]byte(key)}})
+		if err != nil {
+			return err
+		}
+		value, present := stored.Values[key]
+		fact, _ = keys.ParseFact([]byte(key), value) // the key has just been parsed
+		isRevoked := !present && edited.before[key] != nil && (fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf)
+		if isRevoked || present && fact.Restricts() {
+			err = out.add(restriction{change: fact.Change(present), unless: &wire.Op{Key: []byte(key), Value: value}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return out.flush()
 }

@@ -12,7 +12,6 @@ import (
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -30,6 +29,9 @@ type legalHolds struct {
 	purges []*purge
 	// purged has the purge that covers each document or copy.
 	purged map[string]*purge
+	// purgedHere has the documents, under either cluster's ids, that this cluster has purged since the restore.
+	purgedHere map[string]bool
+	moves      []move
 }
 
 type heldDocument struct {
@@ -40,11 +42,13 @@ type heldDocument struct {
 	untouched bool
 	// settled says that theirs have nothing to add: only this cluster has changed them, or an earlier run has added them.
 	settled bool
+	// inherits says that ours have been given those of another document.
+	inherits bool
 }
 
 func (c *catchUp) readHolds(ctx context.Context, old *survivor, edited *edits) (*legalHolds, error) {
-	h := &legalHolds{catchUp: c, old: old, of: map[string]*heldDocument{}, purged: map[string]*purge{}}
-	return h, compare(ctx, c.Session, old, keys.NewSet(keys.Retention), func(p pair) error {
+	h := &legalHolds{catchUp: c, old: old, of: map[string]*heldDocument{}, purged: map[string]*purge{}, purgedHere: map[string]bool{}}
+	err := compare(ctx, c.Session, old, keys.NewSet(keys.Retention), func(p pair) error {
 		if doc, ok := bytes.CutPrefix(p.key, keys.PurgesPrefix); ok {
 			return h.readPurge(string(doc), p.clone())
 		}
@@ -55,10 +59,18 @@ func (c *catchUp) readHolds(ctx context.Context, old *survivor, edited *edits) (
 		ours, theirs, err := parsePair[wire.HoldRecords](p)
 		h.of[string(doc)] = &heldDocument{
 			ours: ours.Holds, theirs: theirs.Holds, stored: bytes.Clone(p.ours.GetValue()),
-			untouched: c.followsOurs(old) && !edited.mayHaveChanged(p.key), settled: edited.areOursAlone(p),
+			untouched: c.followsOurs(old) && !edited.mayHaveChanged(p.key) && !edited.mayHaveChanged(keys.HeldHereKey(string(doc))),
+			settled:   edited.areOursAlone(p),
 		}
 		return err
 	})
+	if err == nil {
+		h.moves, err = c.readMoves(ctx, old, edited)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h, h.followPurges(ctx)
 }
 
 // forgetTheirs is for a survivor whose holds an earlier run has brought in.
@@ -73,6 +85,16 @@ func (h *legalHolds) isHeld(doc string) bool { return h.of[doc] != nil && len(h.
 // oursAlone returns our holds for which the survivor has none with the same reason.
 func (d *heldDocument) oursAlone() []*wire.HoldRecord { return without(d.ours, d.theirs) }
 
+// placedThere returns the survivor's holds that may be later than a backup.
+func (d *heldDocument) placedThere(backup time.Time) []*wire.HoldRecord {
+	if d.settled {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(d.theirs), func(hold *wire.HoldRecord) bool {
+		return hold.Time < backup.UnixMicro() && len(without([]*wire.HoldRecord{hold}, d.ours)) == 0
+	})
+}
+
 func without(holds, others []*wire.HoldRecord) []*wire.HoldRecord {
 	return slices.DeleteFunc(slices.Clone(holds), func(hold *wire.HoldRecord) bool {
 		return slices.ContainsFunc(others, func(other *wire.HoldRecord) bool { return other.Reason == hold.Reason })
@@ -81,11 +103,15 @@ func without(holds, others []*wire.HoldRecord) []*wire.HoldRecord {
 
 // add places the survivor's holds beside ours. Where both have a reason, the survivor's author and date count.
 func (h *legalHolds) add(ctx context.Context) error {
-	if err := h.followMoves(); err != nil {
+	if err := h.followMoves(ctx); err != nil {
 		return err
 	}
 	out := h.writer(ctx, token.Versions)
-	for doc, d := range h.of {
+	// Heirs go first: once their givers are held, a repeated run can't always tell that those holds are new.
+	docs := slices.Sorted(maps.Keys(h.of))
+	heirs := slices.DeleteFunc(slices.Clone(docs), func(doc string) bool { return !h.of[doc].inherits })
+	for _, doc := range append(heirs, docs...) {
+		d := h.of[doc]
 		if !d.settled {
 			d.ours = slices.Concat(d.theirs, d.oursAlone())
 		}
@@ -123,7 +149,7 @@ func (h *legalHolds) release(ctx context.Context) error {
 	}
 	if len(doubtful) > 0 {
 		h.Say("%d documents keep holds that the old cluster released, since they may have been placed again: %s. "+
-			"See picket audit kept.", len(doubtful), refusal.List(doubtful))
+			"See picket audit kept.", len(doubtful), wholeList(doubtful))
 	}
 	return nil
 }

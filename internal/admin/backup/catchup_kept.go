@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -14,22 +13,26 @@ import (
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
 
 // A wantedCopy is a version that this cluster should keep, and doesn't.
 type wantedCopy struct {
 	of *wire.VersionCommand_CopyOf
-	// theirs names the content of the survivor's copy, if it has one.
+	// theirs names the content of the survivor's copy, or of its latest version, if it has either.
 	theirs content.Key
-	saved  bool
+	// retracted has the chunks that are not to be kept.
+	retracted []uint32
+	saved     bool
 }
 
 // keepVersions makes the copies that the survivor has and we lack, and those that a new hold needs of our own versions.
 // Text that is newer than the backup can come only from the disks of the old cluster's index nodes.
 func (h *legalHolds) keepVersions(ctx context.Context) error {
 	wanted, err := h.theirCopies(ctx)
+	if err == nil {
+		err = h.wantTheirLatest(ctx, wanted)
+	}
 	if err != nil || len(wanted) == 0 && len(h.of) == 0 {
 		return err
 	}
@@ -44,17 +47,14 @@ func (h *legalHolds) keepVersions(ctx context.Context) error {
 		}
 		return nil
 	})
-	var lost []string
-	for _, key := range slices.Sorted(maps.Keys(wanted)) {
-		if w := wanted[key]; !w.saved && h.isHeld(w.of.Id) {
-			lost = append(lost, fmt.Sprintf("version %d of %q", w.of.Number, w.of.Id))
+	// The store ignores a copy of what has been purged here, so all are listed, and readUnkept looks at what it has.
+	out := h.writer(ctx, token.Versions)
+	for key, w := range wanted {
+		if err == nil && h.isHeld(w.of.Id) {
+			err = out.add(&wire.RawWrite_Entry{Key: keys.Under(unkeptHeldPrefix, key), Value: []byte{1}})
 		}
 	}
-	if len(lost) > 0 {
-		h.problems = append(h.problems, fmt.Errorf("legal holds cover text that is newer than the backup: %s; "+
-			"run this again with the data directories of the old index nodes too, and don't erase those", refusal.List(lost)))
-	}
-	return err
+	return cmp.Or(err, out.flush())
 }
 
 // theirCopies returns, by key, the survivor's kept versions that we lack.
@@ -66,8 +66,8 @@ func (h *legalHolds) theirCopies(ctx context.Context) (map[string]*wantedCopy, e
 		}
 		_, kept, err := parsePair[wire.KeptVersion](p)
 		of := &wire.VersionCommand_CopyOf{Id: keys.KeptDocument(p.key), Number: keys.KeptNumber(p.key), Since: kept.Since}
-		// With no hold and no minute, nothing would ever drop it. A higher number belongs to this cluster's own versions.
-		if err != nil || of.Since == 0 && !h.isHeld(of.Id) || of.Number > h.origin.VersionsUsed {
+		// With no hold and no minute, nothing would ever drop it. Only a hold outweighs a purge.
+		if err != nil || (of.Since == 0 || h.purgedHere[of.Id]) && !h.isHeld(of.Id) {
 			return err
 		}
 		record, err := h.old.version(kept.Copy)
@@ -76,11 +76,39 @@ func (h *legalHolds) theirCopies(ctx context.Context) (map[string]*wantedCopy, e
 	})
 }
 
+// wantTheirLatest adds the versions that our own holds would have covered, had they been put here.
+func (h *legalHolds) wantTheirLatest(ctx context.Context, wanted map[string]*wantedCopy) error {
+	for doc := range h.of {
+		theirs := h.old.files.Record(doc)
+		key := keys.KeptKey(doc, theirs.Number)
+		if !h.isHeld(doc) || len(h.of[doc].theirs) > 0 || theirs.Number == 0 || theirs.Retracted {
+			continue
+		}
+		ours, err := h.readVersion(ctx, doc)
+		if err != nil {
+			return err
+		}
+		listed, err := readRecord(ctx, h.Session, token.Versions, keys.Under(unkeptHeldPrefix, string(key)))
+		if err != nil {
+			return err
+		}
+		if wanted[string(key)] == nil && (ours.Number < theirs.Number || listed != "") {
+			wanted[string(key)] = &wantedCopy{
+				of:     &wire.VersionCommand_CopyOf{Id: doc, Number: theirs.Number},
+				theirs: content.Key{Doc: doc, ID: theirs.Content}, retracted: theirs.RetractedChunks,
+			}
+		}
+	}
+	return h.old.files.Err()
+}
+
 // salvage takes what it can from the old index nodes' disks. One that can't be read only leaves copies wanted.
 func (h *legalHolds) salvage(ctx context.Context, x *index, wanted map[string]*wantedCopy) error {
 	bySlot := map[blobstore.Slot]*wantedCopy{}
 	for _, w := range wanted {
-		bySlot[blobstore.SlotOf(w.theirs)] = w
+		if w.of.Number <= h.origin.VersionsUsed { // a higher number belongs to this cluster's own versions
+			bySlot[blobstore.SlotOf(w.theirs)] = w
+		}
 	}
 	isWanted := func(slot blobstore.Slot) bool { return bySlot[slot] != nil }
 	for i := 0; i < len(h.contentDirs) && len(bySlot) > 0; i++ {
@@ -156,11 +184,14 @@ func (h *legalHolds) copyOurs(ctx context.Context, x *index, docs []string, want
 
 // saveCopy keeps some content as a version's copy. The store ignores it if this cluster has purged that version.
 func (h *legalHolds) saveCopy(ctx context.Context, x *index, w *wantedCopy, blob content.Blob) error {
+	blob = blob.Blank(w.retracted)
 	d := &document{
 		content: blob.Document(),
 		version: &wire.Version{Content: rand.Uint64(), Chunks: uint32(blob.Chunks()), RetractedChunks: blob.Blanks()},
 	}
-	d.content.Id, w.saved = cmp.Or(w.theirs.Doc, keys.CopyID(w.of.Id, w.of.Number)), true
+	if d.content.Id, w.saved = w.theirs.Doc, true; !keys.IsCopy(w.theirs.Doc) {
+		d.content.Id = keys.CopyID(w.of.Id, w.of.Number)
+	}
 	dropVectors(d.content)
 	defer x.done.Add(1)
 	return x.save(ctx, []*document{d}, func(epoch uint64) error {

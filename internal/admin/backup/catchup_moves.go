@@ -1,55 +1,252 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// Until a catch-up, this cluster knows a file or a user only by the id that it had at the backup.
-// What is restricted here under that id must reach the ids that the old cluster has given it since.
+// Either cluster may have moved a file since the backup. What one has restricted or held at its place for the file
+// must reach the other's, as if the two had been one cluster.
 
-// laterPlaces returns the documents that a file has become in the old cluster.
-func (s *survivor) laterPlaces(doc string) ([]string, error) {
-	places := []string{doc}
-	for i := 0; i < len(places); i++ {
-		v, err := s.version(places[i])
-		if err != nil {
-			return nil, err
+// A move is what has become, in each cluster, of a version whose text has gone to other documents in this one.
+type move struct {
+	// giver is our record of the document that the text came from, and last its version then.
+	from  string
+	giver *wire.Version
+	last  uint64
+	// kind is that of a link which would join the two clusters' places.
+	kind wire.MoveRecord_Kind
+	// theirs and ours are the file's places. Any that both clusters have is merged by its id, and only in shared.
+	theirs, ours, shared []versions.Place
+	// heirs have the file or some of its text, and so its holds.
+	heirs []versions.Place
+}
+
+// getter reads one of our stores, no older than a point.
+func (c *catchUp) getter(ctx context.Context, of token.Store, at *wire.Point) versions.Getter {
+	return func(keys, prefixes [][]byte) (found []*wire.Op, _ error) {
+		err := operator.Retry(ctx, func() error {
+			resp, err := c.Stores[of].Get(ctx, &wire.GetRequest{Keys: keys, Prefixes: prefixes, AtLeast: at.Revision})
+			found = resp.GetOps()
+			return err
+		})
+		return found, err
+	}
+}
+
+// readMoves returns the moves, merges, splits and copies of the old cluster's versions that were made here.
+func (c *catchUp) readMoves(ctx context.Context, old *survivor, edited *edits) (moves []move, _ error) {
+	at, err := c.Fence(ctx, token.Versions)
+	if err != nil {
+		return nil, err
+	}
+	givers := map[string]bool{}
+	err = compare(ctx, c.Session, old, keys.NewSet(keys.Retention), func(p pair) error {
+		if p.ours != nil && bytes.HasPrefix(p.key, keys.AllMovesPrefix) && p.theirs == nil {
+			from, _ := keys.ParseMoveKey(p.key)
+			givers[from] = true
+		} else if p.ours != nil && bytes.HasPrefix(p.key, keys.AllLinksPrefix) && (p.theirs == nil || edited.mayHaveChanged(p.key)) {
+			from, _, _ := keys.ParseLinkKey(p.key)
+			givers[from] = true
 		}
-		for _, next := range append(v.AlsoMovedTo, v.MovedTo) {
-			if next != "" && !slices.Contains(places, next) {
-				places = append(places, next)
+		return nil
+	})
+	ours := versions.NewTracer(c.getter(ctx, token.Versions, at))
+	for _, from := range slices.Sorted(maps.Keys(givers)) {
+		moves = append(moves, c.movesFrom(from, old, ours)...)
+	}
+	return moves, cmp.Or(err, ours.Err(), old.files.Err())
+}
+
+func (c *catchUp) movesFrom(from string, old *survivor, ours *versions.Tracer) (moves []move) {
+	theirGiver, theirLinks := old.files.Record(from), old.files.Links(from)
+	byVersion := map[uint64][]versions.Link{}
+	for _, l := range ours.Links(from) {
+		isKnown := slices.ContainsFunc(theirLinks, func(their versions.Link) bool { return their.To == l.To && their.Last == l.Last })
+		// Both clusters may have imported the same rename, and the old one a further one.
+		if theirGiver.Number > 0 && (!isKnown || l.IsMove() && c.isLater(old, theirGiver)) {
+			byVersion[l.Last] = append(byVersion[l.Last], l)
+		}
+	}
+	for _, last := range slices.Sorted(maps.Keys(byVersion)) {
+		m := move{from: from, giver: ours.Record(from), last: last, kind: wire.MoveRecord_KIND_NAMED}
+		start := last
+		if last > c.origin.VersionsUsed { // it was put here, so it is the old cluster's file only if that never left its id
+			start = theirGiver.Number
+			if !slices.ContainsFunc(ours.Places(from, start), func(p versions.Place) bool { return p.ID == from }) {
+				continue
+			}
+		}
+		for _, l := range byVersion[last] {
+			if m.heirs = append(m.heirs, ours.Heirs(l)...); l.IsMove() {
+				m.ours = append(m.ours, ours.Beyond(l)...)
+			}
+			if l.Kind != wire.MoveRecord_KIND_NAMED {
+				m.kind = wire.MoveRecord_KIND_GUESSED
+			}
+		}
+		for _, theirs := range old.files.Places(from, start) {
+			if isAmong(theirs.ID, m.ours) {
+				m.shared = append(m.shared, theirs)
+			} else if !theirs.IsPending() {
+				m.theirs = append(m.theirs, theirs)
+			}
+		}
+		m.ours = slices.DeleteFunc(m.ours, func(p versions.Place) bool { return p.IsPending() || isAmong(p.ID, m.shared) })
+		moves = append(moves, m)
+	}
+	return moves
+}
+
+func isAmong(id string, places []versions.Place) bool {
+	return slices.ContainsFunc(places, func(p versions.Place) bool { return p.ID == id })
+}
+
+// restrictOurPlaces gives the files that have moved here what the old cluster has closed since. It comes before the
+// records are merged, after which nothing would tell a repeated run that any of it is new.
+func (m *merger) restrictOurPlaces(ctx context.Context, moves []move) error {
+	for _, moved := range moves {
+		for _, ours := range moved.ours {
+			for _, theirs := range moved.theirs {
+				if err := cmp.Or(m.join(moved, theirs, ours), m.restrictPlace(ctx, moved, theirs, ours.ID)); err != nil {
+					return err
+				}
 			}
 		}
 	}
-	return places[1:], nil
+	return m.flush()
 }
 
-// followMoves gives the holds that were placed here to their files' later places.
-func (h *legalHolds) followMoves() error {
+// join links the old cluster's place of a file to ours, for what will be closed later. Our own link may not do: it is
+// from an earlier version, or its numbers fall among those of another file that the old cluster had at the new id.
+func (m *merger) join(moved move, theirs, ours versions.Place) error {
+	link := &wire.MoveRecord{Kind: moved.kind, Last: theirs.Record.Number, First: ours.First}
+	if theirs.ID == moved.from && link.Last <= moved.last && m.old.files.Record(ours.ID).Number < ours.First {
+		return nil
+	}
+	if ours.Record.Number > m.origin.VersionsUsed {
+		link.First = max(link.First, m.origin.VersionsUsed+1)
+	}
+	value, err := link.MarshalVT()
+	both := keys.LinkKeys(theirs.ID, ours.ID, link)
+	return cmp.Or(err, m.out.add(&wire.RawWrite_Entry{Key: both[0], Value: value}, &wire.RawWrite_Entry{Key: both[1], Value: value}))
+}
+
+func (m *merger) restrictPlace(ctx context.Context, moved move, from versions.Place, doc string) error {
+	theirs, known := proto.CloneOf(from.Record), slices.Concat(m.edited.replaced[doc], m.edited.replaced[moved.from])
+	retracts := m.retractsAnew(theirs, append(known, moved.giver))
+	expires := theirs.Expires != nil &&
+		(theirs.ExpiryWritten > m.origin.has(token.Versions, m.old.history()) || keys.Postpones(theirs.Expires, moved.giver.Expires))
+	if !m.isLater(m.old, theirs) || !retracts && !expires {
+		return nil
+	}
+	stored, err := m.reread(ctx, doc)
+	ours := &wire.Version{}
+	if err = cmp.Or(err, ours.UnmarshalVT(stored.ours.GetValue())); err != nil {
+		return err
+	}
+	merged := proto.CloneOf(ours)
+	if expires {
+		addExpiry(merged, theirs)
+	}
+	if retracts {
+		addRetractionsOf(from.ID, theirs, doc, merged)
+		if err := m.copyMarks(from.ID, doc); err != nil {
+			return err
+		}
+	}
+	// A file that is retracted under one id is meant to be so under all, and has not been lost.
+	return m.save(stored, ours, merged, !ours.Retracted && merged.Withdrawn)
+}
+
+// addRetractionsOf takes out of a record what may be retracted from another document, and gives it that one's marks.
+func addRetractionsOf(fromID string, from *wire.Version, id string, v *wire.Version) {
+	isCopy := isSameLoad(from, v) && !v.Retracted
+	switch {
+	case keys.WhollyRetracted(from):
+		keys.Retract(v, nil)
+	case isCopy:
+		v.RetractedChunks = append(v.RetractedChunks, from.RetractedChunks...)
+		keys.SortRetracted(v)
+	case !v.Retracted:
+		v.Retracted, v.Withdrawn = true, true // until an import has compared its text with the marks
+	}
+	if v.RetractedSketch = v.Sketch; isCopy {
+		from.Marked = keys.RetractedExtent(from) // we have the text to mark
+	}
+	keys.Inherit(id, v, fromID, from)
+}
+
+func (m *merger) copyMarks(from, to string) error {
+	pages, err := m.old.Get(nil, [][]byte{keys.MarksPrefix(from)})
+	for _, page := range pages {
+		_, marks, parseErr := keys.ParseMarksPage(page.Key, page.Value)
+		key, value := keys.MarksPage(to, marks)
+		if err = cmp.Or(err, parseErr); err == nil {
+			err = m.out.add(&wire.RawWrite_Entry{Key: key, Value: value})
+		}
+	}
+	return err
+}
+
+// laterPlaces returns the other documents that the file of one of our versions has become in the old cluster.
+func (s *survivor) laterPlaces(doc string, number uint64) (ids []string) {
+	for _, p := range s.files.Places(doc, min(number, s.files.Record(doc).Number)) {
+		if p.ID != doc && !slices.Contains(ids, p.ID) {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
+}
+
+// followMoves gives each cluster's new holds to the other's places of their files.
+func (h *legalHolds) followMoves(ctx context.Context) error {
 	for _, doc := range slices.Sorted(maps.Keys(h.of)) {
 		placedHere := h.of[doc].oursAlone()
-		if h.of[doc].untouched || len(placedHere) == 0 {
+		if h.of[doc].untouched || len(placedHere) == 0 || len(h.old.files.Links(doc)) == 0 {
 			continue
 		}
-		places, err := h.old.laterPlaces(doc)
+		ours, err := h.readVersion(ctx, doc)
 		if err != nil {
 			return err
 		}
-		for _, place := range places {
-			to := cmp.Or(h.of[place], &heldDocument{})
-			to.ours, to.untouched = append(to.ours, without(placedHere, to.ours)...), false
-			h.of[place] = to
+		for _, place := range h.old.laterPlaces(doc, ours.Number) {
+			h.extend(place, placedHere)
 		}
 	}
-	return nil
+	news := map[string][]*wire.HoldRecord{}
+	for doc, d := range h.of {
+		news[doc] = d.placedThere(h.origin.Backup.Taken)
+	}
+	for _, m := range h.moves {
+		for _, theirs := range m.theirs {
+			for _, heir := range m.heirs {
+				if !isAmong(heir.ID, m.shared) {
+					h.extend(heir.ID, news[theirs.ID])
+				}
+			}
+		}
+	}
+	return h.old.files.Err()
+}
+
+func (h *legalHolds) extend(doc string, holds []*wire.HoldRecord) {
+	if len(holds) > 0 {
+		to := cmp.Or(h.of[doc], &heldDocument{})
+		to.ours, to.untouched, to.inherits = append(to.ours, without(holds, to.ours)...), false, true
+		h.of[doc] = to
+	}
 }
 
 // isStricter reports whether our record may have a retraction or an expiry that theirs lacks.
@@ -63,21 +260,14 @@ func isStricter(ours, theirs *wire.Version) bool {
 	return keys.HasRetractions(ours)
 }
 
-// restrictLaterPlaces gives the later places of a file the retractions and the expiry of our record of it.
-func (c *catchUp) restrictLaterPlaces(ctx context.Context, old *survivor, doc string, ours *wire.Version) error {
-	places, err := old.laterPlaces(doc)
-	if err != nil {
-		return err
-	}
-	req := &wire.GetRequest{}
-	for _, place := range places {
-		req.Keys = append(req.Keys, keys.VersionKey(place))
-	}
-	stored, err := c.Read(ctx, token.Versions, req)
+// restrictTheirPlaces gives the later places of a file the retractions and the expiry of our record of it.
+func (m *merger) restrictTheirPlaces(ctx context.Context, doc string, ours *wire.Version) error {
 	command := &wire.VersionCommand{}
-	for _, place := range places {
-		var v wire.Version
-		if err = cmp.Or(err, v.UnmarshalVT(stored.Values[string(keys.VersionKey(place))])); v.Number == 0 {
+	for _, place := range m.old.laterPlaces(doc, ours.Number) {
+		v, err := m.readVersion(ctx, place)
+		if err != nil {
+			return err
+		} else if v.Number == 0 {
 			continue
 		}
 		expiry := &wire.Version{Expires: ours.Expires}
@@ -86,33 +276,9 @@ func (c *catchUp) restrictLaterPlaces(ctx context.Context, old *survivor, doc st
 			command.Retracts = append(command.Retracts, &wire.VersionCommand_Retract{Id: place})
 		}
 	}
+	err := m.old.files.Err()
 	if err == nil && len(command.Notes) > 0 {
-		_, err = send(ctx, c.Session, token.Versions, operator.Write{}, command)
+		_, err = send(ctx, m.Session, token.Versions, operator.Write{}, command)
 	}
 	return err
-}
-
-// repeatUnderNewNames writes again what was closed here under a name that is now forwarded, and so forwards it.
-func (c *catchUp) repeatUnderNewNames(ctx context.Context, edited *edits, isForwarded func(name string) bool) error {
-	out := batcher[restriction]{send: func(batch []restriction) error { return c.restrict(ctx, batch) }}
-	for _, key := range slices.Sorted(maps.Keys(edited.before)) {
-		fact, err := keys.ParseFact([]byte(key), nil)
-		if err != nil || !isForwarded(fact.Name()) && !isForwarded(string(fact.Target)) {
-			continue // it is no fact, or is about other names
-		}
-		stored, err := c.Read(ctx, token.Permissions, &wire.GetRequest{Keys: [][]byte{[]byte(key)}})
-		if err != nil {
-			return err
-		}
-		value, present := stored.Values[key]
-		fact, _ = keys.ParseFact([]byte(key), value) // the key has just been parsed
-		isRevoked := !present && edited.before[key] != nil && (fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf)
-		if isRevoked || present && fact.Restricts() {
-			err = out.add(restriction{change: fact.Change(present), unless: &wire.Op{Key: []byte(key), Value: value}})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return out.flush()
 }

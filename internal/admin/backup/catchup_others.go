@@ -15,8 +15,8 @@ var ownStep = [][]byte{
 	keys.Control.Key(""),   // credentials and histories; the rest describes the old cluster itself
 	keys.Sources.Key(""),   // histories
 	keys.Pinned.Key(""),    // copyPins
-	keys.Derived.Key(""),   // carryForwards; the permission store makes the rest from the facts
-	keys.Directory.Key(""), // they must agree with the memberships, so they come only with an exact copy
+	keys.Derived.Key(""),   // carryRenames; the stores make the rest themselves
+	keys.Directory.Key(""), // directory
 	keys.HoldsPrefix,       // legalHolds.add and release
 	keys.PurgesPrefix,      // legalHolds.purge
 	keys.AllKeptPrefix,     // legalHolds.keepVersions

@@ -44,7 +44,10 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 	}
 	n, err := c.restrictPermissions(ctx, old, ours)
 	if err == nil {
-		err = c.carryForwards(ctx, old, ours)
+		err = c.followChangesHere(ctx, old)
+	}
+	if err == nil {
+		err = c.directory(ctx, old, ours)
 	}
 	if err == nil {
 		err = c.carryOthers(ctx, old, ours)
@@ -57,6 +60,35 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 			"Load the permissions again, and see picket lift.", n, whyNot)
 	}
 	return err
+}
+
+// followChangesHere extends the survivor's restrictions to what has been moved or renamed in this cluster.
+func (c *catchUp) followChangesHere(ctx context.Context, old *survivor) error {
+	edited, err := c.readEdits(ctx, token.Permissions)
+	if err != nil {
+		return err
+	}
+	renamed, err := c.readRenames(ctx, old, edited)
+	if err != nil {
+		return err
+	}
+	at, err := c.Fence(ctx, token.Permissions)
+	if err != nil {
+		return err
+	}
+	left := &leavers{
+		edited: edited, ours: factReader{get: c.getter(ctx, token.Permissions, at)}, theirs: factReader{get: old.Get},
+		presentIDs: renamed.ours.present, eachTheirs: old.eachFact,
+	}
+	left.out.send = func(batch []restriction) error { return c.restrict(ctx, batch) }
+	if err := left.run(); err != nil {
+		return err
+	}
+	if len(left.given) > 0 {
+		c.Say("What has left a folder or group here has been given its later walls and levels, as if by hand: %s.",
+			wholeList(slices.Collect(maps.Keys(left.given))))
+	}
+	return c.carryRenames(ctx, renamed, edited)
 }
 
 func (c *catchUp) credentials(ctx context.Context, old *survivor, ours *edits) error {
@@ -161,7 +193,7 @@ func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *
 	if err != nil {
 		return 0, err
 	}
-	plan := &restrictor{edited: ours, theirsAreLater: c.followsOurs(old)}
+	plan := &restrictor{edited: ours, theirsAreLater: c.followsOurs(old), hasLaterHistory: c.hasLaterHistory(old)}
 	plan.out.send = func(batch []restriction) error { return c.restrict(ctx, batch) }
 	plan.eachFact = func(take func(pair) error) error {
 		return compare(ctx, c.Session, old, keys.Through(keys.Principals), func(p pair) error {
@@ -176,7 +208,7 @@ func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *
 		err = c.copyPins(ctx, old, ours)
 	}
 	if err == nil && len(plan.byHand) > 0 {
-		c.Say("%d memberships and placements that were made by hand bring their walls and levels, "+
+		c.Say("%d memberships and placements that were made by hand or by a directory bring their walls and levels, "+
 			"and grant nothing until you repeat them: %s.", len(plan.byHand), wholeList(slices.Collect(maps.Keys(plan.byHand))))
 	}
 	return count, err
@@ -187,11 +219,10 @@ func (c *catchUp) restrict(ctx context.Context, batch []restriction) (err error)
 	req := &picketv1.WritePermissionsRequest{AllowUnknown: true, KeepWalls: true}
 	command := &wire.PermissionCommand{Raw: &wire.RawWrite{}}
 	for _, r := range batch {
-		req.Changes = append(req.Changes, r.change)
-		if r.unless != nil {
-			value := string(r.unless.Value)
-			command.Raw.Entries = append(command.Raw.Entries, swap(r.unless.Key, value, value)...)
+		if r.change != nil {
+			req.Changes = append(req.Changes, r.change)
 		}
+		command.Raw.Entries = append(command.Raw.Entries, r.entries()...)
 	}
 	if command.Request, err = req.MarshalVT(); err != nil {
 		return err
@@ -225,8 +256,17 @@ func (c *catchUp) laterPins(ctx context.Context, old *survivor, ours *edits) (ma
 func theirPinIsStricter(p pair) (bool, error) {
 	ours, theirs, err := parsePair[wire.PermissionPin](p)
 	onlyWeLetIn := func(source string) bool { return !slices.Contains(theirs.Agreed, source) }
-	stricter := !ours.Closed || slices.ContainsFunc(ours.Agreed, onlyWeLetIn) || bytes.Compare(capOf(theirs), capOf(ours)) < 0
-	return err == nil && theirs.Closed && stricter, err
+	switch {
+	case err != nil || p.theirs == nil:
+		return false, err
+	case !theirs.Closed: // it may still reserve a parent, or have the levels beneath one
+		return p.ours == nil && (len(theirs.Beneath) > 0 || slices.ContainsFunc(theirs.Wishes, (*wire.PermissionPin_Wish).GetReserves)), nil
+	case !ours.Closed:
+		return true, nil
+	case ours.Reopened != theirs.Reopened: // a reopened pin keeps out only the sources that it names
+		return ours.Reopened, nil
+	}
+	return slices.ContainsFunc(ours.Agreed, onlyWeLetIn) || bytes.Compare(capOf(theirs), capOf(ours)) < 0, nil
 }
 
 // capOf returns the clearance that a pin lets a feed give beyond the present one, or nil.

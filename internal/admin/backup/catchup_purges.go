@@ -5,12 +5,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -21,10 +22,17 @@ type purge struct {
 	record *wire.PurgeRecord
 	// blocked says that a hold of ours keeps some of its text.
 	blocked bool
+	// guessed names our documents that seem to have its text.
+	guessed []string
 }
 
 func (h *legalHolds) readPurge(doc string, p pair) error {
 	ours, theirs, err := parsePair[wire.PurgeRecord](p)
+	if ours.Revision > 0 && ours.Time > theirs.Time { // a restored one has no revision
+		for _, covered := range append(ours.Others, doc) {
+			h.purgedHere[covered] = true
+		}
+	}
 	if err != nil || p.theirs == nil || p.ours != nil && theirs.Time <= ours.Time {
 		return err
 	}
@@ -35,6 +43,40 @@ func (h *legalHolds) readPurge(doc string, p pair) error {
 	}
 	theirs.Copies = append(theirs.Copies, slices.DeleteFunc(ours.Copies, func(id string) bool { return !keys.IsCopy(id) })...)
 	return nil
+}
+
+// followPurges extends each cluster's purges to the other's places of their files.
+func (h *legalHolds) followPurges(ctx context.Context) error {
+	for _, doc := range slices.Sorted(maps.Keys(h.purgedHere)) {
+		ours, err := h.readVersion(ctx, doc)
+		if err != nil {
+			return err
+		}
+		for _, place := range h.old.laterPlaces(doc, ours.Number) {
+			h.purgedHere[place] = true
+		}
+	}
+	for _, m := range h.moves {
+		for _, theirs := range m.theirs {
+			if p := h.purged[theirs.ID]; p != nil && keys.WhollyRetracted(theirs.Record) {
+				h.extendPurge(p, m.ours)
+			}
+		}
+	}
+	return h.old.files.Err()
+}
+
+// extendPurge erases nothing by a guess, and leaves a purge that would need one without a receipt.
+func (h *legalHolds) extendPurge(p *purge, places []versions.Place) {
+	for _, place := range places {
+		switch {
+		case place.Sure:
+			h.purged[place.ID] = cmp.Or(h.purged[place.ID], p)
+			p.record.Copies, p.record.Others = append(p.record.Copies, place.ID), append(p.record.Others, place.ID)
+		case !h.purgedHere[place.ID]:
+			p.guessed = append(p.guessed, strconv.Quote(place.ID))
+		}
+	}
 }
 
 // purge drops the kept versions that the survivor's purges dropped, and then records those purges.
@@ -57,6 +99,11 @@ func (h *legalHolds) purge(ctx context.Context) error {
 			blocked = append(blocked, strconv.Quote(p.doc))
 			continue
 		}
+		if len(p.guessed) > 0 {
+			h.problems = append(h.problems, fmt.Errorf("the old cluster purged %q, which seems to have become %s here: "+
+				"that is retracted, so purge it too, and run this again", p.doc, wholeList(p.guessed)))
+			continue
+		}
 		slices.Sort(p.record.Copies)
 		p.record.Copies = slices.Compact(p.record.Copies)
 		p.record.Revision, p.record.FirstWritten = at.Revision, new(uint64(0))
@@ -67,7 +114,7 @@ func (h *legalHolds) purge(ctx context.Context) error {
 	}
 	if len(blocked) > 0 {
 		h.problems = append(h.problems, fmt.Errorf("the old cluster purged %s, which this one holds, so the text is "+
-			"retracted but still kept: if the holds should end, release them and run this again", refusal.List(blocked)))
+			"retracted but still kept: if the holds should end, release them and run this again", wholeList(blocked)))
 	}
 	return out.flush()
 }
@@ -87,7 +134,8 @@ func (h *legalHolds) dropPurged(ctx context.Context) error {
 			return err
 		}
 		// What was put here is the purged text again, unless the old cluster went on to put the document too.
-		if theirs, err := h.old.version(doc); err != nil || keys.KeptNumber(p.key) > h.origin.VersionsUsed && !theirs.Retracted {
+		theirs, err := h.old.version(doc)
+		if err != nil || keys.KeptNumber(p.key) > h.origin.VersionsUsed && theirs.Number > 0 && !theirs.Retracted {
 			return err
 		}
 		if d := h.of[doc]; d != nil && len(d.oursAlone()) > 0 {

@@ -71,6 +71,16 @@ func (s *survivor) records(buckets keys.Set) iter.Seq2[*wire.Op, error] {
 	}
 }
 
+func (s *survivor) eachFact(take func(*wire.Op)) error {
+	for op, err := range s.records(keys.Through(keys.Principals)) {
+		if err != nil {
+			return err
+		}
+		take(op)
+	}
+	return nil
+}
+
 // compare gives take, in order, every key that the restored cluster or the survivor has in the buckets.
 func compare(ctx context.Context, s *operator.Session, old *survivor, buckets keys.Set, take func(pair) error) error {
 	at, err := s.Fence(ctx, old.of)
@@ -111,17 +121,21 @@ func compare(ctx context.Context, s *operator.Session, old *survivor, buckets ke
 	return advance(nil)
 }
 
-// A batcher sends what is added to it, batchRecords at a time.
+// A batcher sends what is added to it, batchRecords at a time, or batchBytes if it knows their size.
 type batcher[T any] struct {
-	send    func([]T) error
-	pending []T
-	count   int
+	send         func([]T) error
+	size         func(T) int
+	pending      []T
+	count, bytes int
 }
 
 func (b *batcher[T]) add(items ...T) error {
 	b.count += len(items)
 	for _, item := range items {
-		if b.pending = append(b.pending, item); len(b.pending) == batchRecords {
+		if b.size != nil {
+			b.bytes += b.size(item)
+		}
+		if b.pending = append(b.pending, item); len(b.pending) == batchRecords || b.bytes >= batchBytes {
 			if err := b.flush(); err != nil {
 				return err
 			}
@@ -132,7 +146,7 @@ func (b *batcher[T]) add(items ...T) error {
 
 func (b *batcher[T]) flush() error {
 	full := b.pending
-	if b.pending = nil; len(full) == 0 {
+	if b.pending, b.bytes = nil, 0; len(full) == 0 {
 		return nil
 	}
 	return b.send(full)

@@ -19,23 +19,32 @@ type edits struct {
 	// before has what each key held before the first of them, or nil if it was absent.
 	// It is nil itself if the store's history no longer tells.
 	before map[string]*wire.Op
+	// restored is the same for the permission store's keys that anyone has written, a catch-up included.
+	restored map[string]*wire.Op
+	// caughtUp has the names in the facts and pins that a catch-up has written.
+	caughtUp map[string]bool
+	// replaced has, by document, the records that puts have replaced: the one that was restored, and any with a retraction.
+	replaced map[string][]*wire.Version
 }
 
-// readEdits leaves out the version store's documents, whose records say for themselves when they were written.
+// readEdits leaves documents out of before, since their records say for themselves when they were written.
 func (c *catchUp) readEdits(ctx context.Context, of token.Store) (*edits, error) {
 	now, err := c.Fence(ctx, of)
 	if err != nil {
 		return nil, err
 	}
-	after, buckets := c.origin.LoadedAt, keys.Set(nil)
+	after := c.origin.LoadedAt
 	if of == token.Versions {
-		after, buckets = token.Point{History: now.History}, otherBuckets()
+		after = token.Point{History: now.History}
+	} else if after.History != now.History { // this cluster's store has gone back
+		return &edits{some: true}, nil
 	}
-	e, nodes := &edits{before: map[string]*wire.Op{}}, cluster.Names(c.Cluster.Config().Nodes)
+	e := newEdits()
+	nodes := cluster.Names(c.Cluster.Config().Nodes)
 	for after.Revision < now.Revision {
 		var batch *wire.Batch
 		err := operator.Retry(ctx, func() (err error) {
-			req := &wire.FollowRequest{After: after.Wire(), Buckets: buckets, Audit: true, WaitMs: 100}
+			req := &wire.FollowRequest{After: after.Wire(), Audit: true, WaitMs: 100}
 			batch, err = c.Stores[of].Follow(ctx, req)
 			return err
 		})
@@ -43,25 +52,53 @@ func (c *catchUp) readEdits(ctx context.Context, of token.Store) (*edits, error)
 			return &edits{some: true}, err
 		}
 		for _, change := range batch.Changes {
-			if change.Author != author && !slices.Contains(nodes, change.Author) {
-				e.add(change)
-			}
+			e.add(of, change, change.Author != author && !slices.Contains(nodes, change.Author), c.origin.VersionsUsed)
 		}
 		after.Revision = batch.Through
 	}
 	return e, nil
 }
 
-func (e *edits) add(change *wire.Change) {
-	e.some = true
+func newEdits() *edits {
+	return &edits{
+		before: map[string]*wire.Op{}, restored: map[string]*wire.Op{}, caughtUp: map[string]bool{}, replaced: map[string][]*wire.Version{},
+	}
+}
+
+func (e *edits) add(of token.Store, change *wire.Change, isClients bool, versionsUsed uint64) {
+	e.some = e.some || isClients
 	for _, op := range change.Ops {
-		if _, known := e.before[string(op.Key)]; known {
-			continue
+		if of == token.Permissions {
+			noteFirst(e.restored, op)
 		}
-		e.before[string(op.Key)] = nil
-		if op.Existed {
-			e.before[string(op.Key)] = &wire.Op{Value: bytes.Clone(op.Old)}
+		switch {
+		case isClients && of == token.Versions && isDocument(op.Key):
+			e.notePut(op, versionsUsed)
+		case isClients:
+			noteFirst(e.before, op)
+		case of == token.Permissions:
+			e.noteCaughtUp(op.Key)
 		}
+	}
+}
+
+func noteFirst(before map[string]*wire.Op, op *wire.Op) {
+	if _, known := before[string(op.Key)]; known {
+		return
+	}
+	before[string(op.Key)] = nil
+	if op.Existed {
+		before[string(op.Key)] = &wire.Op{Value: bytes.Clone(op.Old)}
+	}
+}
+
+func (e *edits) notePut(op *wire.Op, versionsUsed uint64) {
+	was, is := &wire.Version{}, &wire.Version{}
+	if was.UnmarshalVT(op.Old) != nil || is.UnmarshalVT(op.Value) != nil || was.Number == 0 || was.Number == is.Number {
+		return
+	}
+	if doc := string(keys.Name(op.Key)); was.Number <= versionsUsed || keys.RetractedExtent(was) > 0 {
+		e.replaced[doc] = append(e.replaced[doc], was)
 	}
 }
 
@@ -73,7 +110,32 @@ func (e *edits) mayHaveChanged(key []byte) bool {
 // areOursAlone reports whether a client has changed the key here, and the old cluster left it as it was.
 func (e *edits) areOursAlone(p pair) bool {
 	before, edited := e.before[string(p.key)]
-	if !edited || (before == nil) != (p.theirs == nil) {
+	return edited && isAsBefore(p, before)
+}
+
+// isTheirNews reports whether the survivor's record differs from the restored one, given that it has been caught up with.
+func (e *edits) isTheirNews(p pair) bool {
+	before, written := e.restored[string(p.key)]
+	return e.restored == nil || written && !isAsBefore(p, before)
+}
+
+// isCatchUps reports whether an earlier catch-up has made a record that the backup lacked.
+func (e *edits) isCatchUps(key []byte) bool {
+	before, written := e.restored[string(key)]
+	return written && before == nil
+}
+
+func (e *edits) noteCaughtUp(key []byte) {
+	if keys.BucketOf(key) == keys.Pinned {
+		key = keys.Name(key)
+	}
+	if fact, err := keys.ParseFact(key, nil); err == nil {
+		e.caughtUp[fact.Name()], e.caughtUp[string(fact.Target)] = true, true
+	}
+}
+
+func isAsBefore(p pair, before *wire.Op) bool {
+	if (before == nil) != (p.theirs == nil) {
 		return false
 	}
 	if !keys.BucketOf(p.key).HoldsFacts() {
@@ -81,5 +143,6 @@ func (e *edits) areOursAlone(p pair) bool {
 	}
 	was, _ := keys.ParseFact(p.key, before.GetValue()) // the restrictor reports a malformed key
 	theirs, _ := keys.ParseFact(p.key, p.theirs.GetValue())
-	return bytes.Equal(was.Target, theirs.Target)
+	isPutBack := theirs.Relation == keys.Parent && p.theirs != nil && isByHand(theirs) && !isByHand(was)
+	return bytes.Equal(was.Target, theirs.Target) && !isPutBack
 }

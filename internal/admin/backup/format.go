@@ -5,7 +5,7 @@
 //
 //	permissions.records   the permission store's keys
 //	documents.records     the version store's keys, each with its content
-//	manifest.json         the format, the pair, and each file's size and SHA-256
+//	manifest.json         the format, the pair, and each file's size and SHA-256, and its own
 //
 // A record is a key, a value and a blob, each with its length before it as a
 // varint. The blob is empty for all but live documents. The manifest is written
@@ -34,8 +34,10 @@ import (
 )
 
 const (
-	// Formats 2 and 3 have the layout of format 1, and records that the releases before them would misread.
-	format       = 3
+	// Later formats have the layout of format 1, and records that the releases before them would misread.
+	format = 4
+	// checkedFrom is the first format whose manifest has a checksum.
+	checkedFrom  = 4
 	manifestFile = "manifest.json"
 	bufferSize   = 1 << 20
 	// longestField is above any blob that a put can make.
@@ -55,6 +57,18 @@ type Manifest struct {
 	VersionsUsed uint64 `json:"versions_used,omitempty"`
 	// Embedding is the zero value in a backup of format 1, which has the default.
 	Embedding embed.Space `json:"embedding,omitzero"`
+	// KeepSuperseded is the cluster's setting, in nanoseconds. It is nil before format 4.
+	KeepSuperseded *time.Duration `json:"keep_superseded,omitempty"`
+	// SHA256 is that of all the rest, as compact JSON.
+	SHA256 string `json:"sha256,omitempty"`
+}
+
+func (m *Manifest) checksum() string {
+	rest := *m
+	rest.SHA256 = ""
+	encoded, _ := json.Marshal(rest) // numbers, strings and a time that has been parsed always encode
+	sum := sha256.Sum256(encoded)
+	return hex.EncodeToString(sum[:])
 }
 
 // A Part is one store's file.
@@ -91,6 +105,9 @@ func readManifest(dir string) (*Manifest, error) {
 	}
 	if m.Format < 1 || m.Format > format {
 		return nil, fmt.Errorf("%s has format %d, and this picket reads formats 1 to %d", path, m.Format, format)
+	}
+	if (m.Format >= checkedFrom || m.SHA256 != "") && m.SHA256 != m.checksum() {
+		return nil, fmt.Errorf("%s is damaged: it doesn't match its checksum", path)
 	}
 	return m, nil
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 
@@ -21,12 +22,19 @@ type origin struct {
 	CaughtUp map[uint64]progress `json:"caught_up,omitempty"`
 	// CatchingUp says that a catch-up has begun and not finished.
 	CatchingUp bool `json:"catching_up,omitempty"`
+
+	// shared has, for the histories of stores that went back, how far they are the backup's.
+	shared map[uint64]uint64
 }
 
 type progress struct {
 	End logEnd `json:"end"`
 	// Committed is a revision up to which every later survivor of that history has the same log.
 	Committed uint64 `json:"committed"`
+	// LastEntry is the time of the log's last entry, in microseconds since 1970, or 0.
+	LastEntry int64 `json:"last_entry,omitempty"`
+	// Into is the history of this cluster's permission store that has it. It is 0 for the version store, which has this record.
+	Into uint64 `json:"into,omitempty"`
 }
 
 // readOrigin returns nil unless a restore has loaded everything.
@@ -35,7 +43,7 @@ func readOrigin(ctx context.Context, s *operator.Session) (*origin, error) {
 	if value == "" {
 		return nil, err
 	}
-	o := &origin{CaughtUp: map[uint64]progress{}}
+	o := &origin{CaughtUp: map[uint64]progress{}, shared: map[uint64]uint64{}}
 	return o, json.Unmarshal([]byte(value), o)
 }
 
@@ -54,9 +62,21 @@ func (o *origin) update(ctx context.Context, s *operator.Session, edit func()) e
 	return err
 }
 
+// keepProgressIn drops the progress that was made in any other history of this cluster's permission store.
+func (o *origin) keepProgressIn(ours uint64) {
+	for history, made := range o.CaughtUp {
+		if token.SameOrigin(history, o.Backup.Permissions.History) { // an earlier release didn't say
+			made.Into = cmp.Or(made.Into, o.LoadedAt.History)
+		}
+		if made.Into != 0 && made.Into != ours {
+			o.CaughtUp[history] = progress{}
+		}
+	}
+}
+
 // has returns a revision of an old store's history, up to which this cluster has all its restrictions.
 func (o *origin) has(of token.Store, history uint64) uint64 {
-	known := o.CaughtUp[history].Committed
+	known := max(o.CaughtUp[history].Committed, o.shared[history])
 	if part := o.Backup.part(of); part.History == history {
 		known = max(known, part.Revision)
 	}

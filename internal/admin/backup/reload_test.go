@@ -75,15 +75,31 @@ func (f firm) restrictLike(theirs firm, edited ...[]byte) {
 	for _, key := range edited {
 		editedHere[string(key)] = nil
 	}
-	plan := &restrictor{edited: &edits{before: editedHere}, theirsAreLater: true}
-	plan.out.send = func(restrictions []restriction) (err error) {
-		for _, r := range restrictions {
+	f.restrictAfter(theirs, &edits{before: editedHere})
+}
+
+func (f firm) restrict(restrictions []restriction) (err error) {
+	for _, r := range restrictions {
+		if r.change == nil {
+			err = errors.Join(err, f.apply(&wire.PermissionCommand{Raw: &wire.RawWrite{Entries: r.entries()}}))
+		} else {
 			err = errors.Join(err, f.write(r.change, false))
 		}
-		return err
 	}
+	return err
+}
+
+func (f firm) restrictAfter(theirs firm, edited *edits) {
+	f.run(&restrictor{edited: edited, theirsAreLater: true}, theirs)
+}
+
+func (f firm) run(plan *restrictor, theirs firm) {
+	plan.out.send = f.restrict
 	plan.eachFact = func(take func(pair) error) (err error) {
 		for _, p := range f.pairsWith(theirs, keys.Through(keys.Principals)) {
+			if plan.edited.restored != nil && plan.edited.areOursAlone(p) {
+				p.theirs = p.ours
+			}
 			err = errors.Join(err, take(p))
 		}
 		return err

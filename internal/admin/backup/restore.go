@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -88,6 +90,9 @@ func Restore(ctx context.Context, s *operator.Session, dir string, allowMissingV
 
 // check reads the whole backup before anything is written.
 func (r *restore) check(ctx context.Context, allowMissingVectors bool) error {
+	if err := r.checkKept(ctx); err != nil {
+		return err
+	}
 	from, to := r.manifest.Embedding.WithDefaults(), r.Cluster.Config().Settings.Embedding
 	if from == to.Space {
 		return verifyRecords(ctx, r.dir, r.manifest, nil)
@@ -97,6 +102,38 @@ func (r *restore) check(ctx context.Context, allowMissingVectors bool) error {
 		return err
 	}
 	return r.reembedder.announce(from, allowMissingVectors)
+}
+
+// checkKept refuses a cluster that would drop replaced versions sooner than the backup's did.
+func (r *restore) checkKept(ctx context.Context) error {
+	ours, theirs := r.Cluster.Config().Settings.KeepSuperseded, r.manifest.KeepSuperseded
+	const advice = "make the new cluster with --keep-superseded, and to keep less, lower keep_superseded in its cluster.json afterwards"
+	if theirs != nil {
+		if ours < *theirs {
+			return fmt.Errorf("the backup's cluster kept replaced versions for %s, and this one would for %s: %s", *theirs, ours, advice)
+		}
+		return nil
+	}
+	// An earlier release didn't record the setting, but what it had kept shows the least that it can have been.
+	since, held := map[string]uint64{}, map[string]bool{}
+	err := readRecords(ctx, filepath.Join(r.dir, fileNames[token.Versions]), r.manifest.Versions, func(e entry) error {
+		var kept wire.KeptVersion
+		if doc, ok := bytes.CutPrefix(e.key, keys.HoldsPrefix); ok {
+			held[string(doc)] = true
+		} else if bytes.HasPrefix(e.key, keys.AllKeptPrefix) && kept.UnmarshalVT(e.value) == nil && kept.Since > 0 {
+			doc := keys.KeptDocument(e.key)
+			since[doc] = min(cmp.Or(since[doc], kept.Since), kept.Since)
+		}
+		return nil
+	})
+	const sweepDelay = 10 * time.Minute
+	due := keys.Minute(r.manifest.Taken.Add(-ours - sweepDelay))
+	for doc, minute := range since {
+		if err == nil && !held[doc] && (ours == 0 || minute < due) {
+			return fmt.Errorf("the backup has replaced versions, as of %q, that this cluster would drop early: %s", doc, advice)
+		}
+	}
+	return err
 }
 
 // begin takes steps 1 and 2, and reports whether an earlier run got past step 4.
@@ -207,13 +244,17 @@ func (r *restore) loadAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The old cluster went on giving out version numbers after the backup.
-	o := &origin{Backup: r.manifest, LoadedAt: token.PointOf(at), VersionsUsed: keys.JumpPast(highest, time.Now())}
+	o := &origin{Backup: r.manifest, LoadedAt: token.PointOf(at), VersionsUsed: r.manifest.versionsUsedBy(time.Now(), highest)}
 	return r.gate.write(ctx, r.Session, token.Versions, operator.Write{After: at, Entries: []*wire.RawWrite_Entry{
 		{Key: keys.VersionsUsedKey, Value: binary.AppendUvarint(nil, o.VersionsUsed)},
 		o.entry(),
 		r.gate.open(),
 	}})
+}
+
+// versionsUsedBy returns a number past all that the old cluster, or an earlier restore of the backup, can have given out.
+func (m *Manifest) versionsUsedBy(now time.Time, highest uint64) uint64 {
+	return keys.JumpPast(highest+uint64(max(0, now.Sub(m.Taken).Milliseconds())), now)
 }
 
 func (r *restore) finish(ctx context.Context) error {

@@ -15,6 +15,20 @@ import (
 type restriction struct {
 	change *picketv1.PermissionChange
 	unless *wire.Op
+	// claims, in place of a change, is a value for that record that differs only in its sources.
+	claims []byte
+}
+
+// entries returns what must be written as it is, in the same step as the change.
+func (r restriction) entries() []*wire.RawWrite_Entry {
+	if r.unless == nil {
+		return nil
+	}
+	value := string(r.unless.Value)
+	if r.change == nil { // followers take each op for a change of the fact, so new sources are two of them
+		return append(swap(r.unless.Key, value, ""), &wire.RawWrite_Entry{Key: r.unless.Key, Value: r.claims})
+	}
+	return swap(r.unless.Key, value, value)
 }
 
 // A restrictor works out the changes after which nobody sees what either our facts or a survivor's hide from them.
@@ -28,7 +42,9 @@ type restrictor struct {
 	edited   *edits
 	// theirsAreLater says that the survivor's facts are later states of ours, other than of those that were edited here.
 	theirsAreLater bool
-	// byHand has the walls-only links that it has made of a person's, which no load will make whole.
+	// hasLaterHistory says that what earlier catch-ups have written is from a store that outlasted the survivor's.
+	hasLaterHistory bool
+	// byHand has the walls-only links that it has made of a person's or a directory's, which no load will make whole.
 	byHand map[string]bool
 }
 
@@ -82,6 +98,8 @@ func (r *restrictor) narrow(p pair, ours, theirs keys.Fact) error {
 		if p.ours == nil || ours.Relation == keys.Level && theirs.Level() > ours.Level() {
 			return r.out.add(restriction{change: theirs.Change(true)})
 		}
+	case same && !ours.WallsOnly && !theirs.WallsOnly:
+		return r.takeClaims(p, ours, theirs)
 	case ours.Relation == keys.Level:
 		if theirs.Level() < ours.Level() {
 			return r.out.add(restriction{change: theirs.Change(true), unless: p.ours})
@@ -95,14 +113,27 @@ func (r *restrictor) narrow(p pair, ours, theirs keys.Fact) error {
 	return nil
 }
 
+// takeClaims is for a grant that both sides have. Its sources say which loads may end it, or move its object.
+func (r *restrictor) takeClaims(p pair, ours, theirs keys.Fact) error {
+	switch p = p.clone(); {
+	case ours.Sources() == theirs.Sources():
+	case r.theirsAreLater && !r.edited.mayHaveChanged(p.key) && len(p.ours.Value) > 0: // an empty one can't be told from a revoked one
+		return r.out.add(restriction{claims: p.theirs.Value, unless: p.ours})
+	case ours.Relation == keys.Parent && isByHand(theirs) && !isByHand(ours):
+		return r.out.add(restriction{change: theirs.Change(true), unless: p.ours})
+	}
+	return nil
+}
+
 // mayBeLater reports whether our link, which the survivor lacks, is to go on bringing its walls.
-// Of two parents only one can, and that is the survivor's unless a person has chosen ours since.
+// Of two parents only one can, and that is the survivor's unless a person, or a later history, has chosen ours since.
 func (r *restrictor) mayBeLater(p pair, ours keys.Fact) bool {
 	if p.theirs == nil {
 		return !r.theirsAreLater || r.edited.mayHaveChanged(p.key)
 	}
 	_, edited := r.edited.before[string(p.key)]
-	return edited && isByHand(ours)
+	_, written := r.edited.restored[string(p.key)]
+	return edited && isByHand(ours) || written && !edited && r.hasLaterHistory
 }
 
 // link adds the survivor's memberships and parents that we lack. They keep their sources, whose loads may grant or end them.
@@ -114,7 +145,7 @@ func (r *restrictor) link(p pair, ours, theirs keys.Fact) error {
 }
 
 func (r *restrictor) addWallsOnly(f keys.Fact, sources []string) error {
-	if row := f.Relationship(); isByHand(f) && !f.WallsOnly {
+	if row := f.Relationship(); !f.WallsOnly && (isByHand(f) || f.Sources() == keys.DirectorySource) {
 		r.byHand[strconv.Quote(row.Object+" "+row.Relation+" "+row.Subject)] = true
 	}
 	f.WallsOnly = true

@@ -49,6 +49,13 @@ type survivor struct {
 	voters int
 	// owners are the replicas whose logs it is the last of. Release 0.1.0 recorded 0 for every one.
 	owners []uint64
+	// incarnations has, by owner, the number of the latest that has run on one of those disks, and roster the latest
+	// that any of them has heard of.
+	incarnations, roster map[uint64]uint64
+	// files follows the version store's links.
+	files *versions.Tracer
+	// loss is not empty if the store had lost acknowledged writes, and nobody had yet repeated them.
+	loss string
 	// committed is a revision up to which the log is certainly the store's.
 	committed uint64
 	// lastEntry is when the leader made the last entry, or zero if the log doesn't say.
@@ -80,12 +87,22 @@ func foldersWith(path, pattern string) (folders []string, _ error) {
 		return nil, err
 	}
 	// Disks are often mounted elsewhere, and linked to.
-	matches, err := doublestar.Glob(os.DirFS(root), "**/"+pattern, doublestar.WithFailOnIOErrors())
+	matches, err := doublestar.Glob(withoutLostAndFound{os.DirFS(root)}, "**/"+pattern, doublestar.WithFailOnIOErrors())
 	for _, match := range matches {
 		folders = append(folders, filepath.Join(root, match, strings.Repeat("../", 1+strings.Count(pattern, "/"))))
 	}
 	return slices.Compact(folders), err
 }
+
+// withoutLostAndFound hides the folder at the top of a disk that only root may read.
+type withoutLostAndFound struct{ fs.FS }
+
+func (f withoutLostAndFound) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(f.FS, name)
+	return slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return e.Name() == "lost+found" }), err
+}
+
+func (f withoutLostAndFound) Stat(name string) (fs.FileInfo, error) { return fs.Stat(f.FS, name) }
 
 // distinct leaves out the folders that it has seen under another name.
 func distinct(folders []string) []string {
@@ -118,6 +135,11 @@ func openSurvivor(dir, scratch string, m *Manifest) (_ *survivor, err error) {
 	defer log.Close()
 	s := &survivor{end: logEnd{Term: log.Last().Term, Index: log.Last().Index}}
 	s.voters, s.owners = int(log.Header().Voters), []uint64{uint64(log.Header().Owner)}
+	s.roster = map[uint64]uint64{}
+	for i, number := range log.Header().Roster.GetNumbers() {
+		s.roster[uint64(i)+1] = number
+	}
+	s.incarnations = map[uint64]uint64{s.owners[0]: s.roster[s.owners[0]]}
 	if config, err := cluster.Load(filepath.Join(dir, "..", "..", "..")); err == nil && s.voters == 0 {
 		s.voters = max(len(config.ByRole(cluster.Permissions)), len(config.ByRole(cluster.Versions)))
 	}
@@ -151,7 +173,15 @@ func (s *survivor) load(dir string, log *raftlog.Log, m *Manifest) (err error) {
 	if err := s.replay(log); err != nil {
 		return err
 	}
-	if s.View, err = s.state.View(); err != nil || own {
+	if s.View, err = s.state.View(); err != nil {
+		return err
+	}
+	s.files = versions.NewTracer(s.Get)
+	losses, err := s.Get([][]byte{keys.LossKey}, nil)
+	if len(losses) > 0 {
+		s.loss = string(losses[0].Value)
+	}
+	if err != nil || own {
 		return err
 	}
 	// In either store of a restored cluster, this record has the checksums of the backup.
@@ -175,13 +205,37 @@ func (s *survivor) absorb(other *survivor) {
 			s.owners = append(s.owners, owner)
 		}
 	}
+	for owner, number := range other.roster {
+		s.roster[owner] = max(s.roster[owner], number)
+		s.incarnations[owner] = max(s.incarnations[owner], other.incarnations[owner])
+	}
 	s.voters = max(s.voters, other.voters)
 	other.close()
 }
 
+// counted leaves out the disks of replicas that are known to have gone on with another.
+func (s *survivor) counted() (n int) {
+	for _, owner := range s.owners {
+		if s.incarnations[owner] >= s.roster[owner] {
+			n++
+		}
+	}
+	return n
+}
+
+// sharedWith returns a revision up to which a store that has gone back once still has the log of a backup, or 0.
+func (s *survivor) sharedWith(backup *Part) uint64 {
+	lineage := s.state.Lineage()
+	i := slices.IndexFunc(lineage.Terms, func(first *wire.EntryID) bool { return first.Term == lineage.ForkedTerm })
+	if n := len(lineage.GivenUp); i < 0 || n == 0 || lineage.GivenUp[n-1] != backup.History {
+		return 0
+	}
+	return min(backup.Revision, lineage.Terms[i].Index-1)
+}
+
 func (s *survivor) isMajority() bool {
 	const mostVoters = 5
-	return len(s.owners) > cmp.Or(s.voters, mostVoters)/2
+	return s.counted() > cmp.Or(s.voters, mostVoters)/2
 }
 
 // certain returns a revision up to which the survivor has every acknowledged write.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync"
 	"time"
 
@@ -79,12 +80,13 @@ func Take(ctx context.Context, s *operator.Session, dir string) error {
 func take(ctx context.Context, s *operator.Session, dir string) (*Manifest, error) {
 	m := &Manifest{Format: format, Taken: time.Now().UTC().Truncate(time.Second)}
 	m.Embedding = s.Cluster.Config().Settings.Embedding.Space
+	m.KeepSuperseded = new(s.Cluster.Config().Settings.KeepSuperseded)
 	unpin, err := pin(ctx, s)
 	if err != nil {
 		return nil, err
 	}
 	defer unpin()
-	snap, err := takeSnapshot(ctx, s, dir)
+	snap, err := snapshotBetweenCatchUps(ctx, s, dir)
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +113,26 @@ func take(ctx context.Context, s *operator.Session, dir string) (*Manifest, erro
 		*m.part(of) = part
 	}
 	return m, nil
+}
+
+// snapshotBetweenCatchUps refuses half of a catch-up, whose later writes would pass for older than the backup.
+func snapshotBetweenCatchUps(ctx context.Context, s *operator.Session, dir string) (*snapshot, error) {
+	errCatchingUp := errors.New("a catch-up is running or unfinished: let it end, or run it again, and then take the backup")
+	before, err := readOrigin(ctx, s)
+	if err != nil {
+		return nil, err
+	} else if before != nil && before.CatchingUp {
+		return nil, errCatchingUp
+	}
+	snap, err := takeSnapshot(ctx, s, dir)
+	if err != nil {
+		return nil, err
+	}
+	after, err := readOrigin(ctx, s)
+	if err == nil && !reflect.DeepEqual(before, after) {
+		err = errCatchingUp
+	}
+	return snap, err
 }
 
 func (x *index) copyDocuments(ctx context.Context, snap *snapshot, w *recordWriter) error {
@@ -189,6 +211,7 @@ func publish(m *Manifest, scratch, dir string) error {
 			return err
 		}
 	}
+	m.SHA256 = m.checksum()
 	data, err := json.MarshalIndent(m, "", "  ")
 	if err = errors.Join(err, durable.SyncDir(dir)); err != nil {
 		return err

@@ -57,7 +57,7 @@ func verifyRecords(ctx context.Context, dir string, m *Manifest, inspect func(*p
 // belongs leaves out what describes the cluster and not its data: the hold, its keys, the placement and so on.
 func belongs(s token.Store, key []byte) bool {
 	if s == token.Versions {
-		return keys.BucketOf(key) != keys.Control
+		return keys.BucketOf(key) != keys.Control && !bytes.HasPrefix(key, unkeptPrefix)
 	}
 	own := [][]byte{keys.HoldKey, keys.AdminKeysKey, keys.RestoredKey}
 	return !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })

@@ -74,7 +74,7 @@ func (w *writer) hold(id string, hold *wire.HoldRecord) {
 		return
 	}
 	if _, restored := w.get(keys.RestoredKey); restored { // a catch-up must tell that it was placed here, even if it changes nothing
-		w.set(keys.Derived.Key("held/"+id), nil)
+		w.set(keys.HeldHereKey(id), nil)
 	}
 	k := w.newWalk()
 	k.parts = true

@@ -3,9 +3,11 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -110,7 +112,7 @@ func (t *turn) loadBackup(dir string) error {
 }
 
 // catchUp stops the old cluster, and has picket catch-up read all replicas of each surviving store, or just one.
-// If both stores are whole, the command must end with 0, having found all held text.
+// If both stores are whole, the command must find all held text, and end with 0 unless a correction is lost.
 func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	if err := Recover(t.ctx, old.picket.Dir, t.recorder); err != nil {
 		return err
@@ -136,15 +138,15 @@ func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	if survivors.Versions {
 		salvage(cluster.Versions)
 	}
-	var done func(error) bool
-	if !whole {
-		done = command.Says("all that could be read is applied") // it exits with 1 if it may have missed writes
+	done := command.Says("all that could be read is applied") // it exits with 1 if it may have missed writes
+	if whole {
+		done = namesOnlyCorrections
 	}
 	// Text that a hold has kept since the backup is only on the index nodes' disks, and the command asks for them.
 	lacksText, askedForText := command.Says("the data directories of the old index nodes too"), false
 	err := t.picket.Insist(t.ctx, t.r, func(err error) bool {
 		askedForText = lacksText(err)
-		return askedForText || done != nil && done(err)
+		return askedForText || done(err)
 	}, "catch-up", disks...)
 	if err != nil || !askedForText {
 		return err
@@ -153,6 +155,13 @@ func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 		disks = append(disks, n.DataDir)
 	}
 	return t.picket.Insist(t.ctx, t.r, done, "catch-up", disks...)
+}
+
+// namesOnlyCorrections reports whether a catch-up's one complaint is of documents that were reinstated after the backup.
+func namesOnlyCorrections(err error) bool {
+	_, complaints, _ := strings.Cut(fmt.Sprint(err), "is applied, but: these were retracted in one cluster")
+	_, others, found := strings.Cut(complaints, "retract any that should stay so")
+	return found && strings.TrimSpace(others) == ""
 }
 
 // release takes a cluster that serves as proof that a killed command had done its work.

@@ -1,0 +1,45 @@
+package permissions
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"larkmoor.example/picket/internal/keys"
+)
+
+// IsAboutNames reports whether a key is a link, a spelling or an index of those. No fact implies these, so a catch-up
+// copies them. It leaves out whose parent a new id has taken: that parent stays a person's, which lets in no feed.
+func IsAboutNames(key []byte) bool {
+	return slices.ContainsFunc([]string{forwardPrefix, oldUserPrefix, oldGroupPrefix, spellingPrefix}, func(prefix string) bool {
+		return bytes.HasPrefix(key, keys.Derived.Key(prefix))
+	})
+}
+
+// OldNameKey returns the key that must exist while a user or group has a link, or nil for any other id.
+func (f Forward) OldNameKey() []byte {
+	if !isPrincipal(f.From) {
+		return nil
+	}
+	return oldNameKey(f.From)
+}
+
+// WithoutGrants returns the value of a Forward that closes as much as one with the given value, and carries no parent.
+func (f Forward) WithoutGrants(value []byte) []byte {
+	if isPrincipal(f.From) {
+		return value
+	}
+	return linkValue(max(parseLinkKind(value), guessedLink))
+}
+
+// IsDeparture reports whether one end of a Forward is no id, but stands for a version that has left one.
+func IsDeparture(name string) bool { return strings.HasPrefix(name, departurePrefix) }
+
+// DepartedID returns the id that a departure has left, and any other name as it is.
+func DepartedID(name string) string {
+	const versionSize = 8
+	if !IsDeparture(name) {
+		return name
+	}
+	return name[len(departurePrefix)+versionSize:]
+}
