@@ -1,0 +1,13 @@
+# catch-up-counts-replaced-replica
+
+**Found by** the check of recovery, which a model ran.
+
+**How it showed.** A replaced disk made up a majority, and a revocation was lost with exit 0.
+
+**Cause.** Replicas were counted by number.
+
+**Fix.** A disk doesn't count if any survivor's roster has a later incarnation of its replica. See [catching up late](../catching-up-late.md).
+
+**Test.** `TestAReplacedDiskMakesNoMajority`.
+
+**Cost.** None.

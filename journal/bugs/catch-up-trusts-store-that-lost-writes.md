@@ -1,0 +1,13 @@
+# catch-up-trusts-store-that-lost-writes
+
+**Found by** a tester of the operator's tools, which was a model.
+
+**How it showed.** A store that was on hold for lost writes was called known to its end.
+
+**Cause.** Its record of the loss was not read.
+
+**Fix.** It gives exit 1. Witness files are still not read. See [catching up late](../catching-up-late.md).
+
+**Test.** `TestAStoreThatLostWritesIsNotKnownToItsEnd`.
+
+**Cost.** None.

@@ -1,0 +1,30 @@
+# Catching up late
+
+The rule: catching up before or after an import gives the same restrictions and holds, and every run names what is still lacking.
+
+## Files that have moved
+
+The plan was to merge the records, and then replay retractions and holds as store commands, so that the store's walk would follow both clusters' links.
+Reading the walk ruled that out. A link starts at a version number, and merging raises the old id's number past our link. The old cluster may also have
+moved the file to an id that none of our links starts from. So catch-up runs the store's own walk (`versions.Tracer`) over each cluster separately,
+from the last version that they share. It gives our places what theirs have, and joins them with a guessed link.
+
+The permission store's links were written through a command that cut the new id's links, and that dropped their kinds and the spellings.
+They are now merged key by key. An exact link between documents arrives as a guessed one, since this path may grant nothing.
+
+## Corrections
+
+A version that was put here can't be told from the retracted text by its record. Comparing it with the survivor's marks would close most honest
+corrections, which share sentences with what they replace. The store's history says whether the same retraction came first here, and that decides.
+
+## What is listed, and the exit status
+
+The lists are keys in the version store. `origin` is one record, and a night's documents would not fit. A newer version and a later grant still give exit 0:
+the manual promises that, and the next import mends both. Everything else gives 1.
+
+`status` does not fail for missing held text. Operators wait on it after a release, before the index disks turn up.
+
+## A person's repeated placement
+
+Pinning every placement that changes nothing was tried, and failed two of the permission store's twins: the pin kept `folders` out after the feed had left,
+and didn't follow a rename. It is now done only where a move can have been lost, in a store that was restored or is on hold for a loss.
