@@ -113,13 +113,14 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		}
 	}
 	l.past = l.recall(ctx, l.stored, l.ids)
+	l.put.Debts = l.past.debts()
 	var err error
 	switch l.reinstates, err = l.mayReinstate(); {
 	case err != nil:
 	case l.reinstates:
 		l.put.LiftsForgotten = l.GetReinstateUnknown() && l.past.isForgotten()
 		next.Retracted = false
-		l.past.reinstate(l.put, slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)))
+		l.past.reinstate(slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)))
 	case !next.Retracted:
 		next.RetractedChunks, err = l.heldChunks(ctx)
 	}

@@ -57,6 +57,15 @@ func hasUnknownText(v *wire.Version) bool {
 	return keys.InDebt(v) || keys.IsForgotten(v)
 }
 
+// debts counts those that are still unpaid. If one is paid before the put commits, its version would have neither the debt
+// nor a comparison with the marks, so the store sends it back.
+func (p *past) debts() (n uint32) {
+	for _, d := range p.debtors {
+		n += keys.Debts(d.v)
+	}
+	return n
+}
+
 func (p *past) isForgotten() bool {
 	return slices.ContainsFunc(p.debtors, func(d *debtor) bool { return keys.IsForgotten(d.v) })
 }
@@ -96,8 +105,7 @@ func (p *past) suspects(ctx context.Context, doc *picketv1.Document, digest []by
 }
 
 // reinstate lifts the marks of the text that a put's chunks have, and no others. It reports whether they have any.
-func (p *past) reinstate(put *wire.VersionCommand_Put, chunks []*picketv1.Chunk) bool {
-	put.Debts = keys.Debts(p.debtors[0].v)
+func (p *past) reinstate(chunks []*picketv1.Chunk) bool {
 	found, absent := p.marks.Find(chunks)
 	suspects, spaces := p.space.Suspects(p.marks, chunks)
 	found, absent = append(found, suspects...), absent.Without(spaces)

@@ -156,7 +156,7 @@ func (s Service) planPut(
 		return step{put: put}, nil
 	}
 	p := s.recall(ctx, stored, ids)
-	put.Revives = p.reinstate(put, doc.GetChunks())
+	put.Debts, put.Revives = p.debts(), p.reinstate(doc.GetChunks())
 	put.Lifted, put.Version.LiftPending = p.lifted, latest.MarkPages > 0 && !stored.marksRead[doc.GetId()]
 	if !doc.GetReinstate() && !put.Revives {
 		suspects, err := p.suspects(ctx, doc, nil)

@@ -115,3 +115,29 @@ func TestAChunkWithOnlyAVectorStaysRetractedUnderAnotherEmbedding(t *testing.T) 
 	require.Empty(t, f.send(req).Outcomes[0].HeldChunks)
 	require.Empty(t, f.load(withPhoto(3)).HeldChunks)
 }
+
+func TestALoadIsPlannedAgainIfADebtIsPaidBeforeItCommits(t *testing.T) {
+	for _, id := range []string{"claim", "renamed"} {
+		f := newFeed(t)
+		claim := func(id string, version uint64) *picketv1.Document {
+			doc := numbered(version, document(id, fire, flood))
+			doc.Metadata = map[string]string{"summary": flood}
+			return doc
+		}
+		f.load(claim("claim", 1))
+		f.IndexDown = true
+		require.NoError(t, f.Retract("claim", 1))
+		f.BeforeCommit = func() error {
+			f.IndexDown = false
+			f.PayDebts("claim")
+			return nil
+		}
+		next := claim(id, 2)
+		if id != "claim" {
+			next.MovedFrom = []string{"claim"}
+		}
+		f.load(next)
+		f.PayDebts(id)
+		require.True(t, f.withheld(id).Has(flood), id)
+	}
+}

@@ -61,6 +61,17 @@ func (w *writer) inherit(id string, v *wire.Version, fromID string) {
 	}
 }
 
+// debts counts those that a put's version would take over.
+func (w *writer) debts(p *wire.VersionCommand_Put, latest *wire.Version) uint32 {
+	n := keys.Debts(latest)
+	if !w.protocol3 {
+		for _, from := range p.Inherits {
+			n += keys.Debts(w.load(from))
+		}
+	}
+	return n
+}
+
 // carryOver gives a put's version the past of its document, and of those that its text comes from.
 func (w *writer) carryOver(p *wire.VersionCommand_Put, latest *wire.Version) {
 	next := p.Version

@@ -173,7 +173,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		w.confirm(p.Id)
 	case retracted(latest) && !p.Reinstate:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is retracted, wholly or in part, so a put needs reinstate", p.Id))
-	case p.Unscreened && keys.HasRetractions(latest), p.Debts > keys.Debts(latest),
+	case p.Unscreened && keys.HasRetractions(latest), p.Debts > w.debts(p, latest),
 		p.Kept != w.putIsHeld(p.Id, latest, next):
 		w.unseen = append(w.unseen, strconv.Quote(p.Id))
 	case p.Revives && !p.Reinstate:
