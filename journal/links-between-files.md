@@ -37,7 +37,7 @@ I had guessed that headings caused most of these. They are mostly whole sentence
 
 In one run against in-process stores with 3,000 files, a night with 600 changed took 0.37 s against 0.28, and importing one file of
 another folder 0.16 s against 0.04, since it reads the rest. A split into 3,000 parts at first saved the giver's record once for each,
-past the limit of a write, and then decoded it several times for each, past its timeout. The store now does each once.
+past the limit of a write, and read and decoded it several times for each. Each is now done once.
 
 ## What is left
 
