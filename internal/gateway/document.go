@@ -104,7 +104,10 @@ func (g *gateway) fetchDocument(
 		blob = blob.Untitled()
 	}
 	doc := blob.Document()
-	withheld, _ := g.checkValues(ctx, id, latest.Number, len(latest.RetractedChunks), latest.WithheldValues)
+	withheld, current := g.checkValues(ctx, id, latest.Number, len(latest.RetractedChunks), latest.WithheldValues)
+	if !current {
+		return nil, refusal.Unavailable(refusal.Unreachable, "%q changed while it was being read", id)
+	}
 	withheld.RemoveFrom(doc)
 	doc.Title = cmp.Or(doc.Title, latest.TitleInstead)
 	for i := range doc.Chunks {

@@ -11,7 +11,7 @@ import (
 )
 
 // valuesTimeout is how long a read waits for a document's metadata to be compared with its retracted text.
-const valuesTimeout = time.Second
+const valuesTimeout = 2 * time.Second
 
 // checkValues is for a version whose metadata is all withheld, since its retracted text has no marks yet. It reads that text,
 // and returns what must really be withheld. If it can't, that is still all. current is false if the version has been replaced.

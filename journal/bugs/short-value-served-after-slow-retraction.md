@@ -10,4 +10,4 @@
 
 **Test.** `TestShortValuesAreWithheldUntilTheyAreChecked`, `TestMetadataIsWithheldUntilItCanBeChecked`.
 
-**Cost.** A read of a document in debt waits up to a second. Shards still index its short values, so a filter with `not` can confirm a guess meanwhile.
+**Cost.** A read of a document in debt waits up to two seconds. Shards still index its short values, so a filter with `not` can confirm a guess meanwhile.
