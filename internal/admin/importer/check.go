@@ -11,7 +11,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
-	"larkmoor.example/picket/internal/admin/importer/extract"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/admin/importer/source"
 	"larkmoor.example/picket/internal/admin/importer/textfile"
@@ -36,7 +35,7 @@ type input struct {
 	// began is a token of the version store from before the files were read.
 	began    string
 	warnings []string
-	// textless names the files whose text can't be had, such as scans. They count as empty, and the import then fails.
+	// textless names the files whose text can't be had, such as scans and damaged files. They count as empty, and the import then fails.
 	textless []error
 }
 
@@ -62,7 +61,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		defer advance(len(b.items))
 		for i, item := range b.items {
 			doc, err := s.decode(ctx, item)
-			if errors.Is(err, extract.ErrScan) || errors.Is(err, extract.ErrLocked) || errors.Is(err, extract.ErrUnclear) {
+			if item.IsFile && errors.As(err, new(badItem)) {
 				c.addTextless(err)
 				continue
 			}
@@ -95,19 +94,30 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	return in, nil
 }
 
+// A badItem is the error of one document, and not of the cluster.
+type badItem struct{ error }
+
+func (b badItem) Unwrap() error { return b.error }
+
 // decode returns a valid document, or nil for a file without text.
 func (s *session) decode(ctx context.Context, item source.Item) (*picketv1.Document, error) {
+	blame := func(err error) error {
+		if err == nil {
+			return nil
+		}
+		return badItem{item.At.Wrap(err)}
+	}
 	doc, err := item.Decode()
 	if err != nil || doc == nil {
-		return nil, item.At.Wrap(err)
+		return nil, blame(err)
 	}
 	if err := s.learnEmbedding(ctx); err != nil {
 		return nil, err
 	}
 	if s.embedding.sizeOf(doc) > maxDocument {
-		return nil, item.At.Wrap(fmt.Errorf("document %q doesn't fit in a request of %d MiB", doc.GetId(), validate.MaxRequestBytes>>20))
+		return nil, blame(fmt.Errorf("document %q doesn't fit in a request of %d MiB", doc.GetId(), validate.MaxRequestBytes>>20))
 	}
-	return doc, item.At.Wrap(validate.Document(doc, s.embedding.dimensions))
+	return doc, blame(validate.Document(doc, s.embedding.dimensions))
 }
 
 type place struct {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/admin/importer/source"
 )
 
 func TestDocumentsThatCannotBeReadAreNamed(t *testing.T) {
@@ -19,7 +21,8 @@ func TestDocumentsThatCannotBeReadAreNamed(t *testing.T) {
 		f := newFake(t)
 		_, err := Import(t.Context(), f, []string{file(t, "fine.md", "Flood"), file(t, c.name, c.start)}, Options{})
 		require.ErrorContains(t, err, c.name+": "+c.why)
-		require.Empty(t, f.log)
+		// What is named like a document leaves the others to be loaded. Anything else may have been meant to restrict them.
+		require.Equal(t, source.IsRich(c.name), len(f.log) > 0, c.name)
 	}
 
 	slides := file(t, "handbook/terms.pptx", "PK")

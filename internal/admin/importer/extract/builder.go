@@ -31,8 +31,9 @@ type builder struct {
 	// keepsSpaces is for text whose columns are made of spaces.
 	keepsSpaces bool
 	page, size  int
-	// owners is that of the earlier reading.
-	owners map[any]int
+	cited       *citations
+	// asPrevious makes it read as release 0.1.2 did. See previous.go.
+	asPrevious bool
 	// outside counts the paragraphs before those that are being captured.
 	outside int
 	doubted []string
@@ -46,7 +47,7 @@ type draft struct {
 	// label goes before the text, if any comes.
 	label          string
 	firstPage      int
-	earlier        []int
+	pieces         []int
 	hasWords       bool
 	isSpoiled      bool
 	isContinuation bool
@@ -77,9 +78,7 @@ func (b *builder) write(text string) {
 
 // cite notes that the open paragraph has the text of a piece of the file, which the earlier reader may have read too.
 func (b *builder) cite(piece any) {
-	if owner, ok := b.owners[piece]; ok && (len(b.earlier) == 0 || b.earlier[len(b.earlier)-1] != owner) {
-		b.earlier = append(b.earlier, owner)
-	}
+	b.pieces = append(b.pieces, b.cited.numberOf(piece))
 }
 
 func (b *builder) writeIf(shown truth, text string) {
@@ -87,7 +86,9 @@ func (b *builder) writeIf(shown truth, text string) {
 	case shown == yes || strings.TrimSpace(text) == "":
 		b.write(text)
 	case shown == maybe:
-		b.doubt(maybeHidden)
+		if b.doubt(maybeHidden); !b.asPrevious {
+			b.write(Unsure(text))
+		}
 	}
 }
 
@@ -130,6 +131,10 @@ func (b *builder) endParagraph() {
 		d.text, d.label = []byte(gap), ""
 	}
 	text := b.tidy(string(d.text))
+	if !b.asPrevious && strings.Contains(text, unsure) {
+		b.doubt(maybeHidden)
+		text = WithoutUnsure(text)
+	}
 	switch {
 	case text == "":
 		b.label, b.isContinuation = d.label, d.isContinuation
@@ -138,7 +143,7 @@ func (b *builder) endParagraph() {
 		text = d.label + " " + strings.TrimSpace(text)
 	}
 	b.Paragraphs = append(b.Paragraphs, Paragraph{
-		Text: text, Heading: b.heading, Page: d.firstPage, Earlier: d.earlier, continues: d.isContinuation,
+		Text: text, Heading: b.heading, Page: d.firstPage, pieces: d.pieces, continues: d.isContinuation,
 	})
 }
 
@@ -197,7 +202,7 @@ func (b *builder) capture(read func()) []Paragraph {
 // inline returns the text that read writes, for the caller to put into the open paragraph.
 func (b *builder) inline(read func()) string {
 	all := oneLine(b.capture(read))
-	b.earlier = append(b.earlier, all.Earlier...)
+	b.pieces = append(b.pieces, all.pieces...)
 	return all.Text
 }
 

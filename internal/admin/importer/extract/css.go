@@ -44,6 +44,8 @@ type cascade struct {
 	layers map[string]int
 	// ignoresCase is true of the classes and ids of a page without a doctype.
 	ignoresCase bool
+	// knowsAllColours is false for the older readings, which took any that they didn't know to be shown.
+	knowsAllColours bool
 
 	linked func(href string) []byte
 	// unread has the sheets that could not be had.

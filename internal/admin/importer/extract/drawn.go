@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// A PDF has many ways to hold text that nobody sees: white on white, under a black box, off the page, in a layer that
-// is off, or too small. All of them leave the picture even where the letters should be, so that is what is tested.
+// The older readings take a word to be shown if the picture is uneven where its letters should be. So do the answers in
+// a form, which lie on top of their page. The rest is judged in pdfsight.go.
 const (
 	// leastContrast is out of 255.
 	leastContrast = 24
@@ -32,8 +32,13 @@ type drawnPage struct {
 }
 
 type word struct {
-	// id counts the page's own words from 1. It is 0 for one in a form's field.
+	// id is the position of its first character on the page, from 1. It is 0 for one in a form's field.
 	id int
+	// chars has the index of each letter in the page's text.
+	chars []int
+	sight sight
+	// isSpeck is true of punctuation that is too small to leave a mark.
+	isSpeck bool
 	// reading has the text of each of the letters, and spelling what the earlier reader took them for.
 	reading, spelling     []string
 	letters               []image.Rectangle

@@ -31,6 +31,8 @@ type Text struct {
 	Doubts []string
 	// Earlier is the same file in the wording in which text may have been retracted. See earlier.go.
 	Earlier *Text
+	// Previous is the same for release 0.1.2. See previous.go.
+	Previous *Text
 }
 
 // A Paragraph begins on one page, and leaves it only to finish a sentence.
@@ -43,6 +45,10 @@ type Paragraph struct {
 	Page int
 	// Earlier has the positions of the earlier reading's paragraphs that come from the same part of the file.
 	Earlier []int
+	// Previous is the same for the previous reading.
+	Previous []int
+	// pieces has the numbers of the pieces of the file that it cites, until the two above are set.
+	pieces []int
 	// continues says that only the end of a page or column, or a deleted mark, parts it from the paragraph before.
 	continues bool
 }

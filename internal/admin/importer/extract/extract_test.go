@@ -90,14 +90,14 @@ func TestWordGivesOnlyWhatIsShown(t *testing.T) {
 		<w:p>` + run("", "The excess is ") + `<w:del>` + secret + `<w:r><w:footnoteReference w:id="2"/></w:r></w:del>
 		<w:moveFrom>` + secret + `</w:moveFrom><w:ins>` + run(`<w:vanish w:val="0"/>`, "750") + `</w:ins>` +
 		run("<w:vanish/>", "SECRET") + run("<w:strike/>", "SECRET") + run(`<w:rStyle w:val="Note"/>`, "SECRET") +
-		run(`<w:color w:val="ffffff"/>`, "SECRET") + field("begin") + secret + field("separate") + run("", ".") + field("end") +
+		field("begin") + secret + field("separate") + run("", ".") + field("end") + run(`<w:color w:val="ffffff"/>`, " SECRET") +
 		`<w:r><w:footnoteReference w:id="1"/></w:r></w:p>
 		<w:p><w:pPr><w:pStyle w:val="Note"/></w:pPr>` + secret + `</w:p>
 		<w:p><w:r><w:br w:type="page"/></w:r></w:p>
 		<w:p><w:r><w:lastRenderedPageBreak/><w:t>Second.</w:t><w:lastRenderedPageBreak/><w:t>Third</w:t></w:r></w:p>
 		<w:tbl><w:tr>` + cell("Hail") + cell("500") + `</w:tr><w:tr><w:trPr><w:del/></w:trPr>` + cell("SECRET") + `</w:tr></w:tbl>`
 	file := wordFileOf(t, body)
-	require.Equal(t, []string{"1 # Cover", "1 The excess is 750.", "1 A note.", "2 Second.", "3 Third", "3 Hail | 500"},
+	require.Equal(t, []string{"1 # Cover", "1 The excess is 750. […]", "1 A note.", "2 Second.", "3 Third", "3 Hail | 500"},
 		shown(Word(file)))
 
 	long, err := Word(wordFileOf(t, strings.Repeat("<w:p>"+run("", "Nobody noted the pages.")+"</w:p>", 1000)))
@@ -135,7 +135,7 @@ func at(y int, state, text string) string {
 }
 
 func TestPDFGivesOnlyWhatIsShown(t *testing.T) {
-	const speckled = "q 200 0 0 20 70 695 cm BI /W 2 /H 4 /BPC 8 /CS /G /F /AHx ID 0000FFFF0000FFFF> EI Q\n"
+	const speckled = "q 200 0 0 20 70 695 cm BI /W 128 /H 1 /BPC 1 /CS /G /F /AHx ID 55555555555555555555555555555555> EI Q\n"
 	first := at(760, "", "Flood is covered - all of it, with insur-") + at(747, "", "ance to follow.") +
 		at(720, "", "The excess is 750.") + at(720, "3 Tr", "SECRET SECRET") +
 		at(690, "1 g", "SECRET") + at(670, "3 Tr", "SECRET") + at(900, "", "SECRET") + at(650, "/F 0.5 Tf", "SECRET") +

@@ -1,6 +1,7 @@
 package extract
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -27,6 +28,15 @@ const garbledText = "text that isn't in the page's declared encoding, or else in
 
 // HTML reads a page. styleSheet returns the sheet that a link names, or nil if that can't be had.
 func HTML(data []byte, styleSheet func(href string) []byte) (Text, error) {
+	return readPage(data, styleSheet, false)
+}
+
+// XHTML reads a page in which any element may be empty, as in <script/>.
+func XHTML(data []byte, styleSheet func(href string) []byte) (Text, error) {
+	return readPage(data, styleSheet, true)
+}
+
+func readPage(data []byte, styleSheet func(href string) []byte, isXML bool) (Text, error) {
 	if len(data) > maxText {
 		return Text{}, errTooLarge
 	}
@@ -42,16 +52,22 @@ func HTML(data []byte, styleSheet func(href string) []byte) (Text, error) {
 	if err != nil {
 		return Text{}, err
 	}
-	p := &page{parsedPage: parsed, legacy: legacy}
-	p.Earlier, p.owners = &earlier.Text, earlier.owners
-	if p.Title = parsed.title(); isGarbled(p.Title, legacy) {
-		p.Title = ""
-		p.doubt(garbledText)
+	cited := newCitations(earlier)
+	previous := &page{builder: builder{cited: cited, asPrevious: true}, parsedPage: parsed, legacy: legacy}
+	previous.readAll()
+	p, root := &page{builder: builder{cited: cited}, legacy: legacy}, parsed.root
+	if isXML {
+		if root, err = parseTree(withEndTags(decoded)); err != nil {
+			return Text{}, err
+		}
+		p.twins = twinsOf(root, parsed.root)
 	}
-	if p.read(p.root, pageStyle()); p.cascade.err() != nil {
-		return Text{}, p.cascade.err()
+	p.parsedPage = restyled(root, styleSheet)
+	p.readAll()
+	if err := cmp.Or(parsed.cascade.err(), p.cascade.err()); err != nil {
+		return Text{}, err
 	}
-	text, err := p.finish()
+	text, err := p.finishAfter(earlier, &previous.builder)
 	if unread := p.cascade.unread; len(unread) > 0 {
 		text.Doubts = append(text.Doubts, "it is read without the style sheet "+unread[0]+", so what that hides is served")
 	}
@@ -67,12 +83,26 @@ type page struct {
 	shift func(text string, before rune) string
 	font  string
 	list  *htmlList
+	// isCovered says that a box may lie over the text.
+	isCovered bool
+	// twins has the nodes that the older readings know, where they have another tree.
+	twins map[*html.Node]*html.Node
+}
+
+func (p *page) readAll() {
+	if p.Title = p.title(); isGarbled(p.Title, p.legacy) {
+		p.Title = ""
+		p.doubt(garbledText)
+	}
+	p.read(p.root, pageStyle())
 }
 
 func (p *page) read(parent *html.Node, s *style) {
+	covered, wasCovered := p.coveredIn(parent, s), p.isCovered
+	defer func() { p.isCovered = wasCovered }()
 	for n := range parent.ChildNodes() {
-		if n.Type == html.TextNode {
-			p.cite(n)
+		if p.isCovered = wasCovered || covered[n]; n.Type == html.TextNode {
+			p.cite(cmp.Or(p.twins[n], n))
 			p.readText(n.Data, s)
 		} else if own := p.shownStyle(n, s); own != nil {
 			p.readBox(n, own)
@@ -106,7 +136,7 @@ func (p *page) readText(text string, s *style) {
 	if text = inFont(p.font, text); p.shift != nil {
 		text = p.shift(text, p.lastLetter())
 	}
-	p.writeIf(s.textShown(), text)
+	p.writeIf(min(s.textShown(), max(maybe, truthOf(!p.isCovered))), text)
 }
 
 // unwrap makes one line of a page's source.

@@ -105,10 +105,18 @@ type parsedPage struct {
 	styles map[*html.Node]*style
 }
 
-func parsePage(text []byte, styleSheet func(href string) []byte) (*parsedPage, error) {
+func parseTree(text []byte) (*html.Node, error) {
 	root, err := html.Parse(bytes.NewReader(text))
 	if err != nil {
 		return nil, fmt.Errorf("the HTML can't be read: %w", err)
+	}
+	return root, nil
+}
+
+func parsePage(text []byte, styleSheet func(href string) []byte) (*parsedPage, error) {
+	root, err := parseTree(text)
+	if err != nil {
+		return nil, err
 	}
 	return &parsedPage{root: root, cascade: readCascade(root, styleSheet), styles: map[*html.Node]*style{}}, nil
 }

@@ -77,7 +77,7 @@ func moveSentenceEnd(from, to *Paragraph) {
 		end = found[1]
 	}
 	to.Text = joinLines(to.Text, strings.TrimSpace(from.Text[:end]))
-	to.Earlier = slices.Concat(to.Earlier, from.Earlier)
+	to.pieces = slices.Concat(to.pieces, from.pieces)
 	from.Text = strings.TrimSpace(from.Text[end:])
 }
 

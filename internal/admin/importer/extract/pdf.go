@@ -1,12 +1,15 @@
 package extract
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"image"
 	"io"
+	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -76,19 +79,21 @@ func readPDF(reader pdfium.Pdfium, data []byte, progress func()) (Text, error) {
 	if count.PageCount > mostPages {
 		return Text{}, fmt.Errorf("it has %d pages; the limit is %d", count.PageCount, mostPages)
 	}
-	var b builder
 	earlier := newEarlierBuilder()
-	b.Earlier, b.owners = &earlier.Text, earlier.owners
+	b := builder{cited: newCitations(&earlier)}
+	previous := builder{cited: b.cited, asPrevious: true}
 	var textless []int // pages that aren't blank
 	var hasStamps, hasText bool
 	for b.page = 1; b.page <= count.PageCount && b.size <= maxText; b.page++ {
 		progress()
-		drawn, err := drawPage(reader, opened.Document, b.page-1)
+		older, drawn, err := drawPage(reader, opened.Document, b.page-1)
 		if err != nil {
 			return Text{}, fmt.Errorf("page %d can't be read: %w", b.page, err)
 		}
-		earlier.page = b.page
-		drawn.writeEarlier(&earlier)
+		earlier.page, previous.page = b.page, b.page
+		clear(b.cited.numbers)
+		older.writeEarlier(&earlier)
+		older.writeTo(&previous)
 		before := b.size
 		switch isStampedScan := drawn.writeTo(&b); {
 		case isStampedScan:
@@ -108,8 +113,8 @@ func readPDF(reader pdfium.Pdfium, data []byte, progress func()) (Text, error) {
 			len(textless), textless[0]))
 	}
 	b.Doubts, b.pictures = append(b.Doubts, unreadParts(reader, opened.Document)...), len(textless)
-	b.Paragraphs = joinPages(b.Paragraphs)
-	return b.finish()
+	b.Paragraphs, previous.Paragraphs = joinPages(b.Paragraphs), joinPages(previous.Paragraphs)
+	return b.finishAfter(&earlier, &previous)
 }
 
 // unreadParts returns a doubt for what a file has besides its pages.
@@ -128,25 +133,67 @@ func unreadParts(reader pdfium.Pdfium, document references.FPDF_DOCUMENT) (doubt
 // drawnSize is a page's longer side in pixels, which gives A4 about 100 to the inch.
 const drawnSize = 1200
 
-func drawPage(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, index int) (*drawnPage, error) {
-	page := requests.Page{ByIndex: &requests.PageByIndex{Document: document, Index: index}}
-	p := &pdfPage{reader: reader, document: document, page: page}
-	p.turnUpright()
+// sizeToDraw gives a page that is longer than legal paper as many pixels to the inch, as far as memory allows.
+func (p *pdfPage) sizeToDraw() int {
+	const longestPaper, pixelsPerPoint, mostPixels, longest = 1010, 1.4, 24 << 20, 60_000
+	page := ask(p, p.reader.GetPageSize, requests.GetPageSize{Page: p.page})
+	length := max(page.Width, page.Height)
+	if length <= longestPaper {
+		return drawnSize
+	}
+	return int(min(longest, length*min(pixelsPerPoint, math.Sqrt(mostPixels/(page.Width*page.Height)))))
+}
+
+// A view is a page, as one reading has it.
+type view struct {
+	*pdfPage
+	drawn *drawnPage
+}
+
+func (p *pdfPage) view() (_ view, hasFields bool) {
 	drawn := &drawnPage{picture: p.draw()}
 	p.toPixels = p.transform(drawn.picture.Rect.Size())
-	hasFields := p.readAnnotations(drawn)
+	hasFields = p.readAnnotations(drawn)
 	p.findStrokes()
-	drawn.words, drawn.strokes, drawn.images = p.words(), p.strokes, p.images
-	drawn.struckLetters = p.struckLetters
-	if hasFields {
-		p.readFields(drawn)
+	drawn.strokes, drawn.images = p.strokes, p.images
+	return view{p, drawn}, hasFields
+}
+
+func (v view) readWords() {
+	v.struckLetters, v.underline = nil, underline{}
+	v.drawn.words = v.words()
+	v.drawn.struckLetters = v.struckLetters
+}
+
+// drawPage returns a page as the older readings have it, and with the sight of its words judged.
+func drawPage(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, index int) (older, judged *drawnPage, err error) {
+	page := requests.Page{ByIndex: &requests.PageByIndex{Document: document, Index: index}}
+	p := &pdfPage{reader: reader, document: document, page: page, size: drawnSize}
+	p.turnUpright()
+	old, hasFields := p.view()
+	old.readWords()
+	size := p.sizeToDraw()
+	now := view{new(*p), new(*old.drawn)}
+	now.drawn.words, now.drawn.doubts = slices.Clone(old.drawn.words), slices.Clone(old.drawn.doubts)
+	if size != drawnSize {
+		now, _ = (&pdfPage{reader: reader, document: document, page: page, size: size, err: p.err}).view()
 	}
-	return drawn, p.err
+	if len(now.texts) > 0 {
+		now.ground = now.drawWith(func(textKey) bool { return false })
+		if size != drawnSize || len(old.struckLetters) > 0 {
+			now.readWords()
+		}
+		now.judge(now.drawn.words)
+	}
+	if hasFields {
+		p.readFields(old, now)
+	}
+	return old.drawn, now.drawn, cmp.Or(p.err, now.err)
 }
 
 func (p *pdfPage) draw() *image.Gray {
 	rendered := ask(p, p.reader.RenderPageInPixels, requests.RenderPageInPixels{
-		Page: p.page, Width: drawnSize, Height: drawnSize,
+		Page: p.page, Width: p.size, Height: p.size,
 		RenderFlags: enums.FPDF_RENDER_FLAG_ANNOT, ImageFormat: requests.RenderImageFormatGrayscale,
 	})
 	if p.err != nil {

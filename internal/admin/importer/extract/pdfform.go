@@ -68,8 +68,7 @@ func (p *pdfPage) readAnnotations(drawn *drawnPage) (hasFields bool) {
 
 // readFields reads what fields show, which may differ from their values: an amount has its format, and a choice its label.
 // PDFium draws and reads them only once they are part of the page, so this changes the page, and comes last.
-func (p *pdfPage) readFields(drawn *drawnPage) {
-	var fields []formField
+func (p *pdfPage) readFields(views ...view) {
 	form := ask(p, p.reader.FPDFDOC_InitFormFillEnvironment,
 		requests.FPDFDOC_InitFormFillEnvironment{Document: p.document, FormFillInfo: noViewer}).FormHandle
 	p.eachAnnotation(func(note references.FPDF_ANNOTATION, kind enums.FPDF_ANNOTATION_SUBTYPE) bool {
@@ -77,11 +76,23 @@ func (p *pdfPage) readFields(drawn *drawnPage) {
 			return !p.isHidden(note) // it may cover a field
 		}
 		field, hasWords := p.fieldOf(form, note)
-		fields = append(fields, field)
+		for _, v := range views {
+			field.area = v.areaOf(note)
+			v.drawn.fields = append(v.drawn.fields, field)
+		}
 		return hasWords
 	})
 	ask(p, p.reader.FPDFDOC_ExitFormFillEnvironment, requests.FPDFDOC_ExitFormFillEnvironment{FormHandle: form})
 	ask(p, p.reader.FPDFPage_Flatten, requests.FPDFPage_Flatten{Page: p.page, Usage: requests.FPDFPage_FlattenUsageNormalDisplay})
+	for _, v := range views {
+		v.readAnswers(v.drawn)
+	}
+}
+
+// readAnswers gives each field the words that it has added to the page.
+func (p *pdfPage) readAnswers(drawn *drawnPage) {
+	fields := drawn.fields
+	p.ground = colourPicture{} // it lacks the fields' own lines
 	isOwn := map[image.Rectangle]bool{}
 	for _, w := range drawn.words {
 		for _, letter := range w.letters {
@@ -99,7 +110,7 @@ func (p *pdfPage) readFields(drawn *drawnPage) {
 			drawn.doubts = append(drawn.doubts, formAnswer)
 		}
 	}
-	drawn.fields, drawn.filledIn = fields, &drawnPage{picture: p.draw()}
+	drawn.filledIn = &drawnPage{picture: p.draw()}
 }
 
 // without returns a word that belongs to no page, and lacks some letters.
@@ -117,7 +128,7 @@ func (w word) without(letters map[image.Rectangle]bool) word {
 func middleOf(box image.Rectangle) image.Point { return box.Min.Add(box.Max).Div(2) }
 
 func (p *pdfPage) fieldOf(form references.FPDF_FORMHANDLE, note references.FPDF_ANNOTATION) (_ formField, hasWords bool) {
-	field := formField{area: p.areaOf(note)}
+	var field formField
 	entry := func(key string) string {
 		return ask(p, p.reader.FPDFAnnot_GetStringValue, requests.FPDFAnnot_GetStringValue{Annotation: note, Key: key}).Value
 	}

@@ -28,7 +28,12 @@ const mostStampWords = 12
 
 // writeTo reports whether the page is a scan with no text but a stamp.
 func (p *drawnPage) writeTo(b *builder) (isStampedScan bool) {
-	words := p.shownWords(p.words, func() { b.doubt(maybeHidden) })
+	var words []word
+	if b.asPrevious {
+		words = p.shownWords(p.words, func() {})
+	} else {
+		words = p.seenWords(b)
+	}
 	for _, what := range p.doubts {
 		b.doubt(what)
 	}
@@ -228,7 +233,9 @@ func (l *layout) endLines() {
 	}
 	for i, line := range l.lines {
 		for j, w := range line {
-			l.cite(w.id)
+			if w.id > 0 {
+				l.cite(w.id)
+			}
 			if j+1 < len(line) || i+1 == len(l.lines) {
 				l.write(strings.ReplaceAll(w.text(), brokenWord, "-") + " ")
 			} else {

@@ -19,7 +19,8 @@ func TestAnyLayoutKeepsEachWordOnceOrSaysSo(t *testing.T) {
 	name := regexp.MustCompile(`[wW](\d+)x`)
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		page, b := &drawnPage{picture: picture}, &builder{page: 1, owners: map[any]int{}}
+		earlier := newEarlierBuilder()
+		page, b := &drawnPage{picture: picture}, &builder{page: 1, cited: newCitations(&earlier)}
 		x, y := 10, 10
 		for id := 1; id <= 120; id++ {
 			startsLine := x > 800 || random.IntN(6) == 0
@@ -31,7 +32,7 @@ func TestAnyLayoutKeepsEachWordOnceOrSaysSo(t *testing.T) {
 			page.words = append(page.words, word{
 				id: id, reading: text, spelling: text, letters: []image.Rectangle{box}, startsLine: startsLine,
 			})
-			b.owners[id], x = id, box.Max.X+[]int{4, 4, 4, 12, 40}[random.IntN(5)]
+			earlier.owners[id], x = id, box.Max.X+[]int{4, 4, 4, 12, 40}[random.IntN(5)]
 		}
 		for range random.IntN(6) {
 			from, run := complex(float64(random.IntN(900)), float64(random.IntN(600))), []point{900, 600i, 30}[random.IntN(3)]
@@ -40,7 +41,7 @@ func TestAnyLayoutKeepsEachWordOnceOrSaysSo(t *testing.T) {
 			})
 		}
 		page.writeTo(b)
-		text, err := b.finish()
+		text, err := b.finishAfter(&earlier, &builder{})
 		require.NoError(t, err, seed)
 		seen := map[string]bool{}
 		for _, p := range text.Paragraphs {

@@ -18,9 +18,15 @@ type pdfPage struct {
 	reader   pdfium.Pdfium
 	document references.FPDF_DOCUMENT
 	page     requests.Page
+	// size is the longer side of its picture, in pixels.
+	size     int
 	toPixels transform
-	strokes  []*stroke
-	images   []image.Rectangle
+	// texts has its text objects, and ground is its picture without them. The older readings have no ground.
+	texts        map[textKey][]references.FPDF_PAGEOBJECT
+	textsInOrder []references.FPDF_PAGEOBJECT
+	ground       colourPicture
+	strokes      []*stroke
+	images       []image.Rectangle
 	// lastDash and underline are the latest that were met.
 	lastDash  point
 	underline underline
@@ -89,6 +95,7 @@ func (p *pdfPage) words() (words []word) {
 	// These are the last letter that is no superscript, in each of the two readings.
 	var base, earlierBase baseLetter
 	var nameless string
+	lastStruck, wasCrossed := -2, false
 	for i, char := range found.Chars {
 		at := char.PointPosition
 		box := p.toPixels.box(at.Left, at.Top, at.Right, at.Bottom)
@@ -101,17 +108,27 @@ func (p *pdfPage) words() (words []word) {
 		}
 		letter := strings.ReplaceAll(char.Text, "\ufffe", brokenWord)
 		centre := p.toPixels((at.Left+at.Right)/2, (at.Top+at.Bottom)/2)
-		if !slices.ContainsFunc(p.struck, pixelAt(centre).In) && !p.isStruck(text, i, box, centre) {
+		struck := yes
+		if !slices.ContainsFunc(p.struck, pixelAt(centre).In) {
+			struck = p.isStruck(text, i, box, centre)
+		}
+		if struck != yes {
 			if startsWord {
-				words = append(words, word{id: len(words) + 1, startsLine: startsLine, invisible: p.isInvisible(text, i)})
+				words = append(words, word{id: i + 1, startsLine: startsLine, invisible: p.isInvisible(text, i)})
 			}
 			w, meaning := &words[len(words)-1], p.meaning(text, i, letter)
 			w.reading = append(w.reading, nameless+p.placed(text, i, box, meaning, raised(meaning, base.letter), &base))
 			w.spelling = append(w.spelling, p.placed(text, i, box, letter, raisedDigits.Replace(letter), &earlierBase))
-			w.letters = append(w.letters, box)
+			w.letters, w.chars = append(w.letters, box), append(w.chars, i)
+			if wasCrossed = struck == maybe; wasCrossed && lastStruck == i-1 {
+				w.sight = doubtful // a line shows in only a part of it
+			}
 			startsWord, startsLine, nameless = false, false, ""
 		} else {
-			p.struckLetters = append(p.struckLetters, box)
+			if wasCrossed && !startsWord {
+				words[len(words)-1].sight = doubtful
+			}
+			p.struckLetters, lastStruck = append(p.struckLetters, box), i
 		}
 		if letter == brokenWord {
 			startsWord, startsLine = true, true

@@ -57,7 +57,7 @@ func (s *style) textShown() truth {
 	switch {
 	case s.invisible || s.fontSize == 0:
 		return no
-	case s.fontSize < leastFontSize:
+	case s.fontSize < leastFontSize || s.isInkUnsure:
 		return min(s.boxShown, maybe)
 	}
 	return min(s.boxShown, standsOut(s.ink, s.paper))

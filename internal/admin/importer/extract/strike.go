@@ -99,12 +99,13 @@ func (u underline) crossesSubscript(s *stroke, letter frame) bool {
 	return letter.em() < smallerType*u.em() && math.Abs(real(u.place(s.from))-u.height) < tolerance
 }
 
-// isStruck takes a character's index and box.
-func (p *pdfPage) isStruck(text references.FPDF_TEXTPAGE, char int, box image.Rectangle, centre point) bool {
+// isStruck takes a character's index and box. It says maybe of one that is crossed only by a line that doesn't show there.
+func (p *pdfPage) isStruck(text references.FPDF_TEXTPAGE, char int, box image.Rectangle, centre point) (struck truth) {
+	struck = no
 	size := max(box.Dx(), box.Dy())
 	reach := box.Inset(-4*size - 2) // a strike passes well above a full stop
 	if !slices.ContainsFunc(p.strokes, func(s *stroke) bool { return s.bounds.Overlaps(reach) }) {
-		return false
+		return no
 	}
 	f := p.frameOf(text, char, size)
 	for _, s := range p.strokes {
@@ -114,15 +115,26 @@ func (p *pdfPage) isStruck(text references.FPDF_TEXTPAGE, char int, box image.Re
 		switch height, passes := s.heightAt(centre, f); {
 		case !passes || p.underline.crossesSubscript(s, f):
 		case lowestStrike < height && height < highestStrike:
-			return true
+			if p.shows(s, f.origin+f.up*complex(height, imag(f.place(centre)))) {
+				return yes
+			}
+			struck = maybe
 		case lowestUnderline < height && height < 0:
 			p.underline = underline{f, height}
 		}
 	}
-	return false
+	return struck
+}
+
+// shows reports whether a stroke leaves a mark around one of its points. It may be covered, clipped or white.
+func (p *pdfPage) shows(s *stroke, at point) bool {
+	const margin = 3 // pixels, which reach from one dash to the next
+	around := image.Rectangle{Min: pixelAt(at), Max: pixelAt(at)}.Inset(-margin - int(s.thickness/2))
+	return p.ground.RGBA == nil || !p.ground.isFlat(around)
 }
 
 func (p *pdfPage) findStrokes() {
+	p.texts = map[textKey][]references.FPDF_PAGEOBJECT{}
 	for i := range ask(p, p.reader.FPDFPage_CountObjects, requests.FPDFPage_CountObjects{Page: p.page}).Count {
 		found := ask(p, p.reader.FPDFPage_GetObject, requests.FPDFPage_GetObject{Page: p.page, Index: i})
 		p.addStrokes(found.PageObject, p.toPixels)
@@ -147,6 +159,9 @@ func (p *pdfPage) addStrokes(object references.FPDF_PAGEOBJECT, outer transform)
 		p.images = append(p.images, t.box(0, 0, 1, 1))
 	case enums.FPDF_PAGEOBJ_PATH:
 		p.addPath(object, placed())
+	case enums.FPDF_PAGEOBJ_TEXT:
+		key := p.keyOf(object)
+		p.texts[key], p.textsInOrder = append(p.texts[key], object), append(p.textsInOrder, object)
 	default:
 	}
 }

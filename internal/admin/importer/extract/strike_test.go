@@ -64,8 +64,8 @@ func TestPDFKeepsNumbersAsTheyLook(t *testing.T) {
 	} {
 		require.Equal(t, []string{want}, shown(PDF(pdfOf("", "", stream))))
 	}
-	text, err := PDF(pdfOf("", "", "BT /F 11 Tf 72 500 Td (Pay ) Tj 1 g (50) Tj 0 g (1000) Tj ET"))
-	require.Equal(t, []string{"1 Pay"}, shown(text, err))
+	text, err := PDF(pdfOf("", "", "BT /F 11 Tf 72 500 Td (Now. Pay ) Tj 1 g (50) Tj 0 g (1000) Tj ET"))
+	require.Equal(t, []string{"1 Now. […]"}, shown(text, err))
 	require.Equal(t, []string{"text that readers may not see is left out, first on page 1"}, text.Doubts)
 }
 

@@ -22,6 +22,8 @@ type style struct {
 	invisible              bool
 	fontSize, rootFontSize float64
 	ink, paper             *colour
+	// isInkUnsure says that a colour which isn't known stands on a ground that the page has set.
+	isInkUnsure bool
 	// boxShown is about all that the element holds, whatever styles that has.
 	boxShown truth
 }
@@ -66,6 +68,9 @@ func (c *cascade) styleOf(n *html.Node, parent *style) *style {
 	}
 	for _, a := range n.Attr {
 		if name := colourAttributes[a.Key]; name != "" {
+			if c.knowsAllColours && bareHex.MatchString(a.Val) {
+				a.Val = "#" + strings.TrimSpace(a.Val)
+			}
 			add(attributeRule, []declaration{{name: name, value: lex(a.Val)}})
 		}
 	}
@@ -111,7 +116,11 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 	}
 	apply := func(declarations []declaration) {
 		for _, d := range declarations {
-			s.set(d.name, c.substitute(d.value, &s, 0).words())
+			words := c.substitute(d.value, &s, 0).words()
+			if c.knowsAllColours {
+				words = withPlainColours(d.name, words)
+			}
+			s.set(d.name, words)
 		}
 	}
 	apply(properties)
@@ -122,6 +131,7 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 		}
 	}
 	s.inherit()
+	s.isInkUnsure = c.knowsAllColours && s.ink == nil && s.paper != nil && *s.paper != white
 	s.boxShown = min(parent.boxShown, s.showsBox())
 	return &s
 }
@@ -154,7 +164,7 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 
 var (
 	bearsOnSight = regexp.MustCompile(`^(--.*|content|display|(content-)?visibility|opacity|filter|color|text-fill-color|` +
-		`font(-size)?|background(-color|-image)?|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|` +
+		`font(-size)?|background(-color|-image)?|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
 		`margin(-left|-top)?|(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
 		`animation(-name|-fill-mode)?|mso-(hide|element|style-name))$`)
 	// A browser passes over a value that it doesn't know, which leaves an earlier "none" in force.

@@ -62,7 +62,7 @@ func (b *builder) addRow(cells []cell, isOnlyRow bool) {
 			line.Text = gap
 		}
 		texts[i] = strings.ReplaceAll(line.Text, "|", "¦")
-		row.Page, row.Earlier = cmp.Or(row.Page, line.Page), append(row.Earlier, line.Earlier...)
+		row.Page, row.pieces = cmp.Or(row.Page, line.Page), append(row.pieces, line.pieces...)
 	}
 	row.Text, row.Page = foldSpaces(strings.Join(texts, " | ")), cmp.Or(row.Page, b.page)
 	// Spans may make far more text than the file has, so each row counts once more.
@@ -87,7 +87,7 @@ func oneLine(paragraphs []Paragraph) (all Paragraph) {
 			}
 			text.WriteString(foldSpaces(line))
 		}
-		all.Page, all.Earlier = cmp.Or(all.Page, p.Page), append(all.Earlier, p.Earlier...)
+		all.Page, all.pieces = cmp.Or(all.Page, p.Page), append(all.pieces, p.pieces...)
 	}
 	all.Text = text.String()
 	return all

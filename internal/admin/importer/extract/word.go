@@ -26,7 +26,7 @@ func Word(data []byte) (Text, error) {
 	parts := f.related(main)
 	document, sheet, numbering := f.part(main), f.part(parts["styles"]), f.part(parts["numbering"])
 	footnotes, endnotes := f.part(parts["footnotes"]), f.part(parts["endnotes"])
-	body, statedPages := document.child("body"), f.part(top["extended-properties"]).child("Pages")
+	body, statedPages := document.child("body"), f.optionalPart(top["extended-properties"]).child("Pages")
 	if f.err == nil && body == nil {
 		f.err = errors.New("it is no Word document")
 	}
@@ -39,14 +39,20 @@ func Word(data []byte) (Text, error) {
 		paper:        hexColour(document.child("background").attribute("color")).over(&white),
 	}
 	earlier := readEarlierWord(body, styles, notesOf(footnotes, endnotes), statedPages)
-	w := &wordReader{wordStyles: styles, notes: notesOf(footnotes, endnotes), lists: newWordLists(numbering, styles)}
-	w.page, w.Earlier, w.owners = 1, &earlier.Text, earlier.owners
-	w.read(body, place{paper: w.paper})
-	if w.addAsides(); w.inFieldCode() {
-		w.doubt("what follows a field that is never closed")
+	read := func(b builder, covered map[*element]bool) *builder {
+		w := &wordReader{
+			builder: b, wordStyles: styles, notes: notesOf(footnotes, endnotes), lists: newWordLists(numbering, styles), covered: covered,
+		}
+		w.read(body, place{paper: w.paper})
+		if w.addAsides(); w.inFieldCode() {
+			w.doubt("what follows a field that is never closed")
+		}
+		w.dropUnsurePages(w.Paragraphs, statedPages, w.page, w.size)
+		return &w.builder
 	}
-	w.dropUnsurePages(w.Paragraphs, statedPages, w.page, w.size)
-	return w.finish()
+	cited := newCitations(earlier)
+	previous := read(builder{page: 1, cited: cited, asPrevious: true}, nil)
+	return read(builder{page: 1, cited: cited}, coveredParagraphs(body)).finishAfter(earlier, previous)
 }
 
 func openWordFile(data []byte) (*wordFile, error) {
@@ -76,6 +82,8 @@ type wordReader struct {
 	// asides has the notes and text boxes of the open paragraph or row, which are read after it.
 	asides []func()
 	fields []*wordField
+	// covered has the paragraphs that a shape may lie over.
+	covered map[*element]bool
 }
 
 // wordNotes has the footnotes and endnotes that are not yet read, by the name and id of their references.
@@ -152,7 +160,7 @@ func (w *wordReader) readParagraph(p *element, at place) {
 	if w.endParagraph(); !at.inCell && w.paragraphProperty(p, at, "pageBreakBefore").isOn() {
 		w.breakPage(false)
 	}
-	w.heading = w.isHeading(at)
+	w.heading, at.isUnsure = w.isHeading(at), at.isUnsure || w.covered[p]
 	w.numberParagraph(p, at)
 	if w.read(p, at); w.label != "" && !w.hasWords && at.inCell { // a cell may hold nothing but its row's number
 		w.write(w.label)
@@ -215,6 +223,7 @@ func (w *wordReader) readCells(above []cell, at place) []cell {
 	for _, e := range parts {
 		inside, merge := at, e.child("tcPr", "vMerge")
 		inside.inCell, inside.paper = true, w.cellShade(e, at).over(at.paper)
+		inside.isUnsure = at.isUnsure || !w.asPrevious && isRowFlat(at.row)
 		switch column := len(cells); {
 		case e.child("tcPr", "cellDel") != nil:
 			cells = append(cells, cell{})

@@ -109,11 +109,28 @@ type wordFile struct {
 	err error
 }
 
+// spelling returns a part's name as the archive has it, which may be in another case.
+func (f *wordFile) spelling(name string) (_ string, exists bool) {
+	if _, err := fs.Stat(f.zip, name); err == nil {
+		return name, true
+	}
+	if i := slices.IndexFunc(f.zip.File, func(file *zip.File) bool { return strings.EqualFold(file.Name, name) }); i >= 0 {
+		return f.zip.File[i].Name, true
+	}
+	return name, false
+}
+
+// optionalPart is for one that has no bearing on what is shown.
+func (f *wordFile) optionalPart(name string) *element {
+	return (&wordFile{zip: f.zip}).part(name)
+}
+
 // part returns nil for one that is missing.
 func (f *wordFile) part(name string) *element {
 	if f.err != nil || name == "" {
 		return nil
 	}
+	name, _ = f.spelling(name)
 	file, err := f.zip.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		f.err = fmt.Errorf("it lacks its part %s", name)
@@ -142,7 +159,7 @@ func (f *wordFile) part(name string) *element {
 func (f *wordFile) related(name string) map[string]string {
 	folder, base := path.Split(name)
 	list, names := folder+"_rels/"+base+".rels", map[string]string{}
-	if _, err := fs.Stat(f.zip, list); err != nil {
+	if _, exists := f.spelling(list); !exists {
 		return names
 	}
 	for _, r := range f.part(list).children() {

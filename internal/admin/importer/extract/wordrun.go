@@ -11,6 +11,9 @@ var characters = map[string]string{"tab": "\t", "ptab": "\t", "cr": "\n", "br": 
 
 func (w *wordReader) readRun(run *element, at place) {
 	shown := w.isRunShown(run, at)
+	if at.isUnsure {
+		shown = min(shown, maybe)
+	}
 	for _, e := range run.Children {
 		w.readInRun(e, run, shown, at)
 	}

@@ -22,6 +22,8 @@ type place struct {
 	paragraphStyle string
 	table, row     *element
 	inCell         bool
+	// isUnsure says that a shape may cover the text, or that its row has no room for it.
+	isUnsure bool
 	// paper is the colour behind the text.
 	paper *colour
 }

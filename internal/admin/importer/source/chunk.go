@@ -3,10 +3,13 @@ package source
 import (
 	"cmp"
 	"regexp"
+	"slices"
+	"sort"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/extract"
 )
 
@@ -21,6 +24,7 @@ const (
 var (
 	heading     = regexp.MustCompile(`^ {0,3}#{1,6}[ \t]+(.*?)(?:[ \t]+#+)?$`)
 	codeFence   = regexp.MustCompile("^ {0,3}(```|~~~)")
+	tableRule   = regexp.MustCompile(`(?m)^[ \t>|:-]*(-[ :]*\||\|[ :]*-)[ |:-]*$`)
 	lineEndings = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 	// cuts are the places to cut a long paragraph, best first.
@@ -32,8 +36,10 @@ var (
 )
 
 type paragraph struct {
-	text                       string
-	heading, isRow, startsPage bool
+	text                                string
+	heading, isRow, isTable, startsPage bool
+	// In a text file, it has the lines from firstLine up to endLine.
+	firstLine, endLine int
 }
 
 // A chunk has text from the paragraphs at the positions first to last.
@@ -42,20 +48,66 @@ type chunk struct {
 	first, last int
 }
 
-// readText returns the front matter and the chunks of a file, without what its author didn't mean to be shown.
-func readText(text string, markdown bool) (matter frontMatter, chunks []string, err error) {
+// A reading is a text or Markdown file, without what its author didn't mean to be shown.
+type reading struct {
+	matter frontMatter
+	chunks []chunk
+	doubts []string
+	// earlier is what releases 0.1.1 and 0.1.2 made of it, if that differs.
+	earlier *picketv1.EarlierReading
+}
+
+func readText(text string, markdown bool) (r reading, err error) {
 	text = strings.ReplaceAll(lineEndings.Replace(text), "\n\ufeff", "\n") // files that were joined keep their marks
-	if markdown {
-		if matter, text, err = shownOf(text); err != nil {
-			return matter, nil, err
+	if !markdown {
+		r.chunks = chunksOf(paragraphs(text, false))
+		return r, nil
+	}
+	if r.matter, text, r.doubts, err = shownOf(text); err != nil {
+		return r, err
+	}
+	seen, err := dropHidden(text)
+	if err != nil {
+		return r, err
+	}
+	old := paragraphs(text, true)
+	all, origins := slices.Clone(old), func(i int) []int { return []int{i} }
+	if seen != nil {
+		all, r.doubts = paragraphs(seen.text, true), append(r.doubts, seen.doubts...)
+		origins = func(i int) []int { return paragraphsAt(old, seen.lines[all[i].firstLine], seen.lines[all[i].endLine]) }
+	}
+	for i := range all {
+		if seen != nil {
+			all[i].text = extract.WithoutUnsure(all[i].text)
 		}
+		all[i].isTable = strings.Contains(all[i].text, "|") && tableRule.MatchString(all[i].text)
 	}
-	firstHeading, chunks := split(text, markdown)
-	matter.title = cmp.Or(matter.title, firstHeading)
-	for i := 0; markdown && i < len(chunks); i++ {
-		chunks[i] = joinBrokenWords(chunks[i])
+	oldTitle := cmp.Or(r.matter.title, headingOf(old))
+	r.matter.title, r.chunks = cmp.Or(r.matter.title, headingOf(all)), markdownChunks(all)
+	if slices.Equal(all, old) {
+		return r, nil
 	}
-	return matter, chunks, nil
+	if earlier := markdownChunks(old); oldTitle != r.matter.title || !isSameText(earlier, r.chunks) {
+		r.earlier = &picketv1.EarlierReading{Title: oldTitle, Passages: passagesOf(earlier, r.chunks, origins)}
+	}
+	return r, nil
+}
+
+// paragraphsAt returns the positions of those that have any of the lines from first up to end.
+func paragraphsAt(all []paragraph, first, end int) (positions []int) {
+	i := sort.Search(len(all), func(i int) bool { return all[i].endLine > first })
+	for ; i < len(all) && all[i].firstLine < end; i++ {
+		positions = append(positions, i)
+	}
+	return positions
+}
+
+func markdownChunks(all []paragraph) []chunk {
+	chunks := chunksOf(all)
+	for i := range chunks {
+		chunks[i].text = joinBrokenWords(chunks[i].text)
+	}
+	return chunks
 }
 
 // joinBrokenWords drops the line ends that wrapping has put into Chinese or Japanese words, as a browser does.
@@ -74,28 +126,35 @@ func joinBrokenWords(markdown string) string {
 }
 
 // shownOf returns Markdown without its front matter and comments, and that front matter.
-func shownOf(markdown string) (matter frontMatter, shown string, err error) {
+func shownOf(markdown string) (matter frontMatter, shown string, doubts []string, err error) {
 	matter, body, err := cutFrontMatter(markdown)
 	if err != nil {
-		return matter, "", err
+		return matter, "", nil, err
 	}
-	bare, err := dropComments([]byte(body))
-	if err != nil || body != markdown {
-		return matter, string(bare), err
+	bare, doubts, err := dropComments([]byte(body))
+	if shown = string(bare); err == nil && body == markdown {
+		matter, shown, err = cutFrontMatter(shown) // a tool may have put its notice above the front matter
 	}
-	return cutFrontMatter(string(bare)) // a tool may have put its notice above the front matter
+	return matter, shown, doubts, err
+}
+
+// headingOf returns the Markdown heading that begins a text, if any.
+func headingOf(all []paragraph) string {
+	if len(all) > 0 && all[0].heading && len(all[0].text) <= longChunk {
+		if found := heading.FindStringSubmatch(all[0].text); found != nil {
+			return found[1]
+		}
+	}
+	return ""
 }
 
 // split cuts a text into chunks. The title is a Markdown heading that begins it, if any.
 func split(text string, markdown bool) (title string, chunks []string) {
 	all := paragraphs(text, markdown)
-	if len(all) > 0 && all[0].heading && len(all[0].text) <= longChunk {
-		title = heading.FindStringSubmatch(all[0].text)[1]
-	}
 	for _, c := range chunksOf(all) {
 		chunks = append(chunks, c.text)
 	}
-	return title, chunks
+	return headingOf(all), chunks
 }
 
 func chunksOf(all []paragraph) (chunks []chunk) {
@@ -111,11 +170,7 @@ func chunksOf(all []paragraph) (chunks []chunk) {
 		if p.startsPage || p.heading && hasBody || len(open.text) >= longChunk {
 			flush()
 		}
-		pieces := cut(p.text)
-		if p.isRow {
-			keepColumns(pieces)
-		}
-		for _, piece := range pieces {
+		for _, piece := range p.pieces() {
 			if open.text == "" {
 				open.first = i
 			} else {
@@ -131,6 +186,24 @@ func chunksOf(all []paragraph) (chunks []chunk) {
 	return chunks
 }
 
+// pieces cuts a Markdown table between its rows, unless one is too long by itself.
+func (p paragraph) pieces() (pieces []string) {
+	if !p.isTable {
+		if pieces = cut(p.text); p.isRow {
+			keepColumns(pieces)
+		}
+		return pieces
+	}
+	for row := range strings.SplitSeq(p.text, "\n") {
+		if last := len(pieces) - 1; last >= 0 && len(pieces[last])+len(row) < longChunk {
+			pieces[last] += "\n" + row
+		} else {
+			pieces = append(pieces, paragraph{text: row, isRow: true}.pieces()...)
+		}
+	}
+	return pieces
+}
+
 // keepColumns begins each piece of a long row with an empty cell for each column that it has left behind.
 func keepColumns(pieces []string) {
 	passed := 0
@@ -142,9 +215,10 @@ func keepColumns(pieces []string) {
 
 func paragraphs(text string, markdown bool) (all []paragraph) {
 	var lines []string
+	number := 0
 	end := func() {
 		if text := strings.TrimSpace(strings.Join(lines, "\n")); text != "" {
-			all = append(all, paragraph{text: text})
+			all = append(all, paragraph{text: text, firstLine: number - len(lines), endLine: number})
 		}
 		lines = lines[:0]
 	}
@@ -161,10 +235,11 @@ func paragraphs(text string, markdown bool) (all []paragraph) {
 			end()
 		case markdown && !inCode && first == "#" && heading.MatchString(line):
 			end()
-			all = append(all, paragraph{text: strings.TrimSpace(line), heading: true})
+			all = append(all, paragraph{text: strings.TrimSpace(line), heading: true, firstLine: number, endLine: number + 1})
 		default:
 			lines = append(lines, line)
 		}
+		number++
 	}
 	end()
 	return all

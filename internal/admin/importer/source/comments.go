@@ -15,17 +15,19 @@ import (
 var commentStart = regexp.MustCompile(`(?m)\\[\\<]|<!--|` +
 	`^[ \t>]*\[[^\]]*\]:[ \t]*(?:#|<>)(?:\s+` + linkTitle + `)?[ \t]*$`)
 
+// Only a comment that begins a block may hold a blank line.
+var blockStart, blankLine = regexp.MustCompile(`^ {0,3}$`), regexp.MustCompile(`\n[ \t]*\n`)
+
 // linkTitle may run over several lines, and may hold what CommonMark would want escaped.
 const linkTitle = `(?:\((?:[^()]|\([^()]*\))*\)|"[^"]*"|\(.*\)|".*"|'.*')`
 
 // dropComments removes a Markdown text's comments. What only looks like one, in backticks or a fence, stays.
-// A comment runs to its end mark even over blank lines, where CommonMark would show some as text.
-func dropComments(markdown []byte) ([]byte, error) {
+// A comment runs to its end mark even over blank lines, where CommonMark would show some as text: that gets a doubt.
+func dropComments(markdown []byte) (kept []byte, doubts []string, err error) {
 	if !bytes.Contains(markdown, []byte("<!--")) && !bytes.Contains(markdown, []byte("]:")) {
-		return markdown, nil
+		return markdown, nil, nil
 	}
 	inCode := findCode(markdown)
-	var kept []byte
 	from := 0
 	for _, found := range commentStart.FindAllIndex(markdown, -1) {
 		start, end := found[0], found[1]
@@ -36,13 +38,17 @@ func dropComments(markdown []byte) ([]byte, error) {
 			length := bytes.Index(markdown[start+len("<!"):], []byte("-->"))
 			if length < 0 {
 				shown, _, _ := bytes.Cut(markdown[start:], []byte("\n"))
-				return nil, fmt.Errorf("the comment %.60q has no end; close it with -->, or put it in backticks", shown)
+				return nil, nil, fmt.Errorf("the comment %.60q has no end; close it with -->, or put it in backticks", shown)
 			}
 			end = start + len("<!") + length + len("-->")
+			before := markdown[bytes.LastIndexByte(markdown[:start], '\n')+1 : start]
+			if doubts == nil && !blockStart.Match(before) && blankLine.Match(markdown[start:end]) {
+				doubts = []string{"what may be either a comment or text is left out, from a <!-- that doesn't begin its line to the next -->"}
+			}
 		}
 		kept, from = append(kept, markdown[from:start]...), end
 	}
-	return append(kept, markdown[from:]...), nil
+	return append(kept, markdown[from:]...), doubts, nil
 }
 
 // findCode marks the bytes that are in fenced code blocks and code spans. CommonMark takes an indented

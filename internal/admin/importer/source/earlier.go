@@ -8,28 +8,44 @@ import (
 	"larkmoor.example/picket/internal/admin/importer/extract"
 )
 
-// earlierReading returns the chunks that the earlier reader made of a file, each with the positions of those that
+// earlierReading returns the chunks that releases 0.1.1 and 0.1.2 made of a file, each with the positions of those that
 // have taken its place. It returns nil if nothing has changed.
 func earlierReading(text extract.Text, chunks []chunk) *picketv1.EarlierReading {
-	earlier := pagedChunks(text.Earlier.Paragraphs)
+	earlier, previous := pagedChunks(text.Earlier.Paragraphs), pagedChunks(text.Previous.Paragraphs)
 	reading := &picketv1.EarlierReading{Title: titleOf(*text.Earlier)}
-	if reading.Title == titleOf(text) && slices.EqualFunc(earlier, chunks, func(a, b chunk) bool { return a.text == b.text }) {
+	if reading.Title == titleOf(text) && len(previous) > 0 {
+		reading.Title = titleOf(*text.Previous)
+	}
+	if reading.Title == titleOf(text) && isSameText(earlier, chunks) && isSameText(previous, chunks) {
 		return nil
 	}
+	reading.Passages = passagesOf(earlier, chunks, func(i int) []int { return text.Paragraphs[i].Earlier })
+	if !isSameText(previous, chunks) && !isSameText(previous, earlier) {
+		later := passagesOf(previous, chunks, func(i int) []int { return text.Paragraphs[i].Previous })
+		reading.Passages = append(reading.Passages, later...)
+	}
+	return reading
+}
+
+func isSameText(a, b []chunk) bool {
+	return slices.EqualFunc(a, b, func(a, b chunk) bool { return a.text == b.text })
+}
+
+// passagesOf takes the chunks of two readings. origins returns the earlier paragraphs that one of today's comes from.
+func passagesOf(earlier, chunks []chunk, origins func(paragraph int) []int) (passages []*picketv1.EarlierReading_Passage) {
 	// heirs is by the earlier paragraph. If no paragraph knows where it comes from, each may come from any.
 	heirs := map[int][]uint32{}
 	var all []uint32
 	for i, c := range chunks {
 		all = append(all, uint32(i))
-		for _, p := range text.Paragraphs[c.first : c.last+1] {
-			for _, from := range p.Earlier {
+		for p := c.first; p <= c.last; p++ {
+			for _, from := range origins(p) {
 				heirs[from] = append(heirs[from], uint32(i))
 			}
 		}
 	}
 	if len(heirs) == 0 {
-		reading.Passages = []*picketv1.EarlierReading_Passage{{Text: joinChunks(earlier), Chunks: all}}
-		return reading
+		return []*picketv1.EarlierReading_Passage{{Text: joinChunks(earlier), Chunks: all}}
 	}
 	wasChunk := map[string]bool{}
 	for _, c := range earlier {
@@ -47,9 +63,9 @@ func earlierReading(text extract.Text, chunks []chunk) *picketv1.EarlierReading 
 			return !isSame(i) && (isUnchanged || wasChunk[chunks[i].text])
 		})
 		slices.Sort(successors)
-		reading.Passages = append(reading.Passages, &picketv1.EarlierReading_Passage{Text: c.text, Chunks: slices.Compact(successors)})
+		passages = append(passages, &picketv1.EarlierReading_Passage{Text: c.text, Chunks: slices.Compact(successors)})
 	}
-	return reading
+	return passages
 }
 
 func joinChunks(chunks []chunk) string {

@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -68,7 +69,11 @@ func readRich(file TextFile) (extract.Text, error) {
 	case word:
 		return extract.Word(data)
 	case html:
-		return extract.HTML(data, func(href string) []byte { return styleSheet(filepath.Dir(file.Path), href) })
+		read := extract.HTML
+		if strings.EqualFold(filepath.Ext(file.Path), ".xhtml") {
+			read = extract.XHTML
+		}
+		return read(data, func(href string) []byte { return styleSheet(filepath.Dir(file.Path), href) })
 	default:
 		return extract.Text{}, errCannotRead(kind)
 	}

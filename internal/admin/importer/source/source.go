@@ -26,6 +26,8 @@ type Item struct {
 	Decode func() (*picketv1.Document, error)
 	// Doubts, if it is set, says after Decode where the document may differ from what the file's readers see.
 	Doubts func() []string
+	// IsFile says that it is a whole text, Markdown, PDF, Word or HTML file.
+	IsFile bool
 }
 
 // A Source yields its items in the same order each time, and stops at the first error.

@@ -72,17 +72,32 @@ func Texts(files []TextFile, options Options) Source {
 	var rich richFiles
 	return func(yield func(Item) error) error {
 		for _, file := range files {
-			decode := func() (*picketv1.Document, error) { return file.decode(options.Metadata) }
-			item := Item{At: textfile.Position{File: file.Path}, Size: int(file.Size), Decode: decode}
+			item := file.item(options.Metadata)
 			if IsRich(file.Path) {
 				item = rich.item(file)
 			}
+			item.IsFile = true
 			if err := yield(item); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
+}
+
+func (f TextFile) item(fields []string) Item {
+	var r reading
+	decode := func() (_ *picketv1.Document, err error) {
+		if r, err = f.read(); err != nil || len(r.chunks) == 0 {
+			return nil, err
+		}
+		doc := &picketv1.Document{Id: f.ID, Title: cmp.Or(r.matter.title, f.stem()), EarlierReading: r.earlier}
+		for _, c := range r.chunks {
+			doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: c.text})
+		}
+		return doc, r.matter.keep(fields, doc)
+	}
+	return Item{At: textfile.Position{File: f.Path}, Size: int(f.Size), Decode: decode, Doubts: func() []string { return r.doubts }}
 }
 
 // readDecoded returns a file as UTF-8. It stops once that is too long for a request.
@@ -125,27 +140,19 @@ func ReleaseChunks(name string) int {
 	return len(chunks)
 }
 
-func (f TextFile) decode(fields []string) (*picketv1.Document, error) {
+func (f TextFile) read() (reading, error) {
 	text, err := readDecoded(f.Path, f.Size)
 	if err != nil {
-		return nil, err
+		return reading{}, err
 	}
 	if len(text) > validate.MaxRequestBytes {
-		return nil, fmt.Errorf("the file is larger than %d MiB", validate.MaxRequestBytes>>20)
+		return reading{}, fmt.Errorf("the file is larger than %d MiB", validate.MaxRequestBytes>>20)
 	}
 	if err := RefuseUnread(f.Path, text[:min(len(text), HeadSize)]); err != nil {
-		return nil, err
+		return reading{}, err
 	}
 	if err := checkLines(text); err != nil {
-		return nil, err
+		return reading{}, err
 	}
-	matter, chunks, err := readText(string(text), isMarkdown(f.Path))
-	if len(chunks) == 0 {
-		return nil, err
-	}
-	doc := &picketv1.Document{Id: f.ID, Title: cmp.Or(matter.title, f.stem())}
-	for _, chunk := range chunks {
-		doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: chunk})
-	}
-	return doc, matter.keep(fields, doc)
+	return readText(string(text), isMarkdown(f.Path))
 }

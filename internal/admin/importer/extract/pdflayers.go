@@ -1,0 +1,195 @@
+package extract
+
+import (
+	"image"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/klippa-app/go-pdfium/enums"
+	"github.com/klippa-app/go-pdfium/references"
+	"github.com/klippa-app/go-pdfium/requests"
+	"github.com/klippa-app/go-pdfium/responses"
+	"golang.org/x/text/unicode/norm"
+)
+
+// A textKey tells text objects apart by their bounds, since PDFium gives a new handle whenever it is asked for one.
+type textKey = responses.FPDFPageObj_GetBounds
+
+func (p *pdfPage) keyOf(object references.FPDF_PAGEOBJECT) textKey {
+	return ask(p, p.reader.FPDFPageObj_GetBounds, requests.FPDFPageObj_GetBounds{PageObject: object})
+}
+
+// drawWith draws the page in colour, with only some of its text objects.
+func (p *pdfPage) drawWith(isDrawn func(textKey) bool) colourPicture {
+	activate := func(isActive bool) {
+		for key, objects := range p.texts {
+			for i := 0; i < len(objects) && !isDrawn(key); i++ {
+				ask(p, p.reader.FPDFPageObj_SetIsActive, requests.FPDFPageObj_SetIsActive{PageObject: objects[i], Active: isActive})
+			}
+		}
+	}
+	activate(false)
+	defer activate(true)
+	rendered := ask(p, p.reader.RenderPageInPixels, requests.RenderPageInPixels{
+		Page: p.page, Width: p.size, Height: p.size, RenderFlags: enums.FPDF_RENDER_FLAG_ANNOT,
+	})
+	if p.err != nil {
+		return colourPicture{&image.RGBA{}}
+	}
+	defer rendered.Cleanup()
+	picture := *rendered.Result.Image
+	picture.Pix = slices.Clone(picture.Pix)
+	for i := 0; rendered.Result.HasTransparency && i < len(picture.Pix); i += 4 { // it is laid on white paper
+		pixel := picture.Pix[i : i+4]
+		for c, value := range pixel[:3] {
+			pixel[c] = uint8(255 - (255-int(value))*int(pixel[3])/255)
+		}
+		pixel[3] = 255
+	}
+	return colourPicture{&picture}
+}
+
+// judge sets the sight of each word. Text objects that overlap are drawn in turn, so that none has another's marks.
+func (p *pdfPage) judge(words []word) {
+	const mostLayers = 6
+	keys, heights := p.keysOf(words), make([][]int, len(words))
+	var overlaps [][2]letterAt
+	neighbours := map[textKey][]textKey{}
+	eachOverlap(words, p.ground.Rect, func(a, b letterAt) {
+		if first, second := keys[a.word][a.letter], keys[b.word][b.letter]; first != second {
+			neighbours[first], neighbours[second] = append(neighbours[first], second), append(neighbours[second], first)
+			overlaps = append(overlaps, [2]letterAt{a, b})
+		}
+	})
+	layers, count := map[textKey]int{}, 0 // they count from 1
+	for i, w := range words {
+		heights[i] = make([]int, len(w.letters))
+		for _, key := range keys[i] {
+			if layers[key] == 0 && !w.invisible {
+				layer := 1
+				for slices.ContainsFunc(neighbours[key], func(other textKey) bool { return layers[other] == layer }) {
+					layer++
+				}
+				layers[key], count = layer, max(count, layer)
+			}
+			if layers[key] > mostLayers {
+				words[i].sight = doubtful
+			}
+		}
+	}
+	for layer := 1; layer <= min(count, mostLayers); layer++ {
+		picture := p.drawWith(func(key textKey) bool { return layers[key] == layer })
+		for i, w := range words {
+			for j, letter := range w.letters {
+				if p.err == nil && layers[keys[i][j]] == layer {
+					heights[i][j] = picture.markHeight(p.ground, widened(letter))
+				}
+			}
+		}
+	}
+	replaced := p.replacedTexts()
+	for i := range words {
+		switch w := &words[i]; {
+		case w.sight == doubtful:
+		case w.invisible:
+			w.judgeScanned(p.ground)
+		case slices.ContainsFunc(keys[i], func(key textKey) bool { return replaced[key] }):
+			w.sight = doubtful
+		default:
+			w.judgeDrawn(heights[i], p.ground)
+		}
+	}
+	doubtOverprinted(words, overlaps)
+}
+
+// keysOf returns the text object of each letter of each word.
+func (p *pdfPage) keysOf(words []word) [][]textKey {
+	text := ask(p, p.reader.FPDFText_LoadPage, requests.FPDFText_LoadPage{Page: p.page}).TextPage
+	defer ask(p, p.reader.FPDFText_ClosePage, requests.FPDFText_ClosePage{TextPage: text})
+	keyAt := func(char int) (key textKey) {
+		found, err := p.reader.FPDFText_GetTextObject(&requests.FPDFText_GetTextObject{TextPage: text, Index: char})
+		if err != nil {
+			return key // PDFium made it up
+		}
+		return p.keyOf(found.TextObject)
+	}
+	keys := make([][]textKey, len(words))
+	for i, w := range words {
+		first := keyAt(w.chars[0])
+		keys[i] = slices.Repeat([]textKey{first}, len(w.chars))
+		if last := len(w.chars) - 1; last > 0 && keyAt(w.chars[last]) != first {
+			for j, char := range w.chars {
+				keys[i][j] = keyAt(char)
+			}
+		}
+	}
+	return keys
+}
+
+// replacedTexts finds the objects whose ActualText, which PDFium reads in their place, isn't what their letters spell.
+// It takes that text off them, to have those letters read.
+func (p *pdfPage) replacedTexts() map[textKey]bool {
+	bearers := map[string][]references.FPDF_PAGEOBJECT{}
+	var removals []requests.FPDFPageObj_RemoveMark
+	for _, object := range p.textsInOrder {
+		for i := range ask(p, p.reader.FPDFPageObj_CountMarks, requests.FPDFPageObj_CountMarks{PageObject: object}).Count {
+			mark := ask(p, p.reader.FPDFPageObj_GetMark, requests.FPDFPageObj_GetMark{PageObject: object, Index: uint64(i)}).Mark
+			if actual := p.actualText(mark); isMoreThanAGlyph(actual) {
+				bearers[actual] = append(bearers[actual], object)
+				removals = append(removals, requests.FPDFPageObj_RemoveMark{PageObject: object, PageObjectMark: mark})
+			}
+		}
+	}
+	if len(removals) == 0 {
+		return nil
+	}
+	for _, removal := range removals {
+		_, _ = p.reader.FPDFPageObj_RemoveMark(&removal) // objects may share their marks, and then it has gone already
+	}
+	text := ask(p, p.reader.FPDFText_LoadPage, requests.FPDFText_LoadPage{Page: p.page}).TextPage
+	defer ask(p, p.reader.FPDFText_ClosePage, requests.FPDFText_ClosePage{TextPage: text})
+	replaced := map[textKey]bool{}
+	for actual, objects := range bearers {
+		var spelled strings.Builder
+		for _, object := range objects {
+			if own, err := p.reader.FPDFTextObj_GetText(&requests.FPDFTextObj_GetText{PageObject: object, TextPage: text}); err == nil {
+				spelled.WriteString(own.Text)
+			}
+		}
+		if strings.ReplaceAll(bareLetters(spelled.String()), bareLetters(actual), "") != "" || bareLetters(spelled.String()) == "" {
+			for _, object := range objects {
+				replaced[p.keyOf(object)] = true
+			}
+		}
+	}
+	return replaced
+}
+
+// actualText returns "" for a mark that has none. The text is in UTF-16 or UTF-8, or has a byte for each letter.
+func (p *pdfPage) actualText(mark references.FPDF_PAGEOBJECTMARK) string {
+	value, err := p.reader.FPDFPageObjMark_GetParamBlobValue(
+		&requests.FPDFPageObjMark_GetParamBlobValue{PageObjectMark: mark, Key: "ActualText"})
+	if err != nil {
+		return ""
+	}
+	return string(decodeEarlier(value.Value))
+}
+
+// isMoreThanAGlyph is false of a ligature, and of a syllable in a script that joins its letters.
+func isMoreThanAGlyph(text string) bool {
+	const longestLigature = 3
+	letters := 0
+	for _, r := range text {
+		if unicode.In(r, unicode.Latin, unicode.Greek, unicode.Cyrillic) {
+			letters++
+		} else if unicode.In(r, unicode.Han, unicode.Nd) {
+			letters += 2
+		}
+	}
+	return letters > longestLigature || len(strings.Fields(text)) > 1
+}
+
+func bareLetters(text string) string {
+	return strings.Join(strings.FieldsFunc(strings.ToLower(norm.NFKC.String(text)), func(r rune) bool { return !isAlphanumeric(r) }), "")
+}

@@ -1,0 +1,206 @@
+package source
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/yuin/goldmark"
+	"github.com/yuin/goldmark/ast"
+	"github.com/yuin/goldmark/extension"
+	"github.com/yuin/goldmark/parser"
+	"github.com/yuin/goldmark/text"
+	"github.com/yuin/goldmark/util"
+	markup "golang.org/x/net/html"
+
+	"larkmoor.example/picket/internal/admin/importer/extract"
+)
+
+// A sight is what readers see of a byte of Markdown. Of two, the greater holds.
+type sight byte
+
+const (
+	shown sight = iota
+	maybeHidden
+	hidden
+)
+
+// A span is the bytes from start up to end.
+type span struct{ start, end int }
+
+type sights []sight
+
+func (all sights) raise(s span, to sight) {
+	for i := s.start; i < s.end; i++ {
+		all[i] = max(all[i], to)
+	}
+}
+
+// shownMarkdown is a text without what is struck out, or hidden by the HTML in it.
+type shownMarkdown struct {
+	text string
+	// lines has, for each of its lines and then its end, the line of the whole text where that begins.
+	lines  []int
+	doubts []string
+}
+
+// dropHidden returns nil if readers see all of a text.
+func dropHidden(markdown string) (*shownMarkdown, error) {
+	if !strings.ContainsAny(markdown, "<~") {
+		return nil, nil
+	}
+	source, all := []byte(markdown), make(sights, len(markdown))
+	tildes := &tildeParser{InlineParser: extension.NewStrikethroughParser()}
+	reader := goldmark.New(goldmark.WithExtensions(extension.Table),
+		goldmark.WithParserOptions(parser.WithInlineParsers(util.Prioritized(tildes, 500)))).Parser()
+	document := reader.Parse(text.NewReader(source))
+	tildes.strike(all)
+	if err := hideByHTML(source, rawSpans(document), all); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(all, func(s sight) bool { return s != shown }) {
+		return nil, nil
+	}
+	result, line := &shownMarkdown{lines: []int{0}}, 0
+	var kept strings.Builder
+	for start, end := 0, 0; start < len(all); start = end {
+		for end < len(all) && all[end] == all[start] {
+			end++
+		}
+		for part := range strings.Lines(markdown[start:end]) {
+			if strings.HasSuffix(part, "\n") {
+				if line++; all[start] != hidden {
+					result.lines = append(result.lines, line)
+				}
+			}
+			switch {
+			case all[start] == shown, all[start] == maybeHidden && strings.TrimSpace(part) == "":
+				kept.WriteString(part)
+			case all[start] == maybeHidden:
+				kept.WriteString(extract.Unsure(part))
+				result.doubts = []string{extract.MaybeHidden + " is left out"}
+			}
+		}
+	}
+	result.text, result.lines = kept.String(), append(result.lines, line+1)
+	return result, nil
+}
+
+// A tildeParser notes the runs of tildes that it meets, since the tree doesn't say where struck text begins and ends.
+type tildeParser struct {
+	parser.InlineParser
+	runs []*parser.Delimiter
+}
+
+func (p *tildeParser) Parse(parent ast.Node, block text.Reader, context parser.Context) ast.Node {
+	node := p.InlineParser.Parse(parent, block, context)
+	if run, ok := node.(*parser.Delimiter); ok {
+		p.runs = append(p.runs, run)
+	}
+	return node
+}
+
+// strike hides what lies between two runs. Viewers differ about single tildes, which may also mark a subscript or a range.
+func (p *tildeParser) strike(all sights) {
+	slices.SortFunc(p.runs, func(a, b *parser.Delimiter) int { return a.Segment.Start - b.Segment.Start })
+	var open []*parser.Delimiter
+	for _, run := range p.runs {
+		last := len(open) - 1
+		switch {
+		case run.Length == run.OriginalLength: // it has no partner
+		case last < 0 || !run.CanClose:
+			open = append(open, run)
+		default:
+			struck := maybeHidden
+			if run.OriginalLength > 1 && open[last].OriginalLength > 1 {
+				struck = hidden
+			}
+			all.raise(span{open[last].Segment.Start, run.Segment.Start + run.OriginalLength}, struck)
+			open = open[:last]
+		}
+	}
+}
+
+// rawSpans returns where a text has HTML, in order.
+func rawSpans(document ast.Node) (spans []span) {
+	_ = ast.Walk(document, func(node ast.Node, entering bool) (ast.WalkStatus, error) { // this walker never fails
+		var lines []text.Segment
+		switch node := node.(type) {
+		case *ast.RawHTML:
+			lines = node.Segments.Sliced(0, node.Segments.Len())
+		case *ast.HTMLBlock:
+			if lines = slices.Clone(node.Lines().Sliced(0, node.Lines().Len())); node.HasClosure() {
+				lines = append(lines, node.ClosureLine)
+			}
+		}
+		if entering && len(lines) > 0 {
+			spans = append(spans, span{lines[0].Start, lines[len(lines)-1].Stop})
+		}
+		return ast.WalkContinue, nil
+	})
+	return spans
+}
+
+var partNumber = regexp.MustCompile(`⟦(\d+)⟧`)
+
+// hideByHTML asks the reader of HTML about a page that has the text's tags, and a number in place of each other part.
+// A tag's own number stands inside its element, so that it goes with what it hides.
+func hideByHTML(source []byte, raw []span, all sights) error {
+	if len(raw) == 0 {
+		return nil
+	}
+	page := bytes.NewBufferString("<!doctype html><body>")
+	var parts []span
+	at, inStyle := 0, false
+	number := func(end int) {
+		if inStyle {
+			fmt.Fprintf(page, "/*⟦%d⟧*/", len(parts))
+		} else {
+			fmt.Fprintf(page, "⟦%d⟧", len(parts))
+		}
+		parts, at = append(parts, span{at, end}), end
+	}
+	for _, s := range raw {
+		number(s.start)
+		for tokens := markup.NewTokenizer(bytes.NewReader(source[s.start:s.end])); tokens.Next() != markup.ErrorToken; {
+			end := at + len(tokens.Raw())
+			written := strings.ReplaceAll(string(tokens.Raw()), "⟦", "")
+			switch token := tokens.Token(); {
+			case token.Type == markup.EndTagToken:
+				number(end)
+				page.WriteString(written)
+				inStyle = false
+			case token.Type == markup.StartTagToken, token.Type == markup.SelfClosingTagToken, inStyle:
+				page.WriteString(written)
+				inStyle = inStyle || token.Data == "style"
+				number(end)
+			default:
+				number(end)
+			}
+		}
+	}
+	number(len(source))
+	seen := slices.Repeat([]sight{hidden}, len(parts))
+	err := extract.EachShown(page.Bytes(), func(text string, isSure bool) {
+		for _, found := range partNumber.FindAllStringSubmatch(text, -1) {
+			i, err := strconv.Atoi(found[1])
+			if err != nil || i >= len(seen) {
+				continue // the text has spelt one itself
+			}
+			if seen[i] = maybeHidden; isSure {
+				seen[i] = shown
+			}
+		}
+	})
+	// An element that is never closed may be a tag that prose speaks of, and viewers differ about where it ends.
+	for i := len(parts) - 1; i >= 0 && seen[i] == hidden; i-- {
+		seen[i] = maybeHidden
+	}
+	for i, part := range parts {
+		all.raise(part, seen[i])
+	}
+	return err
+}
