@@ -23,6 +23,6 @@ func TestAFileThatCannotBeReadStopsNoOtherWork(t *testing.T) {
 		report, err := Import(t.Context(), f, []string{folder}, Options{})
 		require.ErrorContains(t, err, name)
 		require.NotNil(t, report, name)
-		require.Len(t, report.Withdrawn, 1, name)
+		require.EqualValues(t, 1, report.Withdrawn, name)
 	}
 }

@@ -1,6 +1,7 @@
 package extract
 
 import (
+	"errors"
 	"image"
 	"slices"
 	"strings"
@@ -38,7 +39,12 @@ func (p *pdfPage) drawWith(isDrawn func(textKey) bool) colourPicture {
 		return colourPicture{&image.RGBA{}}
 	}
 	defer rendered.Cleanup()
-	picture := *rendered.Result.Image
+	drawn, isRGBA := rendered.Result.RenderedImage.(*image.RGBA)
+	if !isRGBA {
+		p.err = errors.New("it wasn't drawn in colour")
+		return colourPicture{&image.RGBA{}}
+	}
+	picture := *drawn
 	picture.Pix = slices.Clone(picture.Pix)
 	for i := 0; rendered.Result.HasTransparency && i < len(picture.Pix); i += 4 { // it is laid on white paper
 		pixel := picture.Pix[i : i+4]
