@@ -279,6 +279,7 @@
 //
 //	consistency/mirror/freeze.go     the copy
 //	consistency/mirror/audience.go   the rule, for many users at once
+//	consistency/mirror/members.go    the users at or below a group
 //	consistency/mirror/listing.go    who may see a document, and what a user may see
 //	consistency/mirror/impact.go     what some changes would do
 //
