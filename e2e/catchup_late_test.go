@@ -168,6 +168,8 @@ func TestALateCatchUpKeepsOrNamesEveryWrite(t *testing.T) {
 		mustRun(t, "retract", "--dir", c.Dir, "renewed", "--version", "1", "--chunks", "0")
 		mustRun(t, "hold", "--dir", c.Dir, "held", "--reason", "matter 1")
 		mustRun(t, "hold", "--dir", c.Dir, "freed", "--release")
+		renamed := &pb.PermissionChange_CopyRestrictions{CopyRestrictions: &pb.CopyRestrictions{From: "doc:here", To: "doc:renewed", Vacated: true}}
+		require.NoError(t, errorOf(s.WritePermissions(s.ctx(), &pb.WritePermissionsRequest{Changes: []*pb.PermissionChange{{Change: renamed}}})))
 		leaver = provisioner{s, c.URL(0) + "/scim/v2", key}.user("kim")
 		c.WaitReady()
 		retire(t, c, old)
@@ -181,7 +183,7 @@ func TestALateCatchUpKeepsOrNamesEveryWrite(t *testing.T) {
 	mustRun(t, "restore", "--dir", c.Dir, backup)
 	s.retract("here")
 	s.put(correction("here"), doc("unaware", "second unaware"))
-	s.permit("doc:here viewer user:kim")
+	s.permit("doc:here viewer user:kim", "doc:there viewer user:lee", "-doc:here viewer user:lee")
 	require.NoError(t, errorOf(s.SetExpiry(s.ctx(), &pb.SetExpiryRequest{DocumentIds: []string{"renewed"}, NeverExpires: true})))
 	mustRun(t, "hold", "--dir", c.Dir, "freed", "--reason", "matter 2")
 	mustRun(t, "hold", "--dir", c.Dir, "edited", "--reason", "matter 3")
@@ -202,6 +204,10 @@ func TestALateCatchUpKeepsOrNamesEveryWrite(t *testing.T) {
 	require.NoError(t, errorOf(retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "purged", ReceiptOnly: true})))
 	provisioner{s, c.URL(0) + "/scim/v2", key}.patch("/Users/"+leaver, `{"op": "Replace", "path": "active", "value": false}`)
 	require.Empty(t, s.texts("kim"))
+	regrant := changes("doc:renewed viewer user:lee")
+	regrant.Source = "hr"
+	require.NoError(t, errorOf(s.WritePermissions(s.ctx(), regrant)))
+	require.Empty(t, s.texts("lee"), "a revocation that left only a pin has not followed the old cluster's rename")
 
 	s.put(correction("there"))
 	s.retract("unaware")

@@ -11,6 +11,8 @@ from the last version that they share. It gives our places what theirs have, and
 
 The permission store's links were written through a command that cut the new id's links, and that dropped their kinds and the spellings.
 They are now merged key by key. An exact link between documents arrives as a guessed one, since this path may grant nothing.
+A differential run of random histories, which a model wrote, then showed that a revocation made here that left only a pin didn't follow the old cluster's
+rename. Such pins, and lowered clearances, are now repeated too.
 
 ## Corrections
 

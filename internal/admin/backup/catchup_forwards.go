@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -133,19 +134,26 @@ func except(names, others []string) []string {
 // repeatUnderNewNames writes again what was closed here under a name that is now forwarded, and so forwards it.
 func (c *catchUp) repeatUnderNewNames(ctx context.Context, edited *edits, isForwarded func(name string) bool) error {
 	out := batcher[restriction]{send: func(batch []restriction) error { return c.restrict(ctx, batch) }}
-	for _, key := range slices.Sorted(maps.Keys(edited.before)) {
+	changed := map[string]bool{}
+	for key := range edited.before {
+		changed[strings.TrimPrefix(key, string(keys.PinKey(nil)))] = true // a revocation may leave nothing but a pin
+	}
+	for _, key := range slices.Sorted(maps.Keys(changed)) {
 		fact, err := keys.ParseFact([]byte(key), nil)
 		if err != nil || !isForwarded(fact.Name()) && !isForwarded(string(fact.Target)) {
 			continue // it is no fact, or is about other names
 		}
-		stored, err := c.Read(ctx, token.Permissions, &wire.GetRequest{Keys: [][]byte{[]byte(key)}})
-		if err != nil {
+		pinKey, pin := keys.PinKey([]byte(key)), &wire.PermissionPin{}
+		stored, err := c.Read(ctx, token.Permissions, &wire.GetRequest{Keys: [][]byte{[]byte(key), pinKey}})
+		if err = cmp.Or(err, pin.UnmarshalVT(stored.Values[string(pinKey)])); err != nil {
 			return err
 		}
 		value, present := stored.Values[key]
 		fact, _ = keys.ParseFact([]byte(key), value) // the key has just been parsed
-		isRevoked := !present && edited.before[key] != nil && (fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf)
-		if isRevoked || present && fact.Restricts() {
+		isPinned := pin.Closed && !pin.Reopened && len(pin.Agreed) == 0
+		isRevoked := !present && (edited.before[key] != nil || isPinned) && (fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf)
+		isLowered := isPinned && fact.Relation == keys.Level && !fact.Restricts()
+		if isRevoked || isLowered || present && fact.Restricts() {
 			err = out.add(restriction{change: fact.Change(present), unless: &wire.Op{Key: []byte(key), Value: value}})
 		}
 		if err != nil {
