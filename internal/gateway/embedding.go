@@ -78,17 +78,10 @@ func (e *putEmbedder) withVectors(
 	if e.Endpoint == nil {
 		return docs, nil
 	}
-	if !slices.ContainsFunc(docs, func(doc *picketv1.Document) bool { return slices.ContainsFunc(doc.Chunks, needsVector) }) {
-		return docs, nil
-	}
-	isUnwritten, err := e.loading().Unwritten(ctx, cmd)
-	if err != nil {
-		return nil, err
-	}
 	docs = slices.Clone(docs)
 	var chunks []*picketv1.Chunk
 	for i, put := range cmd.Puts {
-		if put.Version == nil || put.Version.Retracted || isUnwritten(put) {
+		if put.Version == nil || put.Version.Retracted {
 			continue
 		}
 		docs[i] = proto.CloneOf(docs[i])

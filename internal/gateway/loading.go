@@ -18,7 +18,16 @@ import (
 func (g *gateway) loading() loading.Service { return g.loadingWith(loadBackend{g}) }
 
 func (g *gateway) loadingWith(backend loading.Backend) loading.Service {
-	return loading.Service{Backend: backend, Space: g.Space.String()}
+	return loading.Service{Backend: backend, Space: g.Space.String(), ReadsFirst: g.readsFirst}
+}
+
+// readsFirst says whose text must go nowhere if its put is refused: what the endpoint would get, and what may be purged.
+func (g *gateway) readsFirst(doc *picketv1.Document) bool {
+	if g.Endpoint != nil && slices.ContainsFunc(doc.GetChunks(), needsVector) {
+		return true
+	}
+	m, err := g.follower.Mirror()
+	return err == nil && m.IsRetracted(doc.GetId())
 }
 
 // loadingSinceArrival is loading for a write's first plan, which need only see what was acknowledged before the

@@ -30,3 +30,11 @@ func (m *Mirror) Unmarked() (docs []string) {
 	}
 	return docs
 }
+
+// IsRetracted reports whether a document may be retracted, wholly or in part. It is a hint, from no snapshot.
+func (m *Mirror) IsRetracted(doc string) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	d, _ := m.state.documents.row(m.state.document(doc))
+	return d.retracted || d.someRetracted
+}

@@ -59,6 +59,8 @@ type Service struct {
 	Backend Backend
 	// Space names the cluster's embedding.
 	Space string
+	// ReadsFirst, if set, picks the documents for which even a plain put is planned from the store's record.
+	ReadsFirst func(*picketv1.Document) bool
 }
 
 // records is some documents at one point. One that never existed is nil.

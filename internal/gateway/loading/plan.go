@@ -58,7 +58,8 @@ type step struct {
 func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, again bool) (*Plan, error) {
 	docs := req.GetDocuments()
 	var stored records
-	if req.GetLoad() != nil || again || slices.ContainsFunc(docs, (*picketv1.Document).GetReinstate) {
+	readsFirst := s.ReadsFirst != nil && slices.ContainsFunc(docs, s.ReadsFirst)
+	if req.GetLoad() != nil || again || readsFirst || slices.ContainsFunc(docs, (*picketv1.Document).GetReinstate) {
 		var ids []string
 		for _, doc := range docs {
 			ids = append(append(ids, doc.GetId()), giversOf(doc)...)
@@ -92,6 +93,9 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
+	}
+	if readsFirst {
+		keepOutUnwritten(steps, stored)
 	}
 	return assemble(steps, stored)
 }

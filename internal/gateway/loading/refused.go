@@ -1,37 +1,32 @@
 package loading
 
 import (
-	"context"
+	"slices"
 
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// Unwritten says which of a planned command's puts will make no version, so that their text need go nowhere. That is all
-// of them if the store is going to refuse one. It makes the command depend on the records that it goes by.
-func (s Service) Unwritten(ctx context.Context, cmd *wire.VersionCommand) (func(*wire.VersionCommand_Put) bool, error) {
-	var ids []string
-	for _, put := range cmd.Puts {
-		if put.Version != nil {
-			ids = append(ids, put.Id)
-		}
-	}
-	stored, err := s.readDocuments(ctx, ids)
-	if err != nil {
-		return nil, err
-	}
-	refused, outdated := false, map[string]bool{}
-	for _, put := range cmd.Puts {
-		if put.Version == nil {
+// keepOutUnwritten sees to it that the text of puts that will make no version is neither embedded nor staged. That is all
+// of them if the store is going to refuse one. They are still sent, since a repeat must get the first answer, but as
+// retracted versions, which have no content. None is stored, since the command depends on the records that rule it out.
+func keepOutUnwritten(steps []step, stored records) {
+	anyRefused := false
+	for i, s := range steps {
+		if s.put.Version == nil {
 			continue
 		}
-		isRefused, isOutdated := foresee(put, stored.of[put.Id])
-		if isRefused || isOutdated {
-			cmd.Seen = append(cmd.Seen, stored.seen(put.Id))
+		refused, outdated := foresee(s.put, stored.of[s.put.Id])
+		if (refused || outdated) && !slices.Contains(s.read, s.put.Id) {
+			steps[i].read = append(slices.Clone(s.read), s.put.Id)
 		}
-		refused, outdated[put.Id] = refused || isRefused, isOutdated
+		anyRefused, s.put.Version.Retracted = anyRefused || refused, s.put.Version.Retracted || outdated
 	}
-	return func(put *wire.VersionCommand_Put) bool { return refused || outdated[put.Id] }, nil
+	for _, s := range steps {
+		if anyRefused && s.put.Version != nil {
+			s.put.Version.Retracted = true
+		}
+	}
 }
 
 // foresee has the store's conditions for a put, in the store's order. latest may be nil.
@@ -47,5 +42,5 @@ func foresee(put *wire.VersionCommand_Put, latest *wire.Version) (refused, outda
 			return false, true
 		}
 	}
-	return !put.Reinstate && (put.Revives || keys.RetractedExtent(latest) > 0) || put.Unscreened && keys.HasRetractions(latest), false
+	return !put.Reinstate && (put.Revives || keys.RetractedExtent(latest) > 0), false
 }

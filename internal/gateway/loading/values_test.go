@@ -141,3 +141,20 @@ func TestALoadIsPlannedAgainIfADebtIsPaidBeforeItCommits(t *testing.T) {
 		require.True(t, f.withheld(id).Has(flood), id)
 	}
 }
+
+func TestAPutThatWillBeRefusedIsPlannedWithoutContent(t *testing.T) {
+	f := newFeed(t)
+	f.ReadsFirst = func(*picketv1.Document) bool { return true }
+	f.put(document("claim", flood))
+	require.NoError(t, f.Retract("claim"))
+	req := &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("claim", flood), document("other", fire)}}
+	plan, err := f.Plan(t.Context(), req, false)
+	require.NoError(t, err)
+	require.True(t, plan.Command.Puts[0].Version.Retracted && plan.Command.Puts[1].Version.Retracted)
+	_, err = f.PutDocuments(t.Context(), req)
+	require.ErrorContains(t, err, "needs reinstate")
+
+	req.Documents[0].Reinstate = true
+	f.send(req)
+	require.False(t, f.stored("claim").Retracted || f.stored("other").Retracted)
+}
