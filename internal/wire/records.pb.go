@@ -1981,7 +1981,10 @@ type VersionCommand_Put struct {
 	// The documents that a file is mostly made from: its moved_from, in a load of files.
 	MadeFrom []string `protobuf:"bytes,17,rep,name=made_from,json=madeFrom,proto3" json:"made_from,omitempty"`
 	// The documents that have given it some text.
-	TextFrom      []string `protobuf:"bytes,18,rep,name=text_from,json=textFrom,proto3" json:"text_from,omitempty"`
+	TextFrom []string `protobuf:"bytes,18,rep,name=text_from,json=textFrom,proto3" json:"text_from,omitempty"`
+	// The expiry that a load's document names, and the load's source. They also bind the ids that it has moved to.
+	NamedExpiry   *int64 `protobuf:"varint,30,opt,name=named_expiry,json=namedExpiry,proto3,oneof" json:"named_expiry,omitempty"`
+	NamedBy       string `protobuf:"bytes,31,opt,name=named_by,json=namedBy,proto3" json:"named_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2140,6 +2143,20 @@ func (x *VersionCommand_Put) GetTextFrom() []string {
 		return x.TextFrom
 	}
 	return nil
+}
+
+func (x *VersionCommand_Put) GetNamedExpiry() int64 {
+	if x != nil && x.NamedExpiry != nil {
+		return *x.NamedExpiry
+	}
+	return 0
+}
+
+func (x *VersionCommand_Put) GetNamedBy() string {
+	if x != nil {
+		return x.NamedBy
+	}
+	return ""
 }
 
 type VersionCommand_CopyOf struct {
@@ -2800,7 +2817,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\fR\x06target\x12\x1a\n" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
-	"\trestricts\x18\x06 \x01(\bR\trestricts\"\xc6\x12\n" +
+	"\trestricts\x18\x06 \x01(\bR\trestricts\"\x9a\x13\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -2812,7 +2829,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vwithdrawals\x18\b \x03(\v2$.picket.wire.VersionCommand.WithdrawR\vwithdrawals\x12\x1a\n" +
 	"\boutcomes\x18\t \x01(\fR\boutcomes\x12C\n" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
-	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\xf6\x04\n" +
+	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\xca\x05\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -2835,8 +2852,11 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18\x10 \x03(\tR\tmovedFrom\x12\x1b\n" +
 	"\tmade_from\x18\x11 \x03(\tR\bmadeFrom\x12\x1b\n" +
-	"\ttext_from\x18\x12 \x03(\tR\btextFromB\x13\n" +
-	"\x11_expected_version\x1ae\n" +
+	"\ttext_from\x18\x12 \x03(\tR\btextFrom\x12&\n" +
+	"\fnamed_expiry\x18\x1e \x01(\x03H\x01R\vnamedExpiry\x88\x01\x01\x12\x19\n" +
+	"\bnamed_by\x18\x1f \x01(\tR\anamedByB\x13\n" +
+	"\x11_expected_versionB\x0f\n" +
+	"\r_named_expiry\x1ae\n" +
 	"\x06CopyOf\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
 	"\x03put\x18\x02 \x01(\rH\x00R\x03put\x88\x01\x01\x12\x16\n" +
