@@ -6,7 +6,7 @@
 
 **Cause.** Replicas were counted by number.
 
-**Fix.** A disk doesn't count if any survivor's roster has a later incarnation of its replica. See [catching up late](../catching-up-late.md).
+**Fix.** A disk doesn't count if any survivor's roster has a later incarnation of its replica. Comparing only their numbers was tried first, and missed the replacements that start with the same number and a higher nonce. See [catching up late](../catching-up-late.md).
 
 **Test.** `TestAReplacedDiskMakesNoMajority`.
 

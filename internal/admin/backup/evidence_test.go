@@ -50,25 +50,24 @@ func TestABatchIsBoundedByItsBytes(t *testing.T) {
 	require.Equal(t, 8, most)
 }
 
-// replicaOf returns a survivor that is the owner's latest incarnation on a roster.
-func replicaOf(t *testing.T, owner uint64, roster map[uint64]uint64) *survivor {
+// replicaOf returns a survivor whose roster has an incarnation for the second replica.
+func replicaOf(t *testing.T, owner uint64, second incarnation) *survivor {
 	f := newFirm(t)
-	return &survivor{
-		View: f.survivor().View, state: f.State, voters: 3, owners: []uint64{owner},
-		roster: roster, incarnations: map[uint64]uint64{owner: roster[owner]},
-	}
+	s := &survivor{View: f.survivor().View, state: f.State, voters: 3, owners: []uint64{owner}}
+	s.readRoster(&wire.Roster{Numbers: []uint64{1, second.number}, Incarnations: []uint64{9, second.nonce}})
+	return s
 }
 
 func TestAReplacedDiskMakesNoMajority(t *testing.T) {
-	for known, isMajority := range map[uint64]bool{1: true, 2: false} {
-		best := replicaOf(t, 1, map[uint64]uint64{1: 1, 2: known})
-		best.absorb(replicaOf(t, 2, map[uint64]uint64{1: 1, 2: 1}))
-		require.Equal(t, isMajority, best.isMajority())
+	for known, isMajority := range map[incarnation]bool{{0, 0}: true, {1, 5}: true, {1, 6}: false, {2, 4}: false} {
+		best := replicaOf(t, 1, known)
+		best.absorb(replicaOf(t, 2, incarnation{1, 5}))
+		require.Equal(t, isMajority, best.isMajority(), known)
 	}
 }
 
 func TestAStoreThatLostWritesIsNotKnownToItsEnd(t *testing.T) {
-	lost, short := replicaOf(t, 1, map[uint64]uint64{}), replicaOf(t, 1, map[uint64]uint64{})
+	lost, short := replicaOf(t, 1, incarnation{}), replicaOf(t, 1, incarnation{})
 	lost.loss, lost.end.Index, short.end.Index = "found today", 20, 5
 	for why, old := range map[string]*survivor{"had lost acknowledged writes": lost, "older than the backup": short} {
 		c := &catchUp{Session: &operator.Session{}, origin: &origin{Backup: &Manifest{Permissions: Part{Revision: 10}}}}

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/keys"
@@ -49,9 +50,9 @@ type survivor struct {
 	voters int
 	// owners are the replicas whose logs it is the last of. Release 0.1.0 recorded 0 for every one.
 	owners []uint64
-	// incarnations has, by owner, the number of the latest that has run on one of those disks, and roster the latest
+	// incarnations has, by owner, the latest that has run on one of those disks, and roster the latest
 	// that any of them has heard of.
-	incarnations, roster map[uint64]uint64
+	incarnations, roster map[uint64]incarnation
 	// files follows the version store's links.
 	files *versions.Tracer
 	// loss is not empty if the store had lost acknowledged writes, and nobody had yet repeated them.
@@ -135,11 +136,7 @@ func openSurvivor(dir, scratch string, m *Manifest) (_ *survivor, err error) {
 	defer log.Close()
 	s := &survivor{end: logEnd{Term: log.Last().Term, Index: log.Last().Index}}
 	s.voters, s.owners = int(log.Header().Voters), []uint64{uint64(log.Header().Owner)}
-	s.roster = map[uint64]uint64{}
-	for i, number := range log.Header().Roster.GetNumbers() {
-		s.roster[uint64(i)+1] = number
-	}
-	s.incarnations = map[uint64]uint64{s.owners[0]: s.roster[s.owners[0]]}
+	s.readRoster(log.Header().Roster)
 	if config, err := cluster.Load(filepath.Join(dir, "..", "..", "..")); err == nil && s.voters == 0 {
 		s.voters = max(len(config.ByRole(cluster.Permissions)), len(config.ByRole(cluster.Versions)))
 	}
@@ -205,18 +202,36 @@ func (s *survivor) absorb(other *survivor) {
 			s.owners = append(s.owners, owner)
 		}
 	}
-	for owner, number := range other.roster {
-		s.roster[owner] = max(s.roster[owner], number)
-		s.incarnations[owner] = max(s.incarnations[owner], other.incarnations[owner])
+	for owner, known := range other.roster {
+		s.roster[owner] = s.roster[owner].orLater(known)
+		s.incarnations[owner] = s.incarnations[owner].orLater(other.incarnations[owner])
 	}
 	s.voters = max(s.voters, other.voters)
 	other.close()
 }
 
+// An incarnation is one life of a replica. One that starts on an empty disk may have the number of the one before.
+type incarnation struct{ number, nonce uint64 }
+
+func (a incarnation) orLater(b incarnation) incarnation {
+	if cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.nonce, b.nonce)) < 0 {
+		return b
+	}
+	return a
+}
+
+func (s *survivor) readRoster(roster *wire.Roster) {
+	s.roster = map[uint64]incarnation{}
+	for voter, number := range roster.GetNumbers() {
+		s.roster[uint64(voter)+1] = incarnation{number, quorum.Incarnation(roster, voter)}
+	}
+	s.incarnations = map[uint64]incarnation{s.owners[0]: s.roster[s.owners[0]]}
+}
+
 // counted leaves out the disks of replicas that are known to have gone on with another.
 func (s *survivor) counted() (n int) {
 	for _, owner := range s.owners {
-		if s.incarnations[owner] >= s.roster[owner] {
+		if s.incarnations[owner] == s.roster[owner] {
 			n++
 		}
 	}
