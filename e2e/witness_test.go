@@ -87,9 +87,9 @@ func TestIndexNodesStandInForAGatewayWithAnEmptyDisk(t *testing.T) {
 }
 
 func TestAPowerCutNeedsACommandOnlyForAGatewayThatIsGone(t *testing.T) {
-	c, _ := start(t, rig.Options{Options: cluster.Options{Shards: 2, Replicas: 3}})
+	c, _ := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 3}})
 	s := open(t, c, 1)
-	s.sees("ana", "d", true, s.share("ana", doc("d", "zebrawood"))...)
+	s.sees("ana", "d", true, s.share("ana", doc("d", "text"))...)
 	c.WaitReady()
 
 	t.Log("a gateway and a minority of each store cost nothing")
@@ -100,24 +100,17 @@ func TestAPowerCutNeedsACommandOnlyForAGatewayThatIsGone(t *testing.T) {
 		return c.Status("permissions-0").GetReady() && c.Status("versions-0").GetReady()
 	})
 
-	t.Log("every gateway returns, and most index nodes don't: one shard has none, and the other a bare majority")
+	t.Log("every gateway returns, and most index nodes don't, until one is started with an empty disk")
 	c.Kill(except(c.All(), "gateway-0")...)
-	lost := c.Replicas(0)
-	if slices.ContainsFunc(holders(c, "zebrawood"), func(name string) bool { return slices.Contains(lost, name) }) {
-		lost = c.Replicas(1)
-	}
-	up := except(c.All(), append(lost, except(c.Role(cluster.Index), lost...)[0])...)
+	up := except(c.All(), "index-0-1", "index-0-2")
 	c.Start(up...)
-	require.NotNil(t, s.get("bo", "d"))
-	rig.Eventually(t, "the shard that is up is searched", func() bool {
-		found, err := s.Search(s.ctx(), everything("bo"))
-		require.NoError(t, err)
-		require.True(t, found.GetPartial())
-		return len(found.GetResults()) == 1
-	})
+	awaitMissing(t, c, cluster.Permissions, "index-0-1, index-0-2")
+	c.Wipe("index-0-1")
+	c.Start("index-0-1")
+	s.sees("bo", "d", true)
 
 	t.Log("a gateway doesn't return")
-	c.Kill(up...)
+	c.Kill(append(up, "index-0-1")...)
 	c.Start(except(c.All(), "gateway-0")...)
 	awaitMissing(t, c, cluster.Permissions, "gateway-0")
 	awaitMissing(t, c, cluster.Versions, "gateway-0")

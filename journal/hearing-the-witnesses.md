@@ -33,13 +33,15 @@ itself, and acknowledged writes.
 | --- | --- | --- |
 | A booting gateway takes no write until an index node answers | Small | Mends only the replaced host. Any gateway's restart could then block revocations |
 | `move` asks the operator to affirm that the host is off | Names the danger | The host boots anyway. Every script that moves a node breaks |
-| Every shard's majority, always | The most witnesses | One lost shard stops all searches, where promise 7 has them `partial` |
-| More than half of the shards | Any two such sets meet | One of two shards stops all searches |
-| **Half of the shards** | A lost shard stops no cluster that has another | A write that only the other half saw is missed until one of them polls |
+| Half of the shards | A lost shard stops no cluster that has another | A host with one of two shards hears itself again |
+| More than half of the shards | Any two such sets meet | The same, with two of three |
+| **Every shard's majority, always** | The most witnesses, and one rule less | After a power cut, a lost shard stops all searches until its nodes are started empty |
 
-None of these is a proof, since no write waits for an index node. A cluster of one shard now needs its majority after a power cut, and an old cluster
-that is started only for its trail needs its index nodes, empty. A host that is cut off and keeps running, while its nodes are moved with copies of
-their disks, still acknowledges writes until it reaches any other node: it holds no hearing.
+I chose half first, to keep searches `partial` in that case. An independent check showed both bugs again within minutes, with two shards.
+
+None of these is a proof, since no write waits for an index node. An old cluster that is started only for its trail now needs its index nodes, empty.
+A host that is cut off and keeps running, while its nodes are moved with copies of their disks, still acknowledges writes until it reaches any
+other node: it holds no hearing.
 
 ## Who holds the hearing
 

@@ -42,8 +42,8 @@ type WitnessList struct {
 	Gateways []string
 	// OtherStore has that store's replicas, of which a majority must be heard.
 	OtherStore []string
-	// Shards has each shard's voters. Half of the shards must be heard, each by a majority: they may be the only
-	// nodes that know of a write, or that the stores have been replaced. If a gateway remembers nothing, all must.
+	// Shards has each shard's voters, of which a majority must be heard. They may be the only nodes that know
+	// of a write, or that the stores have been replaced.
 	Shards [][]string
 }
 
@@ -145,18 +145,7 @@ func (h *hearing) missing(list WitnessList) (missing []string) {
 		missing = append(missing, strings.Join(silent, ", ")+
 			" (start each; if one is gone for good, picket gateway remove --lost gives up what only it has seen)")
 	}
-	missing = append(missing, h.withoutMajority(list.OtherStore)...)
-	shards, spare := h.withoutMajority(list.Shards...), len(list.Shards)/2
-	forgot := func(name string) bool { return h.testimonies[name] != nil && h.testimonies[name].Seen == nil }
-	if len(shards) > spare || slices.ContainsFunc(list.Gateways, forgot) {
-		missing = append(missing, shards...)
-	}
-	return missing
-}
-
-// withoutMajority says whom each of the groups lacks, of those that have not answered by a majority.
-func (h *hearing) withoutMajority(groups ...[]string) (missing []string) {
-	for _, group := range groups {
+	for _, group := range append([][]string{list.OtherStore}, list.Shards...) {
 		silent, spare := h.silent(group), (len(group)-1)/2
 		if len(silent) > spare {
 			missing = append(missing, fmt.Sprintf("%d of %s (an empty data directory will do if its own is lost)",

@@ -88,26 +88,18 @@ func TestAHearingWaitsForAMajorityOfTheOtherStore(t *testing.T) {
 	s.requireServing(kept, false)
 }
 
-func TestAHearingWaitsForTheOnlyShard(t *testing.T) {
+func TestAHearingWaitsForAMajorityOfEveryShard(t *testing.T) {
 	s, w, kept, lost := wentBack(t)
-	w.boot(kept, "g0", "g1", "v0", "v1", "i2")
+	w.list.Shards = append(w.list.Shards, []string{"j0"}, []string{"k0"})
+	w.boot(kept, "g0", "g1", "v0", "v1", "i2", "j0", "k0")
 	s.requireWaitingFor("1 of i0, i1")
 	w.boot(lost, "i0")
 	s.requireServing(kept, false)
 }
 
-func TestAHearingWaitsForHalfOfTheShardsAndForAllIfAGatewayRemembersNothing(t *testing.T) {
-	shards := [][]string{{"i0", "i1", "i2"}, {"j0"}, {"k0"}}
+func TestWitnessesWithEmptyDisksEndAHearing(t *testing.T) {
 	s, w, kept, _ := wentBack(t)
-	w.list.Shards = shards
-	w.boot(kept, "g0", "g1", "v0", "v1", "j0")
-	s.requireWaitingFor("2 of i0, i1, i2")
-	w.boot(kept, "k0")
-	s.requireServing(kept, true)
-
-	w = s.startAmongWitnesses(s.synced())
-	w.list.Shards = shards
-	w.boot(kept, "g0", "v0", "v1", "j0", "k0")
+	w.boot(kept, "g0", "v0", "v1")
 	w.boot(nil, "g1")
 	s.requireWaitingFor("2 of i0, i1, i2")
 	w.boot(nil, "i0", "i2")
