@@ -227,6 +227,11 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 	for _, id := range plan.Replaced {
 		add("doc:", tree.Carry{Move: tree.Move{From: id, To: id}}, false)
 	}
+	for _, id := range plan.Unrelated {
+		if !placed { // by then, links may have come with the new file
+			copies = append(copies, &picketv1.CopyRestrictions{From: "doc:" + id, To: "doc:" + id, Refilled: true})
+		}
+	}
 	for _, carry := range plan.FolderMoves {
 		add("folder:", carry, placed && !carry.Empty)
 	}
@@ -239,7 +244,7 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 		}
 	}
 	for _, r := range l.renumbered {
-		add("doc:", tree.Carry{Move: r.Move, Exact: true, Vacated: !r.isRefilled}, placed || r.isServed)
+		add("doc:", tree.Carry{Move: r.Move, Exact: r.isSole && !r.isServed, Vacated: !r.isRefilled}, placed || r.isServed)
 	}
 	return copies
 }

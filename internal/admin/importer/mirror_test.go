@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer"
 	"larkmoor.example/picket/internal/admin/importer/tree"
 )
@@ -191,6 +192,7 @@ func TestAMovedFileKeepsItsRestrictions(t *testing.T) {
 				held, err := importer.ListHeld(t.Context(), s, importer.HeldFilter{Words: strings.Split(placed, ",")})
 				require.NoError(t, err)
 				require.Len(t, held, 1)
+				require.Equal(t, picketv1.HeldChange_REASON_GUESSED, held[0].Reason)
 			} else {
 				require.Contains(t, s.rows(), placed)
 			}

@@ -14,6 +14,8 @@ type renumbering struct {
 	tree.Move
 	// isServed is about the new id. isRefilled says that the input has a document with the old one too.
 	isServed, isRefilled bool
+	// isSole says that the document had the old id last, and is made of no other.
+	isSole bool
 }
 
 // findRenumbered returns the moves that the input states and that no import has finished. A feed may name an earlier
@@ -37,10 +39,16 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		}
 	}
 	for _, to := range slices.Sorted(maps.Keys(l.input.movedFrom)) {
-		for _, from := range l.input.movedFrom[to] {
+		earlier := l.input.movedFrom[to]
+		latest := slices.DeleteFunc(slices.Clone(earlier), func(id string) bool {
+			next := stored[id].GetMovedTo()
+			return id == to || next != to && slices.Contains(earlier, next)
+		})
+		latest = slices.Compact(latest)
+		for _, from := range earlier {
 			if from != to && (stored[to] == nil || stored[from].GetMovedTo() != to) {
 				isServed := stored[to] != nil && !stored[to].GetRetracted()
-				found = append(found, renumbering{tree.Move{From: from, To: to}, isServed, inInput[from]})
+				found = append(found, renumbering{tree.Move{From: from, To: to}, isServed, inInput[from], slices.Equal(latest, []string{from})})
 			}
 		}
 	}

@@ -21,22 +21,22 @@ type restrictions struct {
 	groups []string
 	folder *folder
 	// link says how they come to the new name.
-	link linkKind
+	link    linkKind
+	hearing hearing
 }
 
 // copyRestrictions gives the new id of a document, folder, user or group what closed the old one.
 func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (changed bool) {
+	var heard hearing
 	switch {
 	case w.protocol3:
 		w.relinkAsProtocol3(c)
-	case c.From == "": // see ForwardCommand
-		w.cutLinks(c.To)
-		return false
 	case c.Guessed && isUser(c.From):
 		return w.linkSpelling(c.From, c.To)
 	case c.Guessed && isGroup(c.From):
 		return w.carryRevokedMembers(c.From, c.To, source)
 	default:
+		heard = w.hearingOf(c)
 		w.relink(c)
 	}
 	if c.From == c.To {
@@ -44,6 +44,7 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		return false
 	}
 	r := w.restrictionsOf(c.From)
+	r.hearing = heard
 	switch {
 	case w.protocol3:
 	case departs(c) && !w.links.reused[c.From]: // a repeat, so the old id's parent may be the other file's by now
@@ -116,7 +117,7 @@ func (w *writer) carry(r restrictions, to, source string) (changed bool) {
 	for _, s := range r.own {
 		key := slices.Concat(keys.FactPrefix(to), s.key[len(keys.FactPrefix(r.name)):])
 		if s.fact.Relation == keys.Parent && !w.protocol3 {
-			changed = w.carryParent(s, w.load(key), r.link, source) || changed
+			changed = w.carryParent(s, w.load(key), r, source) || changed
 		} else {
 			changed = w.carrySlot(s, w.load(key), r.link, source) || changed
 		}
@@ -208,6 +209,11 @@ func (w *writer) saveCarried(before, after *slot, source string) (changed bool) 
 }
 
 func (w *writer) carryKept(original, before *slot, source string) (changed bool) {
+	if original.fact.Relation == keys.Level && !w.protocol3 {
+		after := before.clone()
+		after.claimLevelsBeneath(original)
+		w.saveCarried(before, after, source)
+	}
 	if original.strength() <= before.strength() {
 		return false
 	}

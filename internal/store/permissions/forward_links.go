@@ -47,12 +47,51 @@ const (
 
 func (w *writer) kindOf(c *picketv1.CopyRestrictions) linkKind {
 	switch {
-	case !c.Guessed:
+	case !c.Guessed && !w.isJoined(c.To):
 		return exactLink
 	case c.Placed && !w.links.reused[c.To]:
 		return mergedLink
 	}
 	return guessedLink
+}
+
+// isJoined reports whether the request gives a document or folder several old ids as its own. That is a merge.
+func (w *writer) isJoined(name string) bool {
+	if w.links.joined == nil {
+		w.links.joined = map[string]bool{}
+		from := map[string]string{}
+		for _, change := range w.req.Changes {
+			if c := change.GetCopyRestrictions(); c.GetFrom() != c.GetTo() && !c.Guessed && !isPrincipal(c.To) {
+				w.links.joined[c.To] = w.links.joined[c.To] || from[c.To] != "" && from[c.To] != c.From
+				from[c.To] = c.From
+			}
+		}
+	}
+	return w.links.joined[name]
+}
+
+// A hearing says whether the store has had a copy before. An import sends each before its rows, and again after them.
+type hearing byte
+
+const (
+	// unrecorded is for a copy that leaves no link to know it by.
+	unrecorded hearing = iota
+	first
+	repeated
+)
+
+// hearingOf must come before relink.
+func (w *writer) hearingOf(c *picketv1.CopyRestrictions) hearing {
+	from := c.From
+	if departs(c) {
+		from = departureOf(c)
+	} else if !c.Vacated {
+		return unrecorded
+	}
+	if w.has(indexKey(forwardPrefix, from, c.To)) {
+		return repeated
+	}
+	return first
 }
 
 // A link's value is its kind. A guessed one has none, like all that release 0.1.2 stored.
@@ -80,7 +119,7 @@ type place struct {
 type linkCache struct {
 	// used says, by prefix, whether the store has any such key.
 	used map[string]bool
-	// into has the ids that are linked to each id that the request copies from or to. It is nil until it is needed.
+	// into has the ids that are linked to each id that linksInto is for. It is nil until it is needed.
 	into map[string]map[string]bool
 	// pinned has the keys of pinned grants by their principal. It too is nil until it is needed.
 	pinned map[string][]string
@@ -88,6 +127,8 @@ type linkCache struct {
 	departed bool
 	// reused has the ids that the request has given to something new.
 	reused map[string]bool
+	// joined is isJoined's.
+	joined map[string]bool
 	// looked has the users whom findSpelling has looked up.
 	looked map[string]bool
 	// repeating is set while a change is forwarded. visited is instead, for an entry of protocol 3.
@@ -126,13 +167,16 @@ func (w *writer) linksFrom(name string) (next []place) {
 	return next
 }
 
-// linksInto is for an id in one of the request's copies. Links are stored by their start, so the first call reads them all.
+// linksInto is for an id in one of the request's copies or missing rows. Links are stored by
+// their start, so the first call reads them all.
 func (w *writer) linksInto(name string) (earlier []place) {
 	if w.links.into == nil {
 		w.links.into = map[string]map[string]bool{}
 		for _, change := range w.req.Changes {
 			if c := change.GetCopyRestrictions(); c != nil {
 				w.links.into[c.From], w.links.into[c.To] = map[string]bool{}, map[string]bool{}
+			} else if change.Missing {
+				w.links.into[change.GetRemove().GetObject()] = map[string]bool{}
 			}
 		}
 		w.scan(keys.Derived.Key(forwardPrefix), func(key, _ []byte) {
@@ -186,10 +230,16 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 	if w.reuse(c.To) || c.From != c.To {
 		w.tx.Opens(linksKey(c.To), c.To)
 	}
-	switch kind := w.kindOf(c); {
+	kind := w.kindOf(c)
+	if kind == mergedLink && w.hearingOf(c) != repeated { // it is no longer just the file that its earlier ids had
+		w.weakenLinksInto(c.To, guessedLink)
+	}
+	switch {
 	case c.From == c.To:
 		if c.Guessed { // what has come to the id may not be what the links into it meant
 			w.weakenLinksInto(c.To, guessedLink)
+		} else if c.Refilled {
+			w.cutLinksInto(c.To)
 		}
 	case c.Vacated:
 		w.addLink(c.From, c.To, kind)
@@ -225,6 +275,17 @@ func (w *writer) reuse(name string) bool {
 	w.cutLinks(name)
 	put(&w.links.reused, name, true)
 	return true
+}
+
+// cutLinksInto gives the id of a deleted file to an unrelated one. The links then end in a departure
+// that leads nowhere, so that reuse still knows their starts for ids that were left.
+func (w *writer) cutLinksInto(name string) {
+	for _, earlier := range w.linksInto(name) {
+		w.deleteLink(earlier.name, name)
+		w.addLink(earlier.name, departureOf(&picketv1.CopyRestrictions{From: name}), guessedLink)
+		w.tx.Opens(linksKey(earlier.name), name)
+	}
+	put(&w.links.reused, name, true)
 }
 
 func (w *writer) weakenLinksInto(name string, kind linkKind) {

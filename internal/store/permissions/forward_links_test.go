@@ -75,7 +75,7 @@ func TestAClosingOfAnOldIDReachesItsFilesPlacesAndNoOther(t *testing.T) {
 			refilled := func(from, to string) {
 				links = append(links, &copying{From: from, To: to, Refilled: true, FromVersion: night + 1})
 			}
-			switch act := r.IntN(8); {
+			switch act := r.IntN(9); {
 			case len(used) > 1 && (act == 0 || len(free) < 2): // a merge
 				moved(used[0], used[1])
 				leave(used[0], live[used[1]])
@@ -86,6 +86,9 @@ func TestAClosingOfAnOldIDReachesItsFilesPlacesAndNoOther(t *testing.T) {
 			case act == 2: // an unrelated file
 				links = append(links, &copying{From: free[0], To: free[0]})
 				arrive(free[0])
+			case act == 8: // a file is deleted, and an unrelated one takes its id
+				links = append(links, &copying{From: used[0], To: used[0], Refilled: true})
+				arrive(used[0])
 			case act == 3: // an archived file, whose id a new one takes
 				refilled(used[0], free[0])
 				leave(used[0], arrive(free[0]))

@@ -10,16 +10,21 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
 )
 
 // A parent both grants and closes: it keeps out the readers of wherever else the file would lie. So over an
 // exact link it follows the file. Over a guessed one the new id is left in no folder, until somebody places it.
 //
 // A feed's parent follows as a person's, since the feed has no row for the new id and would withdraw it.
-// The feed takes it back by naming the new id.
+// The feed takes it back by naming the new id, in any load that could have moved the old one.
 
 // carriedPrefix and an id, in the bucket keys.Derived, hold the feeds for which its parent was carried or withheld.
 const carriedPrefix = "c"
+
+// namedPrefix, an id and a folder say that a feed's row has had the id's file there. A row that names
+// the folder for the file's next id is taken for that row, and not for a placement of the id's own.
+const namedPrefix = "r"
 
 // carriedFor returns the feeds whose placement of an old id a parent's slot stands for.
 func (w *writer) carriedFor(s *slot) []string {
@@ -50,23 +55,81 @@ func (w *writer) placers(s *slot) []string {
 
 // handBack returns a slot as a change is to find it: a carried parent is its feed's again once that names it.
 func (w *writer) handBack(s *slot, change *picketv1.PermissionChange, source string) *slot {
-	if w.protocol3 || s.fact.Relation != keys.Parent || change.Missing {
+	if w.protocol3 || s.fact.Relation != keys.Parent {
 		return s
 	}
-	if _, target, present := factOf(change); source == keys.ByHand && (!present || !bytes.Equal(target, s.target)) {
+	if change.Missing {
+		if request := s.requestOf(source); s.grants() && len(request.GetTarget()) > 0 && !s.has(source) {
+			w.setDerived(namedPrefix, s.fact.Name(), string(request.Target), nil)
+		}
+		return s
+	}
+	_, target, present := factOf(change)
+	if source == keys.ByHand && (!present || !bytes.Equal(target, s.target)) || w.mayUndoLostMove(s, source) {
 		w.forgetCarried(s)
 	}
 	feeds := w.oldIDsFeeds(s)
-	if !slices.Contains(feeds, source) || w.req.KeepPins {
+	if !slices.Contains(feeds, source) {
 		return s
 	}
-	w.forgetCarried(s)
 	after := s.clone()
-	if s.has(keys.ByHand) {
+	switch {
+	case s.has(keys.ByHand):
 		after.sources = feeds
 		w.store(s, after)
+	case !present || keys.IsWallsOnly(change.GetAdd().GetRelation()):
+		return s
+	case slices.Contains(s.pin.GetAgreed(), source): // the pin that withholds it is none against this feed
+		after.pin.Reopened = true
 	}
+	w.forgetCarried(s)
 	return after
+}
+
+// foldersNamedFor returns the folders in which rows have had a file, under this id or an earlier one.
+func (w *writer) foldersNamedFor(s *slot) []string {
+	folders := w.suffixes(indexKey(namedPrefix, s.fact.Name(), ""))
+	for _, request := range s.feedsRequests() {
+		folders = append(folders, string(request.Target))
+	}
+	if !slices.Contains(w.placers(s), keys.ByHand) {
+		folders = append(folders, string(s.target))
+	}
+	return folders
+}
+
+// feedsRequests returns the feeds' moves that are held back.
+func (s *slot) feedsRequests() []*wire.PermissionPin_Wish {
+	return slices.DeleteFunc(slices.Clone(s.pin.GetWishes()), func(request *wire.PermissionPin_Wish) bool {
+		return request.Source == keys.ByHand || request.Source == keys.FolderSource || len(request.Target) == 0
+	})
+}
+
+// hasOwnPlace reports whether a new id was put in a folder that owes nothing to its old id's rows, even if it is withheld now.
+func (w *writer) hasOwnPlace(s, original *slot) bool {
+	isOwn := func(folder []byte) bool {
+		return !bytes.Equal(folder, original.target) && !slices.Contains(w.foldersNamedFor(original), string(folder))
+	}
+	switch {
+	case w.links.reused[s.fact.Name()]:
+		return false
+	case s.present:
+		return len(w.placers(s)) > 0 && isOwn(s.target)
+	}
+	return slices.ContainsFunc(s.feedsRequests(), func(request *wire.PermissionPin_Wish) bool { return isOwn(request.Target) })
+}
+
+// carryHeldMoves keeps a person's word against the feeds that have yet to agree with it.
+func (s *slot) carryHeldMoves(original *slot) {
+	for _, request := range original.feedsRequests() {
+		if request.Reserves || s.requestOf(request.Source) != nil || !original.has(keys.ByHand) && !original.closedTo(request.Source) {
+			continue
+		}
+		s.deferEdit(edit{source: request.Source, present: true, target: request.Target}, notSentSince)
+		if !s.has(keys.ByHand) {
+			s.pin.Closed, s.pin.Reopened = true, true
+		}
+	}
 }
 
 func (w *writer) forgetCarried(s *slot) {
@@ -76,13 +139,13 @@ func (w *writer) forgetCarried(s *slot) {
 }
 
 // carryParent is carrySlot for a parent.
-func (w *writer) carryParent(original, before *slot, link linkKind, source string) (changed bool) {
-	after := before.clone()
+func (w *writer) carryParent(original, before *slot, r restrictions, source string) (changed bool) {
+	after, link := before.clone(), r.link
 	switch {
 	case original.grants():
-		w.carryPlacement(original, after, link)
+		w.carryPlacement(original, after, r)
 	case original.pin.GetClosed() && !original.pin.Reopened && original.guess() == nil && w.oldIDsFeeds(original) == nil:
-		if original.wallsOnly {
+		if w.forgetCarried(after); original.wallsOnly {
 			w.carryWallsOnly(original, after)
 		} else if after.carryRevocation(); link != exactLink {
 			after.listAsGuessed(before)
@@ -90,32 +153,63 @@ func (w *writer) carryParent(original, before *slot, link linkKind, source strin
 	case original.wallsOnly && w.oldIDsFeeds(original) == nil:
 		w.carryWallsOnly(original, after)
 	case link != mergedLink && (!before.closedToAll() || before.pin.Reopened):
-		w.carryWaiting(original, after)
+		w.carryWaiting(original, after, w.oldIDsFeeds(original))
 	}
 	return w.saveCarried(before, after, source)
 }
 
-func (w *writer) carryPlacement(original, s *slot, link linkKind) {
+func (w *writer) carryPlacement(original, s *slot, r restrictions) {
 	placers, isThere := w.placers(original), bytes.Equal(s.target, original.target)
+	if slices.ContainsFunc(placers, original.closedTo) { // a feed has the row, but may not move it
+		placers = []string{keys.ByHand}
+	}
 	switch {
 	case len(placers) == 0:
-	case link == mergedLink:
-		if w.exposes(s, original.fact.Name(), original.target) {
+	case r.link == mergedLink:
+		if !w.isPlacedSince(s, placers, r.hearing) && w.exposes(s, original.fact.Name(), original.target) {
 			w.withhold(s, original.target, placers)
+		} else if s.guess() != nil && r.hearing != repeated {
+			w.withhold(s, s.guess().Target, w.entitled(s, original, placers))
 		}
 		s.releaseToFolders(original.target)
+	case isThere && len(w.placers(s)) > 0 && w.carriedFor(s) == nil: // whoever has placed the new id agrees
+		if r.hearing != repeated {
+			s.carryHeldMoves(original)
+		}
 	case !w.givesWay(s, placers), s.closedToAll() && !s.pin.Reopened && s.guess() == nil:
-	case isThere && len(w.placers(s)) > 0 && w.carriedFor(s) == nil: // a feed has the new id's row, and agrees
-	case link == exactLink && w.tree.check(s.fact.Name(), w.tree.folder(original.target)) == nil:
+	case r.link == exactLink && !w.hasOwnPlace(s, original) && w.tree.check(s.fact.Name(), w.tree.folder(original.target)) == nil:
 		w.placeAs(s, original.target, placers)
+		s.carryHeldMoves(original)
+		for _, folder := range w.foldersNamedFor(original) {
+			w.setDerived(namedPrefix, s.fact.Name(), folder, nil)
+		}
 	case !isThere:
-		w.withhold(s, original.target, placers)
+		w.withhold(s, original.target, w.entitled(s, original, placers))
 	}
 }
 
+// isPlacedSince reports whether a document's folder may have been chosen in answer to the same link, when it last came.
+func (w *writer) isPlacedSince(s *slot, oldPlacers []string, h hearing) bool {
+	return h != first && slices.ContainsFunc(w.placers(s), func(placer string) bool {
+		return h == repeated || placer != keys.ByHand && slices.Contains(oldPlacers, placer)
+	})
+}
+
+// entitled returns those of an old id's placers that may place a new id. If that is
+// withheld already, for text from another folder, they must have placed that text too.
+func (w *writer) entitled(s, original *slot, placers []string) []string {
+	if s.guess() == nil || s.present || w.links.reused[s.fact.Name()] {
+		return placers
+	}
+	if bytes.Equal(s.guess().Target, original.target) && len(s.pin.Agreed) > 0 {
+		return slices.Clone(s.pin.Agreed)
+	}
+	return slices.DeleteFunc(slices.Clone(placers), func(placer string) bool { return !slices.Contains(s.pin.Agreed, placer) })
+}
+
 // carryWaiting is for an old id that lay in no folder, and that only some sources may place.
-func (w *writer) carryWaiting(original, s *slot) {
-	feeds, folder := w.oldIDsFeeds(original), original.target
+func (w *writer) carryWaiting(original, s *slot, feeds []string) {
+	folder := original.target
 	if guess := original.guess(); guess != nil {
 		folder = guess.Target
 	}
@@ -124,9 +218,10 @@ func (w *writer) carryWaiting(original, s *slot) {
 		if w.givesWay(s, feeds) {
 			w.withhold(s, folder, feeds)
 		}
-	case original.isReserved():
-		if feeds = original.reservedFor(); w.givesWay(s, feeds) {
+	case original.isReserved() || len(feeds) > 0:
+		if feeds = slices.Concat(feeds, original.reservedFor()); w.givesWay(s, feeds) {
 			s.unplace(feeds)
+			w.noteCarried(s, feeds)
 		}
 	case original.pin.GetReopened() && !slices.ContainsFunc(s.sources, func(placer string) bool { return !original.closedTo(placer) }):
 		s.pin = proto.CloneOf(original.pin)
@@ -148,10 +243,10 @@ func (w *writer) givesWay(s *slot, oldPlacers []string) bool {
 	})
 }
 
-// exposes reports whether a mirrored document would show text of an old id to people whom that was filed away from.
+// exposes reports whether a document would show text of an old id to people whom that was filed away from.
 // It wasn't if its folder has readers, and they include all of its own directory's.
 func (w *writer) exposes(host *slot, old string, filedIn []byte) bool {
-	if !host.grants() || len(w.placers(host)) > 0 {
+	if !host.grants() {
 		return false
 	}
 	allowed := w.viewers(filedIn)
@@ -247,8 +342,14 @@ func (w *writer) forwardParent(change *picketv1.PermissionChange, before, after 
 	if e.source == keys.FolderSource {
 		return false
 	}
+	if e.missing && before.has(e.source) && !after.present {
+		w.holdForOldID(after, e.source)
+	}
 	for _, to := range w.reach(after.fact.Name())[1:] {
 		w.vouchFor(to.name)
+		if e.present && !isThere && to.link != mergedLink {
+			w.forwardHeldMoves(after, to.name)
+		}
 		switch {
 		case !e.present:
 			if !after.present && (e.byHand() || before.present) {
@@ -263,12 +364,40 @@ func (w *writer) forwardParent(change *picketv1.PermissionChange, before, after 
 	return changed
 }
 
+// forwardHeldMoves notes at a new id, which a person has placed like the old one, what is held back there.
+func (w *writer) forwardHeldMoves(old *slot, id string) {
+	before := w.load(keys.FactKey(id, keys.Parent, ""))
+	if slices.Contains(w.placers(before), keys.ByHand) && bytes.Equal(before.target, old.target) {
+		after := before.clone()
+		after.carryHeldMoves(old)
+		w.store(before, after)
+	}
+}
+
+// holdForOldID follows a feed that lacks an id's row. If it still places an earlier id of the file, it has only
+// not learnt the new one, so no default may take its place. Release 0.1.2 carried parents as their feeds' own.
+func (w *writer) holdForOldID(s *slot, feed string) {
+	if !w.isUsed(keys.Derived.Key(forwardPrefix)) {
+		return
+	}
+	for _, earlier := range w.linksInto(s.fact.Name()) {
+		old := w.load(keys.FactKey(earlier.name, keys.Parent, ""))
+		if earlier.link != mergedLink && !s.closedToAll() && (old.has(feed) || slices.Contains(w.oldIDsFeeds(old), feed)) {
+			after := s.clone()
+			w.carryWaiting(old, after, []string{feed})
+			w.saveCarried(s, after, feed)
+			return
+		}
+	}
+}
+
 // unfile follows a person or a feed that has taken an old id out of its folder.
 func (w *writer) unfile(to place, e edit) (changed bool) {
 	before := w.load(keys.FactKey(to.name, keys.Parent, ""))
 	after := before.clone()
 	switch {
 	case e.byHand():
+		w.forgetCarried(after)
 		if after.carryRevocation(); to.link != exactLink {
 			after.listAsGuessed(before)
 		}

@@ -35,22 +35,32 @@ func (f fixture) importAs(from, to string, guessed bool) {
 }
 
 // The twin is a store in which the file keeps its id. The feed may learn a new id before the import does, or never.
+// For half of the seeds it loads as import does, with keep_pins.
 func TestARenamedFileLiesWhereItWouldHaveOrNowhere(t *testing.T) {
 	kept, withheld := 0, 0
-	for seed := range uint64(400) {
+	for seed := range uint64(800) {
 		f, same, r := newFixture(t), newFixture(t), rand.New(rand.NewPCG(seed, 9))
 		id, feedsID, feedsFolder, isHonest := "doc:0", "doc:0", "", true
 		f.place(keys.FolderSource, id, "share")
 		same.place(keys.FolderSource, "doc:0", "share")
 		byPerson, hasLagged := "", false
+		imports, hadPerson := seed >= 400, false
+		load := func(into fixture, at string) {
+			into.write(&request{Source: "hr", AllowUnknown: true, KeepPins: imports}, at+",parent,folder:"+feedsFolder)
+		}
 		sync := func(at string) {
-			f.place("hr", at, feedsFolder)
-			if at != feedsID {
+			load(f, at)
+			if at == id && !hadPerson {
+				require.Equal(t, feedsFolder, f.parentOf(id), "seed %d: the feed can't place its own document", seed)
+			}
+			switch {
+			case imports: // it withdraws no row
+			case at != feedsID:
 				f.lack(feedsID + ",parent,folder:" + feedsFolder)
-			} else if at != id {
+			case at != id:
 				f.lack(id + ",parent,folder:" + feedsFolder)
 			}
-			same.place("hr", "doc:0", feedsFolder)
+			load(same, "doc:0")
 			feedsID, hasLagged = at, hasLagged || at != id && at == feedsID
 		}
 		var log []string
@@ -68,7 +78,7 @@ func TestARenamedFileLiesWhereItWouldHaveOrNowhere(t *testing.T) {
 			case strings.HasPrefix(act, "person"):
 				f.place(hand, map[bool]string{true: id, false: "doc:0"}[act == "person"], folder)
 				same.place(hand, "doc:0", folder)
-				byPerson = folder
+				byPerson, hadPerson = folder, true
 			case act == "feed moves":
 				feedsFolder, isHonest = folder, isHonest && feedsID == id
 				sync(feedsID)

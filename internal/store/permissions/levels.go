@@ -68,3 +68,20 @@ func (s *slot) claimLevel(target []byte, source string) {
 		s.keepBeneath(source, level)
 	}
 }
+
+// claimLevelsBeneath gives a new id the levels that lifting its old id's kept one would uncover.
+func (s *slot) claimLevelsBeneath(original *slot) {
+	claims := original.pin.GetBeneath()
+	if len(claims) == 0 { // release 0.1.2 noted the earlier level only in the request
+		claims = original.pin.GetWishes()
+	}
+	for _, claim := range claims {
+		switch {
+		case strength(claim.Present, claim.Target) == 0:
+		case claim.Source == keys.Kept:
+			s.claimLevel(claim.Target, keys.Kept)
+		default:
+			s.claimLevel(claim.Target, keys.ByHand) // as in carrySlot
+		}
+	}
+}

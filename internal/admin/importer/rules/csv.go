@@ -71,7 +71,7 @@ func (s *Set) ReadCSV(file string, r io.Reader, ignored []string) error {
 	for lastCell := ""; ; {
 		cells, err := rows.Read()
 		if errors.Is(err, io.EOF) {
-			end.openName = openName(end.last, lastCell, text)
+			end.openName, end.openLevel = openName(end.last, lastCell, text), isOpenLevel(end.last, lastCell, text)
 			s.ends = append(s.ends, end)
 			return nil
 		} else if malformed, ok := errors.AsType[*csv.ParseError](err); ok {

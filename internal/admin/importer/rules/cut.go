@@ -27,6 +27,8 @@ type fileEnd struct {
 	unterminated bool
 	// openName is the name that the file ends in, if its last row can open access.
 	openName string
+	// openLevel says that the file ends in a document's or folder's level, which may be the start of a higher one.
+	openLevel bool
 	// unsorted says that some row's object sorts before that of the row above it.
 	unsorted bool
 }

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
+
+	"larkmoor.example/picket/internal/validate"
 )
 
 // A file that is cut inside its last name still parses, and "user:anabel" becomes "user:ana". Nothing
@@ -68,6 +71,57 @@ func (s *Set) WithoutCutRows(current *State, names []string) (rest *Set, warning
 		if place, _, stays := rest.find(r.slot()); stays {
 			rest.rules[place].Value = wallsOnly
 			rest.weakened = append(rest.weakened, rest.rules[place])
+		}
+	}
+	return rest, warnings
+}
+
+// isOpenLevel reports whether a file ends in a level that restricts, and that another digit would raise.
+func isOpenLevel(last Rule, lastCell string, text []byte) bool {
+	level, err := strconv.Atoi(strings.TrimSpace(lastCell))
+	return err == nil && last.Relation == Level && last.Restricts() && level > 0 && level*10 <= validate.MaxLevel &&
+		bytes.HasSuffix(text, []byte(strings.TrimSpace(lastCell)))
+}
+
+// EndsInLevel reports whether one of the set's files ends in a level that may have lost a digit.
+func (s *Set) EndsInLevel() bool {
+	return slices.ContainsFunc(s.ends, func(end fileEnd) bool { return end.openLevel })
+}
+
+// WithoutGrantsUnderCutLevels lets no new row grant what lies under such a level, with a warning for each file.
+// If onlyIfLonger is set, some row must have a level of several digits.
+func (s *Set) WithoutGrantsUnderCutLevels(current *State, onlyIfLonger bool) (rest *Set, warnings []string) {
+	isLong := func(r Rule) bool { return r.Relation == Level && r.Value >= 10 }
+	if onlyIfLonger && !slices.ContainsFunc(s.rules, isLong) && !slices.ContainsFunc(current.rules, isLong) {
+		return s, nil
+	}
+	inside := map[string][]string{}
+	for _, r := range slices.Concat(current.rules, s.rules) {
+		if r.Relation == Parent {
+			inside[r.Subject] = append(inside[r.Subject], r.Object)
+		}
+	}
+	rest = s
+	for _, end := range s.ends {
+		if !end.openLevel {
+			continue
+		}
+		under := reach([]string{end.last.Object}, inside)
+		opens := func(r Rule) bool {
+			return under[r.Object] && (r.Relation == Viewer || r.Relation == Parent) && !r.isWallsOnly() && !current.Has(r)
+		}
+		if current.Has(end.last) && !slices.ContainsFunc(rest.rules, opens) {
+			continue
+		}
+		warnings = append(warnings, fmt.Sprintf("%s may be cut short: it has no final line end, so the level in its last row, %q, "+
+			"may be the start of a higher one. No new row grants %s; end the line to load them", end.file, end.last, end.last.Object))
+		whole := rest
+		rest = whole.without(func(place int) bool { return whole.rules[place].Relation == Viewer && opens(whole.rules[place]) })
+		for place, r := range rest.rules {
+			if opens(r) {
+				rest.rules[place].Value = wallsOnly
+				rest.weakened = append(rest.weakened, rest.rules[place])
+			}
 		}
 	}
 	return rest, warnings

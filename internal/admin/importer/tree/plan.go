@@ -23,8 +23,8 @@ type Plan struct {
 	Moves, FolderMoves []Carry
 	// Reused and ReusedFolders are the ids that something had moved away from, and that are in use again.
 	Reused, ReusedFolders []string
-	// Replaced is the ids whose files were deleted, and that have other text now.
-	Replaced []string
+	// Replaced is the ids whose files were deleted, and that have other text now. Unrelated is those that have none of the old.
+	Replaced, Unrelated []string
 	// Inherits and TextFrom are, by file, the moved_from and text_from of its put.
 	Inherits, TextFrom map[string][]string
 	// Transfers is the text that has gone from one file to another, or to none.
@@ -91,7 +91,7 @@ func (t *Tree) Plan(ctx context.Context) (plan *Plan, err error) {
 				&picketv1.WithdrawFilesRequest_File{DocumentId: id, Version: doc.GetVersion()})
 		}
 	}
-	t.findReused(plan)
+	t.findReused(plan, m.isNewcomer)
 	return plan, t.guard(plan, leftBehind)
 }
 
@@ -127,8 +127,8 @@ func (t *Tree) gone() map[string]bool {
 	return gone
 }
 
-// findReused fills in the plan's Reused, Replaced and ReusedFolders.
-func (t *Tree) findReused(plan *Plan) {
+// findReused fills in the plan's Reused, Replaced, Unrelated and ReusedFolders.
+func (t *Tree) findReused(plan *Plan, isNewcomer func(id string) bool) {
 	vacated := map[string]bool{}
 	for id, doc := range t.stored {
 		if doc.GetMovedTo() != "" {
@@ -149,7 +149,10 @@ func (t *Tree) findReused(plan *Plan) {
 		case !t.hasText(f.ID):
 		case doc.GetMovedTo() != "":
 			plan.Reused = append(plan.Reused, f.ID)
-		case doc.GetWithdrawn() && sketchOf(doc) != t.files[f.ID].sketch:
+		case !doc.GetWithdrawn() || sketchOf(doc) == t.files[f.ID].sketch:
+		case isNewcomer(f.ID):
+			plan.Unrelated = append(plan.Unrelated, f.ID)
+		default:
 			plan.Replaced = append(plan.Replaced, f.ID)
 		}
 		for folder := f.ID; len(vacated) > 0 && folder != ""; {
