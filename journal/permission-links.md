@@ -29,6 +29,19 @@ Never doing so serves quarantined text. It is withheld if the old id's folder ke
 
 A feed's move of an old id grants nothing even over an exact link, since the manual says that what is opened there isn't forwarded.
 
+## What the first twins missed
+
+Their feed never loaded with `keep_pins`, as every import does. They had one file, so no merge and no host with a placement, and they
+deleted nothing. They also accepted "in no folder" for ever after a guess. Each of these is now in a history or an assertion.
+
+| question | chosen | also considered |
+| --- | --- | --- |
+| May a load with `keep_pins` take a carried parent back? | Yes, as it could move the old id. The moves that a person had held back are carried too | Handing back alone: the twin showed an importing feed escaping a person's placement |
+| An exact link to an id that another source has placed | It is carried only if rows had the file in that folder before, which the store notes. Otherwise it is withheld | Always withholding needs an operator for each rename of a file that a person moved. Always carrying grants |
+| A placed host takes in filed-away text | It is withheld when the link first comes, and only the old id's feed may put it back | Withholding on each copy undoes the feed's row, which comes between an import's two copies |
+| An unrelated file takes a deleted one's id | The links into it end in a departure that leads nowhere | Weakening them hides the new file. Deleting them made their starts look unused, and the twin found a wall on the wrong file |
+| An export ends in a new row, and lacks its last one | It stays in doubt | Trusting it: a cut just after an inserted row looks the same |
+
 ## Listing guesses
 
 What a guess closes is listed, but `picket lift --all` leaves it: an operator who clears the kept walls of a reorganisation would otherwise lift an

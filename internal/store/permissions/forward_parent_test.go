@@ -34,6 +34,16 @@ func (f fixture) importAs(from, to string, guessed bool) {
 	}
 }
 
+// lackOtherID has the feed lack the row of the first of some ids that isn't the one which it names.
+func (f fixture) lackOtherID(named, folder string, ids ...string) {
+	for _, id := range ids {
+		if id != named {
+			f.lack(id + ",parent,folder:" + folder)
+			return
+		}
+	}
+}
+
 // The twin is a store in which the file keeps its id. The feed may learn a new id before the import does, or never.
 // For half of the seeds it loads as import does, with keep_pins.
 func TestARenamedFileLiesWhereItWouldHaveOrNowhere(t *testing.T) {
@@ -53,12 +63,8 @@ func TestARenamedFileLiesWhereItWouldHaveOrNowhere(t *testing.T) {
 			if at == id && !hadPerson {
 				require.Equal(t, feedsFolder, f.parentOf(id), "seed %d: the feed can't place its own document", seed)
 			}
-			switch {
-			case imports: // it withdraws no row
-			case at != feedsID:
-				f.lack(feedsID + ",parent,folder:" + feedsFolder)
-			case at != id:
-				f.lack(id + ",parent,folder:" + feedsFolder)
+			if !imports {
+				f.lackOtherID(at, feedsFolder, feedsID, id)
 			}
 			load(same, "doc:0")
 			feedsID, hasLagged = at, hasLagged || at != id && at == feedsID
