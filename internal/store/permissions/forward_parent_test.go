@@ -59,6 +59,9 @@ func TestARenamedFileLiesWhereItWouldHaveOrNowhere(t *testing.T) {
 			into.write(&request{Source: "hr", AllowUnknown: true, KeepPins: imports}, at+",parent,folder:"+feedsFolder)
 		}
 		sync := func(at string) {
+			if feedsFolder == "" {
+				return
+			}
 			load(f, at)
 			if at == id && !hadPerson {
 				require.Equal(t, feedsFolder, f.parentOf(id), "seed %d: the feed can't place its own document", seed)
@@ -76,7 +79,7 @@ func TestARenamedFileLiesWhereItWouldHaveOrNowhere(t *testing.T) {
 			log = append(log, act+" "+folder)
 			switch {
 			case act == "rename", act == "edit", act == "sync first":
-				if act == "sync first" && feedsFolder != "" {
+				if act == "sync first" {
 					sync(next)
 				}
 				f.importAs(id, next, act == "edit")
@@ -88,9 +91,9 @@ func TestARenamedFileLiesWhereItWouldHaveOrNowhere(t *testing.T) {
 			case act == "feed moves":
 				feedsFolder, isHonest = folder, isHonest && feedsID == id
 				sync(feedsID)
-			case act == "feed learns" && feedsFolder != "":
+			case act == "feed learns":
 				sync(id)
-			case feedsFolder != "":
+			default:
 				sync(feedsID)
 			}
 			f.place(keys.FolderSource, id, "share")
