@@ -19,6 +19,8 @@ const (
 	parallelMarkings = 4
 	// A document whose text can't be read is tried ever less often, since its shard may be away for long.
 	longestMarkPause = 10 * time.Second
+	// forgetAfter is how old a debt must be before its text is given up for lost. A repeated put may yet bring it back.
+	forgetAfter = 5 * time.Second
 	// markOverdue is how long a debt may last before picket status fails.
 	markOverdue = time.Minute
 )
@@ -40,7 +42,7 @@ func (g *gateway) markRetracted(ctx context.Context) {
 		for batch := debts.take(time.Now()); batch != nil; batch = debts.take(time.Now()) {
 			workers.Go(func() {
 				for batch := batch; batch != nil && ctx.Err() == nil; batch = debts.take(time.Now()) {
-					g.markDocuments(ctx, batch)
+					g.markDocuments(ctx, batch, &debts)
 					debts.finish(batch, time.Now())
 				}
 			})
@@ -48,11 +50,15 @@ func (g *gateway) markRetracted(ctx context.Context) {
 	})
 }
 
-func (g *gateway) markDocuments(ctx context.Context, ids []string) {
+func (g *gateway) markDocuments(ctx context.Context, ids []string, debts *debtSchedule) {
 	patience, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
 	notes := g.loading().MarkRetracted(patience, ids, nil)
-	if len(notes) == 0 {
+	tooSoon := map[string]bool{}
+	for _, note := range notes {
+		tooSoon[note.Id] = tooSoon[note.Id] || note.Learned.GetForgotten() && debts.age(note.Id, time.Now()) < forgetAfter
+	}
+	if notes = slices.DeleteFunc(notes, func(note *wire.VersionCommand_Note) bool { return tooSoon[note.Id] }); len(notes) == 0 {
 		return
 	}
 	if _, err := g.ownWrite().commit(ctx, &wire.VersionCommand{Notes: notes}, &wire.VersionResult{}); err != nil {
@@ -123,6 +129,15 @@ func (s *debtSchedule) take(now time.Time) (batch []string) {
 		s.batches++
 	}
 	return batch
+}
+
+func (s *debtSchedule) age(id string, now time.Time) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a := s.debts[id]; a != nil {
+		return now.Sub(a.first)
+	}
+	return 0
 }
 
 func (s *debtSchedule) finish(batch []string, now time.Time) {
