@@ -11,6 +11,7 @@ import (
 
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
@@ -58,4 +59,24 @@ func TestAPutReplacesALostVersionAndTheLossIsReported(t *testing.T) {
 	rig.Eventually(t, "status names the version", warns)
 	mustRun(t, "purge", "--dir", c.Dir, "memo")
 	rig.Eventually(t, "a version that is no longer to be kept is not reported", func() bool { return !warns() })
+}
+
+func TestASupersededVersionsCopyHasTheIDThatAPurgeAsksAbout(t *testing.T) {
+	c, s := startKeeping(t)
+	s.put(doc("memo", "first wording"))
+	s.put(doc("memo", "second wording"))
+	require.Contains(t, holders(c, keys.CopyID("memo", 1)), "index-0-0")
+}
+
+func TestALoadThatKeepsNothingNeedsNoPermissionStore(t *testing.T) {
+	c, s := startKeeping(t)
+	load := func() {
+		_, err := once(c, 0).PutDocuments(s.ctx(), &pb.PutDocumentsRequest{
+			Load: &pb.Load{Source: "feed"}, Documents: []*pb.Document{doc("terms", "The terms.")},
+		})
+		require.NoError(t, err)
+	}
+	load()
+	c.Kill("permissions-0")
+	load()
 }

@@ -13,14 +13,17 @@ import (
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
-// The copies of a put that is skipped are staged under random ids, on any shard, and no record ever names them.
+// The copies of a held document's put that is skipped are staged under random ids, on any shard, and no record ever names them.
 func TestAReceiptIsTrueOfCopiesThatNoRecordNames(t *testing.T) {
 	settings := cluster.Settings{KeepSuperseded: time.Hour}
 	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 3, Replicas: 1, StoreReplicas: 1, Gateways: 1, Settings: settings}})
+	s.put(sourced(5, "zebrawood diagnosis"))
+	mustRun(t, "hold", "--dir", c.Dir, "sourced", "--reason", "matter 1")
 	for range 12 {
 		_, err := s.tryPut(sourced(5, "zebrawood diagnosis"))
 		require.NoError(t, err)
 	}
+	mustRun(t, "hold", "--dir", c.Dir, "sourced", "--release")
 	require.Greater(t, len(holders(c, "zebrawood")), 1)
 	mustRun(t, "purge", "--dir", c.Dir, "sourced")
 	require.Empty(t, holders(c, "zebrawood"))

@@ -217,14 +217,14 @@
 // copied need no witness.
 //
 // Going back takes a restart of a majority, so such a majority serves nothing until a leader has held
-// a hearing. It asks every unretired gateway, a majority of the other store and half of the shards, with
+// a hearing. It asks every unretired gateway, and a majority of the other store and of each shard, with
 // no time limit, and then logs either that nothing is lost, or the hold. No write comes before that. The gateway that acknowledged a write had seen
 // it, and counts no reply to a poll from before it was asked. Every message between replicas says that a
 // hearing is due, so no leader that needs such a replica's vote can miss it. A witness answers from its
 // own file, so the stores don't wait for each other to serve.
 //
 // No acknowledgment waits for that file. So a loss goes unseen only if every witness that is heard
-// has lost it too, or never saw it. A majority of every shard stands in for a gateway with an empty disk.
+// has lost it too, or never saw it.
 // Nothing stops a replaced majority of both stores that wakes cut off, so the operator affirms that it is off.
 //
 //	store/witness.go, store/witness_file.go   the witness

@@ -128,11 +128,11 @@ func (c *copier) add(ctx context.Context, v storedVersion, blob content.Blob) er
 	if err := c.hold(ctx, size); err != nil {
 		return err
 	}
-	if v.of.Put != nil {
-		c.copies = append(c.copies, copyOf(asStored(v.Version, blob.Document()), v.RetractedChunks, v.of))
-		return nil
+	doc, blank := blob.Document(), blob.Blanks()
+	if v.of.Put != nil { // only a hold keeps what has been retracted
+		doc, blank = asStored(v.Version, doc), v.RetractedChunks
 	}
-	kept := copyOf(blob.Document(), blob.Blanks(), v.of)
+	kept := copyOf(doc, blank, v.of)
 	kept.doc.Id = keys.CopyID(v.of.Id, v.Number)
 	kept.put.Id = kept.doc.Id
 	c.copies = append(c.copies, kept)

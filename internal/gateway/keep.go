@@ -92,7 +92,10 @@ func (g *gateway) addCopies(
 		return nil, err
 	}
 	var minute uint64
-	if keepsSuperseded && len(stored) > 0 {
+	supersedes := func(put *wire.VersionCommand_Put) bool {
+		return put.Version != nil && !held[put.Id] && stored[put.Id] != nil && !stored[put.Id].Retracted
+	}
+	if keepsSuperseded && slices.ContainsFunc(cmd.Puts, supersedes) {
 		if minute, err = g.vouchedMinute(ctx); err != nil {
 			return nil, err
 		}
@@ -112,7 +115,7 @@ func (g *gateway) addCopies(
 		if !keepsSuperseded || put.Kept {
 			continue
 		}
-		if cmd.Seen = append(cmd.Seen, keys.AsSeen(put.Id, latest)); latest == nil || latest.Retracted {
+		if cmd.Seen = append(cmd.Seen, keys.AsSeen(put.Id, latest)); !supersedes(put) {
 			continue
 		}
 		of.Number, of.Since = latest.Number, minute

@@ -14,7 +14,7 @@ const CopyPrefix = "\x00kept/"
 // IsCopy reports whether a document is a kept version's copy.
 func IsCopy(doc string) bool { return strings.HasPrefix(doc, CopyPrefix) }
 
-// CopyID is the id of the copy that a hold makes of a stored version. It follows from the version, so that a purge
+// CopyID is the id of the copy that is made of a stored version. It follows from the version, so that a purge
 // can ask the index about a copy that was staged and never committed.
 func CopyID(doc string, number uint64) string {
 	sum := sha256.Sum256(KeptKey(doc, number))
