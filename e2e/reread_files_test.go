@@ -17,7 +17,11 @@ import (
 // retractAsFirstRead stores the files of testdata/reread as c850a07 served them, which is what earlier.json has,
 // and retracts each chunk that says SECRET. Every one of those is worded differently today.
 func retractAsFirstRead(t *testing.T, s session, prefix string) {
-	data, err := os.ReadFile("testdata/reread/earlier.json")
+	retractAsRead(t, s, prefix, "testdata/reread/earlier.json")
+}
+
+func retractAsRead(t *testing.T, s session, prefix, reading string) {
+	data, err := os.ReadFile(reading)
 	require.NoError(t, err)
 	var earlier map[string]struct {
 		Title  string   `json:"title"`
@@ -78,4 +82,21 @@ func TestReadingFilesBetterBringsBackNoRetractedText(t *testing.T) {
 	picket(t, "import", "--dir", c.Dir, "--folders", "--reinstate", folder)
 	picket(t, "import", "--dir", c.Dir, "--folders", folder)
 	require.Equal(t, 18, count("SECRET"))
+}
+
+// previous.json has the files of testdata/reread/previous as release 0.1.2 served them.
+func TestJudgingSightBetterBringsBackNoRetractedText(t *testing.T) {
+	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}})
+	folder := filepath.Join(t.TempDir(), "files")
+	require.NoError(t, os.CopyFS(folder, os.DirFS("testdata/reread/previous")))
+	s.permit("folder:files viewer user:ana")
+	retractAsRead(t, s, "files/", "testdata/reread/previous.json")
+	count := func(word string) int { return strings.Count(strings.Join(s.texts("ana"), " "), word) }
+	for range 2 {
+		picket(t, "import", "--dir", c.Dir, "--folders", folder)
+		require.Zero(t, count("SECRET"))
+		require.Equal(t, 5, count("KEPT"))
+	}
+	picket(t, "import", "--dir", c.Dir, "--folders", "--reinstate", folder)
+	require.Equal(t, 5, count("SECRET"))
 }

@@ -2,6 +2,7 @@ package extract
 
 import (
 	"fmt"
+	"image"
 	"slices"
 	"strings"
 	"unicode"
@@ -39,6 +40,8 @@ type builder struct {
 	doubted []string
 	// buttons are those of the pictures that are links.
 	pictures, buttons int
+	// lastColumns are those of the last table on a PDF's page.
+	lastColumns []image.Rectangle
 }
 
 // A draft is the paragraph that is open.
@@ -53,6 +56,8 @@ type draft struct {
 	isContinuation bool
 	// endsTerm says that a digit or letter would be taken for part of the number before it.
 	endsTerm bool
+	// endsNumber says the same of a digit alone.
+	endsNumber bool
 	// endsInPicture says that a small picture has followed the text. If more text comes, it may stand for a sign.
 	endsInPicture bool
 }
@@ -67,10 +72,10 @@ func (b *builder) write(text string) {
 			b.hasWords, b.firstPage = true, b.page
 		}
 	}
-	if b.endsTerm && isAlphanumeric(firstLetter(text)) {
+	if b.endsTerm && isAlphanumeric(firstLetter(text)) || b.endsNumber && unicode.IsDigit(firstLetter(text)) {
 		text = " " + text
 	}
-	b.endsTerm = b.endsTerm && text == ""
+	b.endsTerm, b.endsNumber = b.endsTerm && text == "", b.endsNumber && text == ""
 	if b.size += len(text); b.size <= maxText {
 		b.text = append(b.text, text...)
 	}

@@ -36,6 +36,8 @@ type cascade struct {
 	rules []rule
 	// generators match the elements to which ::before or ::after adds text.
 	generators []func(*html.Node) bool
+	// icons match those to which it adds a character of an icon font.
+	icons []func(*html.Node) bool
 	// byClass has the positions of the rules, by their selector's class.
 	byClass map[string][]int
 	// lastFrames is by the animation's name.
@@ -179,6 +181,9 @@ func (c *cascade) add(declarations []declaration, in scope) {
 		if s.host != nil && slices.ContainsFunc(declarations, addsText) {
 			c.generators = append(c.generators, s.host)
 		}
+		if s.host != nil && slices.ContainsFunc(declarations, addsIcon) {
+			c.icons = append(c.icons, s.host)
+		}
 		s.unsure = unsure
 		c.byClass[s.class] = append(c.byClass[s.class], len(c.rules))
 		c.rules = append(c.rules, rule{s, declarations, slices.Concat(in.layer, []int{maxLayer})})
@@ -193,10 +198,32 @@ var (
 
 func addsText(d declaration) bool {
 	return d.name == "content" && slices.ContainsFunc(d.value, func(t token) bool {
-		text := escape.ReplaceAllStringFunc(t.text, func(code string) string { return html.UnescapeString("&#x" + code[1:] + ";") })
-		return t.kind == css.StringToken && telling.MatchString(text) ||
+		return t.kind == css.StringToken && telling.MatchString(unescaped(t.text)) ||
 			slices.Contains([]string{"counter(", "counters(", "attr("}, t.name())
 	})
+}
+
+func addsIcon(d declaration) bool {
+	return d.name == "content" && slices.ContainsFunc(d.value, func(t token) bool {
+		return t.kind == css.StringToken && strings.ContainsFunc(unescaped(t.text), isIllegible)
+	})
+}
+
+func unescaped(text string) string {
+	return escape.ReplaceAllStringFunc(text, func(code string) string { return html.UnescapeString("&#x" + code[1:] + ";") })
+}
+
+// addsIconTo is true only in a table's cell, and not of a link or a button.
+func (c *cascade) addsIconTo(n *html.Node) bool {
+	for outer := n; outer != nil && len(c.icons) > 0; outer = outer.Parent {
+		if outer.Data == "td" {
+			return slices.ContainsFunc(c.icons, func(matches func(*html.Node) bool) bool { return c.step() && matches(n) })
+		}
+		if outer.Data == "a" || outer.Data == "button" {
+			break
+		}
+	}
+	return false
 }
 
 func (c *cascade) addsTextTo(n *html.Node) bool {

@@ -181,6 +181,10 @@ func (p *page) readBox(n *html.Node, s *style) {
 		p.endsTerm = unicode.IsDigit(p.lastLetter())
 		p.readElement(n, s)
 		p.endsTerm = unicode.IsDigit(p.lastLetter())
+	case !p.asPrevious && s.isSetApart():
+		p.endsNumber = unicode.IsDigit(p.lastLetter())
+		p.readElement(n, s)
+		p.endsNumber = unicode.IsDigit(p.lastLetter())
 	default:
 		p.readElement(n, s)
 	}
@@ -196,6 +200,12 @@ func (p *page) readElement(n *html.Node, s *style) {
 		p.shift = lowered
 	case n.Data == "font" && hasAttribute(n, "face"):
 		p.font, _, _ = strings.Cut(attribute(n, "face"), ",")
+	}
+	if family := s.values["font-family"]; len(family) > 0 && family[0] != "inherit" && !p.asPrevious {
+		p.font = strings.Trim(family[0], `"'`)
+	}
+	if !p.asPrevious && n.FirstChild == nil && p.cascade.addsIconTo(n) {
+		p.pictures++ // where it is all that a cell has, it may be a tick or a cross
 	}
 	switch name := n.Data; {
 	case n.Namespace == "math":

@@ -43,6 +43,12 @@ func withPlainColours(property string, words []string) []string {
 	return words
 }
 
+// isSetApart reports whether an element's digits would be seen as another number than those beside it.
+func (s *style) isSetApart() bool {
+	return hasAny(s.values["float"], "left", "right") || hasAny(s.values["position"], "absolute", "fixed") ||
+		s.fontSize < smallerType*s.parent.fontSize && !hasAny([]string{s.value("vertical-align")}, "", "baseline")
+}
+
 // isCover reports whether a box is opaque, and lies over what stands beside it. Nothing is laid out, so that is known
 // only of one that fills its parent, and suspected of a dark one that is more than a line or a dot.
 func (b box) isCover() bool {

@@ -107,6 +107,7 @@ func (p *pdfPage) judge(words []word) {
 		}
 	}
 	doubtOverprinted(words, overlaps)
+	doubtMisplaced(words)
 }
 
 // keysOf returns the text object of each letter of each word.

@@ -21,6 +21,8 @@ type layout struct {
 	spelled map[string]bool
 	// lines is the open paragraph.
 	lines [][]word
+	// carried has the columns of the last table on the page before, until this page has one.
+	carried []image.Rectangle
 }
 
 // mostStampWords is as many as a page's number, a date and a word such as "Received" make.
@@ -41,7 +43,8 @@ func (p *drawnPage) writeTo(b *builder) (isStampedScan bool) {
 		b.doubt(largePicture)
 		isStampedScan = len(words) <= mostStampWords && len(p.fields) == 0
 	}
-	l := &layout{builder: b, spelled: map[string]bool{}}
+	l := &layout{builder: b, spelled: map[string]bool{}, carried: b.lastColumns}
+	b.lastColumns = nil
 	l.findRules(p.strokes)
 	words = l.withFractions(words)
 	for _, field := range p.fields {
@@ -58,6 +61,9 @@ func (p *drawnPage) writeTo(b *builder) (isStampedScan bool) {
 	if slices.Sort(heights); len(heights) > 0 {
 		l.height = heights[len(heights)*2/3]
 		segments := l.segments(l.withDrawnSigns(words, p))
+		if !b.asPrevious {
+			segments = l.topDown(segments)
+		}
 		l.usual = leadingIn(segments)
 		l.writeSegments(segments)
 		l.endLines()
@@ -236,15 +242,26 @@ func (l *layout) endLines() {
 			if w.id > 0 {
 				l.cite(w.id)
 			}
-			if j+1 < len(line) || i+1 == len(l.lines) {
+			switch room := right - w.box().Max.X; {
+			case j+1 < len(line) || i+1 == len(l.lines):
 				l.write(strings.ReplaceAll(w.text(), brokenWord, "-") + " ")
-			} else {
-				l.write(l.atLineEnd(w.text(), l.lines[i+1][0].text(), right-w.box().Max.X < 2*l.height))
+			case !l.asPrevious && l.isBrokenOff(w, l.lines[i+1][0], room):
+				l.write(w.text() + "\n")
+			default:
+				l.write(l.atLineEnd(w.text(), l.lines[i+1][0].text(), room < 2*l.height))
 			}
 		}
 	}
 	l.lines = nil
 	l.endParagraph()
+}
+
+// isBrokenOff reports whether a line was ended on purpose, as a heading or a label is: the next begins with a capital,
+// and its first word would have fitted. Retracted text is then known without the heading above it.
+func (l *layout) isBrokenOff(last, next word, room int) bool {
+	text := last.text()
+	return unicode.IsUpper(firstLetter(next.text())) && room > next.box().Dx()+2*l.height &&
+		!strings.HasSuffix(text, brokenWord) && !strings.HasSuffix(text, "-")
 }
 
 var syllables = regexp.MustCompile(`^\pP*(\pL*\p{Ll}\x02\p{Ll}|\p{Lu}{2,}\x02\p{Lu}{2})\pL*($|[^\pL\pN])`)

@@ -4,6 +4,7 @@ import (
 	"image"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // A word is seen if its own letters change the page's picture. So the page is drawn without its text, and then with
@@ -65,27 +66,27 @@ func (p colourPicture) emptinessOfMost(letters []image.Rectangle) sight {
 	return p.emptiness(word{letters: letters}.box())
 }
 
-// markHeight returns how tall that part of an area is in which a picture differs from another.
-func (p colourPicture) markHeight(other colourPicture, area image.Rectangle) int {
+// markHeight counts the rows of an area in which a picture differs from another.
+func (p colourPicture) markHeight(other colourPicture, area image.Rectangle) (rows int) {
 	area = area.Intersect(p.Rect)
-	differsAt := func(y int) bool {
-		return !slices.EqualFunc(p.row(area, y), other.row(area, y), func(a, b uint8) bool { return !differ(a, b) })
+	for y := area.Min.Y; y < area.Max.Y; y++ {
+		if !slices.EqualFunc(p.row(area, y), other.row(area, y), func(a, b uint8) bool { return !differ(a, b) }) {
+			rows++
+		}
 	}
-	top, bottom := area.Min.Y, area.Max.Y
-	for top < bottom && !differsAt(top) {
-		top++
-	}
-	for top < bottom && !differsAt(bottom-1) {
-		bottom--
-	}
-	return bottom - top
+	return rows
 }
 
 func isTelling(letter string) bool { return strings.ContainsFunc(letter, isAlphanumeric) }
 
+// isInStrips is true in the scripts where a letter such as 二 may leave most of its height empty.
+func isInStrips(letter string) bool {
+	return unicode.In(firstLetter(letter), unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul)
+}
+
 // judgeDrawn takes the height of the mark that each letter has left. It erases one that leaves only paper.
 func (w *word) judgeDrawn(heights []int, ground colourPicture) {
-	var marked, tallest int
+	var marked, faint, tallest int
 	var missing []int
 	var isCut bool
 	for i, letter := range w.letters {
@@ -93,7 +94,10 @@ func (w *word) judgeDrawn(heights []int, ground colourPicture) {
 		switch {
 		case heights[i] > 0:
 			marked++
-			isCut = isCut || isTelling(w.reading[i]) && 5*(heights[i]+1) < 3*letter.Dy()
+			isCut = isCut || isTelling(w.reading[i]) && !isInStrips(w.reading[i]) && 5*(heights[i]+1) < 3*letter.Dy()
+			if isInStrips(w.reading[i]) && 2*heights[i] < letter.Dy() {
+				faint++
+			}
 		case letter.Dy() > leastHeight || isTelling(w.reading[i]) || ground.emptiness(widened(letter)) == blotted &&
 			i > 0 && i+1 < len(w.letters): // a faint dot needn't leave one
 			missing = append(missing, i)
@@ -107,7 +111,7 @@ func (w *word) judgeDrawn(heights []int, ground colourPicture) {
 		w.sight = doubtful
 	case marked == 0, len(w.letters) > 3 && slices.Max(heights[1:len(heights)-1]) == 0 && ground.emptinessOfMost(w.letters) == blotted:
 		w.sight = ground.emptinessOfMost(w.letters)
-	case isCut || len(missing) > 1 || len(missing) == 1 && ground.emptiness(w.letters[missing[0]]) != blank:
+	case isCut || faint > 2 && 2*faint > len(w.letters) || len(missing) > 1 || len(missing) == 1 && ground.emptiness(w.letters[missing[0]]) != blank:
 		w.sight = doubtful
 	case len(missing) == 1:
 		w.reading = slices.Clone(w.reading)

@@ -269,7 +269,9 @@ func (l *layout) joinColumns(g grid) grid {
 }
 
 func (l *layout) writeGrid(g grid) {
-	g = l.joinColumns(g)
+	if g = l.joinColumns(g); !l.asPrevious {
+		g = l.carriedOver(g)
+	}
 	rows := l.rowsOf(g)
 	// Short lines after a table keep to its first column too.
 	end := len(rows)

@@ -41,6 +41,7 @@ func TestPDFServesASentenceWholeOrNotAtAll(t *testing.T) {
 		{"scanned", true, func(y float64) string { return scanOf(130, int(y), 170) + word(y, "3 Tr", number) }},
 		{"black box", false, func(y float64) string { return word(y, "", number) + box(y, "0 g", 14) }},
 		{"narrow box", false, func(y float64) string { return word(y, "", number) + box(y, "0 g", 10.3) }},
+		{"slim box", false, func(y float64) string { return word(y, "", number) + box(y+3.8, "0 g", 6.2) }},
 		{"white box", false, func(y float64) string { return word(y, "", number) + box(y, "1 g", 14) }},
 		{"label", false, func(y float64) string { return word(y, "", number) + box(y, "0 g", 14) + word(y, "1 g", "WITHHELD") }},
 		{"picture", false, func(y float64) string {
@@ -59,7 +60,7 @@ func TestPDFServesASentenceWholeOrNotAtAll(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		stream := put(72, 800, "Claims.")
 		for i, act := range random.Perm(len(acts)) {
-			y := 760 - 50*float64(i) + random.Float64()
+			y := 770 - 48*float64(i) + random.Float64()
 			stream += fmt.Sprintf("BT /F 11 Tf 72 %.2f Td (Case %c is) Tj ET\n", y, 'a'+act) + acts[act].draw(y)
 			if !strings.Contains(acts[act].name, "scan") {
 				stream += fmt.Sprintf("BT /F 11 Tf 191 %.2f Td (now.) Tj ET\n", y)

@@ -39,9 +39,10 @@ func Word(data []byte) (Text, error) {
 		paper:        hexColour(document.child("background").attribute("color")).over(&white),
 	}
 	earlier := readEarlierWord(body, styles, notesOf(footnotes, endnotes), statedPages)
-	read := func(b builder, covered map[*element]bool) *builder {
+	read := func(b builder, covered map[*element]bool, stores map[string]*element) *builder {
 		w := &wordReader{
-			builder: b, wordStyles: styles, notes: notesOf(footnotes, endnotes), lists: newWordLists(numbering, styles), covered: covered,
+			builder: b, wordStyles: styles, notes: notesOf(footnotes, endnotes), lists: newWordLists(numbering, styles),
+			covered: covered, stores: stores,
 		}
 		w.read(body, place{paper: w.paper})
 		if w.addAsides(); w.inFieldCode() {
@@ -51,8 +52,8 @@ func Word(data []byte) (Text, error) {
 		return &w.builder
 	}
 	cited := newCitations(earlier)
-	previous := read(builder{page: 1, cited: cited, asPrevious: true}, nil)
-	return read(builder{page: 1, cited: cited}, coveredParagraphs(body)).finishAfter(earlier, previous)
+	previous := read(builder{page: 1, cited: cited, asPrevious: true}, nil, nil)
+	return read(builder{page: 1, cited: cited}, coveredParagraphs(body), f.stores(top)).finishAfter(earlier, previous)
 }
 
 func openWordFile(data []byte) (*wordFile, error) {
@@ -84,6 +85,8 @@ type wordReader struct {
 	fields []*wordField
 	// covered has the paragraphs that a shape may lie over.
 	covered map[*element]bool
+	// stores has the XML that content controls are bound to.
+	stores map[string]*element
 }
 
 // wordNotes has the footnotes and endnotes that are not yet read, by the name and id of their references.
@@ -126,6 +129,7 @@ func (w *wordReader) readElement(e *element, at place) {
 	switch name := e.name(); {
 	case isUnshown(name):
 	case slices.Contains(wrapperParts, name):
+		at.isUnsure = at.isUnsure || name == "sdt" && w.isStale(e)
 		w.read(e, at)
 	case name == "AlternateContent":
 		w.read(alternative(e), at)

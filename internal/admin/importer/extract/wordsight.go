@@ -22,7 +22,7 @@ type place struct {
 	paragraphStyle string
 	table, row     *element
 	inCell         bool
-	// isUnsure says that a shape may cover the text, or that its row has no room for it.
+	// isUnsure says that a shape may cover the text, that its row has no room for it, or that it is out of date.
 	isUnsure bool
 	// paper is the colour behind the text.
 	paper *colour

@@ -20,7 +20,7 @@ func earlierReading(text extract.Text, chunks []chunk) *picketv1.EarlierReading 
 		return nil
 	}
 	reading.Passages = passagesOf(earlier, chunks, func(i int) []int { return text.Paragraphs[i].Earlier })
-	if !isSameText(previous, chunks) && !isSameText(previous, earlier) {
+	if !isSameWords(previous, chunks) && !isSameText(previous, earlier) {
 		later := passagesOf(previous, chunks, func(i int) []int { return text.Paragraphs[i].Previous })
 		reading.Passages = append(reading.Passages, later...)
 	}
@@ -29,6 +29,11 @@ func earlierReading(text extract.Text, chunks []chunk) *picketv1.EarlierReading 
 
 func isSameText(a, b []chunk) bool {
 	return slices.EqualFunc(a, b, func(a, b chunk) bool { return a.text == b.text })
+}
+
+// isSameWords ignores how words are spaced, as the digest of retracted text does.
+func isSameWords(a, b []chunk) bool {
+	return slices.EqualFunc(a, b, func(a, b chunk) bool { return slices.Equal(strings.Fields(a.text), strings.Fields(b.text)) })
 }
 
 // passagesOf takes the chunks of two readings. origins returns the earlier paragraphs that one of today's comes from.
