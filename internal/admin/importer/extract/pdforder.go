@@ -21,7 +21,8 @@ func doubtMisplaced(words []word) {
 			for k := 1; k < len(before) && isPlain; k++ {
 				left, right, middle := before[k-1], before[k], middleOf(letter)
 				if left.Max.X <= middle.X && middle.X <= right.Min.X && right.Min.X-left.Max.X < left.Dy() &&
-					isLevel(left, right) && isLevel(left, widened(letter)) && letter.Dx() <= right.Min.X-left.Max.X+2 && letter.Dy() <= left.Dy()+1 {
+					isLevel(left, right) && max(left.Max.Y-letter.Max.Y, letter.Max.Y-left.Max.Y) <= 1 &&
+					letter.Dx() <= right.Min.X-left.Max.X+2 {
 					words[i].sight = doubtful
 				}
 			}
