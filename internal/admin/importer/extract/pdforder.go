@@ -42,11 +42,13 @@ func (l *layout) topDown(segments []segment) []segment {
 		lines[len(lines)-1] = lines[len(lines)-1].with(group{[]segment{s}, s.box})
 	}
 	var ordered []segment
-	for end := 0; len(lines) > 0; lines = lines[end:] {
-		for end = 1; end < len(lines) && l.follows(lines[end], lines[end-1]); {
+	for len(lines) > 0 {
+		end := 1
+		for end < len(lines) && l.follows(lines[end], lines[end-1]) {
 			end++
 		}
 		rows := lines[:end]
+		lines = lines[end:]
 		withColumns := slices.DeleteFunc(slices.Clone(rows), func(row group) bool { return len(row.segments) < 2 })
 		if len(rows) >= leastRows && len(withColumns) >= leastWithColumns {
 			slices.Reverse(rows)

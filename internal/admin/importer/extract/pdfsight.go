@@ -84,20 +84,32 @@ func isInStrips(letter string) bool {
 	return unicode.In(firstLetter(letter), unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul)
 }
 
+// isCut reports whether letters have left marks, but only in a part of their height.
+func (w *word) isCut(heights []int) bool {
+	inStrips := 0
+	for i, letter := range w.letters {
+		switch {
+		case heights[i] == 0 || !isTelling(w.reading[i]):
+		case isInStrips(w.reading[i]):
+			if 2*heights[i] < letter.Dy() {
+				inStrips++
+			}
+		case 5*(heights[i]+1) < 3*letter.Dy():
+			return true
+		}
+	}
+	return inStrips > 2 && 2*inStrips > len(w.letters)
+}
+
 // judgeDrawn takes the height of the mark that each letter has left. It erases one that leaves only paper.
 func (w *word) judgeDrawn(heights []int, ground colourPicture) {
-	var marked, faint, tallest int
+	var marked, tallest int
 	var missing []int
-	var isCut bool
 	for i, letter := range w.letters {
 		tallest = max(tallest, letter.Dx(), letter.Dy())
 		switch {
 		case heights[i] > 0:
 			marked++
-			isCut = isCut || isTelling(w.reading[i]) && !isInStrips(w.reading[i]) && 5*(heights[i]+1) < 3*letter.Dy()
-			if isInStrips(w.reading[i]) && 2*heights[i] < letter.Dy() {
-				faint++
-			}
 		case letter.Dy() > leastHeight || isTelling(w.reading[i]) || ground.emptiness(widened(letter)) == blotted &&
 			i > 0 && i+1 < len(w.letters): // a faint dot needn't leave one
 			missing = append(missing, i)
@@ -111,7 +123,7 @@ func (w *word) judgeDrawn(heights []int, ground colourPicture) {
 		w.sight = doubtful
 	case marked == 0, len(w.letters) > 3 && slices.Max(heights[1:len(heights)-1]) == 0 && ground.emptinessOfMost(w.letters) == blotted:
 		w.sight = ground.emptinessOfMost(w.letters)
-	case isCut || faint > 2 && 2*faint > len(w.letters) || len(missing) > 1 || len(missing) == 1 && ground.emptiness(w.letters[missing[0]]) != blank:
+	case w.isCut(heights) || len(missing) > 1 || len(missing) == 1 && ground.emptiness(w.letters[missing[0]]) != blank:
 		w.sight = doubtful
 	case len(missing) == 1:
 		w.reading = slices.Clone(w.reading)
