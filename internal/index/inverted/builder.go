@@ -13,8 +13,14 @@ import (
 // pieceRecords bounds the postings that a builder holds before it encodes them, at 12 bytes each.
 const pieceRecords = 4 << 20
 
+// pieceTerms does the same for distinct terms, which take about a hundred bytes each.
+const pieceTerms = 1 << 20
+
 // A Builder makes the index of new rows.
 type Builder struct {
+	// Park, if set, gets each piece that is full, and returns it or a copy in a file.
+	Park func(*Index) *Index
+
 	pieces []*Index
 	most   int // records in a piece
 
@@ -25,6 +31,7 @@ type Builder struct {
 	records  []record
 	table    []termSlot // open addressing; its size is a power of two
 	terms    []termCount
+	dealt    []termCount
 	sorted   []rowPosting
 }
 
@@ -50,7 +57,7 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 // NewBuilder returns a builder without rows.
 func NewBuilder() *Builder {
 	b := builders.Get().(*Builder)
-	b.most = pieceRecords
+	b.most, b.table = pieceRecords, make([]termSlot, 256)
 	b.reset()
 	return b
 }
@@ -58,7 +65,7 @@ func NewBuilder() *Builder {
 func (b *Builder) reset() {
 	b.columns, b.wordings = newColumns(0), b.wordings[:0]
 	b.rowEnds, b.records, b.terms = b.rowEnds[:0], b.records[:0], b.terms[:0]
-	b.table = make([]termSlot, 256)
+	clear(b.table)
 }
 
 // listed is the tally of a list that only says which rows it has.
@@ -87,8 +94,11 @@ func (b *Builder) Skip() { b.endRow(0, 0) }
 func (b *Builder) endRow(length keyword.Length, lot shortLot) {
 	b.appendRow(length, lot, len(b.wordings)-b.wordingsSize())
 	b.rowEnds = append(b.rowEnds, len(b.records))
-	if len(b.records) >= b.most {
-		b.endPiece()
+	if len(b.records) >= b.most || len(b.terms) >= pieceTerms {
+		if b.endPiece(); b.Park != nil {
+			last := &b.pieces[len(b.pieces)-1]
+			*last = b.Park(*last)
+		}
 	}
 }
 
@@ -121,7 +131,7 @@ func (b *Builder) slotOf(term keyword.Term) *termSlot {
 
 func (b *Builder) grow() {
 	old := b.table
-	b.table = make([]termSlot, 4*len(old))
+	b.table = make([]termSlot, min(4*len(old), max(pieceTerms, 2*len(old))))
 	for _, slot := range old {
 		if slot.last != 0 {
 			*b.slotOf(slot.term) = slot
@@ -129,12 +139,36 @@ func (b *Builder) grow() {
 	}
 }
 
+// sortTerms first deals the terms into buckets. They are hashes, so each gets a few.
+func (b *Builder) sortTerms() {
+	buckets := 1 + len(b.terms)/termsPerBucket
+	ends := make([]uint32, buckets+1)
+	for _, t := range b.terms {
+		ends[bucketOf(t.term, buckets)+1]++
+	}
+	for i := range buckets {
+		ends[i+1] += ends[i]
+	}
+	dealt := slices.Grow(b.dealt[:0], len(b.terms))[:len(b.terms)]
+	for _, t := range b.terms {
+		end := &ends[bucketOf(t.term, buckets)]
+		dealt[*end] = t
+		*end++
+	}
+	start := uint32(0)
+	for _, end := range ends[:buckets] {
+		slices.SortFunc(dealt[start:end], func(a, b termCount) int { return cmp.Compare(a.term, b.term) })
+		start = end
+	}
+	b.terms, b.dealt = dealt, b.terms
+}
+
 // endPiece sorts the records by counting, and encodes them.
 func (b *Builder) endPiece() {
 	for _, rec := range b.records {
 		b.terms[rec.number].count++
 	}
-	slices.SortFunc(b.terms, func(a, b termCount) int { return cmp.Compare(a.term, b.term) })
+	b.sortTerms()
 	next, total := make([]uint32, len(b.terms)), uint32(0)
 	for _, t := range b.terms {
 		next[t.number] = total
@@ -168,21 +202,34 @@ func (b *Builder) endPiece() {
 	b.reset()
 }
 
-// Finish returns the index. The builder must not be used again.
+// Finish returns the index, in the heap. The builder must not be used again.
 func (b *Builder) Finish() *Index {
+	pieces := b.Pieces()
+	if len(pieces) == 1 {
+		return pieces[0]
+	}
+	whole, _ := Join(pieces).Run(context.Background(), "") // only a file, the context or 268 million rows can fail it
+	return whole
+}
+
+// Pieces is Finish for a caller who will Join them.
+func (b *Builder) Pieces() []*Index {
 	if b.Rows() > 0 || len(b.pieces) == 0 {
 		b.endPiece()
 	}
 	pieces := b.pieces
-	b.pieces = nil
-	builders.Put(b)
-	if len(pieces) == 1 {
-		return pieces[0]
+	if b.pieces, b.Park, b.table = nil, nil, nil; cap(b.terms) < pieceTerms && cap(b.dealt) < pieceTerms {
+		builders.Put(b)
 	}
+	return pieces
+}
+
+// Join begins the merge of all the rows of some pieces, which nobody searches.
+func Join(pieces []*Index) *Merge {
 	m := NewMerge(pieces, 0)
+	m.ReadOnce = true
 	for i, piece := range pieces {
 		m.Append(i, Run{End: uint32(piece.Rows())}, nil)
 	}
-	whole, _ := m.Run(context.Background(), "") // only a file, the context or 268 million rows can fail it
-	return whole
+	return m
 }

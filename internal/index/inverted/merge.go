@@ -13,6 +13,9 @@ import (
 
 // A Merge makes one index of rows of others.
 type Merge struct {
+	// ReadOnce says that nobody else reads the inputs, so their files needn't stay in memory.
+	ReadOnce bool
+
 	inputs []input
 	pieces []piece
 	merged columns
@@ -162,7 +165,10 @@ func (m *merger) run(ctx context.Context, of *Merge) error {
 			heap.Push(&open, s)
 		}
 	}
-	for len(open) > 0 {
+	for terms := 1; len(open) > 0; terms++ {
+		if of.ReadOnce && terms%termsBetweenForgets == 0 {
+			of.forgetInputs()
+		}
 		term := open[0].term
 		for m.gathered = m.gathered[:0]; len(open) > 0 && open[0].term == term; {
 			m.gather(open[0])
@@ -180,6 +186,16 @@ func (m *merger) run(ctx context.Context, of *Merge) error {
 		}
 	}
 	return nil
+}
+
+const termsBetweenForgets = 1 << 20
+
+func (m *Merge) forgetInputs() {
+	for _, in := range m.inputs {
+		if in.file != nil {
+			in.file.Forget()
+		}
+	}
 }
 
 // failure says why the merge should end at once, if it should.

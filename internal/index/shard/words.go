@@ -94,12 +94,42 @@ type wordsBuilder struct {
 	builder *inverted.Builder
 	reader  *keyword.Reader
 	pace    pacer
+	// size is that of the pieces that are full. A text of identifiers has thirty times its own.
+	size int
+	// err says why a piece could not be parked. The rows are then only counted.
+	err error
 }
 
 func startWords(s *Shard, _ int) sectionBuilder { return newWordsBuilder(s) }
 
 func newWordsBuilder(s *Shard) *wordsBuilder {
-	return &wordsBuilder{shard: s, builder: inverted.NewBuilder(), reader: keyword.NewReader()}
+	b := &wordsBuilder{shard: s, builder: inverted.NewBuilder(), reader: keyword.NewReader()}
+	b.builder.Park = b.park
+	return b
+}
+
+// park puts the pieces in files once they are large.
+func (b *wordsBuilder) park(piece *inverted.Index) *inverted.Index {
+	if b.size += piece.Size(); !b.isLarge() || b.err != nil {
+		return piece
+	}
+	parked, err := b.shard.parkWords(piece, piece.Size()+b.size) // the result needs room too
+	if b.err = err; err != nil {
+		return piece
+	}
+	return parked
+}
+
+func (b *wordsBuilder) isLarge() bool { return b.size >= b.shard.tuning.largePostings }
+
+// parkWords moves postings to a file without a name, if the disk has some room.
+func (s *Shard) parkWords(x *inverted.Index, room int) (*inverted.Index, error) {
+	if err := s.checkRoom(room); err != nil || !x.InHeap() {
+		return x, err
+	}
+	path := s.unsavedPath()
+	defer func() { _ = os.Remove(path) }() // what is mapped of it stays readable
+	return x.SaveAndMap(path)
 }
 
 func (b *wordsBuilder) Add(blob content.Blob) {
@@ -114,22 +144,40 @@ func (b *wordsBuilder) Add(blob content.Blob) {
 }
 
 func (b *wordsBuilder) addChunk(doc string, chunk uint32, title, text string) {
+	if b.err != nil {
+		b.builder.Skip()
+		return
+	}
 	b.reader.Read(title, text)
 	b.builder.Add(b.reader, doc, chunk)
 	b.pace.step(len(text) / 4)
 }
 
-func (b *wordsBuilder) finish() *inverted.Index {
+// finish returns the postings in the heap, unless they are large. On an error, they are lacking.
+func (b *wordsBuilder) finish(ctx context.Context) (*words, error) {
 	b.reader.Close()
-	return b.builder.Finish()
+	if !b.isLarge() {
+		return newWords(b.shard, b.builder.Finish()), nil
+	}
+	pieces, rows, size := b.builder.Pieces(), 0, 0
+	for _, piece := range pieces {
+		defer piece.Release()
+		rows, size = rows+piece.Rows(), size+piece.Size()
+	}
+	w := lackingWords(b.shard, rows)
+	if b.err != nil {
+		return w, b.err
+	}
+	return w, w.takeMerged(ctx, inverted.Join(pieces), size, "")
 }
 
 // Finish puts the postings in a file if the heap has too many already, which also slows a load that outruns the
 // merges. If there is no room for that, they are made again when there is.
 func (b *wordsBuilder) Finish() section {
-	s, x := b.shard, b.finish()
-	if s.fitsHeap(x.Size()) {
-		return newWords(s, x)
+	made, err := b.finish(b.shard.running)
+	s, x := b.shard, made.index.Load()
+	if err != nil || !x.InHeap() || s.fitsHeap(x.Size()) { // the next try reports an error
+		return made
 	}
 	w, path := lackingWords(s, x.Rows()), s.unsavedPath()
 	if s.checkRoom(x.Size()) != nil {

@@ -53,6 +53,7 @@ func (r *remake) run(ctx context.Context, w *words, path string) error {
 		}
 	}
 	merge := inverted.NewMerge(r.pieces, r.catalog.rows())
+	merge.ReadOnce = true
 	for slot, at := range r.places {
 		rows := r.catalog.rowsOf(uint32(slot))
 		merge.Append(int(at.piece), run{Start: at.row, End: at.row + rows.End - rows.Start}, nil)
@@ -106,19 +107,21 @@ func (r *remake) addPiece(ctx context.Context, read []readSlot) error {
 		r.places[doc.slot] = placeInPiece{uint32(len(r.pieces)), rows}
 		rows += r.addDocument(b, doc)
 	}
-	piece := b.finish()
+	made, err := b.finish(ctx)
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(made.unsaved) // what is mapped of it stays readable
+	piece := made.index.Load()
 	if r.rows, r.size = r.rows+piece.Rows(), r.size+piece.Size(); r.size >= r.shard.tuning.largePostings {
 		// The pieces so far stand for all. Those to come need room, and so does the result.
 		all := int(float64(r.size) * float64(r.catalog.rows()) / float64(r.rows))
-		if err := r.shard.checkRoom(2*all - r.size); err != nil {
+		parked, err := r.shard.parkWords(piece, 2*all-r.size)
+		if err != nil {
+			piece.Release()
 			return err
 		}
-		path := r.shard.unsavedPath()
-		defer func() { _ = os.Remove(path) }() // what is mapped of it stays readable
-		var err error
-		if piece, err = piece.SaveAndMap(path); err != nil {
-			return err
-		}
+		piece = parked
 	}
 	r.pieces = append(r.pieces, piece)
 	return nil

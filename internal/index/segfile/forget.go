@@ -1,0 +1,6 @@
+package segfile
+
+import "golang.org/x/sys/unix"
+
+// Forget lets the system take back the pages that have been read. They are read again if they are needed.
+func (f *File) Forget() { _ = unix.Madvise(f.mapped, unix.MADV_DONTNEED) } // only advice
