@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/durable"
 	"larkmoor.example/picket/internal/lab/planted"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -82,6 +83,11 @@ func (d *Store) erase(f *file, live []item) error {
 	if f.unlinked() {
 		return nil // Compact saves what is live
 	}
+	return d.keepOnly(f, live, f.size)
+}
+
+// keepOnly zeroes all but some items in a file of that size.
+func (d *Store) keepOnly(f *file, live []item, size int64) error {
 	// The listing goes first, or a restart could take zeros for a blob that it has.
 	if err := f.writeListing(live); err != nil {
 		return err
@@ -89,6 +95,10 @@ func (d *Store) erase(f *file, live []item) error {
 	if err := d.syncPath(f.listingPath(), planted.On(planted.UnsyncedListing)); err != nil {
 		return err
 	}
+	return d.zeroGaps(f, gapsBetween(live, size))
+}
+
+func (d *Store) zeroGaps(f *file, all []gap) error {
 	f.awaitReaders()
 	handle, err := os.OpenFile(f.Name(), os.O_RDWR, 0)
 	if err != nil {
@@ -96,13 +106,13 @@ func (d *Store) erase(f *file, live []item) error {
 	}
 	defer func() { _ = handle.Close() }() // what counts is synced by then
 	gaps, erased := map[gap]bool{}, int64(0)
-	for _, g := range gapsBetween(live, f.size) {
+	for _, g := range all {
 		gaps[g] = true
 		erased += g.end - g.start
 		if f.zeroed[g] {
 			continue
 		}
-		if err := writeZeros(handle, g); err != nil {
+		if err := durable.Zero(handle, g.start, g.end); err != nil {
 			return err
 		}
 	}
@@ -123,18 +133,26 @@ func gapsBetween(items []item, fileSize int64) (gaps []gap) {
 	return slices.DeleteFunc(append(gaps, gap{end, fileSize}), func(g gap) bool { return g.start >= g.end })
 }
 
-// writeZeros reads first, so that a restart writes nothing where an earlier process has erased.
-func writeZeros(handle *os.File, g gap) error {
-	buffer := make([]byte, min(flushSize, g.end-g.start))
-	for at := g.start; at < g.end; at += flushSize {
-		piece := buffer[:min(flushSize, g.end-at)]
-		if _, err := handle.ReadAt(piece, at); err == nil && slices.Max(piece) == 0 {
-			continue
-		}
-		clear(piece)
-		if _, err := handle.WriteAt(piece, at); err != nil {
-			return err
-		}
+// zeroWhole durably zeroes a finished file that has nothing live, since unlinking it would leave its text on the
+// disk. It stays in Store.files meanwhile, so a failure is tried again.
+func (d *Store) zeroWhole(f *file) error {
+	info, err := f.Stat()
+	if err != nil || info.Size() == 0 || f.unlinked() {
+		return err
+	}
+	err = d.keepOnly(f, nil, info.Size())
+	if !durable.IsFull(err) {
+		return err
+	}
+	// Removing files is how a full disk gets room. Without a listing, a restart checks each record.
+	if err := os.Remove(f.listingPath()); err != nil && !os.IsNotExist(err) {
+		return err
+	}
+	if err := d.syncPath(d.dir, false); err != nil {
+		return err
+	}
+	if err := d.zeroGaps(f, gapsBetween(nil, info.Size())); !durable.IsFull(err) {
+		return err
 	}
 	return nil
 }

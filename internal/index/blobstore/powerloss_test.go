@@ -123,6 +123,8 @@ func TestPowerLoss(t *testing.T) {
 		p.restartOn(p.durable()).requireSound(0, 2)
 	})
 
+	t.Run("a file that was removed stays so, and its blocks are zeros", removedFilesLeaveNothing)
+
 	t.Run("what was erased stays so, and costs nothing else", func(t *testing.T) {
 		p := newPlatter(t)
 		d := p.open()

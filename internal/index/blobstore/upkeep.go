@@ -113,15 +113,18 @@ func (d *Store) finishAny(files ...*file) error {
 }
 
 func (d *Store) removeIfUnused(f *file) error {
-	d.mu.Lock()
+	d.mu.RLock()
 	unused := f.live == 0 && d.files[f.number] == f
-	if unused {
-		delete(d.files, f.number)
-	}
-	d.mu.Unlock()
+	d.mu.RUnlock()
 	if !unused {
 		return nil
 	}
+	if err := d.zeroWhole(f); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	delete(d.files, f.number)
+	d.mu.Unlock()
 	if err := f.remove(); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/durable"
 	"larkmoor.example/picket/internal/lab/planted"
 )
 
@@ -263,7 +264,7 @@ func (w *writer) abandon() {
 	if w.active == nil {
 		return
 	}
-	if err := w.active.Truncate(w.active.size); err != nil {
+	if err := errors.Join(w.zeroTail(), w.active.Truncate(w.active.size)); err != nil {
 		w.options.Log.Warn("can't trim a content file", "error", err)
 	}
 	f := w.active
@@ -272,6 +273,15 @@ func (w *writer) abandon() {
 			w.options.Log.Warn("can't remove an empty content file", "error", err)
 		}
 	}
+}
+
+// zeroTail zeroes what abandon cuts off, which may have reached the disk.
+func (w *writer) zeroTail() error {
+	info, err := w.active.Stat()
+	if err != nil || info.Size() <= w.active.size {
+		return err
+	}
+	return errors.Join(durable.Zero(w.active.File, w.active.size, info.Size()), w.syncFile(w.active.File, false))
 }
 
 // finish needs everything synced.

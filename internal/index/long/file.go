@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 
@@ -104,7 +103,7 @@ func (b *Builder) saveAndMap(ctx context.Context, seg *Segment, path string) (er
 		return err
 	}
 	if seg.file, err = segfile.Open(path, format); err != nil {
-		_ = os.Remove(path) // otherwise the shard's sweep does
+		_ = segfile.Remove(path) // otherwise the shard's sweep does
 		return err
 	}
 	seg.builtAt, seg.codes = path, segfile.Values[int8](seg.file.Array(codesArray))
@@ -114,6 +113,9 @@ func (b *Builder) saveAndMap(ctx context.Context, seg *Segment, path string) (er
 func (s *Segment) saveHeader(path string) error {
 	return segfile.Patch(path, []segfile.Change{{Array: headerArray, Bytes: s.arrays()[headerArray]}})
 }
+
+// Check reads the whole of a saved segment. Its error may wrap segfile.ErrFormat or segfile.ErrDamaged.
+func Check(ctx context.Context, path string) error { return segfile.Check(ctx, path, format) }
 
 // Load reads a saved segment's sketches into memory, and maps its codes. The error for a segment of another format, or
 // of other dimensions, wraps segfile.ErrFormat.

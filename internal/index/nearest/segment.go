@@ -48,6 +48,9 @@ type Filter struct {
 
 // Segment is a set of rows that only Erase changes. Any number of searches may read it at once.
 type Segment struct {
+	// cold is the store that Warm has replaced, until the collector takes it.
+	cold weak.Pointer[store]
+
 	rows   int
 	path   string // where a merge has saved it, if anywhere
 	store  atomic.Pointer[store]
@@ -68,6 +71,9 @@ func (s *Segment) Rows() int { return s.rows }
 func (s *Segment) Close() {
 	if st := s.store.Swap(nil); st != nil {
 		st.free()
+	}
+	if cold := s.cold.Value(); cold != nil {
+		cold.free() // a file can't be shredded while it is mapped
 	}
 	s.memory.Free()
 	s.signs, s.cells = sheet{}, nil

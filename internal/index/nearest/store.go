@@ -2,6 +2,7 @@ package nearest
 
 import (
 	"runtime"
+	"weak"
 
 	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/index/pages"
@@ -66,6 +67,7 @@ func (s *Segment) Warm() error {
 		warm.free()
 		return err
 	}
+	s.cold = weak.Make(cold)
 	s.store.Store(warm) // the collector closes the file, once no search reads it
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/index/segfile"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -193,7 +194,7 @@ func (e *Exchange) Discard(name string) {
 	delete(e.offers, name)
 	e.mu.Unlock()
 	for _, file := range e.filesOf(name) {
-		if err := os.Remove(filepath.Join(e.Dir, name+file.Suffix)); err != nil {
+		if err := segfile.Remove(filepath.Join(e.Dir, name+file.Suffix)); err != nil {
 			e.Log.Warn("cannot remove a copied segment", "error", err)
 		}
 	}

@@ -88,7 +88,7 @@ func patch(file *os.File, h *header, pieces []int64, writes map[int64][]write) e
 			return err
 		}
 	}
-	return file.Sync()
+	return syncFile(file)
 }
 
 // patchFrom writes whole pages, since the system would have to read a page that it was given only part of.
@@ -108,7 +108,7 @@ func patchFrom(file *os.File, h *header, arrays [][]byte, pieces []int64, writes
 		}
 		runtime.Gosched() // lets waiting searches run
 	}
-	return file.Sync()
+	return syncFile(file)
 }
 
 // image returns what one piece of a file with these arrays holds. It may use the buffer.

@@ -37,7 +37,8 @@ func Map(path, format string) (*File, error) {
 }
 
 // Check reads the whole of a file, which also brings it into the page cache. It reads through a mapping of its own, so
-// that nothing is copied.
+// that nothing is copied. It also syncs the file: a patch that a killed process left in the page cache would
+// otherwise count as done.
 func Check(ctx context.Context, path, format string) error {
 	f, err := Map(path, format)
 	if err != nil {
@@ -47,7 +48,7 @@ func Check(ctx context.Context, path, format string) error {
 	if err := f.check(ctx); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return nil
+	return syncFile(f.file)
 }
 
 func (f *File) check(ctx context.Context) (err error) {
@@ -76,6 +77,7 @@ func (f *File) check(ctx context.Context) (err error) {
 			piece++
 			runtime.Gosched() // lets waiting searches run
 		}
+		_ = unix.Madvise(stretch, unix.MADV_DONTNEED) // only advice; the pages stay in the page cache
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -85,7 +87,7 @@ func (f *File) check(ctx context.Context) (err error) {
 
 // openAs opens a file that has the format.
 func openAs(path, format string) (*os.File, header, error) {
-	file, err := os.Open(path)
+	file, err := openShared(path)
 	if err != nil {
 		return nil, header{}, err
 	}

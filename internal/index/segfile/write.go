@@ -21,7 +21,7 @@ const (
 	syncBytes = 16 << 20
 )
 
-// Save writes a file durably, and replaces path in one step. The format names the layout of the arrays and its
+// Save writes a file durably, and removes any that was at path. The format names the layout of the arrays and its
 // version, as in "postings 1".
 func Save(path, format string, arrays ...[]byte) error {
 	w, err := Create(path, format)
@@ -35,16 +35,18 @@ func Save(path, format string, arrays ...[]byte) error {
 
 // A Writer writes a file from start to end, so that its arrays need never be in memory all at once.
 type Writer struct {
-	file    *renameio.PendingFile
-	header  header
-	array   int   // the one being appended to
-	left    int64 // of its bytes
-	buffer  []byte
-	first   []byte // the first piece, whose header is complete only at Commit
-	written int64
-	sums    []uint32
-	syncing errgroup.Group
-	err     error // the first failure
+	file      *renameio.PendingFile
+	header    header
+	array     int   // the one being appended to
+	left      int64 // of its bytes
+	buffer    []byte
+	first     []byte // the first piece, whose header is complete only at Commit
+	written   int64
+	sums      []uint32
+	syncing   errgroup.Group
+	err       error // the first failure
+	path      string
+	committed bool
 }
 
 // Create begins a file with arrays of so many bytes each. Nothing appears at path before Commit.
@@ -53,7 +55,7 @@ func Create(path, format string, sizes ...int) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{file: file, header: newHeader(format, sizes), array: -1}
+	w := &Writer{file: file, path: path, header: newHeader(format, sizes), array: -1}
 	w.buffer = make([]byte, 0, min(bufferBytes, w.header.bodySize()))
 	w.put(Bytes([]header{w.header}))
 	w.endArrays()
@@ -98,7 +100,7 @@ func (w *Writer) Map() (*File, error) {
 	if w.err != nil {
 		return nil, fmt.Errorf("saving a segment: %w", w.err)
 	}
-	file, err := os.Open(w.file.Name())
+	file, err := openShared(w.file.Name())
 	if err != nil {
 		return nil, err
 	}
@@ -161,11 +163,22 @@ func (w *Writer) Commit() error {
 	if w.err != nil {
 		return fmt.Errorf("saving a segment: %w", w.err)
 	}
-	return w.file.CloseAtomicallyReplace()
+	if err := syncFile(w.file.File); err != nil {
+		return err
+	}
+	if err := Remove(w.path); err != nil && !os.IsNotExist(err) {
+		return err
+	}
+	err := w.file.CloseAtomicallyReplace()
+	w.committed = err == nil
+	return err
 }
 
 // Discard removes the file, unless it has been committed.
 func (w *Writer) Discard() {
 	_ = w.syncing.Wait() // Commit has reported it, or nobody needs the file
-	_ = w.file.Cleanup()
+	if !w.committed {
+		_ = w.file.Close()        // Commit may have
+		_ = Remove(w.file.Name()) // or else the shard's sweep will
+	}
 }

@@ -88,7 +88,9 @@ func (s *Shard) loadSegment(path string) (*segment, error) {
 	return seg, nil
 }
 
-func (seg *segment) save(path string) error {
+func (seg *segment) save(path string) error { return seg.saveWith(path, seg.arrays()) }
+
+func (seg *segment) saveWith(path string, catalog [][]byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -100,8 +102,7 @@ func (seg *segment) save(path string) error {
 			return err
 		}
 	}
-	seg.erasedInFile = nil
-	return segfile.Save(path+catalogSuffix, catalogFormat, seg.arrays()...)
+	return segfile.Save(path+catalogSuffix, catalogFormat, catalog...)
 }
 
 // disk keeps the directory in step with the segments. One worker owns it.
@@ -109,6 +110,10 @@ type disk struct {
 	shard *Shard
 	kept  []string // the names that the last sweep kept
 	swept bool
+	// An erasure is uncounted until the files that had been removed by its end, which it awaits, are shredded.
+	uncounted bool
+	awaited   []string
+	nextShred time.Time // after a failure
 }
 
 // tidy saves one segment that is due, or else removes the files of no segment.
@@ -129,7 +134,7 @@ func (d *disk) tidy() (saved bool) {
 	name := rand.Text()
 	err := seg.erase(s.unwantedRows(seg), "")
 	if err == nil {
-		err = seg.save(filepath.Join(s.dir, name))
+		err = seg.saveWith(filepath.Join(s.dir, name), seg.arraysWithoutErased())
 	}
 	d.swept = false
 	if err != nil {
@@ -157,22 +162,28 @@ func (d *disk) names() (names []string) {
 	return names
 }
 
-// sweep removes the files of segments other than those named.
-func (d *disk) sweep(keep []string) {
-	if slices.Sort(keep); d.swept && slices.Equal(keep, d.kept) {
-		return
+// sweep removes the files of segments other than those named, and reports whether it could.
+func (d *disk) sweep(keep []string) bool {
+	s := d.shard
+	s.mu.Lock()
+	unwanted := s.abandoned
+	s.abandoned = nil
+	s.mu.Unlock()
+	if slices.Sort(keep); d.swept && slices.Equal(keep, d.kept) && len(unwanted) == 0 {
+		return true
 	}
 	d.kept, d.swept = keep, true
-	files, _ := os.ReadDir(d.shard.dir)
-	var errs error
+	files, _ := os.ReadDir(s.dir) // an erasure reports it
 	for _, file := range files {
 		// A save that was cut short may have left a temporary file.
 		ours := slices.ContainsFunc(suffixes(), func(suffix string) bool { return strings.Contains(file.Name(), suffix) })
 		if ours && !slices.Contains(keep, strings.TrimSuffix(file.Name(), filepath.Ext(file.Name()))) {
-			errs = errors.Join(errs, os.Remove(filepath.Join(d.shard.dir, file.Name())))
+			unwanted = append(unwanted, filepath.Join(s.dir, file.Name()))
 		}
 	}
-	if errs != nil {
-		d.shard.log.Warn("cannot remove old segments", "error", errs)
+	err := removeFiles(unwanted...)
+	if err != nil {
+		s.log.Warn("cannot remove old segments", "error", err)
 	}
+	return err == nil
 }

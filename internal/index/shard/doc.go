@@ -54,6 +54,9 @@
 // node's segments directory, versioned and checksummed. Whatever is missing or damaged is recomputed from content,
 // and a save that fails is logged and tried again after a minute.
 //
+// No file is simply unlinked. It is renamed, and zeroed once no search maps it, and an erasure counts only after that
+// (shred.go). A segment whose files can't be patched is replaced by a merge.
+//
 // Postings of 32 MiB or more are always in files, and the heap has 256 MiB of smaller ones at most. A merge that needs
 // the disk begins only if there is room for it, and is otherwise put off (room.go). A segment keeps its vectors when
 // its postings are damaged, of another format or without room, and gets them again from content (words_mend.go).

@@ -42,6 +42,8 @@ func (e longEngine) load(path string) (vectorSet, error) {
 	return longSet{seg}, err
 }
 
+func (longEngine) check(ctx context.Context, path string) error { return long.Check(ctx, path) }
+
 func (e longEngine) newSearcher(from originals) vectorSearcher {
 	s := e.NewSearcher()
 	s.Exact, s.BeforeExact = from.readOriginal, from.prefetchOriginals

@@ -23,24 +23,34 @@ func (d *disk) eraseIfDue() {
 		return
 	}
 	s.eraseDue.Store(false)
-	for d.tidy() { // it ends by removing the files of segments that have been merged
+	// A small merge that began before Hurry may yet write rows that have died since.
+	done := !s.isHurried() || s.minorSteps.Load() > s.hurriedAtStep.Load()
+	for d.tidy() {
 		continue
 	}
 	s.mu.Lock()
 	segments := slices.Clone(s.segments)
 	s.mu.Unlock()
 	for _, seg := range segments {
-		d.eraseFrom(seg)
+		done = d.eraseFrom(seg) && done
 	}
-	if !s.eraseDue.Load() {
-		s.erasures.Add(1)
+
+	s.mu.Lock()
+	names := d.names()
+	s.mu.Unlock()
+	d.swept = false
+	if d.sweep(names) && done && !d.uncounted {
+		removed, err := segfile.Removed(s.dir) // shred reports a failure
+		d.awaited, d.uncounted = removed, err == nil
 	}
 }
 
 // Hurry ends the wait of large postings. It returns the count of erasures that leaves nothing of a row that is dead now.
 func (s *Shard) Hurry() int64 {
 	enough := s.erasures.Load() + 2 // one may have begun already
+	s.hurriedAtStep.Store(s.minorSteps.Load())
 	s.hurriedUntil.Store(enough)
+	s.wake()
 	return enough
 }
 
@@ -49,19 +59,22 @@ func (s *Shard) isHurried() bool { return s.erasures.Load() < s.hurriedUntil.Loa
 // Erasures counts the times that all which Erase asks for has been done.
 func (s *Shard) Erasures() int64 { return s.erasures.Load() }
 
-func (d *disk) eraseFrom(seg *segment) {
+// eraseFrom reports whether the segment's files, if it still has any, have nothing left to erase for now.
+func (d *disk) eraseFrom(seg *segment) (done bool) {
 	s := d.shard
 	s.mu.Lock()
 	current := s.byNumber[seg.number] == seg && !seg.loaded
-	taken := current && !seg.busy && (seg.file != "" || seg.words().unsaved != "")
+	spoilt := current && seg.spoilt
+	taken := current && !spoilt && !seg.busy && (seg.file != "" || seg.words().unsaved != "")
+	held := current && seg.busy && (seg.file != "" || !seg.words().index.Load().InHeap())
 	if taken {
 		seg.busy = true
-	} else if current && (seg.file != "" || !seg.words().index.Load().InHeap()) {
+	} else if held {
 		s.eraseDue.Store(true) // another worker has it
 	}
 	s.mu.Unlock()
 	if !taken {
-		return
+		return !held && !spoilt
 	}
 
 	var path string
@@ -84,13 +97,11 @@ func (d *disk) eraseFrom(seg *segment) {
 	defer s.mu.Unlock()
 	seg.busy = false
 	if err != nil && s.running.Err() == nil {
-		s.log.Warn("cannot erase rows from a segment's file, so it will be saved anew", "error", err)
-		if seg.file != "" {
-			seg.file = ""
-			s.eraseDue.Store(true)
-		}
+		s.log.Warn("cannot erase rows from a segment's files, so a merge will replace it", "error", err)
+		seg.spoilt = true
 	}
 	s.publish()
+	return err == nil
 }
 
 // erase blanks rows in memory and, unless path is empty, in the files that the segment was saved to. The vectors go

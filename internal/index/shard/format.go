@@ -124,26 +124,47 @@ func (c *catalog) termsFit() bool {
 }
 
 // eraseMetadata takes the metadata of dead documents out of the segment's saved catalog, since a number or a date
-// can be read back from its term. It waits until their vectors are erased, so that none of them is ever revived.
-// It needs the segment to be busy.
+// can be read back from its term. It needs the segment to be busy.
 func (seg *segment) eraseMetadata(path string) error {
+	if changes := seg.metadataErasures(); len(changes) > 0 {
+		return segfile.Patch(path, changes)
+	}
+	return nil
+}
+
+// arraysWithoutErased returns a busy segment's catalog for a new file, as eraseMetadata would leave it.
+func (seg *segment) arraysWithoutErased() [][]byte {
+	seg.erasedInFile = nil
+	arrays := seg.arrays()
+	arrays[termsArray] = slices.Clone(arrays[termsArray])
+	for _, change := range seg.metadataErasures() {
+		copy(arrays[change.Array][change.Offset:], change.Bytes)
+	}
+	return arrays
+}
+
+// metadataErasures returns what is to change in the saved catalog, and takes it as done. A dead document waits until
+// its vectors are erased, so that it is never revived. A crash may keep any part of the changes, so the first call
+// for a file finishes whatever is half done.
+func (seg *segment) metadataErasures() []segfile.Change {
+	numbers := map[uint32]bool{}
 	if seg.erasedInFile == nil {
-		seg.erasedInFile = newBitmap(int(seg.size()))
+		seg.erasedInFile, numbers = newBitmap(int(seg.size())), seg.strayValues()
 	}
 	var changes []segfile.Change
 	var pace pacer
-	numbers := map[uint32]bool{}
 	for slot := range seg.size() {
 		pace.step(1)
 		if seg.slots[slot].state().is(live) || seg.erasedInFile.has(slot) || !seg.areErased(seg.rowsOf(slot)) {
 			continue
 		}
 		seg.erasedInFile.set(slot)
-		if terms := seg.termsOf(slot); len(terms) > 0 {
+		terms := seg.terms[seg.entries[slot].terms:seg.entries[slot+1].terms]
+		if slices.ContainsFunc(terms, func(number uint32) bool { return number != erasedTerm }) {
 			erased := segfile.Bytes(slices.Repeat([]uint32{erasedTerm}, len(terms)))
 			at := 4 * int(seg.entries[slot].terms)
 			changes = append(changes, segfile.Change{Array: termsArray, Offset: at, Bytes: erased})
-			for _, number := range terms {
+			for _, number := range seg.termsOf(slot) {
 				numbers[number] = true
 			}
 		}
@@ -155,10 +176,23 @@ func (seg *segment) eraseMetadata(path string) error {
 			changes = append(changes, segfile.Change{Array: valuesArray, Offset: at, Bytes: zeros})
 		}
 	}
-	if len(changes) == 0 {
-		return nil
+	return changes
+}
+
+// strayValues returns the values that no document has, and that were not zeros when the catalog was loaded.
+func (c *catalog) strayValues() map[uint32]bool {
+	numbers := map[uint32]bool{}
+	for _, col := range c.dictionary.columns {
+		var before metadata.Value // which an erased value repeats
+		for number := col.numbers.start; number < col.numbers.end; number++ {
+			value := c.dictionary.values[number]
+			if value != before && len(c.byTerm.of(span{number, number + 1})) == 0 {
+				numbers[number] = true
+			}
+			before = value
+		}
 	}
-	return segfile.Patch(path, changes)
+	return numbers
 }
 
 func (seg *segment) areErased(rows run) bool {

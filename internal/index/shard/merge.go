@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -109,9 +110,18 @@ func (s *Shard) build(ctx context.Context, inputs []*segment, origins []ranked) 
 	if err != nil {
 		return nil, err
 	}
-	if name != "" && merged.save(filepath.Join(s.dir, name)) == nil { // if not, tidy tries again, and reports it
-		merged.file = name
+	if name == "" {
+		return merged, nil
 	}
+	path := filepath.Join(s.dir, name)
+	if err := merged.save(path); err != nil {
+		merged.close() // it maps files that no erasure would reach
+		for _, suffix := range suffixes() {
+			err = errors.Join(err, removeFiles(path+suffix))
+		}
+		return nil, err
+	}
+	merged.file = name
 	return merged, nil
 }
 
@@ -150,7 +160,7 @@ func (s *Shard) mergeParts(
 		merged.close()
 	}
 	if name != "" {
-		_ = os.Remove(filepath.Join(s.dir, name) + vectorsSuffix) // or else a later sweep will
+		_ = removeFiles(filepath.Join(s.dir, name) + vectorsSuffix) // or else a later sweep will
 	}
 	return nil, "", err
 }
@@ -161,9 +171,26 @@ func (s *Shard) mergeParts(
 func (s *Shard) mergeVectors(
 	ctx context.Context, c *catalog, inputs []*segment, origins []ranked,
 ) (merged *segment, name string, err error) {
+	damaged := make([]bool, len(inputs))
+	for i, seg := range inputs {
+		damaged[i] = s.hasDamagedVectors(ctx, seg)
+	}
+	var remade vectorSet
+	if slices.Contains(damaged, true) {
+		if remade, err = s.remakeVectors(ctx, inputs, origins, damaged); err != nil {
+			return nil, "", err
+		}
+		defer remade.Close()
+	}
 	rows := func(yield func(vectorSet, run) bool) {
+		var next run // in remade
 		for _, o := range origins {
-			if !yield(inputs[o.input].vectors, inputs[o.input].rowsOf(o.slot)) {
+			from, rows := inputs[o.input].vectors, inputs[o.input].rowsOf(o.slot)
+			if damaged[o.input] {
+				next = run{Start: next.End, End: next.End + rows.End - rows.Start}
+				from, rows = remade, next
+			}
+			if !yield(from, rows) {
 				return
 			}
 		}

@@ -27,6 +27,7 @@ type segment struct {
 	nextTrim           time.Time       // its backlog waits until then
 	saveFailed         time.Time
 	loaded             bool // from disk, and the shard has not settled
+	spoilt             bool // an erasure has failed in its files, so a merge must replace it
 	busy               bool // a worker is merging or saving it
 }
 

@@ -69,6 +69,8 @@ type Shard struct {
 	erasures        atomic.Int64
 	wordLosses      atomic.Int64                     // how often a segment has dropped its postings
 	hurriedUntil    atomic.Int64                     // a count of erasures
+	minorSteps      atomic.Int64                     // how many the worker for small merges has ended
+	hurriedAtStep   atomic.Int64                     // the one that it was in
 	exchange        atomic.Pointer[segcopy.Exchange] // nil unless shared
 
 	// Written under mu, read by searches. Names give the keys that stand for them everywhere else.
@@ -94,6 +96,7 @@ type Shard struct {
 	dormant   map[uint64]place // by content id; nil once settled
 	inflow    meter
 	room      room
+	abandoned []string // the unsaved postings of segments that have gone, for the next sweep
 	// remakeFailure says why postings could not be made again, and nextRemake is when that is tried next.
 	remakeFailure string
 	nextRemake    time.Time
@@ -186,7 +189,11 @@ func (s *Shard) Close() {
 	s.workers.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.segments = nil
+	for _, seg := range s.segments {
+		s.abandon(seg)
+	}
+	_ = removeFiles(s.abandoned...) // or else the next start will
+	s.segments, s.abandoned = nil, nil
 	if v := s.view.Swap(nil); v != nil {
 		v.release()
 	}

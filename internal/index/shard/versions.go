@@ -152,6 +152,9 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (taken int, u
 	built, err := vectors.finish(context.Background())
 	if err != nil {
 		s.log.Error("cannot index new versions", "error", err)
+		for _, made := range sections.finish() {
+			made.Close() // an erasure would wait for the files that it maps
+		}
 		for _, a := range added {
 			s.forget(a.key)
 			unreadable = append(unreadable, updates[a.input].content())

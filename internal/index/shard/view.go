@@ -25,6 +25,7 @@ func (s *Shard) publish() {
 		gone := seg.liveRows == 0 && !seg.loaded && !seg.busy
 		if gone {
 			delete(s.byNumber, seg.number)
+			s.abandon(seg)
 		}
 		return gone
 	})

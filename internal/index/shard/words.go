@@ -14,6 +14,7 @@ import (
 
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/inverted"
+	"larkmoor.example/picket/internal/index/segfile"
 	"larkmoor.example/picket/internal/keyword"
 )
 
@@ -75,7 +76,7 @@ func (w *words) drop(path string) {
 	w.shard.wordLosses.Add(1)
 	w.index.Swap(inverted.Empty(w.index.Load().Rows())).Release()
 	w.unsaved, w.unwanted = "", inverted.Unwanted{}
-	if err := os.Remove(path); err != nil && !os.IsNotExist(err) {
+	if err := segfile.Remove(path); err != nil && !os.IsNotExist(err) {
 		w.shard.log.Warn("cannot remove a segment's postings", "error", err)
 	}
 }
@@ -128,7 +129,7 @@ func (s *Shard) parkWords(x *inverted.Index, room int) (*inverted.Index, error) 
 		return x, err
 	}
 	path := s.unsavedPath()
-	defer func() { _ = os.Remove(path) }() // what is mapped of it stays readable
+	defer func() { _ = segfile.Remove(path) }() // what is mapped of it stays readable
 	return x.SaveAndMap(path)
 }
 
@@ -258,7 +259,7 @@ func (w *words) takeMerged(ctx context.Context, merge *inverted.Merge, size int,
 	}
 	x, err := merge.Run(ctx, path)
 	if err != nil {
-		_ = os.Remove(unsaved) // it is there only if it couldn't be mapped
+		_ = segfile.Remove(unsaved) // it is there only if it couldn't be mapped
 		return err
 	}
 	w.unsaved, w.cold = unsaved, x.Rows() >= w.shard.tuning.costlyRows
@@ -273,7 +274,7 @@ func (s *Shard) removeUnsavedWords() {
 		if !strings.Contains(file.Name(), unsavedSuffix) {
 			continue
 		}
-		if err := os.Remove(filepath.Join(s.dir, file.Name())); err != nil {
+		if err := segfile.Remove(filepath.Join(s.dir, file.Name())); err != nil {
 			s.log.Warn("cannot remove the postings of an unsaved segment", "error", err)
 		}
 	}
@@ -315,7 +316,7 @@ func (w *words) Save(path string) error {
 	if unsaved != "" && os.Rename(unsaved, path) == nil {
 		return nil
 	}
-	_ = os.Remove(unsaved) // what is mapped of it stays readable
+	_ = segfile.Remove(unsaved) // what is mapped of it stays readable
 	x, err := w.index.Load().SaveAndMap(path)
 	if err != nil {
 		return err
@@ -332,7 +333,7 @@ func (w *words) Save(path string) error {
 
 func (w *words) Close() {
 	if w.unsaved != "" {
-		_ = os.Remove(w.unsaved) // the next start would
+		_ = segfile.Remove(w.unsaved) // the next start would
 	}
 	w.index.Load().Release()
 }

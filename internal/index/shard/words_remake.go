@@ -3,12 +3,12 @@ package shard
 import (
 	"cmp"
 	"context"
-	"os"
 	"slices"
 
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/inverted"
+	"larkmoor.example/picket/internal/index/segfile"
 )
 
 // A remake makes the postings of a catalog's rows from content. It reads the documents in the order in which they lie
@@ -111,7 +111,7 @@ func (r *remake) addPiece(ctx context.Context, read []readSlot) error {
 	if err != nil {
 		return err
 	}
-	_ = os.Remove(made.unsaved) // what is mapped of it stays readable
+	_ = segfile.Remove(made.unsaved) // what is mapped of it stays readable
 	piece := made.index.Load()
 	if r.rows, r.size = r.rows+piece.Rows(), r.size+piece.Size(); r.size >= r.shard.tuning.largePostings {
 		// The pieces so far stand for all. Those to come need room, and so does the result.

@@ -18,6 +18,7 @@ func (s *Shard) startWorkers() {
 	s.workers.Go(func() { s.keepWordsCached(ctx) })
 	s.workers.Go(func() {
 		work(ctx, s.wakes[0], func() bool {
+			defer s.minorSteps.Add(1)
 			s.measureRoom()
 			return s.merge(ctx, s.tuning.minorRows)
 		})
@@ -27,6 +28,7 @@ func (s *Shard) startWorkers() {
 		work(ctx, s.wakes[1], func() bool {
 			s.warm()
 			disk.eraseIfDue()
+			disk.shred()
 			s.measureRoom()
 			return disk.remakeIfDue(ctx) || disk.mergeLarge(ctx) || disk.tidy() || disk.warmWords(ctx)
 		})
