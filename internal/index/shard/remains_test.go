@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -178,4 +179,24 @@ func TestAFailedErasureCopiesNoDamage(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, bytes.Contains(data, damage[:64]), "the damage has new checksums")
 	require.Equal(t, 36, w.count("user:ana"))
+}
+
+func TestALaterSaveWritesNothingOfAnErasedDocument(t *testing.T) {
+	var free atomic.Int64
+	tuning := small
+	tuning.largePostings, tuning.freeBytes = math.MaxInt, func(string) int { return int(free.Load()) }
+	w := newTwin(t, 1, tuning)
+	w.addPeople(0, 10)
+	w.update(Update{"p3", nil})
+	w.purge()
+	require.Empty(t, w.files(""))
+	whole := w.shard.Stats().PostingsBytes
+
+	free.Store(1 << 30)
+	w.await(func(s Stats) bool { return len(w.files(catalogSuffix)) == 1 && !s.Merging })
+	var disk blocks
+	disk.watch(w)
+	disk.check(t, savedBirthOf(3))
+	require.Less(t, w.shard.Stats().PostingsBytes, whole, "its postings were written, and only then blanked")
+	w.awaitWords()
 }

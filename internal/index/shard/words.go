@@ -8,7 +8,6 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync/atomic"
 
@@ -317,18 +316,24 @@ func (w *words) Save(path string) error {
 		return nil
 	}
 	_ = segfile.Remove(unsaved) // what is mapped of it stays readable
-	x, err := w.index.Load().SaveAndMap(path)
+	x, err := w.saveWanted(path)
 	if err != nil {
 		return err
 	}
 	w.take(x)
+	w.unwanted = inverted.Unwanted{}
+	return nil
+}
+
+// saveWanted writes nothing of the unwanted rows, which a purge may have called erased already.
+func (w *words) saveWanted(path string) (*inverted.Index, error) {
+	x := w.index.Load()
 	if w.unwanted.Rows == nil {
-		return nil
+		return x.SaveAndMap(path)
 	}
-	if err := x.EraseWordings(path, w.unwanted.Rows.Runs(), w.unwanted); err != nil {
-		return err
-	}
-	return w.purge(context.Background(), path, runtime.Gosched)
+	merge := inverted.NewMerge([]*inverted.Index{x}, x.Rows())
+	merge.Append(0, run{End: uint32(x.Rows())}, w.unwanted.Rows)
+	return merge.Run(context.Background(), path)
 }
 
 func (w *words) Close() {
