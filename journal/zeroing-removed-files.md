@@ -17,6 +17,7 @@ Every file is zeroed, not only those of a purge: a document may be purged long a
 - If overwriting finds the disk full, the disk copies on write and zeros are useless, so the file is unlinked anyway.
 - A segment whose patch failed used to be saved anew, and went on mapping its old file, which could then never be zeroed. A merge now replaces it.
 - My first version renamed files from the goroutine that closes a segment, which could run after the shard had closed.
+- A hurried erasure waits for a small merge that began earlier. At first it ran and went uncounted, which lost the request.
 
 ## Cost
 

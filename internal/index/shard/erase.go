@@ -19,18 +19,19 @@ func (s *Shard) Erase() {
 // eraseIfDue does what Erase has asked for.
 func (d *disk) eraseIfDue() {
 	s := d.shard
-	if !s.eraseDue.Load() || !s.mayErase() {
+	// A small merge that began before Hurry may yet write rows that have died since.
+	merging := s.isHurried() && s.minorSteps.Load() <= s.hurriedAtStep.Load()
+	if !s.eraseDue.Load() || merging || !s.mayErase() {
 		return
 	}
 	s.eraseDue.Store(false)
-	// A small merge that began before Hurry may yet write rows that have died since.
-	done := !s.isHurried() || s.minorSteps.Load() > s.hurriedAtStep.Load()
 	for d.tidy() {
 		continue
 	}
 	s.mu.Lock()
 	segments := slices.Clone(s.segments)
 	s.mu.Unlock()
+	done := true
 	for _, seg := range segments {
 		done = d.eraseFrom(seg) && done
 	}

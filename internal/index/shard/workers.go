@@ -18,7 +18,7 @@ func (s *Shard) startWorkers() {
 	s.workers.Go(func() { s.keepWordsCached(ctx) })
 	s.workers.Go(func() {
 		work(ctx, s.wakes[0], func() bool {
-			defer s.minorSteps.Add(1)
+			defer s.endMinorStep()
 			s.measureRoom()
 			return s.merge(ctx, s.tuning.minorRows)
 		})
@@ -39,6 +39,13 @@ func (s *Shard) startWorkers() {
 			return s.trimBacklog() || reordered
 		})
 	})
+}
+
+// endMinorStep lets an erasure begin that was waiting for the step.
+func (s *Shard) endMinorStep() {
+	if s.minorSteps.Add(1) == s.hurriedAtStep.Load()+1 && s.isHurried() {
+		s.wake()
+	}
 }
 
 func (s *Shard) wake() {
