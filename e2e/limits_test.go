@@ -72,8 +72,12 @@ func testBodies(t *testing.T, b browser, key string, protocol connect.ClientOpti
 	invalid("UTF-8", searchPath, "json", "{\"user\": \"\xff\"}")
 	invalid("can't be parsed", api.CredentialServiceSetSignInProcedure, "json", `{`)
 	invalid("64 MiB", searchPath, "json", strings.Repeat(" ", 64<<20+1), connect.WithSendGzip())
-	invalid("items in all", put, "json", `{"documents": [`+strings.Repeat("{},", 2_000_000)+`{}]}`, connect.WithSendGzip())
-	invalid("items in all", put, "proto", strings.Repeat("\x0a\x00", 2_000_001))
+	invalid("documents has too many", put, "json", `{"documents": [`+strings.Repeat("{},", 2_000_000)+`{}]}`, connect.WithSendGzip())
+	invalid("documents has too many", put, "proto", strings.Repeat("\x0a\x00", 2_000_001))
+	invalid("items in all", put, "json", `{"documents": [{"chunks": [`+strings.Repeat("{},", 2_000_000)+`{}]}]}`, connect.WithSendGzip())
+	chunks, err := proto.Marshal(&pb.PutDocumentsRequest{Documents: []*pb.Document{{Chunks: slices.Repeat([]*pb.Chunk{{}}, 2_000_001)}}})
+	require.NoError(t, err)
+	invalid("items in all", put, "proto", string(chunks))
 }
 
 func testDamagedGzip(t *testing.T, b browser, key string) {
