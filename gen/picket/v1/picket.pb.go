@@ -541,9 +541,11 @@ type CopyRestrictions struct {
 	Vacated bool `protobuf:"varint,4,opt,name=vacated,proto3" json:"vacated,omitempty"`
 	// The caller has only inferred that the two are one, or the new id has other text too. The new id then gets
 	// the walls and level of the old one's folders, and none of their grants.
+	// Several copies to one document or folder in a request all count as guessed.
 	Guessed bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	// The file has left the old id, and another file has that now. What closes the file's earlier ids later
-	// also closes the new one.
+	// also closes the new one. In a copy of an id to itself, it says that an unrelated file has a deleted one's id,
+	// which that file's earlier ids then cease to close.
 	Refilled bool `protobuf:"varint,6,opt,name=refilled,proto3" json:"refilled,omitempty"`
 	// With refilled, the version of the old id's document that has left, by which a repeat of the call is known.
 	// Without it, the file's earlier ids go on closing the old id too.
