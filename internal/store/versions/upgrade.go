@@ -50,6 +50,14 @@ func (w *writer) noticeRawMoves(raw *wire.RawWrite) {
 	}
 }
 
+// beginUpgrade takes the first step with a put, if nothing has yet. In a new store that is the only step, so the store
+// makes no write of its own just after its first document.
+func (w *writer) beginUpgrade() {
+	if _, begun := w.get(keys.LinkedKey); !begun {
+		w.convertSome()
+	}
+}
+
 // convertSome takes a step of the upgrade, and reports whether that has ended.
 func (w *writer) convertSome() (done bool) {
 	next := keys.Bucket(0)

@@ -41,6 +41,9 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		}
 	}
 	w.followLinks(&cmd)
+	if len(cmd.Puts) > 0 && !w.protocol3 {
+		w.beginUpgrade()
+	}
 	w.shareExpiries(cmd.Notes)
 	if !w.protocol2 && len(cmd.Retracts) == 0 { // the puts were planned with these marks, and may lift some
 		w.noteAll(cmd.Notes)

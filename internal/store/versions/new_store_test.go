@@ -1,0 +1,15 @@
+package versions
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/wire"
+)
+
+func TestANewStoreHasNothingToUpgrade(t *testing.T) {
+	a := newArchive(t)
+	a.apply(&wire.VersionCommand{Puts: []*wire.VersionCommand_Put{plainPut("first")}})
+	require.Zero(t, a.upgrade())
+}
