@@ -67,6 +67,7 @@ type gateway struct {
 	health    atomic.Pointer[wire.NodeStatus]
 	lanes     *lanes
 	embedding embeddingLanes
+	spare     spareVectors
 	past      recentPast
 	retries   locker.Locker
 

@@ -39,9 +39,12 @@ func (g *gateway) PutDocuments(ctx context.Context, req *picketv1.PutDocumentsRe
 		return nil, err
 	}
 	w.command.Bulk = len(req.Documents) >= bulkItems
-	return restage(ctx, g, func(replanned bool) (*picketv1.PutDocumentsResponse, error) {
+	embedder.resume(ctx, req)
+	resp, err := restage(ctx, g, func(replanned bool) (*picketv1.PutDocumentsResponse, error) {
 		return g.tryPut(ctx, w, embedder, req, replanned)
 	})
+	embedder.leave(ctx, req, err)
+	return resp, err
 }
 
 // restage repeats a write that stages content, if its records changed or its epoch closed before it could commit.
