@@ -3,6 +3,7 @@ package versions
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
@@ -14,7 +15,12 @@ import (
 // guardPut refuses a put whose writer, or whose sender, has not seen the document's
 // last put or retraction. Any put could bring back text that either of them closed.
 func (w *writer) guardPut(p *wire.VersionCommand_Put, latest *wire.Version) {
-	if latest.Number == 0 || w.tx.Revision() == 0 {
+	w.guardRoot(p)
+	if latest.Number == 0 {
+		w.guardFirst(p)
+		return
+	}
+	if w.tx.Revision() == 0 {
 		return
 	}
 	closed := latest.Written
@@ -31,6 +37,24 @@ func (w *writer) guardPut(p *wire.VersionCommand_Put, latest *wire.Version) {
 	default:
 		w.tx.OpensAfter(closed, p.Id)
 		w.guardConfirmed(p.Id)
+	}
+}
+
+// guardFirst is for a document's first version. A load of only its expiry may have confirmed that there is none.
+func (w *writer) guardFirst(p *wire.VersionCommand_Put) {
+	if p.BasedOn != nil {
+		w.guardConfirmedSince(p.Id, p.BasedOn)
+	} else {
+		w.guardConfirmed(p.Id)
+	}
+}
+
+// guardRoot refuses a file whose sender has not seen the start of the last import of its folder, which saves the root.
+// That import can't confirm the absence of a file by its id.
+func (w *writer) guardRoot(p *wire.VersionCommand_Put) {
+	root, _, inFolder := strings.Cut(p.Id, "/")
+	if inFolder && p.WholeRecord && p.Version.Origin == wire.Version_ORIGIN_FILE && !w.protocol3 {
+		w.tx.Opens(keys.Roots.Key(root), root)
 	}
 }
 

@@ -24,6 +24,8 @@ import (
 
 // A Catalog reads the records of a cluster's documents.
 type Catalog interface {
+	// Confirm closes a root to the puts of imports that have ended.
+	Confirm(ctx context.Context, root *picketv1.Root) error
 	// Describe leaves out the ids that were never stored.
 	Describe(ctx context.Context, ids []string, makeSketches bool) ([]*picketv1.StoredDocument, error)
 	// WholeSketches is Describe, but a sketch has all of its document's sentences if the text can be read.
@@ -156,11 +158,21 @@ func (t *Tree) readScope(ctx context.Context, s scope) (err error) {
 		err = t.describe(ctx, []string{t.idOf(s.path)}, false)
 	}
 	if err == nil && !r.isFile && (!s.isFile || t.stored[t.idOf(s.path)] == nil) {
-		err = t.list(ctx, r)
+		err = t.confirmAndList(ctx, r)
 	}
 	s.id = t.idOf(s.path)
 	t.scopes = append(t.scopes, s)
 	return err
+}
+
+// confirmAndList goes in that order, so that a late put is either listed or refused.
+func (t *Tree) confirmAndList(ctx context.Context, r *root) error {
+	if r.recorded != nil && !r.listed {
+		if err := t.catalog.Confirm(ctx, r.recorded); err != nil {
+			return err
+		}
+	}
+	return t.list(ctx, r)
 }
 
 func (t *Tree) list(ctx context.Context, r *root) error {
