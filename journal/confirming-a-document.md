@@ -34,3 +34,23 @@ A gateway can't see that a caller has gone if a proxy keeps the connection.
 
 A write that is past the limit may still use what the gateway knew 50 ms after reading it. Without that, a large put would be refused for its
 own caller's previous one. A caller that gives up within 250 ms, or during a queue of quick turns, still looks like one that waits.
+
+## A slow put that confirmations keep overtaking
+
+| option | why not, or why |
+| --- | --- |
+| Let a higher `source_version` pass | An abandoned mistake has a higher one too, and many feeds have none |
+| Keep the staged content for the repeat | It would have to be reconciled with epochs and purges |
+| **Keep the vectors for the repeat** | Embedding is the only step that takes seconds, and the only one that is paid for |
+
+## A date on an old id
+
+The store forwards the date that the load named, not the old record's: a person may have postponed the new id since.
+`SetExpiry` follows a feed's move even if the old id has got other text. A load doesn't, or a feed that uses an id again would expire
+an unrelated document every night. So a new version with the same text takes the link along. I first did that only for loads with a date,
+and the twin test lost a link to a `never_expires`.
+
+## Files that are absent
+
+If each batch closed its root, the parallel batches of one import would refuse each other. So the import closes it once, before it lists.
+I first closed every root that it lists, but it also lists other roots to look for moved files.

@@ -20,6 +20,9 @@ import (
 func (l *load) inheritExpiry() (kept bool) {
 	next, source := l.next, cmp.Or(l.GetSource(), keys.DefaultSource)
 	asked, now := next.Expires, l.joinedExpiry()
+	if asked != nil && !l.isOlder() {
+		l.put.NamedExpiry, l.put.NamedBy = asked, source
+	}
 	own := now.ExpirySource == source
 	next.Expires, next.ExpirySource, next.ExpiryShortened = now.Expires, now.ExpirySource, now.ExpiryShortened
 	if !own && asked != nil && now.Expires != nil {
@@ -73,16 +76,25 @@ func (l *load) joinedExpiry() *wire.Version {
 // shorten makes no version, and notes the next one's expiry unless that is the later.
 func (l *load) shorten() step {
 	l.outcome.Kind = picketv1.LoadOutcome_KIND_UNCHANGED
-	s := l.confirm()
-	if l.latest != nil && !l.isOutdated() {
-		s.notes = l.expiryNotes()
+	if l.latest != nil && keys.Postpones(l.latest.Expires, l.next.Expires) {
+		l.outcome.ExpiryKept = true
 	}
+	s := l.confirm()
+	s.notes = l.expiryNotes()
 	return s
+}
+
+// isOlder reports whether the document's source_version is lower than the stored one. Only then does its expiry not count.
+func (l *load) isOlder() bool {
+	return l.isOutdated() && !equal(l.latest.SourceVersion, l.doc.SourceVersion)
 }
 
 // expiryNotes records what a load that makes no version has said of the expiry: an earlier date, or who stands behind it.
 func (l *load) expiryNotes() []*wire.VersionCommand_Note {
 	latest, next := l.latest, l.next
+	if latest == nil || l.isOlder() {
+		return nil
+	}
 	if !keys.Postpones(next.Expires, latest.Expires) && next.ExpirySource == latest.ExpirySource {
 		return nil
 	}

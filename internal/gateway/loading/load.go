@@ -224,12 +224,9 @@ func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	latest, next := l.latest, l.next
 	l.outcome.Kind, l.outcome.HeldChunks = kind, latest.RetractedChunks
 	skipped := l.confirm()
-	skipped.notes = l.past.notes
+	skipped.notes = slices.Concat(l.past.notes, l.expiryNotes())
 	if kind == picketv1.LoadOutcome_KIND_OUTDATED {
 		return skipped
-	}
-	if !l.isOutdated() || equal(latest.SourceVersion, next.SourceVersion) {
-		skipped.notes = append(skipped.notes, l.expiryNotes()...)
 	}
 	complete := bytes.Equal(latest.Digest, next.Digest) && latest.MovedTo == "" &&
 		(!l.GetFiles() || latest.Origin == wire.Version_ORIGIN_FILE) && len(l.put.Inherits)+len(next.Marks) == 0
@@ -253,7 +250,8 @@ func (l *load) confirm() step {
 			seen.BasedOn = l.put.BasedOn
 		}
 	}
-	return step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome, read: l.named(), confirmed: seen}
+	put := &wire.VersionCommand_Put{Id: l.doc.GetId(), NamedExpiry: l.put.NamedExpiry, NamedBy: l.put.NamedBy}
+	return step{put: put, outcome: l.outcome, read: l.named(), confirmed: seen}
 }
 
 func (l *load) note(learned *wire.Version) *wire.VersionCommand_Note {

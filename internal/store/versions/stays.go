@@ -100,6 +100,7 @@ func sentences(v *wire.Version) fingerprint.Passages {
 
 // succeed records how a put's version stands to the one that it replaces.
 func (w *writer) succeed(p *wire.VersionCommand_Put, latest *wire.Version) {
+	w.keepNamedMoves(p, latest)
 	if !latest.Retracted && latest.Origin != wire.Version_ORIGIN_FILE && len(p.MovedFrom) == 0 || latest.Number == 0 {
 		return
 	}

@@ -77,6 +77,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 			w.save(id, v)
 		}
 	}
+	w.forwardExpiries(cmd.Puts)
 	w.dateConfirmations()
 	if !cmd.DryRun {
 		w.requireCopies()
