@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/importer"
 	"larkmoor.example/picket/internal/refusal"
 )
 
@@ -40,18 +39,4 @@ func TestALatePutServesNoFileThatALaterImportFoundGone(t *testing.T) {
 		require.Equal(t, refusal.StaleBasis, refusal.ReasonOf(late("hb/memo.md")))
 		require.NoError(t, late("other/memo.md"), "the import says nothing of another root")
 	}
-}
-
-func TestALoadDoesNotPostponeAnotherSourcesExpiry(t *testing.T) {
-	s := newSite(t)
-	load := func(source, year string) *importer.Report {
-		s.writeText("d.jsonl", `{"id": "b", "chunks": [{"text": "t"}], "expires_at": "`+year+`-06-01T00:00:00Z"}`+"\n")
-		report, err := s.try(importer.Options{Source: source}, "d.jsonl")
-		require.NoError(t, err)
-		return report
-	}
-	require.Empty(t, load("", "2040").HeldDocuments)
-	require.Empty(t, load("", "2041").HeldDocuments)
-	require.Equal(t, []importer.HeldDocument{{ID: "b", ExpiryKept: true}}, load("other", "2042").HeldDocuments)
-	require.Equal(t, 2041, s.live()["b"].GetExpiresAt().AsTime().Year())
 }

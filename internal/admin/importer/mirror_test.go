@@ -310,13 +310,13 @@ func TestRetractedTextStaysOutUntilItIsReinstated(t *testing.T) {
 }
 
 func TestALoadPostponesOnlyItsOwnExpiry(t *testing.T) {
-	s := newSite(t)
+	s, id := newSite(t), "a"
 	load := func(source, fields string, wantYear int, wantHeld int) {
 		t.Helper()
-		s.writeText("d.jsonl", `{"id": "a", "chunks": [{"text": "t"}]`+fields+"}\n")
+		s.writeText("d.jsonl", `{"id": "`+id+`", "chunks": [{"text": "t"}]`+fields+"}\n")
 		report, err := s.try(importer.Options{Source: source}, "d.jsonl")
 		require.NoError(t, err)
-		require.Equal(t, wantYear, s.live()["a"].GetExpiresAt().AsTime().Year())
+		require.Equal(t, wantYear, s.live()[id].GetExpiresAt().AsTime().Year())
 		require.Len(t, report.HeldDocuments, wantHeld)
 	}
 	in := func(year int) string { return fmt.Sprintf(`, "expires_at": "%d-06-01T00:00:00Z"`, year) }
@@ -330,6 +330,10 @@ func TestALoadPostponesOnlyItsOwnExpiry(t *testing.T) {
 	load("", in(2043)+`, "source_version": 3`, 2035, 1)
 	load("", in(2034)+`, "source_version": 4`, 2034, 0)
 	load("", `, "never_expires": true, "source_version": 5`, 2034, 1)
+
+	id = "b"
+	load("", in(2041), 2041, 0)
+	load("other", in(2042), 2041, 1)
 }
 
 func TestWhatTheReleaseImportedKeepsItsIDsAndRetractions(t *testing.T) {

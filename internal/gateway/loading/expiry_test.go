@@ -40,16 +40,16 @@ func TestNoSourcePostponesAnExpiryPastAnothersDate(t *testing.T) {
 		ids, revisions := []string{"a"}, map[string]uint64{} // the last id is the present one
 		for step := range 14 {
 			id, year := ids[len(ids)-1], []int{2030, 2031, 2032, 2033, never}[r.IntN(5)]
-			switch act := r.IntN(12); {
-			case act == 0:
+			switch r.IntN(12) {
+			case 0:
 				var micros *int64
 				if claims = map[string]int{"a person": year}; year != never {
 					micros = new(inYear(year).AsTime().UnixMicro())
 				}
 				require.NoError(t, f.SetExpiry(id, micros))
-			case act == 1:
+			case 1:
 				require.NoError(t, f.Retract(id))
-			case act == 2:
+			case 2:
 				doc := renamed(id, document(fmt.Sprint("a", step), texts[id]))
 				f.send(loadOf("policies", doc))
 				ids, texts[doc.Id] = append(ids, doc.Id), texts[id]
