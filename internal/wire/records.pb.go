@@ -163,6 +163,8 @@ type Version struct {
 	Origin        Version_Origin `protobuf:"varint,11,opt,name=origin,proto3,enum=picket.wire.Version_Origin" json:"origin,omitempty"`
 	// The fingerprint.Digest of what a load last sent, held-back chunks included.
 	Digest []byte `protobuf:"bytes,12,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The first bytes of the digest of the version before, unless that was a file's.
+	ReplacedDigest []byte `protobuf:"bytes,33,opt,name=replaced_digest,json=replacedDigest,proto3" json:"replaced_digest,omitempty"`
 	// A file's fingerprint.Sketch.
 	Sketch []byte `protobuf:"bytes,13,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Retracted is set only because the file is gone. A put needs no reinstate for that.
@@ -328,6 +330,13 @@ func (x *Version) GetOrigin() Version_Origin {
 func (x *Version) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *Version) GetReplacedDigest() []byte {
+	if x != nil {
+		return x.ReplacedDigest
 	}
 	return nil
 }
@@ -625,10 +634,12 @@ func (x *Debt) GetVersion() *Version {
 
 // As picket.v1.Transfer.
 type Transfer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Passages      []uint32               `protobuf:"fixed32,2,rep,packed,name=passages,proto3" json:"passages,omitempty"`
-	Left          bool                   `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	To       string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Passages []uint32               `protobuf:"fixed32,2,rep,packed,name=passages,proto3" json:"passages,omitempty"`
+	Left     bool                   `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	// Where to is empty: the last version that had the passages.
+	Last          uint64 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +693,13 @@ func (x *Transfer) GetLeft() bool {
 		return x.Left
 	}
 	return false
+}
+
+func (x *Transfer) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
 }
 
 // What a gateway found when it compared a version's title with its document's retracted text.
@@ -1565,7 +1583,9 @@ type PurgeRecord struct {
 	// The earliest first_written of the places that it covers.
 	FirstWritten *uint64 `protobuf:"varint,5,opt,name=first_written,json=firstWritten,proto3,oneof" json:"first_written,omitempty"`
 	// The other documents whose versions went with it.
-	Others        []string `protobuf:"bytes,7,rep,name=others,proto3" json:"others,omitempty"`
+	Others []string `protobuf:"bytes,7,rep,name=others,proto3" json:"others,omitempty"`
+	// The kept versions of the purged id that stay, since they are those of a file that has moved away.
+	Spared        []uint64 `protobuf:"varint,8,rep,packed,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1642,6 +1662,13 @@ func (x *PurgeRecord) GetOthers() []string {
 	return nil
 }
 
+func (x *PurgeRecord) GetSpared() []uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
 // Says that a file has moved from one document to another.
 type MoveRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1650,7 +1677,9 @@ type MoveRecord struct {
 	First uint64          `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Kind  MoveRecord_Kind `protobuf:"varint,3,opt,name=kind,proto3,enum=picket.wire.MoveRecord_Kind" json:"kind,omitempty"`
 	// No put has confirmed first, so the text may come only with the version after it.
-	Awaited       bool `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited bool `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// A feed named the old id, which had other text: it may have been given to another document by then.
+	Doubted       bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1738,13 @@ func (x *MoveRecord) GetKind() MoveRecord_Kind {
 func (x *MoveRecord) GetAwaited() bool {
 	if x != nil {
 		return x.Awaited
+	}
+	return false
+}
+
+func (x *MoveRecord) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
 	}
 	return false
 }
@@ -2710,8 +2746,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xfe\n" +
-	"\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xa7\v\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -2725,7 +2760,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x0eexpiry_written\x18\n" +
 	" \x01(\x04R\rexpiryWritten\x123\n" +
 	"\x06origin\x18\v \x01(\x0e2\x1b.picket.wire.Version.OriginR\x06origin\x12\x16\n" +
-	"\x06digest\x18\f \x01(\fR\x06digest\x12\x16\n" +
+	"\x06digest\x18\f \x01(\fR\x06digest\x12'\n" +
+	"\x0freplaced_digest\x18! \x01(\fR\x0ereplacedDigest\x12\x16\n" +
 	"\x06sketch\x18\r \x01(\fR\x06sketch\x12\x1c\n" +
 	"\twithdrawn\x18\x0e \x01(\bR\twithdrawn\x12\x19\n" +
 	"\bmoved_to\x18\x0f \x01(\tR\amovedTo\x12\"\n" +
@@ -2768,11 +2804,12 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04seal\x18\x03 \x01(\fR\x04seal\"F\n" +
 	"\x04Debt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
-	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"J\n" +
+	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"^\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
 	"\bpassages\x18\x02 \x03(\aR\bpassages\x12\x12\n" +
-	"\x04left\x18\x03 \x01(\bR\x04left\"\x8f\x01\n" +
+	"\x04left\x18\x03 \x01(\bR\x04left\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x04R\x04last\"\x8f\x01\n" +
 	"\n" +
 	"TitleCheck\x12)\n" +
 	"\x10retracted_chunks\x18\x01 \x01(\rR\x0fretractedChunks\x12\x1c\n" +
@@ -2927,21 +2964,23 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"HoldRecord\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"\xc1\x01\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\xd9\x01\n" +
 	"\vPurgeRecord\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\tR\x06author\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06copies\x18\x03 \x03(\tR\x06copies\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12(\n" +
 	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01\x12\x16\n" +
-	"\x06others\x18\a \x03(\tR\x06othersB\x10\n" +
-	"\x0e_first_written\"\x81\x02\n" +
+	"\x06others\x18\a \x03(\tR\x06others\x12\x16\n" +
+	"\x06spared\x18\b \x03(\x04R\x06sparedB\x10\n" +
+	"\x0e_first_written\"\x9b\x02\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x120\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x1c.picket.wire.MoveRecord.KindR\x04kind\x12\x18\n" +
-	"\aawaited\x18\x04 \x01(\bR\aawaited\"}\n" +
+	"\aawaited\x18\x04 \x01(\bR\aawaited\x12\x18\n" +
+	"\adoubted\x18\x05 \x01(\bR\adoubted\"}\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +
