@@ -9,7 +9,7 @@ RUFF_ARGS := --no-cache --config clients/python/pyproject.toml clients/python ex
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build test python demo lint typecheck release docs proto
+.PHONY: build test python faults demo lint typecheck release docs proto
 
 build:
 	go build -o bin/picket ./cmd/picket
@@ -26,6 +26,18 @@ python: build $(PYTHON_TOOLS)
 	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy clients/python/src examples
 	$(PYTHON_TOOLS)/python -m pip install --quiet --no-index --no-deps --no-build-isolation --force-reinstall ./clients/python
 	PICKET=$(CURDIR)/bin/picket $(PYTHON_TOOLS)/python -B -m pytest -q -p no:cacheprovider clients/python
+
+# Runs the scripts that show the open bugs, each of which is expected to fail. It needs root and iproute2.
+faults: python
+	$(PYTHON_TOOLS)/ruff check --no-cache faults
+	$(PYTHON_TOOLS)/ruff format --check --no-cache faults
+	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy faults/run.py
+	-$(MAKE) bin/picket-c850a07 bin/picket-bf3c720
+	OLD=$(CURDIR)/bin/picket-c850a07 PREVIOUS=$(CURDIR)/bin/picket-bf3c720 $(PYTHON_TOOLS)/python faults/run.py
+
+# An earlier release, by its commit.
+bin/picket-%:
+	source=$$(mktemp -d) && git archive $* | tar -x -C $$source && go build -C $$source -o $(CURDIR)/$@ ./cmd/picket && rm -r $$source
 
 $(PYTHON_TOOLS): clients/python/environment.yml
 	rm -rf $(@D)
