@@ -56,3 +56,12 @@ Visiting each place once is not quite what 0.1.2 did: a person's walls-only pare
 Spellings are linked both ways, apart from the links of renames, which a catch-up needs to be free of circles. The store reads SCIM's records to find
 a user's or group's names, so those that earlier releases stored need no migration. A catch-up copies neither the kinds of links nor spellings:
 its links count as guessed, and a spelling is linked again when a rule or the directory next names it.
+
+## Who may undo a closing under another name
+
+| question | chosen | also considered |
+| --- | --- | --- |
+| Whose is a feed's suspension under the user's other names? | The source `other-names`, with a key for each feed and name that causes it | A person's: the feed can't end it. The feed's: each sync lists it as missing, and a row for the other name ends it |
+| Two sources have suspended a user with several names, and one resumes | It gives up its claim, and the last to do so resumes all the names | Holding both back, as for a single name, resumes some names and not others |
+| A wall on a group's present name | Each earlier name is nested in the next, for walls only | Copying the wall backwards: removing it would leave the copies, and everybody walled |
+| A group is created with a deleted one's name | Its members go under a name made from its id, which is nested as a renamed group's first name is | Holding each membership back lists every member, and each later one. Refusing the name stops a directory that recreates a group to repair it |

@@ -138,21 +138,20 @@ func (s *step) nameGroup(r *record) error {
 	if slices.Contains(r.Names, name) {
 		return nil
 	}
-	s.copyRestrictions(name, name, false) // it may be a deleted group's old name, and must stop forwarding
 	if err := s.fetch(deletedKey(name)); err != nil {
 		return err
 	}
+	wasAnothers := len(s.read[string(deletedKey(name))]) > 0
 	s.delete(deletedKey(name))
-	if r.Names = append(r.Names, name); len(r.Names) > 1 {
-		s.copyRestrictions(r.Names[len(r.Names)-2], name, true) // for members from other sources
-		s.equate(name, r.Names[0])
-		if len(s.read[string(deletedKey(name))]) > 0 { // it has a deleted group's grants, so a person must let these members in
-			s.join(r.Names[0], name)
-			pin := s.join(r.Names[0], name)
-			pin.Source, pin.GetAdd().Relation = keys.ByHand, keys.MemberWalls
-		}
-		s.join(r.Names[0], name)
+	s.takeName(name, wasAnothers)
+	if wasAnothers && len(r.Names) == 0 { // its members need a name to wait under
+		r.Names = []string{"group:scim-" + r.id}
+		s.put(keys.DirectoryHolderKey(r.Names[0]), r.id)
 	}
+	if len(r.Names) > 0 {
+		s.nestNames(r.Names, name, wasAnothers)
+	}
+	r.Names = append(r.Names, name)
 	free, err := s.claim(keys.DirectoryHolderKey(name), r.id)
 	if err != nil || !free {
 		return cmp.Or(err, errTaken("rules on %q still apply to the group that had this name: delete that, or choose another", name))
@@ -164,6 +163,21 @@ func (s *step) nameGroup(r *record) error {
 		}
 	}
 	return err
+}
+
+// nestNames makes the rules on a group's new name hold for its members, and the walls for those of any earlier name.
+func (s *step) nestNames(earlier []string, name string, wasAnothers bool) {
+	first, last := earlier[0], earlier[len(earlier)-1]
+	s.vacate(last, name) // for members from other sources
+	s.equate(name, first)
+	if wasAnothers { // it has a deleted group's grants, so a person must let these members in
+		s.join(first, name)
+		s.joinForWalls(first, name).Source = keys.ByHand
+	}
+	s.join(first, name)
+	if last != first {
+		s.joinForWalls(last, name)
+	}
 }
 
 // changeMembers takes members out before it puts any in. Each step holds by itself, so a repeat finishes the rest.
@@ -271,6 +285,9 @@ func (s *step) forget(k kind, r *record) error {
 		if s.delete(keys.DirectoryHolderKey(name)); i > 0 {
 			s.leave(r.Names[0], name)
 		}
+		if i > 1 {
+			s.leave(r.Names[i-1], name)
+		}
 	}
 	return nil
 }
@@ -293,13 +310,24 @@ func (s *step) join(member, group string) *picketv1.PermissionChange {
 	return s.add(&picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: r}})
 }
 
+func (s *step) joinForWalls(member, group string) *picketv1.PermissionChange {
+	change := s.join(member, group)
+	change.GetAdd().Relation = keys.MemberWalls
+	return change
+}
+
 func (s *step) leave(member, group string) *picketv1.PermissionChange {
 	r := &picketv1.Relationship{Object: group, Relation: "member", Subject: member}
 	return s.add(&picketv1.PermissionChange{Change: &picketv1.PermissionChange_Remove{Remove: r}})
 }
 
-func (s *step) copyRestrictions(from, to string, vacated bool) {
-	s.addCopy(&picketv1.CopyRestrictions{From: from, To: to, Vacated: vacated})
+func (s *step) vacate(from, to string) {
+	s.addCopy(&picketv1.CopyRestrictions{From: from, To: to, Vacated: true})
+}
+
+// takeName stops what closes a name from being forwarded. If it was another's, their earlier names no longer lead to it.
+func (s *step) takeName(name string, wasAnothers bool) {
+	s.addCopy(&picketv1.CopyRestrictions{From: name, To: name, Refilled: wasAnothers})
 }
 
 // equate tells the store that a user has another spelling, or that a group is about to be nested in a further name.

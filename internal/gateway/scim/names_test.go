@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -110,23 +111,24 @@ func TestAClosingUnderAnyNameReachesAllOfThatPersonsAndNobodyElses(t *testing.T)
 		spellings, known  []string
 		walls             []string
 		inactive, deleted bool
+		onLeave           map[string]bool
 	}
 	checked := 0
-	for seed := range uint64(120) {
+	for seed := range uint64(200) {
 		g, r := newRig(t), rand.New(rand.NewPCG(seed, 1))
 		people := []*person{
 			{spellings: []string{"Jo Ann", "jo ann", "JO ANN"}},
 			{spellings: []string{"Joann", "joann", "JOANN"}},
 		}
 		for _, p := range people {
-			p.name = p.spellings[0]
+			p.name, p.onLeave = p.spellings[0], map[string]bool{}
 			p.known, p.path = []string{p.name}, "/Users/"+g.user(p.name)
 		}
 		var log []string
 		for step := range 14 {
 			p := people[r.IntN(2)]
 			spelling, doc := p.spellings[r.IntN(3)], fmt.Sprint("doc:", step)
-			act := []string{"grant", "wall", "group wall", "active", "active", "delete"}[r.IntN(6)]
+			act := []string{"grant", "wall", "group wall", "active", "active", "delete", "leave", "leave", "walls only"}[r.IntN(9)]
 			log = append(log, act+" "+spelling)
 			switch {
 			case act == "grant":
@@ -142,6 +144,23 @@ func TestAClosingUnderAnyNameReachesAllOfThatPersonsAndNobodyElses(t *testing.T)
 				for _, name := range p.known {
 					require.True(t, name == spelling || g.has(doc+",blocked,user:"+name), "seed %d: %q", seed, log)
 				}
+			case act == "leave":
+				g.write("hr", doc+",viewer,user:"+p.spellings[1], doc+",viewer,user:"+spelling)
+				row := fmt.Sprint([]string{"hr", "legal"}[r.IntN(2)], ",user:", spelling)
+				if ongoing := slices.Sorted(maps.Keys(p.onLeave)); len(ongoing) > 0 && r.IntN(3) > 0 {
+					row = ongoing[r.IntN(len(ongoing))]
+				}
+				feed, user, _ := strings.Cut(row, ",")
+				if p.onLeave[row] = !p.onLeave[row]; !p.onLeave[row] {
+					delete(p.onLeave, row)
+				}
+				g.write(feed, fmt.Sprint(user, ",suspended,", p.onLeave[row]))
+				p.known, log = append(p.known, p.spellings[1], spelling), append(log, row)
+			case act == "walls only":
+				granted := fmt.Sprintf("group:%d,member,user:%s", step, p.spellings[r.IntN(3)])
+				g.write("hr", granted)
+				g.write("", fmt.Sprintf("group:%d,member_walls,user:%s", step, spelling))
+				require.False(t, g.has(granted), "seed %d: %q", seed, log)
 			case p.deleted:
 			case act == "active":
 				p.inactive = !p.inactive
@@ -152,7 +171,8 @@ func TestAClosingUnderAnyNameReachesAllOfThatPersonsAndNobodyElses(t *testing.T)
 			}
 			for _, p := range people {
 				for _, name := range p.known {
-					require.Equal(t, p.inactive || p.deleted, g.has("user:"+name+",suspended,true"), "seed %d, %s: %q", seed, name, log)
+					require.Equal(t, p.inactive || p.deleted || len(p.onLeave) > 0, g.has("user:"+name+",suspended,true"),
+						"seed %d, %s: %q", seed, name, log)
 					require.Equal(t, slices.Contains(p.walls, doc) || act == "group wall" && slices.Contains(p.spellings, spelling) && name != spelling,
 						g.has(doc+",blocked,user:"+name), "seed %d, %s: %q", seed, name, log)
 					for _, doc := range p.walls {

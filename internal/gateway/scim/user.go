@@ -1,6 +1,7 @@
 package scim
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -38,8 +39,11 @@ func (s *step) nameUser(r *record, name string) error {
 	if err != nil {
 		return err
 	}
-	s.copyRestrictions(name, name, false) // it may be somebody's old name, and must stop forwarding
+	s.takeName(name, !isTheirs)
 	if !isTheirs {
+		if err := s.takeLeaversSpellings(name); err != nil {
+			return err
+		}
 		s.suspend(name).Source = keys.ByHand // it has the last holder's grants, so a person must let the newcomer in
 		if err := s.revokeKeys(r, name); err != nil {
 			return err
@@ -49,7 +53,7 @@ func (s *step) nameUser(r *record, name string) error {
 		if err := s.suspendUser(r); err != nil {
 			return err
 		}
-		s.copyRestrictions(old, name, true)
+		s.vacate(old, name)
 		for _, group := range slices.Sorted(maps.Values(r.Groups)) {
 			s.join(name, group)
 			s.leave(old, group).Missing = true // or it would be forwarded to the new name
@@ -58,6 +62,21 @@ func (s *step) nameUser(r *record, name string) error {
 	r.Former = slices.DeleteFunc(append(r.Former, r.Names...), func(former string) bool { return former == name })
 	r.Names = []string{name}
 	return nil
+}
+
+// takeLeaversSpellings is for a name whose last holder, if deleted, may have had it in another case.
+func (s *step) takeLeaversSpellings(name string) error {
+	key := keys.DirectoryHolderKey(name)
+	if last, err := s.records(string(s.read[string(key)])); err != nil || len(last) > 0 {
+		return err
+	}
+	spellings, err := s.store.Spellings(s.ctx, name, true)
+	for _, spelling := range spellings {
+		if bytes.Equal(keys.DirectoryHolderKey(spelling), key) {
+			s.takeName(spelling, true)
+		}
+	}
+	return err
 }
 
 // suspendUser waits for nothing. If the gateway can't list names just now, it goes by the spellings that the store has linked.
@@ -85,7 +104,7 @@ func (s *step) suspendUser(r *record) error {
 func (s *step) linkSpellings(r *record, spellings []string) (doubtful []string, _ error) {
 	name := r.Names[0]
 	if r.Spelling != "" {
-		s.copyRestrictions(r.Spelling, r.Spelling, false) // it was linked as an old name is
+		s.takeName(r.Spelling, false) // it was linked as an old name is
 		spellings, r.Spelling = append(spellings, r.Spelling), ""
 	}
 	hasLookalike := false

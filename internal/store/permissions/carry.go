@@ -159,6 +159,8 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 	case original.isTempWall():
 	case relation == keys.Suspended && source != keys.ByHand && len(original.others(source)) == 0 && w.mayLift:
 		// The source that renames a user says for itself whether they are suspended.
+	case w.isSuspendedByFeeds(original, source):
+		return w.carrySuspension(original, before.fact.Name())
 	case original.has(keys.Kept) && len(original.others(keys.Kept)) == 0:
 		return w.carryKept(original, before, source)
 	case original.fact.Restricts():

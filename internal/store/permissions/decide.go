@@ -209,7 +209,8 @@ func (s *slot) missRestriction(e edit) {
 		s.dropRequest(e.source)
 	case len(s.others(e.source)) == 0:
 		s.deferEdit(e, missingRow)
-	case len(s.others(e.source, keys.ByHand, keys.Kept)) == 0:
+	case len(s.others(e.source, keys.ByHand, keys.Kept)) == 0,
+		!s.protocol3 && len(s.others(e.source, keys.ByHand, otherNames)) == 0:
 		s.deferEdit(e, pinned)
 	case s.inDoubt(): // or the other feed could then end the restriction alone
 	default:

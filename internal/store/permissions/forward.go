@@ -22,6 +22,7 @@ func (w *writer) forwardChange(change *picketv1.PermissionChange, before, after 
 		return w.forwardAsProtocol3(change, after, e)
 	}
 	w.notePin(after.key)
+	w.resumeOtherNames(after, e)
 	if w.links.repeating || e.lift || after.isTempWall() {
 		return false
 	}
@@ -37,8 +38,10 @@ func (w *writer) forwardChange(change *picketv1.PermissionChange, before, after 
 	case relation == keys.Parent:
 		return w.forwardParent(change, before, after, e)
 	case e.missing:
-	case relation == keys.Suspended && e.source == keys.DirectorySource:
-		return w.suspendSpellings(owner, e.present)
+	case relation == keys.Suspended && !e.byHand():
+		return w.forwardSuspension(owner, e) || changed
+	case relation == keys.MemberOf && e.wallsOnly:
+		return w.endGrantsEverywhere(change, after) || changed
 	case relation == keys.Level && isUser(owner):
 		return e.byHand() && w.forwardClearance(owner, e.strength(), after.closedToAll()) || changed
 	case after.fact.Restricts() == e.present:
@@ -74,6 +77,30 @@ func (w *writer) repeatEverywhere(change *picketv1.PermissionChange, s *slot, e 
 	return changed
 }
 
+// endGrantsEverywhere repeats a walls-only membership wherever other names of its member and its group have one that grants.
+func (w *writer) endGrantsEverywhere(change *picketv1.PermissionChange, s *slot) (changed bool) {
+	members, groups := w.allNames(s.fact.Name()), w.allNames(string(s.fact.Target))
+	if slices.ContainsFunc(members, func(p place) bool { return p.name == groups[0].name }) {
+		return false // it nests one of a group's names in another
+	}
+	for _, member := range members {
+		for _, group := range groups {
+			if w.load(keys.FactKey(member.name, keys.MemberOf, group.name)).grants() {
+				changed = w.apply(w.renamed(change, member.name, group.name, s)) || changed
+			}
+		}
+	}
+	return changed
+}
+
+// allNames begins with a user's or group's name itself. A group's earlier names stay in use, and so are among them.
+func (w *writer) allNames(name string) []place {
+	if !isGroup(name) {
+		return w.reach(name)
+	}
+	return w.reach(slices.Insert(w.directoryNames(name), 0, name)...)
+}
+
 // placesToClose begins with the name itself.
 func (w *writer) placesToClose(name string, e edit) []place {
 	switch {
@@ -83,8 +110,8 @@ func (w *writer) placesToClose(name string, e edit) []place {
 		// A group's old name stays in use for its members, so a feed that drops a row there closes nothing elsewhere.
 		return []place{{name: name}}
 	}
-	// The directory's members are under a group's first name. The walls on its later names hold for them anyway.
-	return w.reach(slices.Insert(w.directoryNames(name), 0, name)...)
+	// A group's earlier names are nested in its later ones, whose walls so hold for them anyway.
+	return w.allNames(name)
 }
 
 // repeat applies a change at a place, and lists what it closes there by a guess.

@@ -1,6 +1,7 @@
 package permissions
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 
@@ -15,6 +16,12 @@ import (
 // The value is not empty if the first is the directory's.
 const spellingPrefix = "s"
 
+// A directoryRecord is what the store reads of a user or group that package scim keeps.
+type directoryRecord struct {
+	Names    []string `json:"names"`
+	Spelling string   `json:"spelling"`
+}
+
 // directoryNames returns the names of the user or group that has, or last had, a name in the directory.
 func (w *writer) directoryNames(name string) []string {
 	if !w.isUsed(keys.Directory.Key("")) {
@@ -25,11 +32,12 @@ func (w *writer) directoryNames(name string) []string {
 		return nil
 	}
 	if last, ok := w.get(keys.DirectoryLeaverKey(string(id))); ok {
+		if holder, _ := w.get(keys.DirectoryHolderKey(string(last))); !bytes.Equal(holder, id) {
+			return nil // a newcomer has it
+		}
 		return []string{string(last)}
 	}
-	var record struct {
-		Names []string `json:"names"`
-	}
+	var record directoryRecord
 	if encoded, ok := w.get(keys.DirectoryRecordKey(string(id))); ok && json.Unmarshal(encoded, &record) != nil {
 		return nil // a damaged record must not hold up a revocation
 	}

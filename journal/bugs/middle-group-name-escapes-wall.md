@@ -1,0 +1,8 @@
+# middle-group-name-escapes-wall
+
+- **Found by** a tester, which was a model.
+- **How it showed.** After two renames, a member under the name in between escaped a wall on the present name.
+- **Cause.** Only the first name was nested in later ones.
+- **Fix.** Each name is nested in the next for its walls. Those that 0.1.2 stored are nested once, after the upgrade.
+- **Test.** `TestAClosingUnderAnyNameOfAGroupReachesAllItsMembers`, `TestTheNamesThatTheLastReleaseStoredAreJoined`.
+- **Cost.** One membership for each rename after the first.
