@@ -22,6 +22,18 @@ another, and has a kind (`store/versions/links.go`). One walk serves retractions
 - A split looked like a copy when the new id's previous file had the same sentences. A transfer's own sentences now count first.
 - A record of 0.1.2 may stand for several moves between two ids. Conversion adds guessed links for the other files that it might mean.
 
+## What the twin missed
+
+Its unrelated files shared no sentence, none was saved over another, each split took one night, and it had no feeds. It also allowed a
+purge every version of the purged id. It now has all of those, and `feed_twin_test.go` renumbers claims. They found three more faults:
+
+- A doubted link from a feed's id hid the end of the stay before it.
+- A link from a giver's present version, beside the one from its cut, cost it kept versions that never had the text.
+- A transfer between two ids was taken to describe a later copy between the same two.
+
+Putting a feed's refilled ids last was rejected: the new document's readers would see the old one meanwhile. So was retracting the whole
+of a document that took a small part, except where it can't be read.
+
 ## Limits
 
 - 0.1.2 recorded no deletions, no transfers' versions and no feed's `moved_from`. Its links are guesses unless both ids still have the
@@ -30,3 +42,5 @@ another, and has a kind (`store/versions/links.go`). One walk serves retractions
   all earlier files of the old id would mend that, but would close each year's archive for a retraction of another year's. The twin leaves this case out.
 - A merged file's retraction closes its whole host, as before.
 - Where a purge is refused for a guess that is wrong, the only way on is to retract the named document and reinstate it afterwards, which loses its kept versions.
+- A retraction follows guesses, and a purge erases what is retracted. So retracting an old id and then purging it passes those refusals.
+- A feed that gives an id to another document, without having moved the first, can't be told from one that edits it.

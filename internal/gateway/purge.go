@@ -87,7 +87,8 @@ func (g *gateway) receipt(ctx context.Context, id string, made *wire.PurgeRecord
 		return nil, cmp.Or(err, refusal.New(connect.CodeNotFound, refusal.Unknown,
 			"%q has not been purged, or has been put again since", id))
 	}
-	if kept = slices.DeleteFunc(kept, func(number uint64) bool { return putAgain && number > through }); len(kept) > 0 {
+	isAnothers := func(number uint64) bool { return putAgain && number > through || slices.Contains(purge.Spared, number) }
+	if kept = slices.DeleteFunc(kept, isAnothers); len(kept) > 0 {
 		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict,
 			"versions %v of %q have been kept since its purge: release any hold, and purge it again", kept, id)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -149,16 +150,21 @@ func (g *gateway) RetractDocuments(ctx context.Context, req *picketv1.RetractDoc
 	if err := validate.RetractDocuments(req); err != nil {
 		return nil, err
 	}
-	cmd := &wire.VersionCommand{}
+	service := g.loadingSinceArrival()
+	parts, err := service.RetractionsOfParts(ctx, req.Retractions)
+	if err != nil {
+		return nil, err
+	}
+	cmd, retractions := &wire.VersionCommand{}, slices.Concat(req.Retractions, parts)
 	var ids []string
-	for _, r := range req.Retractions {
+	for _, r := range retractions {
 		ids = append(ids, r.DocumentId)
 		cmd.Retracts = append(cmd.Retracts, &wire.VersionCommand_Retract{Id: r.DocumentId, Chunks: r.Chunks, ExpectedVersion: r.ExpectedVersion})
 	}
 	brief, cancel := context.WithTimeout(ctx, markPatience)
 	defer cancel()
 	notes := make(chan []*wire.VersionCommand_Note, 1)
-	go func() { notes <- g.loadingSinceArrival().MarkRetracted(brief, ids, req.Retractions) }()
+	go func() { notes <- service.MarkRetracted(brief, ids, retractions) }()
 	w, err := g.newWrite(ctx, token.Versions, req)
 	if err != nil {
 		return nil, err

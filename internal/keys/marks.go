@@ -103,11 +103,11 @@ func addCut(v *wire.Version, cut *wire.Transfer) {
 		if t.To == "" {
 			rest := fingerprint.Passages(t.Passages).Without(latest)
 			rest = rest[:min(len(rest), EarlierCuts-earlier)]
-			v.Transfers[i], earlier = &wire.Transfer{Passages: rest}, earlier+len(rest)
+			v.Transfers[i], earlier = &wire.Transfer{Passages: rest, Last: t.Last}, earlier+len(rest)
 		}
 	}
 	v.Transfers = slices.DeleteFunc(v.Transfers, func(t *wire.Transfer) bool { return len(t.Passages) == 0 })
-	v.Transfers = append(v.Transfers, &wire.Transfer{Passages: latest})
+	v.Transfers = append(v.Transfers, &wire.Transfer{Passages: latest, Last: v.Number})
 }
 
 // AddTransfer records that some sentences have gone from a document's file to another, or to none.

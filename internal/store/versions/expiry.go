@@ -38,7 +38,7 @@ func (w *writer) forwardExpiries(puts []*wire.VersionCommand_Put) {
 func (w *writer) placesOfText(id string) []place {
 	k := w.newWalk()
 	for _, l := range w.linksFrom(id) {
-		if v := w.load(id); l.isMove() && (l.Last == v.Number || len(v.Digest) > 0 && bytes.Equal(v.Digest, w.load(l.to).Digest)) {
+		if v := w.load(id); l.isMove() && (l.Last == v.Number || isSameDigest(v, w.load(l.to))) {
 			k.follow(l, true)
 		}
 	}
@@ -70,7 +70,7 @@ func (w *writer) keepNamedMoves(p *wire.VersionCommand_Put, latest *wire.Version
 	}
 	for _, l := range w.linksFrom(p.Id) {
 		if l.Kind == named && l.Last == latest.Number {
-			w.changeLink(l, func() { l.Last = p.Version.Number })
+			w.changeLink(l, func() { l.Last, l.Doubted = p.Version.Number, l.Doubted || len(latest.Digest) == 0 })
 		}
 	}
 }

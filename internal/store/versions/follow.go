@@ -1,7 +1,6 @@
 package versions
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
@@ -16,7 +15,7 @@ type linking struct {
 	converted map[string]bool
 	// earlierMoves has, by old id, the new ids in the records under keys.AllMovesPrefix. It is nil until they are read.
 	earlierMoves map[string][]string
-	// purged is the other places that the command's purge covers.
+	// purged is the places that the command's purge covers.
 	purged []place
 	giver  decodedGiver
 }
@@ -54,12 +53,17 @@ type taker interface {
 func (w *writer) recordLinks(cmd *wire.VersionCommand) {
 	for _, n := range cmd.Notes {
 		if n.Transfer.GetTo() != "" {
-			if l, ok := w.announce(n.Id, n.Transfer.To, part); ok {
-				w.holdOver(l, w.holds(n.Id))
+			for _, last := range lastToHave(w.load(n.Id), n.Transfer.Passages) {
+				if l, ok := w.announce(n.Id, n.Transfer.To, part, last); ok {
+					w.holdOver(l, w.holds(n.Id))
+				}
 			}
 		}
 		if namesGivers(n) {
 			if v := w.load(n.Id); v.Number > 0 {
+				if len(v.Digest) == 0 { // no load has written it
+					v.Digest = n.Learned.GetDigest()
+				}
 				w.receiveAll(n, v.Number, v)
 			}
 		}
@@ -81,14 +85,15 @@ func namesGivers[T taker](t T) bool {
 }
 
 func (w *writer) receiveAll(t taker, number uint64, arrived *wire.Version) {
-	receive := func(kind wire.MoveRecord_Kind, givers []string) {
-		for _, from := range givers {
-			w.receive(from, t.GetId(), kind, number, arrived)
-		}
+	for _, from := range t.GetMovedFrom() {
+		w.receiveNamed(from, t.GetId(), t.GetMovedFrom(), number, arrived)
 	}
-	receive(named, t.GetMovedFrom())
-	receive(derived, t.GetMadeFrom())
-	receive(part, t.GetTextFrom())
+	for _, from := range t.GetMadeFrom() {
+		w.receiveText(from, t.GetId(), derived, number, arrived)
+	}
+	for _, from := range t.GetTextFrom() {
+		w.receiveText(from, t.GetId(), part, number, arrived)
+	}
 }
 
 // laterRetractions returns the retractions that others imply for the later places of their files.
@@ -125,7 +130,7 @@ func (w *writer) sameChunks(
 	for _, p := range later {
 		switch {
 		case isVacant(v) || !p.isLive():
-		case len(v.Digest) > 0 && bytes.Equal(v.Digest, p.latest.Digest):
+		case isSameDigest(v, p.latest):
 			same = append(same, &wire.VersionCommand_Retract{Id: p.id, Chunks: r.Chunks})
 		case !asked[p.id]:
 			w.conflicts = append(w.conflicts, fmt.Sprintf(

@@ -1,9 +1,11 @@
 package versions
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -13,9 +15,9 @@ import (
 //	kind     made by                                  a later act on an older id follows it
 //	exact    a withdrawal, to the same text           always
 //	guessed  any other withdrawal                     always, but a purge erases nothing live
-//	named    a feed's moved_from                      always
+//	named    a feed's moved_from                      always, but like a guessed one if the two ids had other text
 //	derived  a file's moved_from, with no withdrawal  like a guessed one, once the text has left its giver
-//	part     a transfer, or text_from                 only a hold does, once the text has left its giver
+//	part     a transfer, or text_from                 a hold does, once the text has left its giver. See also parts.go
 //
 // Every link passes on the holds that its giver has when it is made. stays.go says where one file's versions end and
 // the next one's begin, and places.go walks over both.
@@ -83,7 +85,10 @@ func (w *writer) scanLinksTo(prefix []byte) (links []link) {
 func (w *writer) saveLink(l link) {
 	both := keys.LinkKeys(l.from, l.to, l.MoveRecord)
 	if value, ok := w.get(both[0]); ok {
-		l.strengthen(w.parseMove(value).Kind)
+		stored := w.parseMove(value)
+		if l.strengthen(stored.Kind); l.Kind == stored.Kind {
+			l.Doubted = stored.Doubted
+		}
 	}
 	for _, key := range both {
 		w.setMessage(key, l.MoveRecord)
@@ -113,19 +118,19 @@ func (w *writer) standingLinks(from, to string) []link {
 	return slices.DeleteFunc(links, func(l link) bool { return l.First < since && !l.isPending(v) })
 }
 
-// announce records that the text of a document's latest version is at another id, or will be with its next put.
-func (w *writer) announce(from, to string, kind wire.MoveRecord_Kind) (_ link, ok bool) {
+// announce records that text that a document had until some version is at another id, or will be with its next put.
+func (w *writer) announce(from, to string, kind wire.MoveRecord_Kind, last uint64) (_ link, ok bool) {
 	giver, taker := w.load(from), w.load(to)
 	if giver.Number == 0 || from == to || keys.IsCopy(to) {
 		return link{}, false
 	}
 	for _, l := range w.standingLinks(from, to) {
-		if l.Last == giver.Number {
+		if l.Last == last {
 			w.changeLink(l, func() { l.strengthen(kind); l.Kind = w.kindFor(l, taker) })
 			return l, true
 		}
 	}
-	l := link{from, to, &wire.MoveRecord{Kind: kind, Last: giver.Number, First: taker.Number, Awaited: true}}
+	l := link{from, to, &wire.MoveRecord{Kind: kind, Last: last, First: taker.Number, Awaited: true}}
 	if taker.Number == 0 || isVacant(taker) {
 		l.First++
 	} else if isSameText(giver, taker) {
@@ -133,6 +138,21 @@ func (w *writer) announce(from, to string, kind wire.MoveRecord_Kind) (_ link, o
 	}
 	w.saveLink(l)
 	return l, true
+}
+
+// lastToHave returns the last versions of a document that had the parts of some text. An earlier import may have seen it go.
+func lastToHave(giver *wire.Version, given fingerprint.Passages) (numbers []uint64) {
+	rest := given
+	for _, cut := range giver.Transfers {
+		if 0 < cut.Last && cut.Last < giver.Number && given.Count(cut.Passages) > 0 {
+			numbers, rest = append(numbers, cut.Last), rest.Without(cut.Passages)
+		}
+	}
+	mayBeBack := sentences(giver).Count(given) > 0 || given.InRangeOf(fingerprint.ParsePassages(giver.Sketch)) == 0
+	if len(rest) > 0 || mayBeBack {
+		numbers = append(numbers, giver.Number)
+	}
+	return numbers
 }
 
 // kindFor lowers an exact link to a guess if the version that it has brought about has other text.
@@ -156,9 +176,39 @@ func (w *writer) settle(l link, first uint64, arrived *wire.Version) {
 	})
 }
 
+// receiveNamed is receive for a feed's old id, which may be another document's by now. others is all of its moved_from.
+func (w *writer) receiveNamed(from, to string, others []string, number uint64, arrived *wire.Version) {
+	giver := w.load(from)
+	l := link{from, to, &wire.MoveRecord{Kind: named, Last: giver.Number, First: number}}
+	switch {
+	case isSameDigest(giver, arrived):
+	case len(giver.ReplacedDigest) > 0 && bytes.HasPrefix(arrived.Digest, giver.ReplacedDigest):
+		l.Last-- // the id's next document came in an earlier batch
+	default:
+		l.Doubted = true
+		for _, earlier := range w.linksFrom(from) {
+			isOnTheWay := earlier.to != to && (slices.Contains(others, earlier.to) || isSameDigest(w.load(earlier.to), arrived))
+			if earlier.Kind == named && isOnTheWay {
+				l.Last, l.Doubted = earlier.Last, earlier.Doubted
+			}
+		}
+	}
+	w.receive(l, arrived)
+}
+
+// receiveText is receive for the kinds of link that leave the giver in its place.
+func (w *writer) receiveText(from, to string, kind wire.MoveRecord_Kind, number uint64, arrived *wire.Version) {
+	giver := w.load(from)
+	l := link{from, to, &wire.MoveRecord{Kind: kind, Last: giver.Number, First: number}}
+	transfer := transferOver(l, giver)
+	l.Doubted = kind == derived && transfer != nil && !isMadeOf(arrived, transfer.Passages)
+	w.receive(l, arrived)
+}
+
 // receive records that a version of a document has text from another, and passes on that one's holds.
 // The version is the latest, or the one that the command is about to put.
-func (w *writer) receive(from, to string, kind wire.MoveRecord_Kind, number uint64, arrived *wire.Version) {
+func (w *writer) receive(told link, arrived *wire.Version) {
+	from, to, kind := told.from, told.to, told.Kind
 	giver, taker := w.load(from), w.load(to)
 	if giver.Number == 0 || from == to {
 		return
@@ -166,15 +216,22 @@ func (w *writer) receive(from, to string, kind wire.MoveRecord_Kind, number uint
 	var known, moved bool
 	links := w.standingLinks(from, to)
 	for _, l := range links {
-		pending := l.isPending(taker) && l.Last == links[len(links)-1].Last // an earlier one's text has come before
+		// An earlier link's text has come before, unless it is a part that the same version is to bring.
+		newest := links[len(links)-1]
+		pending := l.isPending(taker) && (l.Last == newest.Last || l.Kind == part && l.First == newest.First)
 		// A feed may repeat its word every night, whatever has come to the old id since.
-		if !pending && l.Last != giver.Number && (kind != named || l.Kind != named) {
+		if !pending && l.Last != told.Last && (kind != named || l.Kind != named) {
 			continue
 		}
 		known, moved = true, moved || l.isMove()
-		w.changeLink(l, func() { l.strengthen(kind) })
+		w.changeLink(l, func() {
+			before := l.Kind
+			if l.strengthen(kind); l.Kind != before {
+				l.Doubted = told.Doubted
+			}
+		})
 		if pending {
-			w.settle(l, number, arrived)
+			w.settle(l, told.First, arrived)
 		}
 	}
 	// An import gives a file under a vacant name the restrictions of that name's last file, in case it is back.
@@ -182,11 +239,10 @@ func (w *writer) receive(from, to string, kind wire.MoveRecord_Kind, number uint
 	if kind == derived && isNamesake && !known {
 		return
 	}
-	l := link{from, to, &wire.MoveRecord{Kind: kind, Last: giver.Number, First: number}}
 	if !known {
-		w.saveLink(l)
+		w.saveLink(told)
 	}
 	if !moved { // a move has had every hold, and some may have been released since
-		w.holdOver(l, w.holds(from))
+		w.holdOver(told, w.holds(from))
 	}
 }

@@ -145,7 +145,7 @@ func (w *writer) withdrawAll(files []*wire.VersionCommand_Withdraw) {
 			kind = guessed
 		}
 		for _, to := range append([]string{file.MovedTo}, file.AlsoMovedTo...) {
-			if l, ok := w.announce(file.Id, to, kind); ok {
+			if l, ok := w.announce(file.Id, to, kind, file.Number); ok {
 				links = append(links, l)
 			}
 		}

@@ -19,6 +19,8 @@ type place struct {
 
 func (p place) isPending() bool { return p.first > p.last }
 
+func (p place) has(number uint64) bool { return p.first <= number && number <= p.last }
+
 // isPresent reports whether the document's latest version is among them.
 func (p place) isPresent() bool { return !p.isPending() && p.last == p.latest.Number }
 
@@ -38,10 +40,14 @@ type step struct {
 type walk struct {
 	*writer
 	// parts says that it also follows the links that carry only some sentences.
-	parts     bool
+	parts bool
+	// firm says that it stops wherever the versions beyond may be those of an unrelated document.
+	firm      bool
 	histories map[string]*history
 	taken     map[step]bool
 	queue     []step
+	// partsFollowed is the links of that kind that it has followed.
+	partsFollowed []link
 }
 
 func (w *writer) newWalk() *walk {
@@ -71,7 +77,7 @@ func (k *walk) next() (s step, ok bool) {
 
 // isSure reports whether a link is exact, as far as can be told yet.
 func (k *walk) isSure(l link) bool {
-	return l.Kind == named || l.Kind == exact && (!l.Awaited || !k.isOtherThanGiven(l, k.of(l.to).Version))
+	return l.Kind == named && !l.Doubted || l.Kind == exact && (!l.Awaited || !k.isOtherThanGiven(l, k.of(l.to).Version))
 }
 
 // later returns the places that the file of a document has had since, but for those that this walk has returned before.
@@ -80,7 +86,7 @@ func (k *walk) later(id string) []place {
 	for _, l := range h.links {
 		if l.Last == h.Number {
 			k.follow(l, true)
-		} else if l.Kind == named && l.Last >= h.startOf(h.Number) {
+		} else if l.Kind == named && l.Last >= h.startOf(h.Number) && !k.firm {
 			k.follow(l, false)
 		}
 	}
@@ -88,8 +94,10 @@ func (k *walk) later(id string) []place {
 }
 
 func (k *walk) follow(l link, sure bool) {
-	if (l.Kind != part || k.parts) && !k.isCopy(l, k.of(l.from)) {
-		k.cross(l, sure)
+	if (l.Kind != part || k.parts) && (!k.firm || !l.Doubted) && !k.isCopy(l, k.of(l.from)) {
+		if k.cross(l, sure); l.Kind == part {
+			k.partsFollowed = append(k.partsFollowed, l)
+		}
 	}
 }
 
@@ -113,7 +121,7 @@ func (k *walk) onward() (places []place) {
 			}
 		}
 		switch awaited := s.over != nil; {
-		case h.after[p.last] == maybeSame, awaited && p.last == p.first && p.last < h.Number:
+		case h.after[p.last] == maybeSame && !k.firm, awaited && p.last == p.first && p.last < h.Number:
 			k.add(step{id: s.id, number: p.last + 1})
 		case awaited && p.isPending() && h.MovedTo != "" && !k.awaitsOtherFile(link{s.from, s.id, s.over}):
 			k.add(step{id: s.id, number: h.Number}) // it may have joined the file that has since left this id
@@ -128,28 +136,64 @@ func (w *writer) awaitsOtherFile(l link) bool {
 	return isVacant(v) && w.isOtherThanGiven(l, v) && (l.Kind == exact || isUnrelated(w.load(l.from), v))
 }
 
-// earlier returns the places that the text of a document has come from. It leaves out the givers of copies, which are
-// documents in their own right, and the past of the files that have moved away from its id.
+// earlier returns the versions of a document, and the places that its text has come from. It leaves out the givers of
+// copies, which are documents in their own right, and the past of the files that have moved away from its id.
 func (k *walk) earlier(id string) (places []place) {
-	h, first := k.of(id), uint64(0)
-	for _, l := range h.links {
-		if l.isMove() && h.after[l.Last] == otherFile {
-			first = max(first, l.Last+1)
+	own, hasMoved := k.of(id), false
+	for i, p := range own.stays(id, own.Number) {
+		if own.after[p.last] == otherFile {
+			hasMoved = len(own.movesAt(p.last)) > 0
+		}
+		if p.sure = i == 0; p.sure || !hasMoved && !k.firm {
+			places = append(places, p)
+			k.addGivers(p, own.Version)
 		}
 	}
-	k.addGivers(place{id: id, first: first, last: h.Number, sure: true})
 	for s, ok := k.next(); ok; s, ok = k.next() {
 		h := k.of(s.id)
-		p := place{id: s.id, first: h.startOf(s.number), last: s.number, latest: h.Version, sure: s.sure}
-		places = append(places, p)
-		k.addGivers(p)
+		for i, p := range h.stays(s.id, s.number) {
+			if i > 0 && (k.firm || h.after[p.last] == otherFile) {
+				break
+			}
+			p.sure = s.sure && i == 0
+			places = append(places, p)
+			k.addGivers(p, own.Version)
+		}
 	}
 	return places
 }
 
-func (k *walk) addGivers(p place) {
+// isFirm reports whether a link has brought so much of a document, or of the one that a walk began at, that it is no accident.
+func (k *walk) isFirm(l link, start *wire.Version) bool {
+	if l.Kind != part {
+		return !l.Doubted
+	}
+	given := transferOver(l, k.of(l.from).Version).GetPassages()
+	return isMadeOf(k.of(l.to).Version, given) || isMadeOf(start, given)
+}
+
+// owners returns the documents that have a version among their own earlier ones, whether or not they are in service.
+func (k *walk) owners(id string, number uint64) (places []place) {
+	k.add(step{id: id, number: number})
+	for s, ok := k.next(); ok; s, ok = k.next() {
+		h := k.of(s.id)
+		p := place{id: s.id, first: s.number, last: h.endOf(s.number), latest: h.Version}
+		moves := h.movesAt(p.last)
+		for _, l := range moves {
+			k.add(step{id: l.to, number: l.First})
+		}
+		if len(moves) == 0 && h.after[p.last] == maybeSame {
+			k.add(step{id: s.id, number: p.last + 1})
+		} else if p.isPresent() && h.MovedTo == "" {
+			places = append(places, p)
+		}
+	}
+	return places
+}
+
+func (k *walk) addGivers(p place, start *wire.Version) {
 	for _, l := range k.linksTo(p.id) {
-		if l.First > p.last || l.First < p.first && (!l.Awaited || l.First+1 < p.first) {
+		if l.First > p.last || l.First < p.first && (!l.Awaited || l.First+1 < p.first) || k.firm && !k.isFirm(l, start) {
 			continue
 		}
 		giver := k.of(l.from)

@@ -18,8 +18,10 @@ import (
 type tie int
 
 const (
+	// stray is a stock sentence, or a name. It may close a file, but a purge must erase nothing by it.
+	stray tie = iota
 	// loose is a copy, or a file with some sentences of the one that had its name. An act may follow it, or not.
-	loose tie = iota
+	loose
 	inferred
 	certain
 )
@@ -94,12 +96,14 @@ func (f *folder) save(id string, text []string, parents map[*draft]tie) {
 	var givers []string
 	for parent, strength := range d.parents {
 		parent.children[d] = strength
-		if _, isGiver := parents[parent]; isGiver && parent.id != id {
+		if _, isGiver := parents[parent]; isGiver && parent.id != id && strength > stray {
 			givers = append(givers, parent.id)
 		}
 	}
-	for parent := range parents {
-		d.copies = append(d.copies, parent.copies...)
+	for parent, strength := range parents {
+		if strength > stray {
+			d.copies = append(d.copies, parent.copies...)
+		}
 	}
 	for _, copied := range d.copies {
 		if _, tied := d.children[copied]; !tied {
@@ -129,7 +133,8 @@ func (f *folder) night() {
 	}
 	a, b := f.latest[used[0]], f.latest[used[1]]
 	head, tail := a.text[:len(a.text)/2], a.text[len(a.text)/2:]
-	acts := 9
+	isDivisible := !slices.ContainsFunc(head, func(sentence string) bool { return slices.Contains(tail, sentence) })
+	acts := 12
 	if f.protocol < wire.Protocol { // which recorded only withdrawals
 		acts = 7
 	}
@@ -158,7 +163,19 @@ func (f *folder) night() {
 	case act == 6:
 		f.withdraw(f.leave(a, true, b.id))
 		f.save(b.id, slices.Concat(b.text, a.text), map[*draft]tie{a: inferred, b: certain})
-	case act == 7 && !slices.ContainsFunc(head, func(sentence string) bool { return slices.Contains(tail, sentence) }):
+	case act == 9: // an unrelated file with the same last line is saved over it
+		f.save(a.id, append(f.text(16), a.text[len(a.text)-1]), map[*draft]tie{a: stray})
+	case act == 10 && isDivisible: // it drops a line that an unrelated new file has
+		line := tail[len(tail)-1:]
+		f.transfer(a.id, free[0], line)
+		f.save(a.id, slices.DeleteFunc(slices.Clone(a.text), func(s string) bool { return s == line[0] }), map[*draft]tie{a: certain})
+		f.save(free[0], append(f.text(8), line...), map[*draft]tie{a: stray})
+	case act == 11 && isDivisible: // a split takes two nights
+		f.transfer(a.id, "", tail)
+		f.save(a.id, head, map[*draft]tie{a: certain})
+		f.transfer(a.id, free[0], tail)
+		f.save(free[0], tail, map[*draft]tie{a: inferred})
+	case act == 7 && isDivisible:
 		f.transfer(a.id, free[0], tail)
 		f.save(a.id, head, map[*draft]tie{a: certain})
 		f.save(free[0], tail, map[*draft]tie{a: inferred})
@@ -192,20 +209,42 @@ func copiesOf(drafts ...map[*draft]bool) (ids []string) {
 }
 
 // related returns all that a purge may cover: the versions with any tie to those of an id, however roundabout a copy makes it.
+// It has no other versions of the files that are served elsewhere.
 func (f *folder) related(d *draft) map[*draft]bool {
 	found := d.heirs(loose)
+	maps.Copy(found, d.sources(loose))
 	for _, other := range f.all {
-		if other.id == d.id {
+		if other.id == d.id && !f.isServedElsewhere(other, d.id) {
 			maps.Copy(found, other.sources(loose))
 		}
 	}
+	for _, other := range f.all {
+		if other.id == d.id {
+			for source := range other.sources(stray) {
+				found[source] = found[source] || !f.isServedElsewhere(source, d.id)
+			}
+		}
+	}
+	maps.DeleteFunc(found, func(_ *draft, isRelated bool) bool { return !isRelated })
 	return found
+}
+
+func (f *folder) isServedElsewhere(d *draft, id string) bool {
+	return slices.ContainsFunc(f.served(d.heirs(certain)), func(other string) bool { return other != id })
+}
+
+// isDoubtful reports whether anything but its own moves and splits bears on the purge of an id.
+func (f *folder) isDoubtful(d *draft) bool {
+	return slices.ContainsFunc(f.all, func(other *draft) bool {
+		return other.id == d.id && (other != d && !d.sources(inferred)[other] ||
+			len(other.heirs(stray)) > len(other.heirs(inferred)) || len(other.sources(stray)) > len(other.sources(inferred)))
+	})
 }
 
 // check tries each act on each id. Where the store knows only what an earlier release recorded, it may reach too far.
 func (f *folder) check(precise bool) {
 	for id, d := range f.latest {
-		must, may := f.served(d.heirs(inferred)), f.served(d.heirs(loose))
+		must, may := f.served(d.heirs(inferred)), f.served(d.heirs(stray))
 		if !d.gone {
 			may = must
 		}
@@ -224,8 +263,8 @@ func (f *folder) check(precise bool) {
 		}
 		sure := f.served(d.heirs(certain))
 		if err != nil {
-			require.ErrorContains(f.t, err, "is in service")
-			require.False(f.t, precise && len(may) == len(sure) && !d.hasLooseHeirs(), "the purge of %s had no doubt: %v", id, err)
+			require.ErrorContains(f.t, err, "retract it first")
+			require.False(f.t, precise && len(may) == len(sure) && !f.isDoubtful(d), "the purge of %s had no doubt: %v", id, err)
 			continue
 		}
 		require.Subset(f.t, erased, must, "purge of %s", id)
@@ -236,8 +275,6 @@ func (f *folder) check(precise bool) {
 		}
 	}
 }
-
-func (d *draft) hasLooseHeirs() bool { return len(d.heirs(loose)) > len(d.heirs(inferred)) }
 
 func TestAnActOnAnyIDReachesThePlacesOfItsFileAndNoOthers(t *testing.T) {
 	for seed := range uint64(60) {

@@ -1,6 +1,8 @@
 package versions
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -19,6 +21,9 @@ const (
 // alike is the likeness from which two texts may be one file, though no sentence of their samples is the same.
 const alike = 0.35
 
+// replacedDigestSize is the length of wire.Version.ReplacedDigest.
+const replacedDigestSize = 8
+
 // A history is a document's record, the links from it, and the ends of its stays.
 type history struct {
 	*wire.Version
@@ -33,7 +38,10 @@ func (w *writer) history(id string) *history {
 	h := &history{Version: w.load(id), links: w.linksFrom(id), after: map[uint64]wire.MoveRecord_Kind{}}
 	for _, l := range h.links {
 		if l.Kind == named {
-			h.after[l.Last] = maybeSame // a feed may go on with both ids
+			h.after[l.Last] = maybeSame  // a feed may go on with both ids
+			if l.Doubted && l.Last > 1 { // the version before may be the one that moved
+				h.after[l.Last-1] = cmp.Or(h.after[l.Last-1], maybeSame)
+			}
 		} else if l.isMove() {
 			h.after[l.Last] = otherFile
 		}
@@ -65,6 +73,18 @@ func (h *history) startOf(number uint64) uint64 {
 	return 0
 }
 
+// stays returns the versions up to one, divided wherever another file may have come. The latest stay is first.
+func (h *history) stays(id string, number uint64) (stays []place) {
+	p := place{id: id, last: number, latest: h.Version}
+	for _, end := range slices.Backward(h.ends) {
+		if end < number {
+			p.first = end + 1
+			stays, p.first, p.last = append(stays, p), 0, end
+		}
+	}
+	return append(stays, p)
+}
+
 // movesAt returns the moves by which the file of a version has left.
 func (h *history) movesAt(last uint64) []link {
 	return slices.DeleteFunc(slices.Clone(h.links), func(l link) bool { return !l.isMove() || l.Last != last })
@@ -72,6 +92,15 @@ func (h *history) movesAt(last uint64) []link {
 
 // isVacant reports whether a document's file has moved or gone.
 func isVacant(v *wire.Version) bool { return v.Withdrawn || v.MovedTo != "" }
+
+// hasGone is isVacant, but also knows a deleted file that has been retracted since, by the cut that its deletion made.
+func hasGone(v *wire.Version) bool {
+	return isVacant(v) || v.Retracted && slices.ContainsFunc(v.Transfers, func(t *wire.Transfer) bool { return t.Last == v.Number })
+}
+
+func isSameDigest(a, b *wire.Version) bool {
+	return len(a.Digest) > 0 && bytes.Equal(a.Digest, b.Digest)
+}
 
 // sketchOf returns the zero Sketch unless the record is a file's, since only loads of files keep theirs up to date.
 func sketchOf(v *wire.Version) fingerprint.Sketch {
@@ -94,6 +123,21 @@ func isUnrelated(a, b *wire.Version) bool {
 	return areComparable(a, b) && sketchOf(a).Likeness(sketchOf(b)) < alike && len(sentences(a).Among(sentences(b))) == 0
 }
 
+// mayBeOtherFile reports whether two texts have no more in common than a footer might explain.
+func mayBeOtherFile(a, b *wire.Version) bool {
+	if !areComparable(a, b) || isSameText(a, b) {
+		return false
+	}
+	ofA, ofB := sentences(a), sentences(b)
+	return sketchOf(a).Likeness(sketchOf(b)) < alike && 2*ofA.Count(ofB) <= min(ofA.InRangeOf(ofB), ofB.InRangeOf(ofA))
+}
+
+// isMadeOf reports whether some sentences are several, and most of a file's.
+func isMadeOf(v *wire.Version, given fingerprint.Passages) bool {
+	n := given.Count(sentences(v))
+	return n > 1 && 2*n > len(sentences(v))
+}
+
 func sentences(v *wire.Version) fingerprint.Passages {
 	return fingerprint.ParsePassages(v.Sketch).Union(fingerprint.RetractedPassages(v.Sketch))
 }
@@ -101,6 +145,9 @@ func sentences(v *wire.Version) fingerprint.Passages {
 // succeed records how a put's version stands to the one that it replaces.
 func (w *writer) succeed(p *wire.VersionCommand_Put, latest *wire.Version) {
 	w.keepNamedMoves(p, latest)
+	if p.Version.ReplacedDigest = nil; latest.Origin != wire.Version_ORIGIN_FILE && !isSameDigest(latest, p.Version) {
+		p.Version.ReplacedDigest = latest.Digest[:min(len(latest.Digest), replacedDigestSize)]
+	}
 	if !latest.Retracted && latest.Origin != wire.Version_ORIGIN_FILE && len(p.MovedFrom) == 0 || latest.Number == 0 {
 		return
 	}
@@ -141,7 +188,7 @@ func (w *writer) whatFollows(p *wire.VersionCommand_Put, h *history) (_ wire.Mov
 		return maybeSame, true
 	case movedBy(named): // a feed that gives the id to another of its documents says so
 		return otherFile, slices.ContainsFunc(w.linksTo(p.Id), func(l link) bool { return l.Kind == named && l.First > latest.Number })
-	case isUnrelated(latest, next): // it has been rewritten, or another file was saved over it
+	case mayBeOtherFile(latest, next): // it has been rewritten, or another file was saved over it
 		return maybeSame, len(moves) > 0 || len(w.linksTo(p.Id)) > 0
 	}
 	return sameFile, len(moves) > 0 // a retracted file came back, which made no version
@@ -150,6 +197,9 @@ func (w *writer) whatFollows(p *wire.VersionCommand_Put, h *history) (_ wire.Mov
 // keepsText reports whether a file has kept most of the text that it gave over a link.
 func (w *writer) keepsText(l link, before, after *wire.Version) bool {
 	transfer := transferOver(l, before)
+	if !fingerprint.ParsePassages(before.Sketch).MayBeSample() && sentences(before).Count(transfer.GetPassages()) == 0 {
+		transfer = nil // it is from an earlier file with this id
+	}
 	given := fingerprint.Passages(transfer.GetPassages())
 	if taker := w.load(l.to); l.First <= taker.Number && transfer == nil {
 		given = sentences(taker)
@@ -175,7 +225,7 @@ func (w *writer) isCopy(l link, giver *history) bool {
 	if l.isMove() {
 		return false
 	}
-	if l.Last == giver.Number && !isVacant(giver.Version) {
+	if l.Last == giver.Number && !hasGone(giver.Version) {
 		return true
 	}
 	return slices.ContainsFunc(giver.movesAt(l.Last), func(move link) bool {

@@ -1,0 +1,40 @@
+package versions
+
+import (
+	"slices"
+
+	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A host is a document that has taken a part of a file, and is mostly another. The store can't tell which of its
+// chunks those are, so a gateway adds them to a retraction of the file's old id.
+
+// MayHaveHosts reports whether Hosts is worth asking about the document with a record.
+func MayHaveHosts(v *wire.Version) bool {
+	return hasGone(v) && (v.MovedTo != "" || slices.ContainsFunc(v.Transfers, func(t *wire.Transfer) bool { return t.To != "" }))
+}
+
+// Hosts returns the served hosts of the file that has left an id, and the sentences that went to any of them.
+func (t *Tracer) Hosts(id string) (hosts []Place, given fingerprint.Passages) {
+	whole := map[string]bool{}
+	for _, p := range presentAmong(t.w.newWalk().later(id)) {
+		whole[p.id] = true
+	}
+	k := t.w.newWalk()
+	k.parts = true
+	for _, p := range presentAmong(k.later(id)) {
+		if p.isLive() && !whole[p.id] {
+			hosts = append(hosts, Place{ID: p.id, First: p.first, Record: p.latest})
+		}
+	}
+	for _, l := range k.partsFollowed {
+		giver := k.of(l.from).Version
+		if transfer := transferOver(l, giver); transfer != nil {
+			given = append(given, transfer.Passages...)
+		} else {
+			given = append(given, sentences(giver)...)
+		}
+	}
+	return hosts, given.Union(nil)
+}
