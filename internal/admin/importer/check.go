@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
+	"larkmoor.example/picket/internal/admin/importer/extract"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/admin/importer/source"
 	"larkmoor.example/picket/internal/admin/importer/textfile"
@@ -35,8 +36,10 @@ type input struct {
 	// began is a token of the version store from before the files were read.
 	began    string
 	warnings []string
-	// textless names the files whose text can't be had, such as scans and damaged files. They count as empty, and the import then fails.
+	// textless names the files whose text can't be had, such as scans and damaged files. The import then fails.
 	textless []error
+	// waiting has the files that aren't loaded until a damaged one beside them can be read.
+	waiting map[string]bool
 }
 
 // maxDocument leaves room in a request for its id and expected version.
@@ -56,13 +59,13 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	if err := in.rules.CheckFolders(&rules.Set{}); err != nil {
 		return nil, err
 	}
-	c := &census{places: map[string]place{}, movedFrom: map[string][]string{}}
+	c := &census{places: map[string]place{}, movedFrom: map[string][]string{}, textless: map[string]error{}}
 	err := eachBatch(ctx, in.sources, runtime.GOMAXPROCS(0), func(b batch) error {
 		defer advance(len(b.items))
 		for i, item := range b.items {
 			doc, err := s.decode(ctx, item)
 			if item.IsFile && errors.As(err, new(badItem)) {
-				c.addTextless(err)
+				c.addTextless(item.At.File, err)
 				continue
 			}
 			if err == nil {
@@ -81,9 +84,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	}
 	in.ids = make([]string, len(c.places)+len(c.empty)+len(c.textless))
 	in.movedFrom = c.movedFrom
-	in.textless = slices.SortedFunc(slices.Values(c.textless), func(a, b error) int {
-		return strings.Compare(a.Error(), b.Error())
-	})
+	in.noteTextless(c.textless)
 	for id, p := range c.places {
 		in.ids[p.ordinal] = id
 	}
@@ -92,6 +93,31 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		in.warnings = append(in.warnings, "passed over, because they hold no text: "+some(c.empty, len(c.empty)))
 	}
 	return in, nil
+}
+
+// noteTextless takes the errors by their files' paths. A scan, a locked file and one with only doubtful text count as empty.
+func (in *input) noteTextless(errs map[string]error) {
+	if len(errs) == 0 {
+		return
+	}
+	damaged := map[string]bool{}
+	for path, err := range errs {
+		damaged[path] = !errors.Is(err, extract.ErrScan) && !errors.Is(err, extract.ErrLocked) && !errors.Is(err, extract.ErrUnclear)
+	}
+	kept := in.tree.NoteDamaged(damaged)
+	for _, path := range slices.Sorted(maps.Keys(errs)) {
+		err := errs[path]
+		if kept[path] {
+			err = fmt.Errorf("%w; its document stays as it was last read", err)
+		}
+		in.textless = append(in.textless, err)
+	}
+	in.waiting = map[string]bool{}
+	for _, id := range in.tree.BesideDamaged() {
+		in.waiting[id] = true
+		in.textless = append(in.textless, fmt.Errorf("%s: its folder may be a restricted one that was renamed, "+
+			"which can't be told until the damaged files in it are mended or removed", in.tree.PathOf(id)))
+	}
 }
 
 // A badItem is the error of one document, and not of the cluster.
@@ -131,15 +157,15 @@ type census struct {
 	places   map[string]place
 	empty    []string
 	doubts   []string
-	textless []error
+	textless map[string]error
 	// movedFrom is as in input.
 	movedFrom map[string][]string
 }
 
-func (c *census) addTextless(err error) {
+func (c *census) addTextless(path string, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.textless = append(c.textless, err)
+	c.textless[path] = err
 }
 
 func (c *census) addDoubts(item source.Item) {

@@ -156,7 +156,7 @@ func (l *loader) entriesOf(ctx context.Context, b batch, which selection) (entri
 		ordinal := b.first + i
 		id := l.input.ids[ordinal]
 		isForLater := which == onlyStored && !served[id] || which != all && l.successors[id]
-		if id == "" || l.done[ordinal] || l.stranded[id] || isForLater {
+		if id == "" || l.done[ordinal] || l.stranded[id] || l.input.waiting[id] || isForLater {
 			continue
 		}
 		doc, err := l.decode(ctx, item)

@@ -9,20 +9,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/admin/importer/source"
 )
 
 func TestDocumentsThatCannotBeReadAreNamed(t *testing.T) {
-	for _, c := range []struct{ name, start, why string }{
-		{"a.pdf", "%PDF-1.7\n\xe2\xe3", "it is no PDF"}, {"scan", "%PDF-1.4", "this is PDF"},
-		{"a.docx", "PK\x03\x04", "it is no Word file"}, {"a.csv", "<!DOCTYPE html>", "this is HTML"},
-		{"a.doc", "", "there is no reader for Word 97"}, {"b.docx", `{\rtf1`, "there is no reader for RTF"},
+	for _, c := range []struct {
+		name, start, why string
+		// What is named like a document leaves the others to be loaded. Anything else may have been meant to restrict them.
+		othersLoad bool
+	}{
+		{"a.pdf", "%PDF-1.7\n\xe2\xe3", "it is no PDF", true}, {"scan", "%PDF-1.4", "this is PDF", false},
+		{"a.docx", "PK\x03\x04", "it is no Word file", true}, {"a.csv", "<!DOCTYPE html>", "this is HTML", false},
+		{"a.doc", "", "there is no reader for Word 97", false}, {"b.docx", `{\rtf1`, "there is no reader for RTF", true},
 	} {
 		f := newFake(t)
-		_, err := Import(t.Context(), f, []string{file(t, "fine.md", "Flood"), file(t, c.name, c.start)}, Options{})
+		report, err := Import(t.Context(), f, []string{file(t, "fine.md", "Flood"), file(t, c.name, c.start)}, Options{})
 		require.ErrorContains(t, err, c.name+": "+c.why)
-		// What is named like a document leaves the others to be loaded. Anything else may have been meant to restrict them.
-		require.Equal(t, source.IsRich(c.name), len(f.log) > 0, c.name)
+		if c.othersLoad {
+			require.EqualValues(t, 1, report.Added, c.name)
+		} else {
+			require.Empty(t, f.log, c.name)
+		}
 	}
 
 	slides := file(t, "handbook/terms.pptx", "PK")

@@ -115,7 +115,7 @@ func (t *Tree) covering() func(id string) (scope, bool) {
 func (t *Tree) gone() map[string]bool {
 	gone, scopeOf := map[string]bool{}, t.covering()
 	for id := range t.stored {
-		if t.hasText(id) {
+		if t.hasText(id) || t.damaged[id] && !t.Has(id) {
 			continue
 		}
 		// A walk passes over hidden files, but one may have been imported by name.

@@ -56,6 +56,8 @@ type Tree struct {
 	roots   *roots
 	scopes  []scope
 	files   map[string]*file
+	// damaged has the ids of the files that can't be decoded. Those with a document are not among files.
+	damaged map[string]bool
 	// stored has the records that have been read, of documents that are or may be files.
 	stored map[string]*picketv1.StoredDocument
 	// sketches is those of the records that Open read, by their bands.

@@ -1,0 +1,64 @@
+package importer_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/admin/importer"
+)
+
+// damage leaves a file as an unfinished copy may.
+func (s *site) damage(name string) { s.writeText(name, "\x00\x00\x00\x00") }
+
+func TestAFileThatIsDamagedForANightHasLostNoText(t *testing.T) {
+	s, lastWeek := newSite(t), time.Now().AddDate(0, 0, -7)
+	original := func() {
+		s.write("hb/a.md", paragraphs("a", 6)...)
+		require.NoError(t, os.Chtimes(s.path("hb/a.md"), lastWeek, lastWeek))
+	}
+	original()
+	s.write("hb/copy.md", paragraphs("a", 6)...)
+	s.write("hb/old.md", "old")
+	s.load("hb")
+	s.relate("doc:hb/a.md", "blocked", "user:ben")
+
+	s.damage("hb/a.md")
+	s.remove("hb/old.md")
+	report, err := s.try(importer.Options{}, "hb")
+	require.ErrorContains(t, err, "stays as it was last read")
+	require.Equal(t, 1, report.Withdrawn)
+
+	original()
+	s.write("hb/new.md", "new")
+	require.Equal(t, 1, s.load("hb").Added)
+	require.NotContains(t, s.rows(), "doc:hb/copy.md,blocked,user:ben")
+}
+
+func TestAFolderThatMayBeARenamedOneWaitsForItsDamagedFile(t *testing.T) {
+	s := newSite(t)
+	s.write("hb/dispute/papers/advice.md", paragraphs("a", 4)...)
+	s.write("hb/other.md", "other")
+	s.load("hb")
+	s.relate("folder:hb/dispute", "blocked", "user:ben")
+
+	s.move("hb/dispute", "hb/dispute-2027")
+	s.damage("hb/dispute-2027/papers/advice.md")
+	s.write("hb/dispute-2027/offer.md", "offer")
+	s.write("hb/unrelated/memo.md", "memo")
+	s.damage("hb/unrelated/half.md")
+	for range 2 {
+		_, err := s.try(importer.Options{}, "hb")
+		require.ErrorContains(t, err, "offer.md: its folder may be")
+		require.NotContains(t, s.live(), "hb/dispute-2027/offer.md")
+		require.Contains(t, s.live(), "hb/unrelated/memo.md")
+	}
+
+	s.remove("hb/unrelated/half.md")
+	s.write("hb/dispute-2027/papers/advice.md", paragraphs("a", 4)...)
+	s.load("hb")
+	require.Contains(t, s.live(), "hb/dispute-2027/offer.md")
+	require.Contains(t, s.rows(), "folder:hb/dispute-2027,blocked,user:ben")
+}

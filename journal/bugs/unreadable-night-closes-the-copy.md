@@ -1,0 +1,8 @@
+# A file that was damaged for one night closed its copy
+
+- **Found by** an independent check of the readers' fixes, which a model ran.
+- **It showed** as an untouched, open copy that took the original's wall for good.
+- **Cause.** The fix for one unreadable file stopping an import made every damaged file count as emptied. So its text seemed to have left it for the copy.
+- **Fix.** A damaged file that has a document is left out of the import, as if it weren't covered. Stopping the import again was the other option, which leaves deleted files served.
+- **Test.** `TestAFileThatIsDamagedForANightHasLostNoText`.
+- **Cost.** Its last readable version stays in service, as under release 0.1.2. A locked file or a scan still counts as emptied.
