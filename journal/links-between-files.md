@@ -11,7 +11,7 @@ The rule: if a sentence leaves one file and enters another, its restrictions arr
 | Where do all sentences come from? | The disk for unchanged files, the shards for the others | Storing them all: 4 bytes a sentence in every listing, and old records would still be samples. Reading only files whose sample matches: misses one clause between long files |
 | Does expiry follow one clause? | Yes; nothing else keeps expired text out | Only with a third of the file: serves expired text |
 | Does a retraction of the whole? | No, only its marks | Tried for returning clauses: it took whole innocent files out of service in the property test |
-| What is boilerplate? | What unrelated files have by themselves. Drafts, and files that were seen to copy it, don't count | Any two other files: misses a file with drafts. Only 16 files: tried, and 14 of 24 histories hid something innocent |
+| What is boilerplate? | What unrelated files have by themselves. Drafts don't count, and files that were seen to copy it count only once four have or had it | Any two other files: misses a file with drafts. Only 16 files: tried, and 14 of 24 histories hid something innocent |
 | How does a clause reach an unchanged file? | `Transfer.left`, before any put | Withdrawing and putting the giver again: makes the host its later place |
 | What is kept of cut text? | The last cut, and 4,096 sentences before it | Everything: a file that is rewritten nightly grows without end |
 | Do short sentences link across imports? | Not under 40 letters | 60 and 80 spared one or two more files in 269, and would miss real clauses |
@@ -42,10 +42,10 @@ past the limit of a write, and read and decoded it several times for each. Each 
 ## What is left
 
 - A sentence that stays in unrelated files links nothing: a copy of theirs looks the same.
-- A retracted chunk is not remembered as cut if its file gains text in that import. It was at first, and then correcting a table's row
-  held the old row back in an unrelated new file.
+- A retracted chunk is remembered as cut even if it was corrected, so its old text is held back in an unrelated new file.
+  Forgetting it whenever its file gained text was tried, and served a clause that moved over two nights.
 - Of a file that an earlier release withdrew, only 24 sentences are known.
 - A file on another host counts as copied until its own folder is imported. Then the recorded transfer passes its walls.
-- Marks that reach a file outside the import apply at that file's next import.
+- Marks that reach a file outside the import wait for its next import if it has changed, or is on another host.
 - Hashes have 32 bits, so with 100,000 sentences lost and as many gained in a night, two or three links are false. They only close.
 - `alike`, `rivals`, `margin` and `mostPerBand` still choose which file succeeds another. They no longer decide whether restrictions follow.

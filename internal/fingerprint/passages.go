@@ -1,6 +1,7 @@
 package fingerprint
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -26,17 +27,38 @@ const (
 	phraseSize = 40
 )
 
-func (f *folded) passages() Passages { return f.passagesUnder(math.MaxInt) }
-
-// passagesUnder leaves out the sentences that have a number of bytes or more.
-func (f *folded) passagesUnder(size int) Passages {
-	all, start := make(Passages, 0, len(f.sentenceEnds)), 0
-	for _, end := range f.sentenceEnds {
-		if end-start >= shortSentence && end-start < size {
-			all = append(all, max(uint32(xxh3.Hash(f.text[start:end])), separator+1))
+// eachSentence gives the folded text of each sentence, and the same without its number.
+func (f *folded) eachSentence(visit func(whole, bare []byte)) {
+	start := 0
+	for i, end := range f.sentenceEnds {
+		whole := f.text[start:end]
+		if start = end; len(whole) < shortSentence {
+			continue
 		}
-		start = end
+		bare := whole
+		if number := numberingOf(f.openings[i]); number != "" {
+			bare = bytes.TrimPrefix(whole, fold(number))
+		}
+		visit(whole, bare)
 	}
+}
+
+// with adds a sentence, unless it says too little. The set is then out of order.
+func (p Passages) with(sentence []byte) Passages {
+	if len(sentence) < shortSentence {
+		return p
+	}
+	return append(p, max(uint32(xxh3.Hash(sentence)), separator+1))
+}
+
+// passages has a numbered sentence twice. Release 0.1.2 stored it only with its number.
+func (f *folded) passages() Passages {
+	all := make(Passages, 0, len(f.sentenceEnds))
+	f.eachSentence(func(whole, bare []byte) {
+		if all = all.with(whole); len(bare) < len(whole) {
+			all = all.with(bare)
+		}
+	})
 	slices.Sort(all)
 	return slices.Compact(all)
 }
@@ -47,8 +69,19 @@ func Outline(chunks []*picketv1.Chunk) (Sketch, Passages) {
 	return f.sketch(), f.passages()
 }
 
-// Phrases returns the passages of a text that are as short as a heading or a stock phrase.
-func Phrases(chunks []*picketv1.Chunk) Passages { return foldChunks(chunks).passagesUnder(phraseSize) }
+// Phrases returns the passages of a text that are as short as a heading or a stock phrase,
+// and those that are a sentence with its number.
+func Phrases(chunks []*picketv1.Chunk) (phrases, numbered Passages) {
+	foldChunks(chunks).eachSentence(func(whole, bare []byte) {
+		if len(bare) < phraseSize {
+			phrases = phrases.with(whole).with(bare)
+		}
+		if len(bare) < len(whole) && len(bare) >= shortSentence {
+			numbered = numbered.with(whole)
+		}
+	})
+	return phrases.Union(nil), numbered.Union(nil)
+}
 
 // Record returns what is stored of a file from which nothing is retracted.
 func Record(chunks []*picketv1.Chunk) []byte {

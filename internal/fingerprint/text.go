@@ -35,6 +35,8 @@ type folded struct {
 	ends []int
 	// sentenceEnds has those of sentences and paragraphs too.
 	sentenceEnds []int
+	// openings has, for each sentence, its chunk from there on as it was written.
+	openings []string
 }
 
 func foldChunks(chunks []*picketv1.Chunk) *folded {
@@ -68,6 +70,7 @@ func (f *folded) add(text string) {
 	var last rune // the last one kept, or 0 after a break between words
 	var separated bool
 	text = norm.NFKC.String(text)
+	f.beginSentence(text)
 	folded, gaps := f.text, f.gaps // every byte of every file passes here, and locals are faster
 	for i := 0; i < len(text); {
 		r, size := rune(text[i]), 1
@@ -90,6 +93,7 @@ func (f *folded) add(text string) {
 			}
 			if separated = true; r != ' ' && endsSentence(r, after) {
 				f.endSentence(len(folded))
+				f.beginSentence(after)
 			}
 			continue
 		}
@@ -111,6 +115,10 @@ func (f *folded) add(text string) {
 		}
 	}
 	f.text, f.gaps = folded, gaps
+}
+
+func (f *folded) beginSentence(rest string) {
+	f.openings = append(f.openings[:len(f.sentenceEnds)], rest)
 }
 
 func (f *folded) endSentence(end int) {

@@ -30,8 +30,9 @@ type work struct {
 	// boarded says that it has been served from the folder that eve is walled off from.
 	boarded bool
 	expires int64
-	// shed says that an import may have seen the common paragraph leave it.
-	shed bool
+	// shed says that an import may have seen the common paragraph leave it, and no whole one has seen it back.
+	// gained says that an import may have seen it arrive. suspect says that it had, when it left a work that retracts it.
+	shed, gained, suspect bool
 }
 
 // An edition is a work as it lies on disk.
@@ -57,6 +58,8 @@ type history struct {
 	log     []string
 	// wentBack says that a file has been restored or cut since the last whole import. No other may be taken for stale.
 	wentBack bool
+	// withCommon is the files that had the common paragraph at the last whole import. It is nil before any was begun.
+	withCommon map[string]*work
 	// report is that of the last import.
 	report *importer.Report
 }
@@ -194,6 +197,7 @@ func (h *history) reshape(id string, e edition) {
 	err := h.insist("hb")
 	h.must(err == nil, "%v", err)
 	h.checkMirrored(h.files, "hb/")
+	h.settleCommon()
 	h.backups = []map[string]edition{maps.Clone(h.files)} // the model can't join works again
 }
 
@@ -203,21 +207,46 @@ func (h *history) writeFiles() {
 		h.writeText(id, e.text())
 	}
 	kept := map[*work]bool{}
-	for _, e := range h.files {
-		kept[e.work] = kept[e.work] || strings.Contains(squeeze(e.text()), squeeze(prose(common)))
+	for id, e := range h.files {
+		kept[e.work] = kept[e.work] || e.hasCommon()
+		isRenamed := e.edits == 0 && slices.Contains(slices.Collect(maps.Values(h.withCommon)), e.work)
+		e.gained = e.gained || e.hasCommon() && h.withCommon != nil && h.withCommon[id] != e.work && !isRenamed
+	}
+	if h.withCommon == nil {
+		h.withCommon = map[string]*work{}
 	}
 	for id, w := range h.workOf {
 		w.shed = w.shed || strings.HasPrefix(id, "hb/") && !kept[w]
 	}
 }
 
-// mayLackCommon reports whether the common paragraph has left another work from which it is retracted, and the last
-// import has listed the file. Nothing tells that from a clause that was moved.
+func (e edition) hasCommon() bool { return strings.Contains(squeeze(e.text()), squeeze(prose(common))) }
+
+// findSuspects comes after each import. Nothing tells their paragraph from a clause that was moved.
+func (h *history) findSuspects() {
+	for _, giver := range h.workOf {
+		if giver.shed && (giver.retracted || giver.paragraphs[common]) {
+			for _, e := range h.files {
+				e.suspect = e.suspect || e.gained && e.work != giver
+			}
+		}
+	}
+}
+
+// settleCommon comes after a whole import.
+func (h *history) settleCommon() {
+	clear(h.withCommon)
+	for id, e := range h.files {
+		if e.hasCommon() {
+			h.withCommon[id], e.shed = e.work, false
+		}
+	}
+}
+
+// mayLackCommon reports whether a file is a suspect, and the last import has listed it.
 func (h *history) mayLackCommon(id string) bool {
 	return slices.ContainsFunc(h.report.HeldDocuments, func(doc importer.HeldDocument) bool { return doc.ID == id }) &&
-		strings.HasPrefix(id, "hb/") && slices.ContainsFunc(slices.Collect(maps.Values(h.workOf)), func(w *work) bool {
-		return w.shed && (w.retracted || w.paragraphs[common])
-	})
+		h.workOf[id].suspect
 }
 
 func (h *history) changeFeed() {
@@ -378,6 +407,7 @@ func (h *history) checkMirrored(editions map[string]edition, prefix string) {
 
 // insist imports again with --as-of if a file is refused as stale. That too must lift nothing.
 func (h *history) insist(target string) (err error) {
+	defer h.findSuspects()
 	options := importer.Options{Tree: tree.Options{MaxRemovals: new(100)}}
 	h.report, err = h.try(options, target)
 	if _, stale := errors.AsType[*age.Error](err); stale && target != "feed.jsonl" {
@@ -426,6 +456,7 @@ func (h *history) runImport() {
 		h.checkMirrored(h.feed, "feed")
 	case target == "hb" || target == "link/":
 		h.checkMirrored(h.files, "hb/")
+		h.settleCommon()
 		for id, e := range h.files {
 			e.edits = 0
 			h.files[id] = e

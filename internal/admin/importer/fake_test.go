@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -92,4 +93,10 @@ func (f *fake) AwaitIndex(ctx context.Context, req *picketv1.AwaitIndexRequest) 
 	}
 	f.log = append(f.log, fmt.Sprint("await ", stores))
 	return f.Store.AwaitIndex(ctx, req)
+}
+
+func (*fake) RetractDocuments(
+	context.Context, *picketv1.RetractDocumentsRequest,
+) (*picketv1.RetractDocumentsResponse, error) {
+	return nil, errors.ErrUnsupported
 }

@@ -53,6 +53,13 @@ func describeGuesses(guesses []Guess) string {
 	return text
 }
 
+// warn names some files, if there are any.
+func (l *loader) warn(text string, ids []string) {
+	if len(ids) > 0 {
+		l.report.Warnings = append(l.report.Warnings, text+": "+some(ids, len(ids)))
+	}
+}
+
 // warnOf adds what a plan couldn't be sure of to the report.
 func (l *loader) warnOf(plan *tree.Plan) {
 	expiring := map[string]bool{}
@@ -61,19 +68,14 @@ func (l *loader) warnOf(plan *tree.Plan) {
 			expiring[guess.To] = true
 		}
 	}
-	warn := func(text string, ids []string) {
-		if len(ids) > 0 {
-			l.report.Warnings = append(l.report.Warnings, text+": "+some(ids, len(ids)))
-		}
-	}
-	warn("withdrawn with their grants, as second copies of files that have longer ids", plan.Duplicates)
-	warn("these files expire with the documents that their text comes from, unless picket expire gives them "+
+	l.warn("withdrawn with their grants, as second copies of files that have longer ids", plan.Duplicates)
+	l.warn("these files expire with the documents that their text comes from, unless picket expire gives them "+
 		"another date", slices.Sorted(maps.Keys(expiring)))
-	warn("the text of these documents can't be read, so no restriction follows a small part of it to another file",
+	l.warn("the text of these documents can't be read, so no restriction follows a small part of it to another file",
 		plan.Uncompared)
-	warn("these files have text that many others gain and many lose in this import, which is taken for a template's "+
-		"and brings no restriction", plan.Templated)
-	warn("so much has been edited out of these files that the earliest of it won't be known in another file",
+	l.warn("these files have text that others lose in this import, but so many have or had it that it is taken for "+
+		"a template's and brings no restriction", plan.Templated)
+	l.warn("so much has been edited out of these files that the earliest of it won't be known in another file",
 		plan.Forgetful)
 }
 

@@ -109,6 +109,9 @@ func (l *loader) load(ctx context.Context) error {
 	if err := l.leaveOldPlaces(ctx); err != nil {
 		return err
 	}
+	if err := l.retractOutside(ctx); err != nil {
+		return err
+	}
 	plan, replacing, err := l.planPermissions(ctx)
 	if onlyRestricted(err) {
 		if l.unread != nil {

@@ -105,7 +105,11 @@ func TestTheLastClauseOfAMostlyRetractedFileBringsItsWallUnlessAStrangerHasIt(t 
 		s.remove("hb/x.md")
 		s.write("hb/new.md", "a", "b", "usual", "c", "d")
 		s.load("hb")
-		require.Equal(t, len(stranger) == 1, len(s.restrictionsOf("doc:hb/new.md")) > 0)
+		var want []string
+		if len(stranger) == 1 {
+			want = []string{"doc:hb/new.md,blocked,user:ben"}
+		}
+		require.ElementsMatch(t, want, s.restrictionsOf("doc:hb/new.md"))
 	}
 }
 

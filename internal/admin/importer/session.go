@@ -22,6 +22,7 @@ type Cluster interface {
 	picketv1connect.LoadServiceClient
 	picketv1connect.PermissionServiceClient
 	PutDocuments(context.Context, *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error)
+	RetractDocuments(context.Context, *picketv1.RetractDocumentsRequest) (*picketv1.RetractDocumentsResponse, error)
 	GetEmbedding(context.Context, *picketv1.GetEmbeddingRequest) (*picketv1.GetEmbeddingResponse, error)
 }
 

@@ -62,6 +62,16 @@ func (s *site) PutDocuments(
 	return hooked(ctx, s, s.Store.PutDocuments, req)
 }
 
+func (s *site) RetractDocuments(
+	_ context.Context,
+	req *picketv1.RetractDocumentsRequest,
+) (_ *picketv1.RetractDocumentsResponse, err error) {
+	for _, r := range req.GetRetractions() {
+		err = errors.Join(err, s.Retract(r.GetDocumentId(), r.GetChunks()...))
+	}
+	return &picketv1.RetractDocumentsResponse{}, err
+}
+
 func (s *site) WithdrawFiles(
 	ctx context.Context,
 	req *picketv1.WithdrawFilesRequest,

@@ -105,7 +105,7 @@ func (s Service) DescribeDocuments(
 		doc.MovedTo, doc.FirstId, doc.Origin, doc.Sketch = v.MovedTo, v.FirstId, picketv1.Origin(v.Origin), v.Sketch
 		doc.HasRetractions, doc.RetractedSketch, doc.Unread = keys.HasRetractions(v), v.RetractedSketch, unread[id]
 		for _, t := range v.Transfers {
-			doc.Transfers = append(doc.Transfers, &picketv1.Transfer{From: id, To: t.To, Passages: t.Passages})
+			doc.Transfers = append(doc.Transfers, &picketv1.Transfer{From: id, To: t.To, Passages: t.Passages, Left: t.Left})
 		}
 		resp.Documents = append(resp.Documents, doc)
 	}

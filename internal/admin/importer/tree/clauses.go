@@ -17,13 +17,13 @@ func (x *ledger) matchClauses(plan *Plan) {
 		own, isTemplated := cutFrom(x.stored[to]), false
 		for _, hash := range x.gained[to] {
 			w := x.of[hash]
-			if len(w.keepers) < manyFiles {
+			if len(w.keepers) < manyFiles && !x.common[hash] {
 				for _, from := range w.keepers {
 					copied[from] = append(copied[from], hash)
 				}
 			}
-			if len(w.losers) >= manyFiles && w.takers >= manyFiles {
-				isTemplated = isTemplated || len(w.keepers) < manyFiles
+			if x.common[hash] || len(w.losers) >= manyFiles && w.takers >= manyFiles {
+				isTemplated = isTemplated || len(w.losers) > 0 && len(w.keepers) < manyFiles
 				continue
 			}
 			for _, from := range x.giversOf(hash, own) {
@@ -47,7 +47,13 @@ func (x *ledger) matchClauses(plan *Plan) {
 // isMoreThanAPhrase reports whether some of a file's sentences are enough to link it to a document that doesn't
 // lose them in the same import. Over many nights, any file meets another with the same heading.
 func (t *Tree) isMoreThanAPhrase(id string, passages fingerprint.Passages) bool {
-	return len(passages) >= severalSentences || t.files[id].phrases.Count(passages) < len(passages)
+	return t.areSeveral(id, passages) || t.files[id].phrases.Count(passages) < len(passages)
+}
+
+// areSeveral counts a sentence once, though a file has it both with and without its number.
+func (t *Tree) areSeveral(id string, passages fingerprint.Passages) bool {
+	numbered := t.files[id].numbered.Count(passages)
+	return max(numbered, len(passages)-numbered) >= severalSentences
 }
 
 // giversOf returns the documents that a sentence has left for a file. That is in this import, or else in an earlier
@@ -96,7 +102,7 @@ func (m *matcher) takeClause(from, to string, passages fingerprint.Passages) {
 // copyClause links a document to a file that has some of its sentences.
 func (x *ledger) copyClause(from, to string, passages fingerprint.Passages) {
 	own := slices.DeleteFunc(slices.Clone(passages), func(hash uint32) bool { return !x.isOwn(hash, from) })
-	if len(passages) < severalSentences {
+	if !x.areSeveral(to, passages) {
 		passages = own
 	}
 	if !x.isMoreThanAPhrase(to, passages) {
@@ -106,7 +112,7 @@ func (x *ledger) copyClause(from, to string, passages fingerprint.Passages) {
 	l.passages = l.passages.Union(passages)
 	// Unrelated files often share a clause, and its retraction from one of them leaves the others alone.
 	own = slices.DeleteFunc(own, func(hash uint32) bool { return len(x.of[hash].keepers) > boilerplateDocuments })
-	if x.had(from).kept.Count(own) >= severalSentences {
+	if x.areSeveral(to, own.Among(x.had(from).kept)) {
 		l.bond |= quotes
 	}
 }

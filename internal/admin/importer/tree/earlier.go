@@ -85,7 +85,7 @@ func (m *matcher) keepers(from string, lost fingerprint.Passages, holders map[ui
 	sample := m.had(from).kept
 	shared := map[string]fingerprint.Passages{}
 	for _, hash := range sample {
-		if m.isBoilerplate(holders[hash], from) {
+		if m.common[hash] || m.isBoilerplate(holders[hash], from) {
 			continue
 		}
 		for _, id := range holders[hash] {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
 )
 
@@ -15,6 +16,8 @@ type whereabouts struct {
 	takers int
 	// givers and receivers have the first ids of the files between which an earlier import saw it go.
 	givers, receivers map[string]bool
+	// heirs is the receivers to which it was moved, and not just copied.
+	heirs map[string]bool
 }
 
 // A ledger tells a file's own sentences from boilerplate.
@@ -110,7 +113,7 @@ func (x *ledger) enter(id string) {
 	cut := cutFrom(doc).Union(givenBy(doc))
 	switch {
 	case !x.wasGone(id):
-		kept, cut = x.had(id).all.Without(x.lost[id]), cut.Without(x.had(id).all)
+		kept, cut = x.had(id).all.Without(x.lost[id]), cut.Without(x.had(id).all).Without(rewordedIn(doc))
 	case doc.GetMovedTo() == "":
 		cut = cut.Union(x.had(id).all)
 	case x.movedTo[id] != "": // an interrupted import has withdrawn it
@@ -124,11 +127,55 @@ func (x *ledger) enter(id string) {
 		}
 		each(transfer.GetPassages(), func(w *whereabouts) {
 			if w.receivers == nil {
-				w.givers, w.receivers = map[string]bool{}, map[string]bool{}
+				w.givers, w.receivers, w.heirs = map[string]bool{}, map[string]bool{}, map[string]bool{}
 			}
 			w.givers[x.firstID(id)], w.receivers[x.firstID(transfer.GetTo())] = true, true
+			if transfer.GetLeft() {
+				w.heirs[x.firstID(transfer.GetTo())] = true
+			}
 		})
 	}
+}
+
+func (x *ledger) findCommon() map[uint32]bool {
+	common := map[uint32]bool{}
+	for hash := range x.of {
+		if x.isCommon(hash) {
+			common[hash] = true
+		}
+	}
+	return common
+}
+
+// isCommon reports whether a sentence is or was in several files that are unlike each other.
+// Those that it was moved to don't count, and nor do those from which it is retracted.
+func (x *ledger) isCommon(hash uint32) bool {
+	w := x.of[hash]
+	if len(w.keepers)+len(w.losers)+len(w.cutters) < unrelatedFiles {
+		return false
+	}
+	var unrelated []string
+	for _, id := range slices.Sorted(slices.Values(slices.Concat(w.keepers, w.losers, w.cutters))) {
+		isRelative := func(other string) bool { return x.firstID(other) == x.firstID(id) || x.isAlike(other, id) }
+		if w.heirs[x.firstID(id)] || slices.ContainsFunc(unrelated, isRelative) || !x.hasServed(id, hash) {
+			continue
+		}
+		if unrelated = append(unrelated, id); len(unrelated) == unrelatedFiles {
+			return true
+		}
+	}
+	return false
+}
+
+// hasServed reports whether a document is known to have served a sentence for as long as its file had it.
+func (x *ledger) hasServed(id string, hash uint32) bool {
+	doc := x.stored[id]
+	if x.had(id).kept.Has(hash) {
+		return !doc.GetRetracted() || doc.GetWithdrawn()
+	}
+	return !doc.GetHasRetractions() && slices.ContainsFunc(doc.GetTransfers(), func(t *picketv1.Transfer) bool {
+		return t.GetTo() == "" && fingerprint.Passages(t.GetPassages()).Has(hash)
+	})
 }
 
 // others counts the files among some that aren't a document's own places and copies, up to manyFiles.

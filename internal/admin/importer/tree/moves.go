@@ -57,6 +57,10 @@ type matcher struct {
 	sentences map[string]sentences
 	// lost is, by stored document, the sentences that leave its file in this import.
 	lost map[string]fingerprint.Passages
+	// common has the sentences that are boilerplate, whichever file loses them.
+	common map[uint32]bool
+	// dropped is, by document outside the import, the sentences that its file no longer has, and that an arrival gains.
+	dropped map[string]fingerprint.Passages
 }
 
 func (t *Tree) newMatcher() *matcher {
@@ -65,6 +69,7 @@ func (t *Tree) newMatcher() *matcher {
 		byText: map[fingerprint.Sketch][]string{}, byName: map[string][]string{}, byBand: map[uint32][]string{},
 		twins: map[fingerprint.Sketch]int{}, namesakes: map[string]int{}, explained: map[string]bool{},
 		whole: map[string]fingerprint.Passages{}, unread: map[string]bool{}, sentences: map[string]sentences{},
+		dropped: map[string]fingerprint.Passages{},
 	}
 }
 
@@ -89,14 +94,16 @@ func (m *matcher) findLinks(ctx context.Context, plan *Plan) error {
 		if err := m.readSentences(ctx); err != nil {
 			return err
 		}
+		m.findDropped()
 	}
+	m.common = m.newLedger().findCommon() // which, unlike the rest of a ledger, the links below don't change
 	m.matchParts()
 	m.matchEarlierParts()
 	x := m.newLedger()
 	x.matchClauses(plan)
 	m.finishTransfers(x.gained)
 	m.matchReturningText()
-	x.followCopies()
+	x.followCopies(plan)
 	m.findUnread(plan, slices.Collect(maps.Keys(x.gained)))
 	return nil
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// A sentence that this many other documents have doesn't show what a file is made from.
 	boilerplateDocuments = 2
+	// A sentence that unrelatedFiles have or had, none of them by a move, links none.
+	unrelatedFiles = 4
 	// A sentence that stays in manyFiles links none.
 	manyFiles = 16
 	// severalSentences is more than most clauses have.
@@ -27,10 +29,12 @@ type passageIndex struct {
 	families map[uint32][]string
 	// placed has the sentences of the documents that haven't moved on.
 	placed map[uint32]bool
+	// common is the matcher's.
+	common map[uint32]bool
 }
 
 func (m *matcher) indexPassages(arrivals []string) passageIndex {
-	x := passageIndex{arrivals: map[uint32][]string{}, families: map[uint32][]string{}, placed: map[uint32]bool{}}
+	x := passageIndex{arrivals: map[uint32][]string{}, families: map[uint32][]string{}, placed: map[uint32]bool{}, common: m.common}
 	for _, id := range arrivals {
 		if isServed(m.stored[id]) && len(m.stored[id].GetSketch()) == 0 {
 			continue // release 0.1.0 stored it, and it may well be unchanged
@@ -71,7 +75,7 @@ func (x passageIndex) shared(
 		if slices.Contains(x.families[hash], family) {
 			others--
 		}
-		if others >= boilerplateDocuments || len(x.arrivals[hash]) >= manyFiles {
+		if x.common[hash] || others >= boilerplateDocuments || len(x.arrivals[hash]) >= manyFiles {
 			continue
 		}
 		if total++; isOldPlace && x.placed[hash] {
@@ -190,7 +194,7 @@ func (m *matcher) hasLost(id string, sentences fingerprint.Passages, gone bool) 
 	if m.hasText(id) {
 		return 2*m.files[id].passages.Count(sentences) < len(sentences)
 	}
-	return gone || m.stored[id].GetWithdrawn() || m.isOffDisk(id)
+	return gone || m.stored[id].GetWithdrawn() || m.isOffDisk(id) || 2*m.dropped[id].Count(sentences) > len(sentences)
 }
 
 // matchEarlierCopies finds the files that were moved in two steps: copied before one import, and deleted since.

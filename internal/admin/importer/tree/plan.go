@@ -31,11 +31,15 @@ type Plan struct {
 	Transfers []*picketv1.Transfer
 	// Guesses is the links that pass on restrictions, and are no plain renames.
 	Guesses []Guess
+	// Retractions is the chunks of documents outside the import that have retracted text which has left its file.
+	// Unreached is the documents with such text whose files are changed or elsewhere, so that its positions aren't known.
+	Retractions []*picketv1.Retraction
+	Unreached   []string
 
 	// Unread is the documents that may have lost text to another file, and that can't be read. With any, the plan
 	// may lack links, and must not be carried out. Uncompared is the others that can't be read.
 	Unread, Uncompared []string
-	// Templated is the files with text that many files lose and many gain at once, and that links none of them.
+	// Templated is the files with text that others lose, and that so many have or had that it links none of them.
 	Templated []string
 	// Forgetful is the files that have lost so much text that the store forgets the earliest.
 	Forgetful []string
@@ -79,6 +83,7 @@ func (t *Tree) Plan(ctx context.Context) (plan *Plan, err error) {
 	if err := m.derive(plan); err != nil {
 		return nil, err
 	}
+	m.retractOutside(plan)
 	if err := t.withdrawDuplicates(ctx, m.gone, plan); err != nil {
 		return nil, err
 	}

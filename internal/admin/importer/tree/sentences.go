@@ -86,6 +86,8 @@ func (m *matcher) has(id string) fingerprint.Passages {
 		return m.files[id].passages
 	case m.gone[id] || m.HasLeft(id):
 		return nil
+	case len(m.dropped[id]) > 0:
+		return m.had(id).all.Without(m.dropped[id])
 	}
 	return m.had(id).all
 }
@@ -103,7 +105,7 @@ func (m *matcher) leaving(id string, passages fingerprint.Passages) fingerprint.
 func (m *matcher) findUnread(plan *Plan, takers []string) {
 	for _, id := range slices.Sorted(maps.Keys(m.unread)) {
 		mayHaveGiven := slices.ContainsFunc(takers, func(taker string) bool { return taker != id })
-		if mayHaveGiven && (m.isCovered(id) || m.isOffDisk(id)) {
+		if mayHaveGiven && (m.isCovered(id) || m.isOffDisk(id) || m.hasChangedOutside(id)) {
 			plan.Unread = append(plan.Unread, id)
 		} else {
 			plan.Uncompared = append(plan.Uncompared, id)

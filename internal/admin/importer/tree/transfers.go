@@ -23,6 +23,16 @@ func cutFrom(doc *picketv1.StoredDocument) (cut fingerprint.Passages) {
 	return cut
 }
 
+// rewordedIn returns the retracted sentences that a document lacks, if it holds back as many new ones in their place.
+// Their text is then still in its file, as when another cell of a table's row has changed.
+func rewordedIn(doc *picketv1.StoredDocument) fingerprint.Passages {
+	then, now := fingerprint.RetractedPassages(doc.GetRetractedSketch()), fingerprint.RetractedPassages(doc.GetSketch())
+	if missing := then.Without(now); len(missing) <= len(now.Without(then)) {
+		return missing
+	}
+	return nil
+}
+
 // givenBy returns the sentences that earlier imports saw go from a document to others.
 func givenBy(doc *picketv1.StoredDocument) fingerprint.Passages {
 	var given fingerprint.Passages
@@ -43,11 +53,7 @@ func (m *matcher) recordCuts(plan *Plan) {
 				passages = passages.Without(m.has(l.To))
 			}
 		}
-		if m.hasText(id) && len(m.has(id).Without(m.had(id).all)) > 0 {
-			// A retracted clause that is reworded hasn't moved, and other documents may go on having it.
-			passages = passages.Without(fingerprint.RetractedPassages(m.stored[id].GetSketch()))
-		}
-		if len(passages) == 0 {
+		if len(passages) == 0 || len(m.dropped[id]) > 0 { // a file outside the import is left to its own
 			continue
 		}
 		plan.Transfers = append(plan.Transfers, &picketv1.Transfer{From: id, Passages: passages})
@@ -74,7 +80,7 @@ func (m *matcher) finishTransfers(gained map[string]fingerprint.Passages) {
 }
 
 // followCopies links each document to the files that keep sentences which they copied from it, and which it now loses.
-func (x *ledger) followCopies() {
+func (x *ledger) followCopies(plan *Plan) {
 	places := x.placesByFirstID()
 	for _, from := range slices.Sorted(maps.Keys(x.lost)) {
 		copied := map[string]fingerprint.Passages{}
@@ -89,6 +95,12 @@ func (x *ledger) followCopies() {
 		for _, id := range slices.Sorted(maps.Keys(copied)) {
 			passages := slices.DeleteFunc(slices.Clone(copied[id]), func(hash uint32) bool {
 				return !x.tellsWhereItWent(hash, from)
+			})
+			passages = slices.DeleteFunc(passages, func(hash uint32) bool {
+				if x.common[hash] && x.has(id).Has(hash) && !slices.Contains(plan.Templated, id) {
+					plan.Templated = append(plan.Templated, id)
+				}
+				return x.common[hash]
 			})
 			x.leaveTo(from, id, passages)
 			for _, l := range x.linksFrom[id] { // it may give them away in this very import
@@ -112,8 +124,9 @@ func (m *matcher) leaveTo(from, to string, passages fingerprint.Passages) {
 }
 
 // matchReturningText links each arrival to the files that its sentences have been in since they left it.
+// A file that is only renamed back has had them all along.
 func (m *matcher) matchReturningText() {
-	for _, id := range m.arrivals() {
+	for _, id := range m.newTexts() {
 		doc, regained := m.stored[id], m.files[id].passages
 		if !isVacant(doc) {
 			regained = regained.Without(m.had(id).all)

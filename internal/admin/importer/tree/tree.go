@@ -77,9 +77,9 @@ type file struct {
 	chunks   int
 	sketch   fingerprint.Sketch
 	passages fingerprint.Passages
-	// phrases is the short ones among them, if the file has changed.
-	phrases fingerprint.Passages
-	digest  []byte
+	// phrases is the short ones among them, and numbered those with a clause's number, if the file has changed.
+	phrases, numbered fingerprint.Passages
+	digest            []byte
 	// releaseChunks is how many release 0.1.0 would have made. It is 0 until it is needed.
 	releaseChunks int
 }
@@ -266,7 +266,7 @@ func (t *Tree) Note(doc *picketv1.Document) {
 		if len(t.stored) > 0 || t.roots.anyRecorded { // or else there is nothing to compare it with
 			f.sketch, f.passages = t.outline(doc)
 			if stored := t.stored[doc.GetId()]; isVacant(stored) || sketchOf(stored) != f.sketch {
-				f.phrases = fingerprint.Phrases(doc.GetChunks())
+				f.phrases, f.numbered = fingerprint.Phrases(doc.GetChunks())
 			}
 		}
 	}
@@ -313,12 +313,11 @@ func (t *Tree) hasText(id string) bool { return t.files[id] != nil && t.files[id
 
 // isOffDisk reports whether a document's file is known to be gone from this machine.
 func (t *Tree) isOffDisk(id string) bool {
-	name, below, _ := strings.Cut(id, "/")
-	r := t.roots.named(name)
-	if r == nil || !r.isLocal(t.roots.host) {
+	name, isLocal := t.pathOf(id)
+	if !isLocal {
 		return false
 	}
-	_, err := os.Lstat(filepath.Join(r.path, below))
+	_, err := os.Lstat(name)
 	return os.IsNotExist(err)
 }
 

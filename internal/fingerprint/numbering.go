@@ -1,0 +1,26 @@
+package fingerprint
+
+import "regexp"
+
+// A clause that moves gets another number. So a sentence is known both with and without the one that it begins with.
+const (
+	clauseLabel = `(?i:clause|section|article|paragraph|para|rule|item|part|condition|exclusion|schedule|step|note)\s+`
+	numeral     = `(?:[A-Z]\.?)?\d{1,3}(?:\.\d{1,3})*[a-zA-Z]?`
+	bracketed   = `[(\[]?(?:` + numeral + `|[a-zA-Z]{1,2}|[ivx]{1,5}|[IVX]{1,5})[)\]][*_]*\s*`
+	// longestNumbering is in bytes, with the white space and Markdown before it.
+	longestNumbering = 64
+)
+
+// numbering's group that matches ends where the clause's words begin. Without a bracket, a capital must follow.
+var numbering = regexp.MustCompile(`^[\s>*_|#+§•"'”’)-]*(?:` +
+	`((?:` + clauseLabel + `)?(?:` + numeral + `\s*)?(?:` + bracketed + `)+)|` +
+	`(` + clauseLabel + `(?:[IVX]{1,5}|[A-Z])|(?:` + clauseLabel + `)?` + numeral + `)[*_:]*[\s|:–—-]+[*_"“]*\p{Lu})`)
+
+// numberingOf returns the beginning of a sentence that is only its number, such as "4.2", "(a)" or "Clause 4".
+func numberingOf(sentence string) string {
+	at := numbering.FindStringSubmatchIndex(sentence[:min(len(sentence), longestNumbering)])
+	if at == nil {
+		return ""
+	}
+	return sentence[:max(at[3], at[5])]
+}
