@@ -372,7 +372,7 @@ func (m *matcher) matchReturns(arrivals []string) {
 			continue
 		}
 		for _, from := range slices.Concat([]string{m.firstID(id)}, places[m.firstID(id)]) {
-			if from != id && m.stored[from] != nil {
+			if from != id && m.stored[from] != nil && !m.hasSucceeded(id, from) {
 				m.takePart(from, id)
 			}
 		}
@@ -380,9 +380,17 @@ func (m *matcher) matchReturns(arrivals []string) {
 }
 
 // isNewcomer reports whether a file plainly has nothing of the one that had its id before.
-func (m *matcher) isNewcomer(id string) bool {
-	record, has := m.stored[id].GetSketch(), m.files[id].passages
-	return len(record) > 0 && len(has) > 0 && m.ownLikeness(id) < alike &&
+func (m *matcher) isNewcomer(id string) bool { return m.hasNothingOf(id, m.stored[id]) }
+
+// hasSucceeded reports whether a file is just as it was withdrawn, as by a catch-up, and had only taken the id of another's.
+func (m *matcher) hasSucceeded(id, other string) bool {
+	doc := m.stored[id]
+	return doc.GetMovedTo() == "" && sketchOf(doc) == m.files[id].sketch && m.hasNothingOf(id, m.stored[other])
+}
+
+func (m *matcher) hasNothingOf(id string, doc *picketv1.StoredDocument) bool {
+	record, has := doc.GetSketch(), m.files[id].passages
+	return len(record) > 0 && len(has) > 0 && m.files[id].sketch.Likeness(sketchOf(doc)) < alike &&
 		has.Count(fingerprint.ParsePassages(record))+has.Count(fingerprint.RetractedPassages(record)) == 0
 }
 
