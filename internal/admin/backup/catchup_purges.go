@@ -130,7 +130,7 @@ func (h *legalHolds) dropPurged(ctx context.Context) error {
 		kept, _, err := parsePair[wire.KeptVersion](p)
 		doc := keys.KeptDocument(p.key)
 		covering := cmp.Or(h.purged[kept.Copy], h.purged[doc])
-		if err != nil || covering == nil {
+		if err != nil || covering == nil || covering.doc == doc && slices.Contains(covering.record.Spared, keys.KeptNumber(p.key)) {
 			return err
 		}
 		// What was put here is the purged text again, unless the old cluster went on to put the document too.
