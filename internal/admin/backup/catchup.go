@@ -34,6 +34,8 @@ type catchUp struct {
 	best [2][]*survivor
 	// contentDirs are where the old index nodes kept their content.
 	contentDirs []string
+	// moves are those of every history of the version store, which is brought in first.
+	moves []move
 	// problems says what could not be read or brought in.
 	problems []error
 }

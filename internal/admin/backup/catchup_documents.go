@@ -29,6 +29,7 @@ func (c *catchUp) versions(ctx context.Context, old *survivor) error {
 	if err != nil {
 		return err
 	}
+	c.moves = append(c.moves, holds.moves...)
 	records := &merger{catchUp: c, old: old, edited: ours, holds: holds, out: c.writer(ctx, token.Versions)}
 	steps := []func(context.Context) error{
 		holds.add,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -81,7 +82,7 @@ func (c *catchUp) readRenames(ctx context.Context, old *survivor, edited *edits)
 
 // carryRenames gives what has been renamed here all that the old cluster has closed, under whichever name that knew
 // it by. It then brings in the old cluster's renames, and repeats under those names what was closed here.
-func (c *catchUp) carryRenames(ctx context.Context, r *renames, edited *edits) error {
+func (c *catchUp) carryRenames(ctx context.Context, r *renames, edited *edits, isNews func(name string) bool) error {
 	copies := batcher[*picketv1.PermissionChange]{send: func(changes []*picketv1.PermissionChange) error {
 		req, err := (&picketv1.WritePermissionsRequest{Changes: changes, AllowUnknown: true, KeepWalls: true}).MarshalVT()
 		if err == nil {
@@ -89,6 +90,14 @@ func (c *catchUp) carryRenames(ctx context.Context, r *renames, edited *edits) e
 		}
 		return err
 	}, size: func(*picketv1.PermissionChange) int { return batchBytes / copiesAWrite }}
+	copied := map[[2]string]bool{}
+	add := func(from, to string, vacated bool) error {
+		if copied[[2]string{from, to}] {
+			return nil
+		}
+		copied[[2]string{from, to}] = true
+		return copies.add(copyOf(from, to, vacated))
+	}
 	for _, start := range slices.Sorted(maps.Keys(r.madeHere)) {
 		name := permissions.DepartedID(start)
 		ours, theirs := r.ours.present(start), r.theirs.present(name)
@@ -98,10 +107,15 @@ func (c *catchUp) carryRenames(ctx context.Context, r *renames, edited *edits) e
 			}
 			for _, to := range except(ours, theirs) {
 				// An id that has been refilled here is in use, and may start no link.
-				if err := copies.add(copyOf(from, to, from != name || name == start)); err != nil {
+				if err := add(from, to, from != name || name == start); err != nil {
 					return err
 				}
 			}
+		}
+	}
+	for from, to := range c.wallsToCarry(isNews) {
+		if err := add(from, to, false); err != nil {
+			return err
 		}
 	}
 	out := c.writer(ctx, token.Permissions)
@@ -111,6 +125,26 @@ func (c *catchUp) carryRenames(ctx context.Context, r *renames, edited *edits) e
 		}
 	}
 	return c.repeatUnderNewNames(ctx, edited, func(name string) bool { return len(r.theirs[name]) > 0 })
+}
+
+// wallsToCarry yields the old cluster's name for a file, with each of ours that its text has left for. Only the version
+// store knows these where a file was split, or its id was used again.
+func (c *catchUp) wallsToCarry(isNews func(name string) bool) iter.Seq2[string, string] {
+	return func(yield func(from, to string) bool) {
+		for _, m := range c.moves {
+			for _, from := range m.givers() {
+				if from.Record.MovedTo != "" || !isNews("doc:"+from.ID) {
+					continue
+				}
+				for _, to := range m.takers {
+					// A copy to an id that has been left would end its forwards.
+					if to.getsWalls && to.Record.MovedTo == "" && to.ID != from.ID && !yield("doc:"+from.ID, "doc:"+to.ID) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // copiesAWrite keeps the walls that one write's copies must keep within the store's bound.

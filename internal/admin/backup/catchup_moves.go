@@ -31,7 +31,31 @@ type move struct {
 	theirs, ours, shared []versions.Place
 	// heirs have the file or some of its text, and so its holds.
 	heirs []versions.Place
+	// takers are the heirs that an import here has given less than it would have, had it known of the old cluster's restrictions.
+	takers []taker
 }
+
+// A taker is a place of a file, a copy of it, or a document with some of its text. All get the marks of its retracted text.
+type taker struct {
+	versions.Place
+	// isMade says that it is the file or is made from it, and so gets a retraction of the whole.
+	isMade bool
+	// The expiry goes to what is made from the file, and with text that has left it. Walls and level go only with the latter.
+	getsExpiry, getsWalls bool
+}
+
+// addTakers adds those that a link leads to.
+func (m *move) addTakers(l versions.Link, ours *versions.Tracer) {
+	made := ours.HeirsOver(l, func(l versions.Link) bool { return l.Kind != wire.MoveRecord_KIND_PART })
+	left := ours.HeirsOver(l, ours.HasLeft)
+	expiring := ours.HeirsOver(l, func(l versions.Link) bool { return l.Kind != wire.MoveRecord_KIND_PART || ours.HasLeft(l) })
+	for _, p := range ours.Heirs(l) {
+		m.takers = append(m.takers, taker{p, isAmong(p.ID, made) && !p.IsHost, isAmong(p.ID, expiring), isAmong(p.ID, left)})
+	}
+}
+
+// givers are the old cluster's places of the file.
+func (m *move) givers() []versions.Place { return slices.Concat(m.theirs, m.shared) }
 
 // getter reads one of our stores, no older than a point.
 func (c *catchUp) getter(ctx context.Context, of token.Store, at *wire.Point) versions.Getter {
@@ -92,6 +116,11 @@ func (c *catchUp) movesFrom(from string, old *survivor, ours *versions.Tracer) (
 			if m.heirs = append(m.heirs, ours.Heirs(l)...); l.IsMove() {
 				m.ours = append(m.ours, ours.Beyond(l)...)
 			}
+			// A copy that the old cluster had too is a document in its own right, though an edit of its giver renews the link.
+			isShared := func(their versions.Link) bool { return their.To == l.To && their.First == l.First }
+			if ours.HasLeft(l) || !slices.ContainsFunc(theirLinks, isShared) {
+				m.addTakers(l, ours)
+			}
 			if l.Kind != wire.MoveRecord_KIND_NAMED {
 				m.kind = wire.MoveRecord_KIND_GUESSED
 			}
@@ -104,6 +133,7 @@ func (c *catchUp) movesFrom(from string, old *survivor, ours *versions.Tracer) (
 			}
 		}
 		m.ours = slices.DeleteFunc(m.ours, func(p versions.Place) bool { return p.IsPending() || isAmong(p.ID, m.shared) })
+		m.takers = slices.DeleteFunc(m.takers, func(t taker) bool { return t.IsPending() || isAmong(t.ID, m.shared) })
 		moves = append(moves, m)
 	}
 	return moves
@@ -113,13 +143,20 @@ func isAmong(id string, places []versions.Place) bool {
 	return slices.ContainsFunc(places, func(p versions.Place) bool { return p.ID == id })
 }
 
-// restrictOurPlaces gives the files that have moved here what the old cluster has closed since. It comes before the
+// restrictOurPlaces gives text that has moved or been copied here what the old cluster has closed since. It comes before the
 // records are merged, after which nothing would tell a repeated run that any of it is new.
 func (m *merger) restrictOurPlaces(ctx context.Context, moves []move) error {
 	for _, moved := range moves {
 		for _, ours := range moved.ours {
 			for _, theirs := range moved.theirs {
-				if err := cmp.Or(m.join(moved, theirs, ours), m.restrictPlace(ctx, moved, theirs, ours.ID)); err != nil {
+				if err := m.join(moved, theirs, ours); err != nil {
+					return err
+				}
+			}
+		}
+		for _, to := range moved.takers {
+			for _, theirs := range moved.givers() {
+				if err := m.restrictPlace(ctx, moved, theirs, to); err != nil {
 					return err
 				}
 			}
@@ -143,10 +180,11 @@ func (m *merger) join(moved move, theirs, ours versions.Place) error {
 	return cmp.Or(err, m.out.add(&wire.RawWrite_Entry{Key: both[0], Value: value}, &wire.RawWrite_Entry{Key: both[1], Value: value}))
 }
 
-func (m *merger) restrictPlace(ctx context.Context, moved move, from versions.Place, doc string) error {
+func (m *merger) restrictPlace(ctx context.Context, moved move, from versions.Place, to taker) error {
+	doc := to.ID
 	theirs, known := proto.CloneOf(from.Record), slices.Concat(m.edited.replaced[doc], m.edited.replaced[moved.from])
 	retracts := m.retractsAnew(theirs, append(known, moved.giver))
-	expires := theirs.Expires != nil &&
+	expires := to.getsExpiry && theirs.Expires != nil &&
 		(theirs.ExpiryWritten > m.origin.has(token.Versions, m.old.history()) || keys.Postpones(theirs.Expires, moved.giver.Expires))
 	if !m.isLater(m.old, theirs) || !retracts && !expires {
 		return nil
@@ -161,7 +199,7 @@ func (m *merger) restrictPlace(ctx context.Context, moved move, from versions.Pl
 		addExpiry(merged, theirs)
 	}
 	if retracts {
-		addRetractionsOf(from.ID, theirs, doc, merged)
+		addRetractionsOf(from.ID, theirs, to, merged)
 		if err := m.copyMarks(from.ID, doc); err != nil {
 			return err
 		}
@@ -171,10 +209,10 @@ func (m *merger) restrictPlace(ctx context.Context, moved move, from versions.Pl
 }
 
 // addRetractionsOf takes out of a record what may be retracted from another document, and gives it that one's marks.
-func addRetractionsOf(fromID string, from *wire.Version, id string, v *wire.Version) {
+func addRetractionsOf(fromID string, from *wire.Version, to taker, v *wire.Version) {
 	isCopy := isSameLoad(from, v) && !v.Retracted
 	switch {
-	case keys.WhollyRetracted(from):
+	case keys.WhollyRetracted(from) && (to.isMade || isSameLoad(from, v)):
 		keys.Retract(v, nil)
 	case isCopy:
 		v.RetractedChunks = append(v.RetractedChunks, from.RetractedChunks...)
@@ -185,7 +223,7 @@ func addRetractionsOf(fromID string, from *wire.Version, id string, v *wire.Vers
 	if v.RetractedSketch = v.Sketch; isCopy {
 		from.Marked = keys.RetractedExtent(from) // we have the text to mark
 	}
-	keys.Inherit(id, v, fromID, from)
+	keys.Inherit(to.ID, v, fromID, from)
 }
 
 func (m *merger) copyMarks(from, to string) error {
@@ -230,7 +268,7 @@ func (h *legalHolds) followMoves(ctx context.Context) error {
 		news[doc] = d.placedThere(h.origin.Backup.Taken)
 	}
 	for _, m := range h.moves {
-		for _, theirs := range m.theirs {
+		for _, theirs := range m.givers() {
 			for _, heir := range m.heirs {
 				if !isAmong(heir.ID, m.shared) {
 					h.extend(heir.ID, news[theirs.ID])

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -88,7 +89,8 @@ func (c *catchUp) followChangesHere(ctx context.Context, old *survivor) error {
 		c.Say("What has left a folder or group here has been given its later walls and levels, as if by hand: %s.",
 			wholeList(slices.Collect(maps.Keys(left.given))))
 	}
-	return c.carryRenames(ctx, renamed, edited)
+	err = c.carryRenames(ctx, renamed, edited, left.mayHaveNews)
+	return cmp.Or(err, left.theirs.err)
 }
 
 func (c *catchUp) credentials(ctx context.Context, old *survivor, ours *edits) error {

@@ -23,6 +23,8 @@ type edits struct {
 	restored map[string]*wire.Op
 	// caughtUp has the names in the facts and pins that a catch-up has written.
 	caughtUp map[string]bool
+	// pinned has the keys of the facts whose pins they have closed, which a person does even by repeating a placement.
+	pinned map[string]bool
 	// replaced has, by document, the records that puts have replaced: the one that was restored, and any with a retraction.
 	replaced map[string][]*wire.Version
 }
@@ -62,6 +64,7 @@ func (c *catchUp) readEdits(ctx context.Context, of token.Store) (*edits, error)
 func newEdits() *edits {
 	return &edits{
 		before: map[string]*wire.Op{}, restored: map[string]*wire.Op{}, caughtUp: map[string]bool{}, replaced: map[string][]*wire.Version{},
+		pinned: map[string]bool{},
 	}
 }
 
@@ -76,6 +79,7 @@ func (e *edits) add(of token.Store, change *wire.Change, isClients bool, version
 			e.notePut(op, versionsUsed)
 		case isClients:
 			noteFirst(e.before, op)
+			e.notePin(op)
 		case of == token.Permissions:
 			e.noteCaughtUp(op.Key)
 		}
@@ -89,6 +93,13 @@ func noteFirst(before map[string]*wire.Op, op *wire.Op) {
 	before[string(op.Key)] = nil
 	if op.Existed {
 		before[string(op.Key)] = &wire.Op{Value: bytes.Clone(op.Old)}
+	}
+}
+
+func (e *edits) notePin(op *wire.Op) {
+	var was, is wire.PermissionPin
+	if keys.BucketOf(op.Key) == keys.Pinned && was.UnmarshalVT(op.Old) == nil && is.UnmarshalVT(op.Value) == nil && was.Closed != is.Closed {
+		e.pinned[string(keys.Name(op.Key))] = is.Closed
 	}
 }
 

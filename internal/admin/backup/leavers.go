@@ -87,6 +87,16 @@ func (l *leavers) isNew(f storedFact) bool {
 	return l.edited.isTheirNews(pair{key: f.op.Key, theirs: f.op})
 }
 
+// mayHaveNews reports whether a catch-up has written anything about a name, or about what the survivor has it in.
+func (l *leavers) mayHaveNews(name string) bool {
+	for place := range l.theirs.above(name, nil) {
+		if l.edited.caughtUp == nil || l.edited.caughtUp[place] {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *leavers) run() error {
 	l.given, l.newWalls, l.levels = map[string]bool{}, map[string][]string{}, map[string]uint8{}
 	var memberships []keys.Fact

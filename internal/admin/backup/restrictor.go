@@ -107,6 +107,9 @@ func (r *restrictor) narrow(p pair, ours, theirs keys.Fact) error {
 	case p.ours == nil, same && !theirs.WallsOnly:
 	case !isLink(ours) || !same && !r.mayBeLater(p, ours):
 		return r.out.add(restriction{change: ours.Change(false)})
+	case !same && r.edited.pinned[string(p.key)] && !isByHand(ours):
+		// The first ends the grant, and the second makes the link a person's, which the survivor's feed can't replace.
+		return r.addWallsOnly(ours, []string{keys.ByHand, keys.ByHand})
 	case !ours.WallsOnly:
 		return r.addWallsOnly(ours, []string{keys.ByHand})
 	}
@@ -133,7 +136,7 @@ func (r *restrictor) mayBeLater(p pair, ours keys.Fact) bool {
 	}
 	_, edited := r.edited.before[string(p.key)]
 	_, written := r.edited.restored[string(p.key)]
-	return edited && isByHand(ours) || written && !edited && r.hasLaterHistory
+	return edited && isByHand(ours) || r.edited.pinned[string(p.key)] || written && !edited && r.hasLaterHistory
 }
 
 // link adds the survivor's memberships and parents that we lack. They keep their sources, whose loads may grant or end them.

@@ -31,6 +31,8 @@ type Place struct {
 	Record *wire.Version
 	// Sure says that no guess leads to it.
 	Sure bool
+	// IsHost says that the text has joined a file that was there before.
+	IsHost bool
 }
 
 // IsPending reports whether the text has yet to be put.
@@ -59,18 +61,29 @@ func (t *Tracer) Links(id string) (links []Link) {
 func (t *Tracer) Places(id string, number uint64) []Place {
 	k := t.w.newWalk()
 	k.add(step{id: id, number: number, sure: true})
-	return present(k.onward())
+	return k.present(k.onward())
 }
 
 // Beyond is Places for the far end of a link.
 func (t *Tracer) Beyond(l Link) []Place {
 	k := t.w.newWalk()
 	k.cross(link{l.From, l.To, l.MoveRecord}, true)
-	return present(k.onward())
+	return k.present(k.onward())
+}
+
+// HasLeft reports whether a link's text is no longer in its giver's file.
+func (t *Tracer) HasLeft(l Link) bool {
+	return !t.w.isCopy(link{l.From, l.To, l.MoveRecord}, t.w.history(l.From))
 }
 
 // Heirs returns the documents that would be held if a link's giver had been held when it was made.
-func (t *Tracer) Heirs(l Link) []Place {
+func (t *Tracer) Heirs(l Link) []Place { return t.HeirsOver(l, func(Link) bool { return true }) }
+
+// HeirsOver is Heirs for something that only some links pass on, besides those that Places follows.
+func (t *Tracer) HeirsOver(l Link, passes func(Link) bool) []Place {
+	if !passes(l) {
+		return nil
+	}
 	k := t.w.newWalk()
 	k.cross(link{l.From, l.To, l.MoveRecord}, true)
 	var all []place
@@ -78,18 +91,19 @@ func (t *Tracer) Heirs(l Link) []Place {
 		for _, p := range k.onward() {
 			all = append(all, p)
 			for _, next := range k.of(p.id).links {
-				if p.first <= next.Last && next.Last <= p.last {
+				if p.first <= next.Last && next.Last <= p.last && passes(Link{next.from, next.to, next.MoveRecord}) {
 					k.cross(next, false)
 				}
 			}
 		}
 	}
-	return present(all)
+	return k.present(all)
 }
 
-func present(all []place) (places []Place) {
+func (k *walk) present(all []place) (places []Place) {
 	for _, p := range slices.Concat(presentAmong(all), slices.DeleteFunc(slices.Clone(all), func(p place) bool { return !p.isPending() })) {
-		places = append(places, Place{ID: p.id, First: p.first, Record: p.latest, Sure: p.sure})
+		isHost := !p.sure && p.first > 1 && !slices.Contains(k.of(p.id).ends, p.first-1)
+		places = append(places, Place{ID: p.id, First: p.first, Record: p.latest, Sure: p.sure, IsHost: isHost})
 	}
 	return places
 }
