@@ -1,6 +1,6 @@
 # backup-during-catch-up-loses-retractions
 
-**Found by** a tester of the operator's tools, which was a model.
+**Found by** an independent check of the operator's tools, which a model ran.
 
 **How it showed.** A backup had half of a catch-up, and a later catch-up passed over the other half.
 

@@ -1,6 +1,6 @@
 # catch-up-fails-on-lost-and-found
 
-**Found by** a tester of the operator's tools, which was a model.
+**Found by** an independent check of the operator's tools, which a model ran.
 
 **How it showed.** Catch-up stopped at a disk's `lost+found`.
 

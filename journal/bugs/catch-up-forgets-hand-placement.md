@@ -1,6 +1,6 @@
 # catch-up-forgets-hand-placement
 
-**Found by** a tester of the operator's tools, which was a model.
+**Found by** an independent check of the operator's tools, which a model ran.
 
 **How it showed.** A feed moved a document that a person had put back after the backup.
 

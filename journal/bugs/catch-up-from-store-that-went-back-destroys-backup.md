@@ -1,6 +1,6 @@
 # catch-up-from-store-that-went-back-destroys-backup
 
-**Found by** a tester of the operator's tools, which was a model.
+**Found by** an independent check of the operator's tools, which a model ran.
 
 **How it showed.** Older records of a store that had gone back withdrew the backup's versions.
 

@@ -1,6 +1,6 @@
 # catch-up-keeps-grant-that-feed-took-over
 
-**Found by** a tester of the operator's tools, which was a model.
+**Found by** an independent check of the operator's tools, which a model ran.
 
 **How it showed.** A grant outlived the feed that had taken it over.
 

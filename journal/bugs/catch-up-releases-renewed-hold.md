@@ -1,6 +1,6 @@
 # catch-up-releases-renewed-hold
 
-**Found by** a tester of the operator's tools, which was a model.
+**Found by** an independent check of the operator's tools, which a model ran.
 
 **How it showed.** A hold that was placed again before the catch-up was released.
 

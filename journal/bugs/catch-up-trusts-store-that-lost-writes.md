@@ -1,6 +1,6 @@
 # catch-up-trusts-store-that-lost-writes
 
-**Found by** a tester of the operator's tools, which was a model.
+**Found by** an independent check of the operator's tools, which a model ran.
 
 **How it showed.** A store that was on hold for lost writes was called known to its end.
 

@@ -1,6 +1,6 @@
 # catch-up-wall-misses-what-moved-out
 
-**Found by** a tester of the operator's tools, which was a model.
+**Found by** an independent check of the operator's tools, which a model ran.
 
 **How it showed.** Walls reached a folder and a group, but not what a sync had taken out of them here.
 

@@ -1,6 +1,6 @@
 # keep-superseded-put-needs-permission-store
 
-**Found by** a tester, which a model ran.
+**Found by** an independent check, which a model ran.
 
 **How it showed.** With `--keep-superseded` and the permission store down, a load that changed nothing was refused, and so was a correction. Release 0.1.2 took both.
 

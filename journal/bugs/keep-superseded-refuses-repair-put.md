@@ -1,6 +1,6 @@
 # keep-superseded-refuses-repair-put
 
-**Found by** two testers, the other as kept-versions-block-puts-after-going-back, both run by a model.
+**Found by** two independent checks, the other as kept-versions-block-puts-after-going-back, both run by a model.
 
 **How it showed.** With `--keep-superseded`, a document whose content was lost could never be put again, although `status` asked for that.
 

@@ -1,6 +1,6 @@
 # leavers-old-name-closes-newcomer
 
-- **Found by** a tester, which was a model.
+- **Found by** an independent check, which a model ran.
 - **How it showed.** Suspending a leaver under her earlier name locked out a newcomer who had her last.
 - **Cause.** The links into a name outlasted its holder.
 - **Fix.** They are cut when the name passes to another user or group, also in another case.

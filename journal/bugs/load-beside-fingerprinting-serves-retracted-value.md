@@ -1,6 +1,6 @@
 # load-beside-fingerprinting-serves-retracted-value
 
-**Found by** a tester, which was a model.
+**Found by** an independent check, which a model ran.
 
 **How it showed.** A load that was planned during a debt, and committed after its payment, served a retracted sentence as metadata.
 

@@ -1,6 +1,6 @@
 # middle-group-name-escapes-wall
 
-- **Found by** a tester, which was a model.
+- **Found by** an independent check, which a model ran.
 - **How it showed.** After two renames, a member under the name in between escaped a wall on the present name.
 - **Cause.** Only the first name was nested in later ones.
 - **Fix.** Each name is nested in the next for its walls. Those that 0.1.2 stored are nested once, after the upgrade.

@@ -1,6 +1,6 @@
 # much-retracted-document-serves-retracted-value
 
-**Found by** a tester, which was a model.
+**Found by** an independent check, which a model ran.
 
 **How it showed.** After 33 retractions, a put could bring a short retracted chunk as metadata.
 

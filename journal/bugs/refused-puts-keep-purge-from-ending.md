@@ -1,6 +1,6 @@
 # refused-puts-keep-purge-from-ending
 
-**Found by** a tester, which was a model.
+**Found by** an independent check, which a model ran.
 
 **How it showed.** A writer kept sending a purged document. Each put was refused, but the purge got no receipt.
 

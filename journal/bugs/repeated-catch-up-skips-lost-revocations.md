@@ -1,6 +1,6 @@
 # repeated-catch-up-skips-lost-revocations
 
-**Found by** a tester of the operator's tools, which was a model.
+**Found by** an independent check of the operator's tools, which a model ran.
 
 **How it showed.** After the new permission store went back, a repeated catch-up applied nothing.
 

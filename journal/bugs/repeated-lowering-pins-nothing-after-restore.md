@@ -1,6 +1,6 @@
 # repeated-lowering-pins-nothing-after-restore
 
-**Found by** a tester of the operator's tools, which was a model.
+**Found by** an independent check of the operator's tools, which a model ran.
 
 **How it showed.** A lowering and a placement, repeated after a restore, pinned nothing, and the feed opened both.
 

@@ -1,6 +1,6 @@
 # scim-renamed-group-nesting-misses-members
 
-- **Found by** a tester, which was a model.
+- **Found by** an independent check, which a model ran.
 - **How it showed.** Nesting a renamed group in a walled one missed those who were members under its present name.
 - **Cause.** Walls that come by way of groups were forwarded only for users.
 - **Fix.** They are for groups too, as kept walls.

@@ -1,6 +1,6 @@
 # stalled-put-restages-purged-text
 
-**Found by** a tester, which a model ran.
+**Found by** an independent check, which a model ran.
 
 **How it showed.** With `--keep-superseded`, a put that had stalled staged a copy of text that was purged meanwhile. The receipt called that node erased while its disk had the text.
 

@@ -1,6 +1,6 @@
 # walls-only-misses-other-names
 
-- **Found by** a tester, which was a model.
+- **Found by** an independent check, which a model ran.
 - **How it showed.** `member_walls` under an old name, another spelling or a group's present name ended no grant.
 - **Cause.** Only restrictions and removals were repeated, and it is neither.
 - **Fix.** It is repeated wherever other names of the member and the group have a membership that grants.
