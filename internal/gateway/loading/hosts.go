@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -25,15 +26,10 @@ func (s Service) RetractionsOfParts(ctx context.Context, asked []*picketv1.Retra
 			ids = append(ids, r.GetDocumentId())
 		}
 	}
-	if len(ids) == 0 {
-		return nil, nil
-	}
-	stored, err := s.readDocuments(ctx, ids)
+	ids, err := s.mayHaveHosts(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(stored.of, func(_ string, v *wire.Version) bool { return !versions.MayHaveHosts(v) })
-	ids = slices.Sorted(maps.Keys(stored.of))
 	found := make([][]*picketv1.Retraction, len(ids))
 	var group errgroup.Group
 	group.SetLimit(parallelDocuments)
@@ -54,6 +50,24 @@ func (s Service) RetractionsOfParts(ctx context.Context, asked []*picketv1.Retra
 	}
 	err = group.Wait()
 	return slices.Concat(found...), err
+}
+
+// mayHaveHosts returns those of the ids that need a closer look. Their records may be too long for one answer.
+func (s Service) mayHaveHosts(ctx context.Context, ids []string) ([]string, error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	stored, err := s.readDocuments(ctx, ids)
+	if half := len(ids) / 2; half > 0 && connect.CodeOf(err) == connect.CodeResourceExhausted {
+		first, err := s.mayHaveHosts(ctx, ids[:half])
+		if err != nil {
+			return nil, err
+		}
+		second, err := s.mayHaveHosts(ctx, ids[half:])
+		return append(first, second...), err
+	}
+	maps.DeleteFunc(stored.of, func(_ string, v *wire.Version) bool { return !versions.MayHaveHosts(v) })
+	return slices.Sorted(maps.Keys(stored.of)), err
 }
 
 // retractionFrom returns nil if a host serves none of the sentences. If its text can't be read, all of it is retracted.
