@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -140,7 +142,7 @@ func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	}
 	done := command.Says("all that could be read is applied") // it exits with 1 if it may have missed writes
 	if whole {
-		done = namesOnlyCorrections
+		done = old.namesOnlyCorrections
 	}
 	// Text that a hold has kept since the backup is only on the index nodes' disks, and the command asks for them.
 	lacksText, askedForText := command.Says("the data directories of the old index nodes too"), false
@@ -157,12 +159,18 @@ func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	return t.picket.Insist(t.ctx, t.r, done, "catch-up", disks...)
 }
 
-// namesOnlyCorrections reports whether a catch-up's one complaint is of documents that were reinstated after the backup.
-func namesOnlyCorrections(err error) bool {
+// namesOnlyCorrections reports whether a catch-up's one complaint is of documents that the clients retracted and reinstated.
+func (r *Rig) namesOnlyCorrections(err error) bool {
 	_, complaints, _ := strings.Cut(fmt.Sprint(err), "is applied, but: these were retracted in one cluster")
-	_, others, found := strings.Cut(complaints, "retract any that should stay so")
-	return found && strings.TrimSpace(others) == ""
+	list, others, found := strings.Cut(complaints, "retract any that should stay so")
+	names := quoted.FindAllString(list, -1)
+	return found && strings.TrimSpace(others) == "" && len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool {
+		id, err := strconv.Unquote(name)
+		return err != nil || !r.recorder.WasCorrected(id)
+	})
 }
+
+var quoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 
 // release takes a cluster that serves as proof that a killed command had done its work.
 func (t *turn) release() error {
