@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
@@ -52,6 +53,12 @@ func TestAnActOnAFileReachesItsTextAndNoOther(t *testing.T) {
 	night(map[string]string{"note.md": "", "current.md": "", "2026.md": year})
 	night(map[string]string{"current.md": paragraphsOn("new", 4)})
 
+	t.Log("a paused shard costs no host its own text")
+	c.Pause("index-0-0")
+	_, err := once(c, 0).RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{{DocumentId: "share/note.md"}}})
+	c.Resume("index-0-0")
+	refused(t, err, connect.CodeUnavailable, "share/two.md")
+
 	t.Log("a retraction of an old id reaches the parts that other files have taken")
 	mustRun(t, "retract", "--dir", c.Dir, "share/split.md", "share/note.md")
 	night(nil)
@@ -67,7 +74,7 @@ func TestAnActOnAFileReachesItsTextAndNoOther(t *testing.T) {
 	}
 
 	t.Log("a purge leaves the past of the file that had its id")
-	_, err := retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "share/current.md"})
+	_, err = retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "share/current.md"})
 	require.NoError(t, err)
 	require.Contains(t, keptText(t, c, "share/current.md", "1"), "yearaaa")
 }

@@ -32,7 +32,7 @@ purge every version of the purged id. It now has all of those, and `feed_twin_te
 - A transfer between two ids was taken to describe a later copy between the same two.
 
 Putting a feed's refilled ids last was rejected: the new document's readers would see the old one meanwhile. So was retracting the whole
-of a document that took a small part, except where it can't be read.
+of a document that took a small part, even where it can't be read: a shard's pause would then erase its own text.
 
 ## Limits
 

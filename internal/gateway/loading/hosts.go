@@ -11,6 +11,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -41,7 +42,12 @@ func (s Service) RetractionsOfParts(ctx context.Context, asked []*picketv1.Retra
 			})
 			hosts, given := tracer.Hosts(id)
 			for _, host := range hosts {
-				if r := s.retractionFrom(ctx, host, given); r != nil {
+				r, err := s.retractionFrom(ctx, host, given)
+				if err != nil {
+					return refusal.Unavailable(refusal.Unreachable, "nothing was done, since %q has a part of %q, and can't be read (%s): "+
+						"try again, or retract all of it first", host.ID, id, refusal.Message(err))
+				}
+				if r != nil {
 					found[i] = append(found[i], r)
 				}
 			}
@@ -70,13 +76,13 @@ func (s Service) mayHaveHosts(ctx context.Context, ids []string) ([]string, erro
 	return slices.Sorted(maps.Keys(stored.of)), err
 }
 
-// retractionFrom returns nil if a host serves none of the sentences. If its text can't be read, all of it is retracted.
-func (s Service) retractionFrom(ctx context.Context, host versions.Place, given fingerprint.Passages) *picketv1.Retraction {
+// retractionFrom returns nil if a host serves none of the sentences.
+func (s Service) retractionFrom(ctx context.Context, host versions.Place, given fingerprint.Passages) (*picketv1.Retraction, error) {
 	ctx, cancel := context.WithTimeout(ctx, hostPatience)
 	defer cancel()
 	doc, err := s.Backend.Content(ctx, host.ID, host.Record)
 	if err != nil {
-		return &picketv1.Retraction{DocumentId: host.ID}
+		return nil, err
 	}
 	r := &picketv1.Retraction{DocumentId: host.ID, ExpectedVersion: &host.Record.Number}
 	for i, chunk := range doc.GetChunks() {
@@ -85,7 +91,7 @@ func (s Service) retractionFrom(ctx context.Context, host versions.Place, given 
 		}
 	}
 	if len(r.Chunks) == 0 {
-		return nil
+		return nil, nil
 	}
-	return r
+	return r, nil
 }
