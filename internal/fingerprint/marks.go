@@ -242,6 +242,11 @@ func markSentences(text string) (marks []mark) {
 		if m := markPassage(whole, kindOf(whole)); m.length() >= shortSentence {
 			marks = append(marks, m)
 		}
+		if number := numberingOf(whole); number != "" {
+			if m := markPassage(whole[len(number):], kindOf(whole)); m.length() >= shortSentence {
+				marks = append(marks, m)
+			}
+		}
 		marks = append(marks, markParts(whole)...)
 	}
 	return append(marks, markShortSentences(text)...)

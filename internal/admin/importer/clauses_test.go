@@ -31,7 +31,8 @@ func (s *site) servesFlood(id string) bool {
 // Each history mixes the ways in which a clause may go from one file to another.
 func TestAClauseBringsItsRestrictionsWhateverItsNumberFolderAndNight(t *testing.T) {
 	numbers := []string{
-		"", "4.2 ", "7.1.3 ", "(a) ", "(iv) ", "b) ", "4. ", "12 ", "**9.9** ",
+		"", "4.2 ", "7.1.3 ", "(a) ", "(iv) ", "b) ", "4. ", "12 ", "Clause 4: ", "Section 7.1 – ", "**9.9** ", "3.1(c) ",
+		"Article IV: ", "§ 5 ", "- [2] ",
 	}
 	for seed := range uint64(60) {
 		random, s := rand.New(rand.NewPCG(seed, 3)), newSite(t)
