@@ -38,6 +38,8 @@ type cascade struct {
 	generators []func(*html.Node) bool
 	// icons match those to which it adds a character of an icon font.
 	icons []func(*html.Node) bool
+	// generated has the positions of the rules for ::before and ::after.
+	generated []int
 	// byClass has the positions of the rules, by their selector's class.
 	byClass map[string][]int
 	// lastFrames is by the animation's name.
@@ -183,6 +185,9 @@ func (c *cascade) add(declarations []declaration, in scope) {
 		}
 		if s.host != nil && slices.ContainsFunc(declarations, addsIcon) {
 			c.icons = append(c.icons, s.host)
+		}
+		if s.host != nil {
+			c.generated = append(c.generated, len(c.rules))
 		}
 		s.unsure = unsure
 		c.byClass[s.class] = append(c.byClass[s.class], len(c.rules))

@@ -100,6 +100,9 @@ func TestWordGivesOnlyWhatIsShown(t *testing.T) {
 	require.Equal(t, []string{"1 # Cover", "1 The excess is 750. […]", "1 A note.", "2 Second.", "3 Third", "3 Hail | 500"},
 		shown(Word(file)))
 
+	white := wordFileOf(t, "<w:p>"+run("", "Fire is. The excess is 750")+run(`<w:color w:val="ffffff"/>`, "SECRET")+run("", ". Hail is.")+"</w:p>")
+	require.Equal(t, []string{"1 Fire is. […] Hail is."}, shown(Word(white)))
+
 	long, err := Word(wordFileOf(t, strings.Repeat("<w:p>"+run("", "Nobody noted the pages.")+"</w:p>", 1000)))
 	require.NoError(t, err)
 	require.Zero(t, long.Paragraphs[999].Page)

@@ -26,8 +26,11 @@ func restyled(root *html.Node, styleSheet func(href string) []byte) *parsedPage 
 }
 
 var (
-	systemColours = map[string]string{"windowtext": "black", "canvastext": "black", "window": "white", "canvas": "white"}
-	bareHex       = regexp.MustCompile(`^\s*[[:xdigit:]]{6}\s*$`)
+	systemColours = map[string]string{
+		"windowtext": "black", "canvastext": "black", "buttontext": "black", "fieldtext": "black",
+		"window": "white", "canvas": "white",
+	}
+	bareHex = regexp.MustCompile(`^\s*[[:xdigit:]]{6}\s*$`)
 )
 
 // withPlainColours respells the colours that only a browser knows.
@@ -47,61 +50,6 @@ func withPlainColours(property string, words []string) []string {
 func (s *style) isSetApart() bool {
 	return hasAny(s.values["float"], "left", "right") || hasAny(s.values["position"], "absolute", "fixed") ||
 		s.fontSize < smallerType*s.parent.fontSize && !hasAny([]string{s.value("vertical-align")}, "", "baseline")
-}
-
-// isCover reports whether a box is opaque, and lies over what stands beside it. Nothing is laid out, so that is known
-// only of one that fills its parent, and suspected of a dark one that is more than a line or a dot.
-func (b box) isCover() bool {
-	const thickestLine = 8 // pixels
-	s := b.style
-	if s.value("position") != "absolute" || s.invisible || strings.HasPrefix(s.value("z-index"), "-") {
-		return false
-	}
-	fill := colourOf(s.value("background-color"))
-	if opacity, _, isSet := number(s.value("opacity")); fill == nil || fill.A < 1 || isSet && opacity < 1 {
-		return false
-	}
-	isZero := func(word string) bool { n, _, ok := number(word); return ok && n <= 0 }
-	spans := func(size, from, to string) bool {
-		return s.value(size) == "100%" || isZero(s.value(from)) && (isZero(s.value(to)) || len(s.values["inset"]) == 1)
-	}
-	isThick := func(size, from, to string) bool {
-		length, ok := pixels(s.value(size))
-		return ok && length > thickestLine || spans(size, from, to)
-	}
-	return spans("width", "left", "right") && spans("height", "top", "bottom") ||
-		fill.isDark() && isThick("width", "left", "right") && isThick("height", "top", "bottom")
-}
-
-func (c *colour) isDark() bool { return c != nil && max(c.R, c.G, c.B) < 0.2 }
-
-// coveredIn returns those of an element's children that a box among them may cover.
-func (p *page) coveredIn(parent *html.Node, s *style) map[*html.Node]bool {
-	if p.asPrevious {
-		return nil
-	}
-	var covered map[*html.Node]bool
-	var unraised []*html.Node
-	for n := range parent.ChildNodes() {
-		own := s
-		if n.Type == html.ElementNode {
-			own = p.styleOf(n, s)
-		}
-		if own == s || !hasAny(own.values["position"], "absolute", "relative", "fixed", "sticky") {
-			unraised = append(unraised, n)
-		} else if own.boxShown != no && (box{n, own}).isCover() {
-			if covered == nil {
-				covered = map[*html.Node]bool{}
-			}
-			for before := n.PrevSibling; before != nil && !covered[before]; before = before.PrevSibling {
-				covered[before] = true
-			}
-		}
-	}
-	for i := 0; covered != nil && i < len(unraised); i++ {
-		covered[unraised[i]] = true
-	}
-	return covered
 }
 
 var voidElements = strings.Fields("area base br col embed hr img input link meta param source track wbr")

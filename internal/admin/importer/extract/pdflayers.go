@@ -1,6 +1,7 @@
 package extract
 
 import (
+	"cmp"
 	"errors"
 	"image"
 	"slices"
@@ -60,12 +61,16 @@ func (p *pdfPage) drawWith(isDrawn func(textKey) bool) colourPicture {
 func (p *pdfPage) judge(words []word) {
 	const mostLayers = 6
 	keys, heights := p.keysOf(words), make([][]int, len(words))
+	strengths := make([]int, len(words)) // of each word's faintest letter, since the box of another may have a neighbour's ink
 	var overlaps [][2]letterAt
 	neighbours := map[textKey][]textKey{}
 	eachOverlap(words, p.ground.Rect, func(a, b letterAt) {
 		if first, second := keys[a.word][a.letter], keys[b.word][b.letter]; first != second {
 			neighbours[first], neighbours[second] = append(neighbours[first], second), append(neighbours[second], first)
 			overlaps = append(overlaps, [2]letterAt{a, b})
+		} else if under, over := &words[a.word], words[b.word]; len(p.texts[first]) > 1 && under.reading[a.letter] != over.reading[b.letter] &&
+			isTelling(under.reading[a.letter]) && isTelling(over.reading[b.letter]) && middleOf(over.letters[b.letter]).In(under.letters[a.letter]) {
+			under.sight = doubtful // two objects with the same bounds can't be drawn in turn
 		}
 	})
 	layers, count := map[textKey]int{}, 0 // they count from 1
@@ -90,6 +95,10 @@ func (p *pdfPage) judge(words []word) {
 			for j, letter := range w.letters {
 				if p.err == nil && layers[keys[i][j]] == layer {
 					heights[i][j] = picture.markHeight(p.ground, widened(letter))
+					if count > 1 && heights[i][j] > 0 && isTelling(w.reading[j]) {
+						strength := picture.markStrength(p.ground, widened(letter))
+						strengths[i] = min(cmp.Or(strengths[i], strength), strength)
+					}
 				}
 			}
 		}
@@ -106,28 +115,60 @@ func (p *pdfPage) judge(words []word) {
 			w.judgeDrawn(heights[i], p.ground)
 		}
 	}
-	doubtOverprinted(words, overlaps)
+	doubtOverprinted(words, strengths, overlaps)
+	p.doubtRetyped(words, keys, heights, strengths, overlaps)
 	doubtMisplaced(words)
+}
+
+// doubtRetyped finds the words that may lack letters, since PDFium drops one that is drawn where the same already stands.
+// The sign of that is a covered letter within a seen word's text object, with no seen letter over it.
+func (p *pdfPage) doubtRetyped(words []word, keys [][]textKey, heights [][]int, strengths []int, overlaps [][2]letterAt) {
+	isReplaced := map[letterAt]bool{}
+	for _, pair := range overlaps {
+		isReplaced[pair[0]] = isReplaced[pair[0]] || heights[pair[1].word][pair[1].letter] > 0
+	}
+	var bare []letterAt
+	for i, w := range words {
+		for j := 0; j < len(w.letters) && !w.invisible; j++ {
+			if heights[i][j] == 0 && !isReplaced[letterAt{i, j}] && isTelling(w.reading[j]) {
+				bare = append(bare, letterAt{i, j})
+			}
+		}
+	}
+	for i, w := range words {
+		box := w.box()
+		beside := image.Rect(box.Min.X-box.Dy(), box.Min.Y, box.Max.X+box.Dy(), box.Max.Y)
+		if w.sight == seen && !w.invisible && slices.ContainsFunc(bare, func(at letterAt) bool {
+			letter := words[at.word].letters[at.letter]
+			isWatermark := isMuchFainter(strengths[at.word], strengths[i])
+			return !isWatermark && middleOf(letter).In(beside) && slices.ContainsFunc(keys[i], func(key textKey) bool {
+				return key != keys[at.word][at.letter] && p.isInObject(key, letter)
+			})
+		}) {
+			words[i].sight = doubtful
+		}
+	}
+}
+
+func (p *pdfPage) keyAt(text references.FPDF_TEXTPAGE, char int) (key textKey) {
+	found, err := p.reader.FPDFText_GetTextObject(&requests.FPDFText_GetTextObject{TextPage: text, Index: char})
+	if err != nil {
+		return key // PDFium made it up
+	}
+	return p.keyOf(found.TextObject)
 }
 
 // keysOf returns the text object of each letter of each word.
 func (p *pdfPage) keysOf(words []word) [][]textKey {
 	text := ask(p, p.reader.FPDFText_LoadPage, requests.FPDFText_LoadPage{Page: p.page}).TextPage
 	defer ask(p, p.reader.FPDFText_ClosePage, requests.FPDFText_ClosePage{TextPage: text})
-	keyAt := func(char int) (key textKey) {
-		found, err := p.reader.FPDFText_GetTextObject(&requests.FPDFText_GetTextObject{TextPage: text, Index: char})
-		if err != nil {
-			return key // PDFium made it up
-		}
-		return p.keyOf(found.TextObject)
-	}
 	keys := make([][]textKey, len(words))
 	for i, w := range words {
-		first := keyAt(w.chars[0])
+		first := p.keyAt(text, w.chars[0])
 		keys[i] = slices.Repeat([]textKey{first}, len(w.chars))
-		if last := len(w.chars) - 1; last > 0 && keyAt(w.chars[last]) != first {
+		if last := len(w.chars) - 1; last > 0 && p.keyAt(text, w.chars[last]) != first {
 			for j, char := range w.chars {
-				keys[i][j] = keyAt(char)
+				keys[i][j] = p.keyAt(text, char)
 			}
 		}
 	}

@@ -1,8 +1,10 @@
 package extract
 
 import (
+	"cmp"
 	"image"
 	"math"
+	"math/cmplx"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -11,6 +13,7 @@ import (
 	"github.com/klippa-app/go-pdfium/enums"
 	"github.com/klippa-app/go-pdfium/references"
 	"github.com/klippa-app/go-pdfium/requests"
+	"github.com/klippa-app/go-pdfium/responses"
 )
 
 // A pdfPage asks PDFium about one page. It keeps the first error.
@@ -27,6 +30,9 @@ type pdfPage struct {
 	ground       colourPicture
 	strokes      []*stroke
 	images       []image.Rectangle
+	// spaces has what takes each text object's bounds to pixels, which differs for one that is nested in a form XObject.
+	spaces        map[textKey][]transform
+	hasNestedText bool
 	// lastDash and underline are the latest that were met.
 	lastDash  point
 	underline underline
@@ -95,10 +101,12 @@ func (p *pdfPage) words() (words []word) {
 	// These are the last letter that is no superscript, in each of the two readings.
 	var base, earlierBase baseLetter
 	var nameless string
+	var last point
 	lastStruck, wasCrossed := -2, false
 	for i, char := range found.Chars {
 		at := char.PointPosition
-		box := p.toPixels.box(at.Left, at.Top, at.Right, at.Bottom)
+		toPixels := p.spaceOf(text, i, at, last)
+		box := toPixels.box(at.Left, at.Top, at.Right, at.Bottom)
 		if char.Text == "" && box.Dx() > 1 {
 			nameless = string(utf8.RuneError)
 		}
@@ -107,7 +115,8 @@ func (p *pdfPage) words() (words []word) {
 			continue
 		}
 		letter := strings.ReplaceAll(char.Text, "\ufffe", brokenWord)
-		centre := p.toPixels((at.Left+at.Right)/2, (at.Top+at.Bottom)/2)
+		centre := toPixels((at.Left+at.Right)/2, (at.Top+at.Bottom)/2)
+		last = centre
 		struck := yes
 		if !slices.ContainsFunc(p.struck, pixelAt(centre).In) {
 			struck = p.isStruck(text, i, box, centre)
@@ -136,6 +145,30 @@ func (p *pdfPage) words() (words []word) {
 	}
 	ask(p, p.reader.FPDFText_ClosePage, requests.FPDFText_ClosePage{TextPage: text})
 	return words
+}
+
+// spaceOf returns what takes a character's box to pixels. PDFium gives the letters of ActualText, such as a ligature's,
+// slices of their object's bounds, and leaves those in the space of its form. Of equal objects, the nearest is meant.
+func (p *pdfPage) spaceOf(text references.FPDF_TEXTPAGE, char int, at responses.CharPosition, near point) transform {
+	if !p.hasNestedText || p.ground.RGBA == nil {
+		return p.toPixels
+	}
+	key := p.keyAt(text, char)
+	const slack = 0.01
+	if len(p.spaces[key]) == 0 || math.Abs(at.Top-float64(key.Top)) > slack || math.Abs(at.Bottom-float64(key.Bottom)) > slack ||
+		at.Left < float64(key.Left)-slack || at.Right > float64(key.Right)+slack ||
+		p.isInObject(key, p.toPixels.box(at.Left, at.Top, at.Right, at.Bottom)) {
+		return p.toPixels
+	}
+	distance := func(t transform) float64 { return cmplx.Abs(t(at.Left, at.Bottom) - near) }
+	return slices.MinFunc(p.spaces[key], func(a, b transform) int { return cmp.Compare(distance(a), distance(b)) })
+}
+
+// isInObject reports whether the middle of a letter lies within the bounds of a text object.
+func (p *pdfPage) isInObject(key textKey, letter image.Rectangle) bool {
+	return slices.ContainsFunc(p.spaces[key], func(t transform) bool {
+		return middleOf(letter).In(t.box(float64(key.Left), float64(key.Top), float64(key.Right), float64(key.Bottom)).Inset(-1))
+	})
 }
 
 // A baseLetter is one that a superscript may follow.

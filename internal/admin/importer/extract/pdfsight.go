@@ -77,6 +77,21 @@ func (p colourPicture) markHeight(other colourPicture, area image.Rectangle) (ro
 	return rows
 }
 
+// markStrength is the most by which a picture differs from another in an area.
+func (p colourPicture) markStrength(other colourPicture, area image.Rectangle) (most int) {
+	area = area.Intersect(p.Rect)
+	for y := area.Min.Y; y < area.Max.Y; y++ {
+		under := other.row(area, y)
+		for i, value := range p.row(area, y) {
+			most = max(most, int(max(value, under[i])-min(value, under[i])))
+		}
+	}
+	return most
+}
+
+// isMuchFainter is false of a strength of 0, which is that of a word without letters, such as a row of signs.
+func isMuchFainter(strength, other int) bool { return strength > 0 && 5*strength <= 2*other }
+
 func isTelling(letter string) bool { return strings.ContainsFunc(letter, isAlphanumeric) }
 
 // isInStrips is true in the scripts where a letter such as 二 may leave most of its height empty.
@@ -197,14 +212,15 @@ func eachOverlap(words []word, page image.Rectangle, visit func(a, b letterAt)) 
 }
 
 // doubtOverprinted finds the words that others of about their size are typed over, as a row of crosses may be.
-func doubtOverprinted(words []word, overlaps [][2]letterAt) {
+// Much fainter words, such as a watermark's, hide nothing.
+func doubtOverprinted(words []word, strengths []int, overlaps [][2]letterAt) {
 	const leastLetters = 3 // an accent or a slash may be a letter of its own
 	overprinted := map[letterAt]bool{}
 	for _, pair := range overlaps {
 		a, b := pair[0], pair[1]
 		under, over := words[a.word], words[b.word]
 		if under.sight == seen && over.sight == seen && under.reading[a.letter] != over.reading[b.letter] &&
-			under.text() != over.text() && over.letters[b.letter].Dy() < 3*under.letters[a.letter].Dy() {
+			!isMuchFainter(strengths[b.word], strengths[a.word]) && under.text() != over.text() && over.letters[b.letter].Dy() < 3*under.letters[a.letter].Dy() {
 			overprinted[a] = true
 		}
 	}

@@ -19,7 +19,8 @@ type selector struct {
 	// class is one that each element that it matches has, or "".
 	class string
 	// host is set if it ends with ::before or ::after, and matches the elements that those belong to.
-	host func(*html.Node) bool
+	host    func(*html.Node) bool
+	isAfter bool
 }
 
 func always(*html.Node) bool { return true }
@@ -84,7 +85,7 @@ func (c *cascade) selector(text tokens, outer, lead *selector) selector {
 			part, length = c.simpleSelector(text, outer)
 			host, last := s.matches, text[length-1].name()
 			if s = s.and(part); t.kind == css.ColonToken && (last == "before" || last == "after") {
-				s.host = host
+				s.host, s.isAfter = host, last == "after"
 			}
 		}
 		text = text[length:]

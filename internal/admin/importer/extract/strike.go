@@ -134,7 +134,7 @@ func (p *pdfPage) shows(s *stroke, at point) bool {
 }
 
 func (p *pdfPage) findStrokes() {
-	p.texts = map[textKey][]references.FPDF_PAGEOBJECT{}
+	p.texts, p.spaces = map[textKey][]references.FPDF_PAGEOBJECT{}, map[textKey][]transform{}
 	for i := range ask(p, p.reader.FPDFPage_CountObjects, requests.FPDFPage_CountObjects{Page: p.page}).Count {
 		found := ask(p, p.reader.FPDFPage_GetObject, requests.FPDFPage_GetObject{Page: p.page, Index: i})
 		p.addStrokes(found.PageObject, p.toPixels)
@@ -147,12 +147,13 @@ func (p *pdfPage) addStrokes(object references.FPDF_PAGEOBJECT, outer transform)
 	}
 	switch ask(p, p.reader.FPDFPageObj_GetType, requests.FPDFPageObj_GetType{PageObject: object}).Type {
 	case enums.FPDF_PAGEOBJ_FORM:
-		inner := placed()
+		inner, before := placed(), len(p.textsInOrder)
 		count := ask(p, p.reader.FPDFFormObj_CountObjects, requests.FPDFFormObj_CountObjects{PageObject: object}).Count
 		for i := range count {
 			found := ask(p, p.reader.FPDFFormObj_GetObject, requests.FPDFFormObj_GetObject{PageObject: object, Index: uint64(i)})
 			p.addStrokes(found.PageObject, inner)
 		}
+		p.hasNestedText = p.hasNestedText || len(p.textsInOrder) > before
 	case enums.FPDF_PAGEOBJ_IMAGE: // some printer drivers draw their lines so
 		t := placed()
 		p.addShape([]point{t(0, 0), t(1, 0), t(1, 1), t(0, 1)})
@@ -161,6 +162,7 @@ func (p *pdfPage) addStrokes(object references.FPDF_PAGEOBJECT, outer transform)
 		p.addPath(object, placed())
 	case enums.FPDF_PAGEOBJ_TEXT:
 		key := p.keyOf(object)
+		p.spaces[key] = append(p.spaces[key], outer)
 		p.texts[key], p.textsInOrder = append(p.texts[key], object), append(p.textsInOrder, object)
 	default:
 	}

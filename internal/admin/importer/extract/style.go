@@ -22,7 +22,7 @@ type style struct {
 	invisible              bool
 	fontSize, rootFontSize float64
 	ink, paper             *colour
-	// isInkUnsure says that a colour which isn't known stands on a ground that the page has set.
+	// isInkUnsure says that a colour which isn't known stands on a ground that isn't pale.
 	isInkUnsure bool
 	// boxShown is about all that the element holds, whatever styles that has.
 	boxShown truth
@@ -131,7 +131,7 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 		}
 	}
 	s.inherit()
-	s.isInkUnsure = c.knowsAllColours && s.ink == nil && s.paper != nil && *s.paper != white
+	s.isInkUnsure = c.knowsAllColours && s.ink == nil && s.paper != nil && !s.paper.isPale()
 	s.boxShown = min(parent.boxShown, s.showsBox())
 	return &s
 }
@@ -165,7 +165,7 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 var (
 	bearsOnSight = regexp.MustCompile(`^(--.*|content|display|(content-)?visibility|opacity|filter|color|text-fill-color|` +
 		`float|font(-size|-family)?|background(-color|-image)?|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
-		`margin(-left|-top)?|(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
+		`(margin|padding)(-left|-top)?|(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
 		`animation(-name|-fill-mode)?|mso-(hide|element|style-name))$`)
 	// A browser passes over a value that it doesn't know, which leaves an earlier "none" in force.
 	validDisplay = regexp.MustCompile(`^(|none|contents|inherit|initial|unset|revert(-layer)?|` +
@@ -192,12 +192,15 @@ func (s *style) set(name string, words []string) {
 			return ok && (n == 0 || unit != "")
 		})
 		name, words = "font-size", words[max(size, 0):]
+		if family := slices.IndexFunc(words, isFamily); family >= 0 {
+			s.values["font-family"] = words[family:]
+		}
 	case "background":
 		s.values["background-image"] = words
 		name = "background-color"
 		words = slices.DeleteFunc(slices.Clone(words), func(w string) bool { return colourOf(w) == nil })
-	case "margin", "inset":
-		prefix := map[string]string{"margin": "margin-"}[name]
+	case "margin", "padding", "inset":
+		prefix := map[string]string{"margin": "margin-", "padding": "padding-"}[name]
 		sides := slices.Concat(words, words, words, words)
 		if len(words) == 3 {
 			sides[3] = words[1]
@@ -207,6 +210,12 @@ func (s *style) set(name string, words []string) {
 		}
 	}
 	s.values[cmp.Or(aliases[name], name)] = words
+}
+
+// isFamily is false of the words that come before the family in the shorthand "font".
+func isFamily(word string) bool {
+	_, _, isNumber := number(word)
+	return !isNumber && word != "/" && word != "normal"
 }
 
 func (s *style) value(name string) string {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/yuin/goldmark"
 	"github.com/yuin/goldmark/ast"
@@ -57,8 +59,8 @@ func dropHidden(markdown string) (*shownMarkdown, error) {
 	reader := goldmark.New(goldmark.WithExtensions(extension.Table),
 		goldmark.WithParserOptions(parser.WithInlineParsers(util.Prioritized(tildes, 500)))).Parser()
 	document := reader.Parse(text.NewReader(source))
-	tildes.strike(all)
-	if err := hideByHTML(source, rawSpans(document), all); err != nil {
+	tildes.strike(source, all)
+	if err := hideByHTML(source, rawSpans(source, document, all), all); err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(all, func(s sight) bool { return s != shown }) {
@@ -103,8 +105,9 @@ func (p *tildeParser) Parse(parent ast.Node, block text.Reader, context parser.C
 	return node
 }
 
-// strike hides what lies between two runs. Viewers differ about single tildes, which may also mark a subscript or a range.
-func (p *tildeParser) strike(all sights) {
+// strike hides what lies between two runs. Viewers differ about single tildes.
+// Those that begin within a word mark a subscript or a range.
+func (p *tildeParser) strike(source []byte, all sights) {
 	slices.SortFunc(p.runs, func(a, b *parser.Delimiter) int { return a.Segment.Start - b.Segment.Start })
 	var open []*parser.Delimiter
 	for _, run := range p.runs {
@@ -115,6 +118,10 @@ func (p *tildeParser) strike(all sights) {
 			open = append(open, run)
 		default:
 			struck := maybeHidden
+			before, _ := utf8.DecodeLastRune(source[:open[last].Segment.Start])
+			if open[last].OriginalLength == 1 && (unicode.IsLetter(before) || unicode.IsDigit(before) || before == '%') {
+				struck = shown
+			}
 			if run.OriginalLength > 1 && open[last].OriginalLength > 1 {
 				struck = hidden
 			}
@@ -124,13 +131,50 @@ func (p *tildeParser) strike(all sights) {
 	}
 }
 
-// rawSpans returns where a text has HTML, in order.
-func rawSpans(document ast.Node) (spans []span) {
+var (
+	bareTag = regexp.MustCompile(`^<([a-zA-Z]+)>$`)
+	endTag  = regexp.MustCompile(`</([a-zA-Z]+)`)
+)
+
+// doubtPlaceholder reports whether a tag is a word of prose, as in "Dear <title>": it is bare, would hide what follows,
+// and is never closed. It then doubts only the rest of its paragraph. lastEnds has where each element is last closed.
+func doubtPlaceholder(source []byte, node *ast.RawHTML, lastEnds map[string]int, all sights) bool {
+	at := node.Segments.At(0)
+	tag := bareTag.FindSubmatch(at.Value(source))
+	if tag == nil {
+		return false
+	}
+	name, hides := strings.ToLower(string(tag[1])), true
+	if lastEnds[name] > at.Start || slices.Contains([]string{"s", "strike", "script"}, name) { // these are meant to run on
+		return false
+	}
+	if err := extract.EachShown([]byte("<body><"+name+">a"), func(string, bool) { hides = false }); err != nil || !hides {
+		return false
+	}
+	block := node.Parent()
+	for block.Type() == ast.TypeInline {
+		block = block.Parent()
+	}
+	lines := block.Lines()
+	if lines.Len() > 0 {
+		all.raise(span{at.Start, lines.At(lines.Len() - 1).Stop}, maybeHidden)
+	}
+	return lines.Len() > 0
+}
+
+// rawSpans returns where a text has HTML, in order, but for placeholders.
+func rawSpans(source []byte, document ast.Node, all sights) (spans []span) {
+	lastEnds := map[string]int{}
+	for _, found := range endTag.FindAllSubmatchIndex(source, -1) {
+		lastEnds[strings.ToLower(string(source[found[2]:found[3]]))] = found[0]
+	}
 	_ = ast.Walk(document, func(node ast.Node, entering bool) (ast.WalkStatus, error) { // this walker never fails
 		var lines []text.Segment
 		switch node := node.(type) {
 		case *ast.RawHTML:
-			lines = node.Segments.Sliced(0, node.Segments.Len())
+			if entering && !doubtPlaceholder(source, node, lastEnds, all) {
+				lines = node.Segments.Sliced(0, node.Segments.Len())
+			}
 		case *ast.HTMLBlock:
 			if lines = slices.Clone(node.Lines().Sliced(0, node.Lines().Len())); node.HasClosure() {
 				lines = append(lines, node.ClosureLine)

@@ -141,3 +141,18 @@ func TestTextThatIsReadAnewKeepsItsPreviousWording(t *testing.T) {
 		require.Equal(t, []uint32{1}, found.GetChunks(), name)
 	}
 }
+
+func TestMarkdownKeepsRangesAndWhatFollowsAPlaceholder(t *testing.T) {
+	for _, written := range []string{"Repairs in 3~5 days, and pay in 7~10.", "CO~2~ is covered.", "3일~5일, 7일~9일"} {
+		served, doubts := servedOf(t, "d.md", written)
+		require.Equal(t, written, served)
+		require.Empty(t, doubts)
+	}
+	for _, tag := range []string{"<title>", "<video>", "<template>", "<style>"} {
+		served, doubts := servedOf(t, "d.md", "Fire is. Send *the "+tag+"* now.\n\nFlood <s>SECRET</s> is.")
+		require.Equal(t, "Fire is. […] Flood is.", served, tag)
+		require.Len(t, doubts, 1)
+	}
+	served, _ := servedOf(t, "d.md", "Fire <template>\n\nSECRET\n\n</template>")
+	require.Equal(t, "Fire", served)
+}

@@ -1,0 +1,161 @@
+package extract
+
+import (
+	"slices"
+	"strings"
+
+	"golang.org/x/net/html"
+)
+
+func (c *colour) isDark() bool { return c != nil && max(c.R, c.G, c.B) < 0.2 }
+
+func (c *colour) isPale() bool { return min(c.R, c.G, c.B) > 0.7 }
+
+func (s *style) isPositioned() bool {
+	return hasAny(s.values["position"], "absolute", "relative", "fixed", "sticky")
+}
+
+// isCover reports whether a box is opaque, and lies over what stands beside it. Nothing is laid out, so that is known
+// only of one that fills its parent, and suspected of a dark one that is more than a line, a dot or a check box.
+func (s *style) isCover() bool {
+	const thickestLine, widestDot = 8, 16 // pixels
+	if !hasAny(s.values["position"], "absolute", "fixed") || s.invisible || s.boxShown == no || strings.HasPrefix(s.value("z-index"), "-") {
+		return false
+	}
+	fill := colourOf(s.value("background-color"))
+	if opacity, _, isSet := number(s.value("opacity")); fill == nil || fill.A < 1 || isSet && opacity < 1 {
+		return false
+	}
+	isZero := func(word string) bool { n, _, ok := number(word); return ok && n <= 0 }
+	spans := func(size, from, to string) bool {
+		return s.value(size) == "100%" || isZero(s.value(from)) && (isZero(s.value(to)) || len(s.values["inset"]) == 1)
+	}
+	exceeds := func(least float64, size, from, to string) bool {
+		length, ok := pixels(s.value(size))
+		return ok && length > least || spans(size, from, to)
+	}
+	return spans("width", "left", "right") && spans("height", "top", "bottom") ||
+		fill.isDark() && exceeds(widestDot, "width", "left", "right") && exceeds(thickestLine, "height", "top", "bottom")
+}
+
+func (s *style) isDarkCover() bool {
+	return s.isCover() && colourOf(s.value("background-color")).isDark()
+}
+
+// length is 0 for one that isn't known without a layout.
+func (s *style) length(name string) float64 {
+	if length, ok := pixels(s.value(name)); ok && !strings.HasSuffix(s.value(name), "%") {
+		return length
+	}
+	return 0
+}
+
+// endsBy reports whether a box surely ends within some distance of a side.
+func (s *style) endsBy(distance float64, side, size string) bool {
+	_, isPlaced := pixels(s.value(side))
+	return isPlaced && !strings.HasSuffix(s.value(side), "%") && s.length(size) > 0 &&
+		s.length(side)+s.length("margin-"+side)+s.length(size) <= distance
+}
+
+// coverOf returns the box that an element is, or is only a wrapper for, if that may cover the element's siblings.
+func (p *page) coverOf(n *html.Node, s *style) *style {
+	isWrapped := false
+	for ; !s.isPositioned(); isWrapped = true {
+		if n = onlyChild(n); n == nil {
+			return nil
+		}
+		s = p.styleOf(n, s)
+	}
+	// What is fixed at the window's edge, or holds anything, is a bar or a dialog, from under which text can be moved.
+	if s.value("position") == "fixed" {
+		if n.FirstChild == nil && s.length("top") > 0 && s.length("width") > 0 && s.isDarkCover() {
+			return s
+		}
+	} else if s.isDarkCover() || !isWrapped && s.isCover() {
+		return s
+	}
+	return nil
+}
+
+// onlyChild returns nil unless an element holds one other, and no text.
+func onlyChild(parent *html.Node) (only *html.Node) {
+	for n := range parent.ChildNodes() {
+		if n.Type == html.ElementNode && only == nil {
+			only = n
+		} else if n.Type != html.CommentNode && strings.TrimSpace(n.Data) != "" {
+			return nil
+		}
+	}
+	return only
+}
+
+// generatedCover returns an element's ::before or ::after, if that may cover what it holds.
+func (c *cascade) generatedCover(n *html.Node, s *style, isAfter bool) *style {
+	var matches []match
+	for _, i := range c.generated {
+		if r := &c.rules[i]; r.isAfter == isAfter && n.Type == html.ElementNode && c.step() && r.host(n) {
+			for _, d := range r.declarations {
+				matches = append(matches, match{d, r})
+			}
+		}
+	}
+	if !slices.ContainsFunc(matches, func(m match) bool { return m.name == "content" }) {
+		return nil
+	}
+	slices.SortStableFunc(matches, precedence)
+	if own := c.compute(matches, nil, s); own.value("content") != "none" && own.value("position") == "absolute" && own.isDarkCover() {
+		return own
+	}
+	return nil
+}
+
+// coveredIn returns those of an element's children that a box among them may cover.
+func (p *page) coveredIn(parent *html.Node, s *style) map[*html.Node]bool {
+	const mostCovers = 64 // any more are taken to cover everything
+	if p.asPrevious {
+		return nil
+	}
+	type cover struct {
+		*style
+		// place is how many children come before it.
+		place int
+	}
+	var covers []cover
+	var children []*style
+	add := func(own *style) {
+		if own != nil {
+			covers = append(covers, cover{own, len(children)})
+		}
+	}
+	add(p.cascade.generatedCover(parent, s, false))
+	for n := range parent.ChildNodes() {
+		child := &style{}
+		if n.Type == html.ElementNode {
+			child = p.styleOf(n, s)
+			add(p.coverOf(n, child))
+		}
+		children = append(children, child)
+	}
+	if add(p.cascade.generatedCover(parent, s, true)); covers == nil {
+		return nil
+	}
+	// These are the least distances of a child's text from the top and the left of what a box is placed by.
+	covered, top, i := map[*html.Node]bool{}, s.length("padding-top"), 0
+	for n := range parent.ChildNodes() {
+		own := children[i]
+		left := s.length("padding-left") + own.length("margin-left") + own.length("padding-left")
+		if !own.isPositioned() && own.boxShown != no && slices.Contains(slices.Concat(blockElements, headingElements), n.Data) {
+			if top = max(top, own.length("padding-top")); !s.isPositioned() { // else the margin may lie outside the parent
+				top = max(top, own.length("margin-top"))
+			}
+		}
+		covered[n] = len(covers) > mostCovers || slices.ContainsFunc(covers, func(c cover) bool {
+			if own.isPositioned() {
+				return i < c.place
+			}
+			return !c.endsBy(left, "left", "width") && !c.endsBy(top, "top", "height")
+		})
+		i++
+	}
+	return covered
+}
