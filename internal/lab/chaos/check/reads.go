@@ -1,7 +1,6 @@
 package check
 
 import (
-	"maps"
 	"time"
 
 	"connectrpc.com/connect"
@@ -175,14 +174,10 @@ func (c *Checker) judgeDocument(e *history.Event, req *picketv1.GetDocumentReque
 		return
 	}
 	same := got.GetId() == id && s.mayBeTitled(got.GetTitle()) &&
-		s.mayHaveValues(got.GetMetadata(), s.version.GetMetadata()) && len(got.GetChunks()) == len(s.version.Chunks) &&
-		s.mayHaveLists(got.GetMetadataLists())
+		c.mayHaveValues(e, s, got.GetMetadata(), s.version.GetMetadata()) && len(got.GetChunks()) == len(s.version.Chunks) &&
+		c.mayHaveLists(e, s, got.GetMetadataLists())
 	if e.ReadBack && s.mustBeTitled() {
 		same = same && got.GetTitle() == s.version.GetTitle()
-	}
-	if e.ReadBack {
-		same = same && maps.Equal(got.GetMetadata(), s.version.GetMetadata()) &&
-			sameLists(got.GetMetadataLists(), s.version.GetMetadataLists())
 	}
 	for i, chunk := range got.GetChunks() {
 		if s.withdrawn(i) {
@@ -190,7 +185,7 @@ func (c *Checker) judgeDocument(e *history.Event, req *picketv1.GetDocumentReque
 				"chunk %d of %s is retracted", i, id)
 		} else {
 			same = same && chunk.GetText() == s.version.Chunks[i].GetText() &&
-				s.mayHaveValues(chunk.GetMetadata(), s.version.Chunks[i].GetMetadata())
+				c.mayHaveValues(e, s, chunk.GetMetadata(), s.version.Chunks[i].GetMetadata())
 		}
 	}
 	c.expect(orReadBack(Text, DocumentsKept, e), e, same, "this is not version %d of %s: %v", s.number(), id, got)

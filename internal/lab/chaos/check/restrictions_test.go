@@ -33,6 +33,17 @@ func (s *script) untitledCorrection() *history.Event {
 	return e
 }
 
+func bareAfterCorrection(after time.Duration) func(*script) {
+	return func(s *script) {
+		s.retract()
+		s.reinstate(&history.Point{Versions: s.v})
+		s.wait(after)
+		d, e := memo(2), s.get(memo(2))
+		d.Metadata = nil
+		e.Response = marshal(&picketv1.GetDocumentResponse{Document: d, Version: 2})
+	}
+}
+
 func refusedAfterCorrection(after time.Duration) func(*script) {
 	return func(s *script) {
 		s.retract()
@@ -72,6 +83,8 @@ var trials = []story{
 		s.reinstate(&history.Point{Versions: s.v})
 		s.untitledCorrection().ReadBack = true
 	}},
+	{"metadata is withheld just after a correction", nil, bareAfterCorrection(time.Second)},
+	{"metadata is withheld long after a correction", breaks(Text), bareAfterCorrection(2 * oldAge)},
 	{"new text is refused just after a correction", nil, refusedAfterCorrection(time.Second)},
 	{"new text is refused long after a correction", breaks(Preconditions), refusedAfterCorrection(2 * oldAge)},
 }

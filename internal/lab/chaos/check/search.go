@@ -121,7 +121,8 @@ func (s *search) judgeResult(r *picketv1.Result, resp *picketv1.SearchResponse) 
 		return
 	}
 	s.expect(Text, e, r.GetText() == v.Chunks[position].GetText() && state.mayBeTitled(r.GetTitle()) &&
-		state.mayHaveValues(r.GetMetadata(), v.GetMetadata()) && r.GetSnapshot() == resp.GetSnapshot(), "wrong text, title, metadata or token in %v", r)
+		s.mayHaveValues(e, state, r.GetMetadata(), v.GetMetadata()) && r.GetSnapshot() == resp.GetSnapshot(),
+		"wrong text, title, metadata or token in %v", r)
 	if s.returned[place{v, position}] || !s.selects(v) {
 		s.expect(WellFormed, e, false, "returned twice, or against the filters of %v: %v", s.req, r)
 	}

@@ -121,8 +121,8 @@ func (s *search) usedUp(v *version, position int) bool {
 // judgeOptions checks one result, whose own chunk is allowed.
 func (s *search) judgeOptions(r *picketv1.Result, state *state, partial bool) {
 	e, v, position := s.event, state.version, int(r.GetChunk())
-	s.expect(Text, e, state.mayHaveValues(r.GetChunkMetadata(), v.Chunks[position].GetMetadata()) &&
-		state.mayHaveLists(r.GetMetadataLists()), "wrong lists or chunk metadata in %v", r)
+	s.expect(Text, e, s.mayHaveValues(e, state, r.GetChunkMetadata(), v.Chunks[position].GetMetadata()) &&
+		s.mayHaveLists(e, state, r.GetMetadataLists()), "wrong lists or chunk metadata in %v", r)
 
 	s.pages.counts[v.shown(0)]++
 	if most := s.req.GetMaxPerDocument(); most > 0 || len(e.Earlier) > 0 {
@@ -144,7 +144,7 @@ func (s *search) judgeOptions(r *picketv1.Result, state *state, partial bool) {
 			return
 		}
 		got = append(got, c.GetChunk())
-		same := c.GetText() == v.Chunks[near].GetText() && state.mayHaveValues(c.GetMetadata(), v.Chunks[near].GetMetadata())
+		same := c.GetText() == v.Chunks[near].GetText() && s.mayHaveValues(e, state, c.GetMetadata(), v.Chunks[near].GetMetadata())
 		s.expect(Text, e, same, "wrong context in %v", r)
 	}
 	if len(want)+len(got) > 0 && !partial {
