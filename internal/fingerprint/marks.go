@@ -55,6 +55,8 @@ const (
 	// doubtedValue and titleCompared are only among Values.
 	doubtedValue
 	titleCompared
+	// partsKnown stands for no text. See PartsKnown.
+	partsKnown
 )
 
 // isInner reports whether a mark is looked for at every position.

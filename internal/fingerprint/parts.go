@@ -1,6 +1,7 @@
 package fingerprint
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -13,7 +14,8 @@ import (
 // them can change while the others stay. So each part that says something is marked by itself too, beside the whole.
 
 // A part without a full stop says something if it has so many words. A shorter one is a state, a name or an amount.
-const statementWords = 4
+// A whole cell needs fewer, since its bounds are sure. What follows only a guess at a label needs more, even with a full stop.
+const statementWords, cellWords, remarkWords = 4, 3, 6
 
 var (
 	// openers have a capital only where a sentence begins.
@@ -32,8 +34,8 @@ func wordSet(words string) map[string]bool {
 
 // markParts marks a sentence's cells, and within those what lies before, between and after the likely starts of sentences.
 func markParts(whole string) (marks []mark) {
-	add := func(part string) {
-		if len(part) == len(whole) || !endsWithStop(part) && countWords(part) < statementWords {
+	add := func(part string, fewestWords int) {
+		if len(part) == len(whole) || !endsWithStop(part) && countWords(part) < fewestWords {
 			return
 		}
 		if m := markPassage(part, kindOf(part)); m.length() >= shortSentence && countWords(part) > 1 {
@@ -41,36 +43,76 @@ func markParts(whole string) (marks []mark) {
 		}
 	}
 	for cell := range strings.FieldsFuncSeq(whole, isCellBreak) {
-		add(cell)
-		starts := likelyStarts(cell)
-		from := 0
+		add(cell, cellWords)
+		from, starts := 0, likelyStarts(cell)
 		for i, start := range starts {
-			add(cell[from:start])
+			add(cell[from:start], statementWords)
 			if from = start; i < mostLabels || i == len(starts)-1 {
-				add(cell[start:])
+				add(cell[start:], statementWords)
+			}
+		}
+		from, starts = 0, fieldStarts(cell)
+		for i, start := range starts {
+			// A field's name stays when its value is corrected.
+			if field := cell[from:start]; !strings.HasSuffix(strings.TrimRight(field, "*_ \r\n"), ":") {
+				add(field, remarkWords)
+			}
+			if from = start; i < mostLabels || i == len(starts)-1 {
+				add(cell[start:], statementWords)
+			}
+		}
+		for _, start := range startsAfterLabel(cell) {
+			if countWords(cell[start:]) >= remarkWords {
+				add(cell[start:], remarkWords)
 			}
 		}
 	}
 	return marks
 }
 
-// MissingParts returns the marks that the set lacks of the parts of its sentences, where some held chunks have those.
-// Release 0.1.2 marked no parts, and has erased the text. So they can be learned only when a load brings it again.
-func (m Marks) MissingParts(held, kept []*picketv1.Chunk) Marks {
-	var parts []mark
-	for _, chunk := range held {
-		for whole := range sentencesOf(headingLine.ReplaceAllString(chunk.GetText(), "")) {
-			if own := newMark(fold(whole), kindOf(whole)); m.has(own[:]) {
-				parts = append(parts, markParts(whole)...)
-			}
-		}
+// fieldBreak is a gap between columns, a dash or a colon, and namedLine begins with the name of a field.
+// labelLine is a first line that is too short to have been wrapped.
+var (
+	fieldBreak = regexp.MustCompile(`\S(?: {2,}| -{1,2} | ?— ?| – |:[*_]*\s+)`)
+	namedLine  = regexp.MustCompile(`\n *\pL+: `)
+	labelLine  = regexp.MustCompile(`^\s*(?:\S+ +){0,2}(\S+) *\r?\n`)
+)
+
+// fieldStarts returns where the layout begins a field, whatever its first letter.
+func fieldStarts(text string) (starts []int) {
+	if at := labelLine.FindStringSubmatchIndex(text); at != nil && !goesOn(text[at[2]:at[3]]) {
+		starts = append(starts, at[1])
 	}
-	if parts = setOf(parts).Without(m).list(); len(parts) == 0 {
-		return nil
+	for _, at := range fieldBreak.FindAllStringIndex(text, -1) {
+		starts = append(starts, at[1])
 	}
-	served := servedAmong(parts, kept)
-	return setOf(slices.DeleteFunc(parts, func(part mark) bool { return served[part] }))
+	for _, at := range namedLine.FindAllStringIndex(text, -1) {
+		starts = append(starts, at[0]+1)
+	}
+	slices.Sort(starts)
+	return slices.Compact(starts)
 }
+
+// startsAfterLabel returns where a capital follows the first few words. Readers of files put only a space for a tab, or
+// between a cell's paragraphs, so those words may be a label.
+func startsAfterLabel(text string) (starts []int) {
+	previous, end, words := "", 0, 0
+	for word := range strings.FieldsSeq(text) {
+		start := end + strings.Index(text[end:], word)
+		first, _ := utf8.DecodeRuneInString(strings.TrimLeft(word, `*_"“`))
+		if previous != "" && !goesOn(strings.ToLower(previous)) && unicode.IsUpper(first) {
+			starts = append(starts, start)
+		}
+		if words++; words > statementWords {
+			break
+		}
+		previous, end = word, start+len(word)
+	}
+	return starts
+}
+
+// goesOn reports whether a sentence can't end with a word.
+func goesOn(word string) bool { return joiners[word] || strings.HasSuffix(word, ",") }
 
 // mostLabels is from how many starts a cell is marked to its end. From the others it is marked only up to the next.
 const mostLabels = 3
@@ -87,8 +129,7 @@ func likelyStarts(text string) (starts []int) {
 		first, _ := utf8.DecodeRuneInString(bare)
 		beginsLine := strings.Contains(text[end:start], "\n")
 		afterLabel := strings.HasSuffix(strings.TrimRight(previous, "*_"), ":")
-		goesOn := joiners[previous] || strings.HasSuffix(previous, ",")
-		if previous != "" && !goesOn && (beginsLine && !unicode.IsLower(first) || afterLabel && unicode.IsUpper(first) || openers[bare]) {
+		if previous != "" && !goesOn(previous) && (beginsLine && !unicode.IsLower(first) || afterLabel && unicode.IsUpper(first) || openers[bare]) {
 			starts = append(starts, start)
 		}
 		previous, end = word, start+len(word)

@@ -30,15 +30,18 @@ func isPhrase(value string) bool {
 
 func valueMark(value string) mark { return newMark([]byte(value), wholeChunk) }
 
-// valuesOf returns a document's own values, its lists' and its chunks', each once.
+// valuesOf returns a document's own values, its lists' and its chunks', each once. A key that is a phrase counts as one.
 func valuesOf(doc *picketv1.Document) []string {
 	values := slices.Collect(maps.Values(doc.GetMetadata()))
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(doc.GetMetadata())), maps.Keys(doc.GetMetadataLists()))
 	for _, list := range doc.GetMetadataLists() {
 		values = append(values, metadata.Items(list)...)
 	}
 	for _, chunk := range doc.GetChunks() {
 		values = slices.AppendSeq(values, maps.Values(chunk.GetMetadata()))
+		keys = slices.AppendSeq(keys, maps.Keys(chunk.GetMetadata()))
 	}
+	values = append(values, slices.DeleteFunc(keys, func(key string) bool { return !isPhrase(key) })...)
 	slices.Sort(values)
 	return slices.Compact(values)
 }
@@ -69,6 +72,32 @@ func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 	for _, i := range positions {
 		if i%2 == 0 {
 			found = append(found, valueMark(values[i/2]))
+		}
+	}
+	return setOf(found)
+}
+
+// Excerpts returns, as Values.Exact has them, the phrases of a document's metadata that were taken from its retracted
+// chunks, such as a heading or the first words. Those that its id or a kept chunk has too give nothing away.
+func Excerpts(doc *picketv1.Document, retracted, kept []*picketv1.Chunk) Marks {
+	if len(retracted) == 0 {
+		return nil
+	}
+	var phrases []mark
+	valuesBy := map[mark][]mark{}
+	for _, value := range valuesOf(doc) {
+		if m := newMark(fold(value), anywhere); isPhrase(value) && m.length() >= shortSentence {
+			phrases, valuesBy[m] = append(phrases, m), append(valuesBy[m], valueMark(value))
+		}
+	}
+	if len(phrases) == 0 {
+		return nil
+	}
+	var found []mark
+	served := servedAmong(phrases, append(slices.Clone(kept), &picketv1.Chunk{Text: doc.GetId()}))
+	for m := range servedAmong(phrases, retracted) {
+		if !served[m] {
+			found = append(found, valuesBy[m]...)
 		}
 	}
 	return setOf(found)
@@ -108,13 +137,15 @@ func (v Values) Has(value string) bool {
 	return Marks(v.Exact).has(m[:]) || Marks(v.Exact).has(doubted[:])
 }
 
+func (v Values) hasKey(key string) bool { return isPhrase(key) && Values{Exact: v.Exact}.Has(key) }
+
 // OutOf returns some metadata without these values.
 func (v Values) OutOf(values map[string]string) map[string]string {
 	if v == (Values{}) || values == nil {
 		return values
 	}
 	rest := maps.Clone(values)
-	maps.DeleteFunc(rest, func(_, value string) bool { return v.Has(value) })
+	maps.DeleteFunc(rest, func(key, value string) bool { return v.Has(value) || v.hasKey(key) })
 	return rest
 }
 
@@ -125,7 +156,9 @@ func (v Values) OutOfLists(lists metadata.Lists) metadata.Lists {
 	}
 	rest := metadata.Lists{}
 	for key, list := range lists {
-		rest[key] = metadata.List(slices.DeleteFunc(slices.Clone(metadata.Items(list)), v.Has)...)
+		if !v.hasKey(key) {
+			rest[key] = metadata.List(slices.DeleteFunc(slices.Clone(metadata.Items(list)), v.Has)...)
+		}
 	}
 	return rest
 }

@@ -53,7 +53,13 @@ func (l *load) withheldValues() []byte {
 	if isEmptied(l.next) {
 		return emptiedValues(l.doc, l.next.TitleCheck)
 	}
-	return withheldValues(l.doc, l.past.marks, l.next, l.next.TitleCheck)
+	return fingerprint.Union(withheldValues(l.doc, l.past.marks, l.next, l.next.TitleCheck), excerpts(l.doc, l.next))
+}
+
+// excerpts returns the values of a version's metadata that are part of its retracted chunks.
+func excerpts(doc *picketv1.Document, v *wire.Version) fingerprint.Marks {
+	retracted, kept := partition(v, doc.GetChunks())
+	return fingerprint.Excerpts(doc, retracted, kept)
 }
 
 // ErrSuperseded says that a version is no longer the one that is served.
@@ -117,7 +123,8 @@ func (d *debtor) labelNotes(ctx context.Context) []*wire.VersionCommand_Note {
 			RetractedTitles: fingerprint.Union(d.v.RetractedTitles, learned.RetractedTitles),
 			DoubtedTitles:   fingerprint.Union(d.v.DoubtedTitles, learned.DoubtedTitles),
 		}
-		learned.WithheldValues = withheldValues(d.latest, d.v.Marks, titles, cmp.Or(learned.TitleCheck, d.v.TitleCheck))
+		values := withheldValues(d.latest, d.v.Marks, titles, cmp.Or(learned.TitleCheck, d.v.TitleCheck))
+		learned.WithheldValues = fingerprint.Union(values, excerpts(d.latest, d.v))
 	}
 	if d.addErasure(ctx, learned) != nil {
 		// The title stays withheld, and is checked again.
@@ -147,7 +154,7 @@ func (d *debtor) addErasure(ctx context.Context, learned *wire.Version) (err err
 // valueNotes is labelNotes for a put, which checks its own title, but may turn out to write no version.
 func (d *debtor) valueNotes() []*wire.VersionCommand_Note {
 	values := fingerprint.Marks(d.v.Marks).InMetadata(d.latest)
-	if d.v.Retracted || len(values) == 0 {
+	if values = fingerprint.Union(values, excerpts(d.latest, d.v)); d.v.Retracted || len(values) == 0 {
 		return nil
 	}
 	return []*wire.VersionCommand_Note{{Id: d.id, Number: d.v.Number, Learned: &wire.Version{WithheldValues: values}}}

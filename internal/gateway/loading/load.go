@@ -142,9 +142,8 @@ func (l *load) heldChunks(ctx context.Context) ([]uint32, error) {
 		// Whoever lifts the unknown text vouches only for what the file has then.
 		l.next.Marks = fingerprint.Mark(partition(&wire.Version{RetractedChunks: held}, l.doc.GetChunks())).Without(l.past.marks)
 	}
-	if len(marked) > 0 {
-		parts := l.past.marks.MissingParts(partition(&wire.Version{RetractedChunks: held}, l.doc.GetChunks()))
-		l.next.Marks = fingerprint.Union(l.next.Marks, parts)
+	if err == nil {
+		held, err = l.holdUnmarkedParts(ctx, marked, held)
 	}
 	// What was retracted by its position stays so. What a load held back is judged again, since a debt may be paid.
 	if bytes.Equal(l.next.Digest, l.latest.GetDigest()) && l.latest.RetractedAt == l.latest.Written {

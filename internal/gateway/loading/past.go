@@ -85,10 +85,15 @@ func (p *past) suspects(ctx context.Context, doc *picketv1.Document, digest []by
 		positions, _ := p.space.Suspects(p.marks, doc.GetChunks())
 		return positions, nil
 	}
+	return p.unserved(ctx, doc, digest, hasUnknownText)
+}
+
+// unserved returns the positions of the chunks that neither the document serves, nor another that is in doubt.
+func (p *past) unserved(ctx context.Context, doc *picketv1.Document, digest []byte, inDoubt func(*wire.Version) bool) ([]uint32, error) {
 	var harmless []*picketv1.Chunk
 	for i, d := range p.debtors {
 		// What another document serves says nothing of this one's unknown text.
-		if d.v == nil || keys.WhollyRetracted(d.v) || i > 0 && !hasUnknownText(d.v) {
+		if d.v == nil || keys.WhollyRetracted(d.v) || i > 0 && !inDoubt(d.v) {
 			continue
 		}
 		stored := doc
