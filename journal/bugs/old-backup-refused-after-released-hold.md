@@ -1,13 +1,8 @@
-# old-backup-refused-after-released-hold
+# A backup of 0.1.2 is refused just after a hold's release
 
-**Found by** a test of the fixes to catch-up, which a model ran.
+Open.
 
-**How it showed.** A backup of 0.1.2, taken just after a hold's release, was refused without `--keep-superseded`.
-
-**Cause.** Any copy without a hold was taken for proof of that setting.
-
-**Fix.** Copies from the last ten minutes before the backup prove nothing, so the restore names them and goes on.
-
-**Test.** `TestCopiesThatAwaitedASweepDoNotStopARestore`.
-
-**Cost.** A backup whose cluster had the setting, and only such recent copies, is no longer refused.
+- **Found by** a check of the fixes to catch-up, which a model ran.
+- **It showed** as a refusal without `--keep-superseded`, though the backup's cluster never had that setting.
+- **Cause.** That release didn't record the setting, so any copy without a hold is taken for proof of it.
+- **Tried.** Letting copies of the last ten minutes pass, with a warning. That [lost versions](old-backup-loses-recent-kept-versions.md), and was undone. The refusal says how to go on.

@@ -7,10 +7,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -128,34 +126,14 @@ func (r *restore) checkKept(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	maps.DeleteFunc(since, func(doc string, _ uint64) bool { return held[doc] })
-	early, recent := droppedSooner(since, r.manifest.Taken, ours)
-	if len(early) > 0 {
-		return fmt.Errorf("the backup has replaced versions, as of %q, that this cluster would drop early: %s", early[0], advice)
-	}
-	if len(recent) > 0 {
-		r.Say("This cluster will drop the replaced versions of %s. They were replaced, or their holds released, just before the backup. "+
-			"If its cluster had --keep-superseded, restore it into one that has that too.", wholeList(recent))
-	}
-	return nil
-}
-
-// droppedSooner returns the documents whose copies show that the backup's cluster kept them for longer, and, quoted,
-// those that may only have been waiting for a sweep. since has the minute from which each was kept without a hold.
-func droppedSooner(since map[string]uint64, taken time.Time, keep time.Duration) (early, doubtful []string) {
 	const sweepDelay = 10 * time.Minute
-	due := keys.Minute(taken.Add(-keep - sweepDelay))
-	for _, doc := range slices.Sorted(maps.Keys(since)) {
-		if since[doc] < due {
-			early = append(early, doc)
-		} else if keep == 0 {
-			doubtful = append(doubtful, strconv.Quote(doc))
+	due := keys.Minute(r.manifest.Taken.Add(-ours - sweepDelay))
+	for doc, minute := range since {
+		if err == nil && !held[doc] && (ours == 0 || minute < due) {
+			return fmt.Errorf("the backup has replaced versions, as of %q, that this cluster would drop early: %s", doc, advice)
 		}
 	}
-	return early, doubtful
+	return err
 }
 
 // begin takes steps 1 and 2, and reports whether an earlier run got past step 4.

@@ -159,14 +159,15 @@ func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	return t.picket.Insist(t.ctx, t.r, done, "catch-up", disks...)
 }
 
-// namesOnlyCorrections reports whether a catch-up's one complaint is of documents that the clients retracted and reinstated.
+// namesOnlyCorrections reports whether a catch-up's one complaint is of documents that the clients retracted,
+// and reinstated after the backup had begun.
 func (r *Rig) namesOnlyCorrections(err error) bool {
 	_, complaints, _ := strings.Cut(fmt.Sprint(err), "is applied, but: these were retracted in one cluster")
 	list, others, found := strings.Cut(complaints, "retract any that should stay so")
 	names := quoted.FindAllString(list, -1)
 	return found && strings.TrimSpace(others) == "" && len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool {
 		id, err := strconv.Unquote(name)
-		return err != nil || !r.recorder.WasCorrected(id)
+		return err != nil || !r.recorder.WasCorrected(id, r.backup.Began)
 	})
 }
 

@@ -28,6 +28,10 @@ func TestACatchUpMayNameOnlyRealCorrections(t *testing.T) {
 	put := func(id string, reinstate bool, code connect.Code) {
 		call(history.Put, code, &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{{Id: id, Reinstate: reinstate}}})
 	}
+	retract("in the backup")
+	put("in the backup", true, 0)
+	old.backup = &backup{}
+	old.backup.Began = now + 2
 	put("early", true, 0)
 	for _, id := range []string{"corrected", "early", "plain", "refused"} {
 		retract(id)
@@ -41,7 +45,7 @@ func TestACatchUpMayNameOnlyRealCorrections(t *testing.T) {
 
 	const complaint = "all that could be read is applied, but: these were retracted in one cluster and put in the other, " +
 		"and are not served until they are put again with reinstate: \"corrected\",\n  %q; retract any that should stay so"
-	for _, id := range []string{"corrected", "early", "plain", "refused", "part", "unknown"} {
+	for _, id := range []string{"corrected", "early", "plain", "refused", "part", "unknown", "in the backup"} {
 		require.Equal(t, id == "corrected", old.namesOnlyCorrections(fmt.Errorf(complaint, id)), id)
 	}
 }

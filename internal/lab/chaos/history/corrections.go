@@ -42,11 +42,12 @@ func (c *corrections) add(e *Event) {
 	}
 }
 
-// WasCorrected reports whether the calls so far may have wholly retracted a document, and then put it with reinstate.
-func (r *Recorder) WasCorrected(id string) bool {
+// WasCorrected reports whether the calls so far may have wholly retracted a document, and then put it with reinstate
+// no earlier than a time.
+func (r *Recorder) WasCorrected(id string, since Time) bool {
 	c := &r.corrections
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	retracted, ok := c.retracted[id]
-	return ok && retracted < c.reinstated[id]
+	return ok && retracted < c.reinstated[id] && since <= c.reinstated[id]
 }
