@@ -57,6 +57,9 @@ func (l *load) plan(ctx context.Context) (step, error) {
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_OUTDATED), nil
 	}
+	if err := l.noteSameChunks(ctx); err != nil {
+		return step{}, err
+	}
 	return l.write(), nil
 }
 

@@ -1,7 +1,6 @@
 package versions
 
 import (
-	"bytes"
 	"slices"
 
 	"larkmoor.example/picket/internal/keys"
@@ -26,10 +25,16 @@ func (w *writer) forwardExpiries(puts []*wire.VersionCommand_Put) {
 		if p.NamedExpiry == nil || w.protocol3 {
 			continue
 		}
-		for _, place := range w.placesOfText(p.Id) {
-			w.bindExpiry(place.id, p)
-			w.confirm(place.id)
-		}
+		old := w.load(p.Id)
+		w.forwardExpiry(p, max(old.Written, old.ExpiryWritten) == w.tx.Revision())
+	}
+}
+
+// forwardExpiry forwards one put's date. isNews says that the put changes its own document.
+func (w *writer) forwardExpiry(p *wire.VersionCommand_Put, isNews bool) {
+	for _, place := range w.placesOfText(p.Id) {
+		w.bindExpiry(place.id, p, isNews)
+		w.confirm(place.id)
 	}
 }
 
@@ -42,13 +47,24 @@ func (w *writer) placesOfText(id string) []place {
 			k.follow(l, true)
 		}
 	}
-	return slices.DeleteFunc(presentAmong(k.onward()), func(p place) bool { return p.id == id })
+	return slices.DeleteFunc(presentAmong(k.onward()), func(p place) bool { return p.id == id || k.isNewcomer(p, id) })
+}
+
+// isNewcomer reports whether a place is an id that the text of another has passed through, and that has other text now.
+func (k *walk) isNewcomer(p place, start string) bool {
+	if p.sure || len(p.latest.Digest) == 0 || isSameDigest(p.latest, k.load(start)) {
+		return false
+	}
+	return slices.ContainsFunc(k.of(p.id).links, func(l link) bool {
+		isBack := slices.ContainsFunc(k.linksTo(p.id), func(in link) bool { return in.First > l.Last })
+		return l.Kind == named && !l.Doubted && l.Last < p.latest.Number && !isBack && !isSameDigest(p.latest, k.load(l.to))
+	})
 }
 
 // bindExpiry gives a document the date that a load has named for one of its earlier ids.
-func (w *writer) bindExpiry(id string, p *wire.VersionCommand_Put) {
-	v, old := w.load(id), w.load(p.Id)
-	own, isNews := v.ExpirySource == p.NamedBy, max(old.Written, old.ExpiryWritten) == w.tx.Revision()
+func (w *writer) bindExpiry(id string, p *wire.VersionCommand_Put, isNews bool) {
+	v := w.load(id)
+	own := v.ExpirySource == p.NamedBy
 	if own && !isNews {
 		return // the source's word on the new id is the later one
 	}
@@ -59,17 +75,21 @@ func (w *writer) bindExpiry(id string, p *wire.VersionCommand_Put) {
 }
 
 // keepNamedMoves is for a load that gives an old id a new version with the text that it had. That text has still moved.
-// If the old text is unknown, a date is taken to be meant for it.
+// Purges rely on links, so only equal digests move one. If just the chunks are the same, the date alone follows it.
+// The gateway says so by sending the new digest as the replaced one.
 func (w *writer) keepNamedMoves(p *wire.VersionCommand_Put, latest *wire.Version) {
-	isSame := bytes.Equal(latest.Digest, p.Version.Digest)
-	if len(latest.Digest) == 0 {
-		isSame = p.NamedExpiry != nil
+	if latest.Number == 0 || len(p.MovedFrom) > 0 {
+		return
 	}
-	if !isSame || latest.Number == 0 || len(p.MovedFrom) > 0 {
+	if p.NamedExpiry != nil && len(p.Version.ReplacedDigest) > 0 {
+		w.forwardExpiry(p, true)
+	}
+	if !isSameDigest(latest, p.Version) && (len(latest.Digest) > 0 || p.NamedExpiry == nil) {
 		return
 	}
 	for _, l := range w.linksFrom(p.Id) {
-		if l.Kind == named && l.Last == latest.Number {
+		isSame := len(latest.Digest) > 0 || isSameDigest(w.load(l.to), p.Version)
+		if l.Kind == named && l.Last == latest.Number && isSame {
 			w.changeLink(l, func() { l.Last, l.Doubted = p.Version.Number, l.Doubted || len(latest.Digest) == 0 })
 		}
 	}
