@@ -29,6 +29,8 @@ type input struct {
 	ids []string
 	// movedFrom has the earlier ids of the documents that name some.
 	movedFrom map[string][]string
+	// merged has those of them that also name other documents as givers of their text.
+	merged map[string]bool
 
 	// texts is the paths of text files and folders, and tree what is in them.
 	texts []string
@@ -59,7 +61,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	if err := in.rules.CheckFolders(&rules.Set{}); err != nil {
 		return nil, err
 	}
-	c := &census{places: map[string]place{}, movedFrom: map[string][]string{}, textless: map[string]error{}}
+	c := &census{places: map[string]place{}, movedFrom: map[string][]string{}, merged: map[string]bool{}, textless: map[string]error{}}
 	err := eachBatch(ctx, in.sources, runtime.GOMAXPROCS(0), func(b batch) error {
 		defer advance(len(b.items))
 		for i, item := range b.items {
@@ -83,7 +85,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		return nil, err
 	}
 	in.ids = make([]string, len(c.places)+len(c.empty)+len(c.textless))
-	in.movedFrom = c.movedFrom
+	in.movedFrom, in.merged = c.movedFrom, c.merged
 	in.noteTextless(c.textless)
 	for id, p := range c.places {
 		in.ids[p.ordinal] = id
@@ -158,8 +160,9 @@ type census struct {
 	empty    []string
 	doubts   []string
 	textless map[string]error
-	// movedFrom is as in input.
+	// movedFrom and merged are as in input.
 	movedFrom map[string][]string
+	merged    map[string]bool
 }
 
 func (c *census) addTextless(path string, err error) {
@@ -191,6 +194,7 @@ func (c *census) add(doc *picketv1.Document, p place) error {
 		c.places[doc.GetId()] = p
 		if len(doc.GetMovedFrom()) > 0 {
 			c.movedFrom[doc.GetId()] = doc.GetMovedFrom()
+			c.merged[doc.GetId()] = slices.ContainsFunc(doc.GetTextFrom(), func(id string) bool { return !slices.Contains(doc.GetMovedFrom(), id) })
 		}
 		return nil
 	}

@@ -12,6 +12,7 @@ func TestMovedFromCarriesAFolderOnlyToTheSameDocument(t *testing.T) {
 	for _, c := range []struct{ id, from, want string }{
 		{"advice", `"leaflet"`, "legal"},
 		{"both", `"advice", "leaflet"`, ""},
+		{"quoting", `"leaflet"], "text_from": ["advice"`, ""},
 		{"new", `"leaflet"`, "intranet"},
 	} {
 		s := newSite(t)
@@ -45,6 +46,18 @@ func TestAFeedRenumbersAndRefilesADocumentInOneImport(t *testing.T) {
 		s.load("feed.jsonl", "rows.csv")
 		require.Equal(t, night.folder, s.folderOf(night.id))
 	}
+}
+
+func TestNamingOnlyAFirstIDBringsBackNoFolderThatTheDocumentHasLeft(t *testing.T) {
+	s := newSite(t)
+	for _, night := range []struct{ id, from, folder string }{{"1", "", "intake"}, {"2", `"1"`, "legal"}} {
+		s.writeText("feed.jsonl", `{"id": "`+night.id+`", "moved_from": [`+night.from+`], "chunks": [{"text": "A pipe."}]}`+"\n")
+		s.writeText("rows.csv", "doc:"+night.id+",parent,folder:"+night.folder+"\n")
+		s.load("feed.jsonl", "rows.csv")
+	}
+	s.writeText("feed.jsonl", `{"id": "3", "moved_from": ["1"], "chunks": [{"text": "A pipe."}]}`+"\n")
+	s.load("feed.jsonl")
+	require.Empty(t, s.folderOf("3"))
 }
 
 func TestADeletedFilesEarlierIDReachesItsNameOnlyIfItsTextReturns(t *testing.T) {

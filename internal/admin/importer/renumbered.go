@@ -48,7 +48,9 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		for _, from := range earlier {
 			if from != to && (stored[to] == nil || stored[from].GetMovedTo() != to) {
 				isServed := stored[to] != nil && !stored[to].GetRetracted()
-				found = append(found, renumbering{tree.Move{From: from, To: to}, isServed, inInput[from], slices.Equal(latest, []string{from})})
+				next := stored[from].GetMovedTo()
+				isSole := slices.Equal(latest, []string{from}) && (next == "" || next == to) && !l.input.merged[to]
+				found = append(found, renumbering{tree.Move{From: from, To: to}, isServed, inInput[from], isSole})
 			}
 		}
 	}
