@@ -21,6 +21,8 @@ const (
 	lastBackoff  = time.Second
 	// hopeless is the silence after which an attempt is no longer waited for.
 	hopeless = 10 * time.Second
+	// leastRepeats is how often an overtaken write is repeated, however long its attempts take.
+	leastRepeats = 3
 )
 
 var errSilent = errors.New("no gateway answers")
@@ -42,6 +44,9 @@ type call struct {
 	// unsure says that an attempt has failed in a way that may have taken effect.
 	unsure  bool
 	backoff time.Duration
+	// overtaken counts the refusals for a stale basis. The time for repeating runs from the first.
+	overtaken      int
+	firstOvertaken time.Duration
 }
 
 type attempt struct {
@@ -99,7 +104,10 @@ func (c *call) run() (*http.Response, error) {
 func (c *call) final(got *outcome) bool {
 	c.attempts[got.gateway].running = false
 	if got.err == nil && c.learnBasis(got.resp) {
-		c.attempts[got.gateway].tried = now()-c.began > max(c.retryFor, leastRebasing)
+		if c.overtaken++; c.overtaken == 1 {
+			c.firstOvertaken = now()
+		}
+		c.attempts[got.gateway].tried = c.overtaken > leastRepeats && now()-c.firstOvertaken > max(c.retryFor, leastRebasing)
 		c.failure = outcome{err: errOvertaken}
 		return false
 	}

@@ -19,6 +19,7 @@ PROBE_TIMEOUT, PROBE_REST = 2.0, 0.25
 HOPELESS = 10.0
 # A write is repeated with a newer basis for this long, even if retry_for is shorter.
 LEAST_REBASING = 10.0
+LEAST_REPEATS = 3  # of an overtaken write, however long its attempts take
 
 
 @dataclass(eq=False)
@@ -100,6 +101,9 @@ class Call:
     failure: PicketError | None = None
     unsure: bool = False
     """An attempt has failed in a way that may have taken effect."""
+    overtaken: int = 0
+    """Counts the refusals for a stale basis. The time for repeating runs from the first."""
+    first_overtaken: float = 0.0
 
     async def run(self) -> httpx.Response:
         try:
@@ -177,7 +181,11 @@ class Call:
             failure = refusal_in(response)
         gateway.avoided = failure.code == "unavailable"
         if failure.reason == "STALE_BASIS":
-            if monotonic() - self.began <= max(self.policy.retry_for, LEAST_REBASING):
+            self.overtaken += 1
+            if self.overtaken == 1:
+                self.first_overtaken = monotonic()
+            rebasing = monotonic() - self.first_overtaken
+            if self.overtaken <= LEAST_REPEATS or rebasing <= max(self.policy.retry_for, LEAST_REBASING):
                 self.tried.discard(gateway)
             self.failure = PicketError("unavailable", "other writes to the same things kept getting in first")
         elif failure.code == "unavailable":
