@@ -33,12 +33,15 @@ type storedVersion struct {
 
 // A copier reads the stored versions that one write must keep. A small write can name any amount of text, so what
 // doesn't fit into its command is kept ahead, by commands of the gateway's own. A repeat of the write finds those
-// copies, and goes on from there. If the write is never made, they are dropped when their time is up.
+// copies, and goes on from there. If the write is never made, they are dropped when their time is up, or
+// by a retraction.
 type copier struct {
 	*gateway
 	copies []keptCopy
 	// The copies from this one on have text, of so many bytes.
 	unsaved, unsavedBytes int
+	// seen has their versions. So the store takes them as provisional, and takes none that has been retracted meanwhile.
+	seen []*wire.VersionCommand_Seen
 
 	mu sync.Mutex
 	// held is how many bytes are in memory, and charged the most that there have been.
@@ -132,6 +135,7 @@ func (c *copier) add(ctx context.Context, v storedVersion, blob content.Blob) er
 	if v.of.Put != nil { // only a hold keeps what has been retracted
 		doc, blank = asStored(v.Version, doc), v.RetractedChunks
 	}
+	c.seen = append(c.seen, keys.AsSeen(v.of.Id, v.Version))
 	kept := copyOf(doc, blank, v.of)
 	kept.doc.Id = keys.CopyID(v.of.Id, v.Number)
 	kept.put.Id = kept.doc.Id
@@ -150,7 +154,8 @@ func (c *copier) saveAhead(ctx context.Context) error {
 		}
 	}
 	c.held -= c.unsavedBytes
-	c.unsaved, c.unsavedBytes = len(c.copies), 0
-	_, err := c.commitWithCopies(ctx, c.ownWrite(), &wire.VersionCommand{}, ahead)
+	cmd := &wire.VersionCommand{Seen: c.seen}
+	c.unsaved, c.unsavedBytes, c.seen = len(c.copies), 0, nil
+	_, err := c.commitWithCopies(ctx, c.ownWrite(), cmd, ahead)
 	return err
 }

@@ -38,6 +38,8 @@ var (
 	LossesListedKey = Derived.Key("losses listed")
 	// LostPrefix and a KeptKey exist while that lists a version that was lost before it could be copied.
 	LostPrefix = Derived.Key("lost/")
+	// ProvisionalPrefix and a KeptKey exist until that version is superseded, or a hold on it ends.
+	ProvisionalPrefix = Derived.Key("provisional/")
 	// NextMinuteKey holds the first minute under which a kept version may still be listed.
 	NextMinuteKey = Retention.Key("next")
 )

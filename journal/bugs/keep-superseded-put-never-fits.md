@@ -10,4 +10,4 @@
 
 **Test.** `TestASmallPutKeepsAnyAmountOfSupersededText`, `TestAPutThatReliesOnACopyIsSentBackWithoutIt`.
 
-**Cost.** One more read of the store for each such put. If a put of that size fails or is skipped, the copies that were made ahead stay until their time is up, even if the document is retracted meanwhile. A purge drops them.
+**Cost.** One more read of the store for each such put. If a put of that size fails or is skipped, the copies that were made ahead stay until their time is up, or the document is retracted.

@@ -141,6 +141,7 @@ func (w *writer) release(r *wire.VersionCommand_Retention) {
 	w.delete(key)
 	for _, op := range w.scan(keys.KeptPrefix(r.Id)) {
 		if kept := w.kept(op.Key); kept != nil {
+			w.unlist(provisionalKey(op.Key))
 			w.keepFrom(r.Minute, r.Id, op.Key, kept)
 		}
 	}

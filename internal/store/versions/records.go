@@ -88,6 +88,9 @@ type decodedGiver struct {
 func (w *writer) isOutOfReach(id string) bool { return keys.IsCopy(id) && !w.protocol2 }
 
 func (w *writer) save(id string, v *wire.Version) {
+	if !w.protocol3 && (retracted(v) || keys.HasRetractions(v)) {
+		w.withRetractions = append(w.withRetractions, versionName{id, v.Number})
+	}
 	if w.isOutOfReach(id) {
 		w.conflicts = append(w.conflicts, strconv.Quote(id)+" is a kept version's copy")
 		return

@@ -12,6 +12,9 @@ import (
 // A version is kept as a copy: another document, which nobody can name, and which has always been expired. So it is
 // repaired, moved and backed up like any other. A held document's versions are copied as they are put, and so no
 // retraction waits for a copy. Without a hold, a version is copied as it is superseded, if the cluster keeps those.
+//
+// A copy may be made ahead of the put or hold that needs it, which may then fail. So it is provisional until its version
+// is superseded or a hold on it ends, and a retraction drops it unless the document is held.
 
 const (
 	// minutesASweep bounds how far one command looks ahead.
@@ -59,8 +62,39 @@ func (w *writer) putCopy(p *wire.VersionCommand_Put, numbers []uint64) (stored u
 		p.Version.Number, p.Version.Expires, p.Version.Marked = 1, new(int64(0)), keys.RetractedExtent(p.Version)
 		w.setMessage(keys.VersionKey(p.Id), p.Version)
 	}
+	if of.Put != nil {
+		w.unlist(provisionalKey(key))
+	}
 	w.keepFrom(of.Since, of.Id, key, kept)
 	return stored
+}
+
+func provisionalKey(kept []byte) []byte { return slices.Concat(keys.ProvisionalPrefix, kept) }
+
+// markProvisional marks the new copies that are made ahead: those that wait on no put, of versions that the command has
+// seen to be the latest. A catch-up's copies are not, since the survivor may have superseded or held their versions.
+func (w *writer) markProvisional(cmd *wire.VersionCommand, stored []uint64) {
+	ahead := map[versionName]bool{}
+	for i, p := range cmd.Puts {
+		if of := p.CopyOf; of != nil && of.Put == nil && stored[i] > 0 && !w.protocol3 {
+			ahead[versionName{of.Id, of.Number}] = true
+		}
+	}
+	for _, seen := range cmd.Seen {
+		if ahead[versionName{seen.Id, seen.Number}] {
+			w.set(provisionalKey(keys.KeptKey(seen.Id, seen.Number)), nil)
+		}
+	}
+}
+
+// dropProvisional comes last in a command, when all of its holds are placed.
+func (w *writer) dropProvisional() {
+	for _, v := range w.withRetractions {
+		key := keys.KeptKey(v.id, v.number)
+		if _, provisional := w.get(provisionalKey(key)); provisional && !w.isHeld(v.id) {
+			w.drop(key, w.kept(key))
+		}
+	}
 }
 
 func (w *writer) keepFrom(minute uint64, doc string, key []byte, kept *wire.KeptVersion) {
@@ -84,9 +118,14 @@ func (w *writer) nextMinute() uint64 {
 func (w *writer) drop(key []byte, kept *wire.KeptVersion) {
 	w.delete(keys.VersionKey(kept.GetCopy()))
 	w.delete(key)
-	lost := slices.Concat(keys.LostPrefix, key)
-	if _, listed := w.get(lost); listed {
-		w.delete(lost)
+	w.unlist(slices.Concat(keys.LostPrefix, key))
+	w.unlist(provisionalKey(key))
+}
+
+// unlist writes nothing if the key is absent.
+func (w *writer) unlist(key []byte) {
+	if _, listed := w.get(key); listed {
+		w.delete(key)
 	}
 }
 

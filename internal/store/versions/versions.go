@@ -59,6 +59,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 			result.Versions[i] = w.put(put)
 		}
 	}
+	w.markProvisional(&cmd, result.Versions)
 	w.retractAll(cmd.Retracts)
 	w.noteAll(cmd.Notes)
 	if w.retain(cmd.Retention); !w.protocol3 {
@@ -79,6 +80,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	}
 	w.forwardExpiries(cmd.Puts)
 	w.dateConfirmations()
+	w.dropProvisional()
 	if !cmd.DryRun {
 		w.requireCopies()
 	}
@@ -122,6 +124,8 @@ type writer struct {
 	usedThrough uint64
 	// covered lists the versions that the command needs copies of. See holds.go.
 	covered []versionName
+	// withRetractions lists the versions that the command has saved with anything retracted. See retention.go.
+	withRetractions []versionName
 	// linking is explained in follow.go.
 	linking linking
 	// held lists the stored documents that the command has brought a hold to.
