@@ -57,6 +57,10 @@ func (l *load) noteSameChunks(ctx context.Context) error {
 		bytes.Equal(latest.Digest, next.Digest) {
 		return nil
 	}
+	links, err := l.Backend.Read(ctx, &wire.GetRequest{Prefixes: [][]byte{keys.LinksFromPrefix(l.doc.GetId())}})
+	if err != nil || len(links.GetOps()) == 0 {
+		return err // a document that has never moved must not wait for its shard
+	}
 	old, err := l.Backend.Content(ctx, l.doc.GetId(), latest)
 	if err != nil {
 		return err

@@ -36,3 +36,11 @@ func TestADatePassesANewcomerOnItsWay(t *testing.T) {
 	require.Equal(t, never, f.year("b"))
 	require.Equal(t, 2020, f.year("c"))
 }
+
+func TestADatedCorrectionThatNeverMovedNeedsNoShard(t *testing.T) {
+	f := newFeed(t)
+	f.load(expiring("a", 2030, flood))
+	f.IndexDown = true
+	f.load(expiring("a", 2029, fire))
+	require.Equal(t, 2029, f.year("a"))
+}
