@@ -28,7 +28,7 @@ func TestExcerptsOfARetractedChunkLeaveMetadata(t *testing.T) {
 	const secret = "The adjuster suspects that Quillon started the fire at Acme Paper Mills."
 	retracted, kept := texts("## Quillon fraud investigation\n\n"+secret), texts("We inspected Acme Paper Mills.")
 	doc := &picketv1.Document{Metadata: map[string]string{
-		"section": "Quillon fraud investigation", "summary": secret[:45] + "…", secret: "yes",
+		"section": "Quillon fraud investigation", "summary": secret[:45] + "…",
 		"client": "Acme Paper Mills", "peril": "fire", "date of the loss": "1 May 2020",
 	}}
 	Values{Exact: string(Excerpts(doc, retracted, kept))}.RemoveFrom(doc)

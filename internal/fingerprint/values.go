@@ -30,18 +30,15 @@ func isPhrase(value string) bool {
 
 func valueMark(value string) mark { return newMark([]byte(value), wholeChunk) }
 
-// valuesOf returns a document's own values, its lists' and its chunks', each once. A key that is a phrase counts as one.
+// valuesOf returns a document's own values, its lists' and its chunks', each once.
 func valuesOf(doc *picketv1.Document) []string {
 	values := slices.Collect(maps.Values(doc.GetMetadata()))
-	keys := slices.AppendSeq(slices.Collect(maps.Keys(doc.GetMetadata())), maps.Keys(doc.GetMetadataLists()))
 	for _, list := range doc.GetMetadataLists() {
 		values = append(values, metadata.Items(list)...)
 	}
 	for _, chunk := range doc.GetChunks() {
 		values = slices.AppendSeq(values, maps.Values(chunk.GetMetadata()))
-		keys = slices.AppendSeq(keys, maps.Keys(chunk.GetMetadata()))
 	}
-	values = append(values, slices.DeleteFunc(keys, func(key string) bool { return !isPhrase(key) })...)
 	slices.Sort(values)
 	return slices.Compact(values)
 }
@@ -137,15 +134,13 @@ func (v Values) Has(value string) bool {
 	return Marks(v.Exact).has(m[:]) || Marks(v.Exact).has(doubted[:])
 }
 
-func (v Values) hasKey(key string) bool { return isPhrase(key) && Values{Exact: v.Exact}.Has(key) }
-
 // OutOf returns some metadata without these values.
 func (v Values) OutOf(values map[string]string) map[string]string {
 	if v == (Values{}) || values == nil {
 		return values
 	}
 	rest := maps.Clone(values)
-	maps.DeleteFunc(rest, func(key, value string) bool { return v.Has(value) || v.hasKey(key) })
+	maps.DeleteFunc(rest, func(_, value string) bool { return v.Has(value) })
 	return rest
 }
 
@@ -156,9 +151,7 @@ func (v Values) OutOfLists(lists metadata.Lists) metadata.Lists {
 	}
 	rest := metadata.Lists{}
 	for key, list := range lists {
-		if !v.hasKey(key) {
-			rest[key] = metadata.List(slices.DeleteFunc(slices.Clone(metadata.Items(list)), v.Has)...)
-		}
+		rest[key] = metadata.List(slices.DeleteFunc(slices.Clone(metadata.Items(list)), v.Has)...)
 	}
 	return rest
 }
