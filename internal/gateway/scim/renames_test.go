@@ -140,26 +140,23 @@ func TestANewGroupGetsADeletedOnesWallsAndItsGrantsWait(t *testing.T) {
 	require.True(t, g.isGranted("user:ben", "doc:minutes"))
 }
 
-func TestTheNamesThatTheLastReleaseStoredAreJoined(t *testing.T) {
+func TestAWriteAfterAnUpgradeDoesOnlyItsOwnWork(t *testing.T) {
+	const users = 50
 	g := newRig(t)
 	g.store.Protocol = 3
-	g.write("hr", "doc:a,viewer,user:kim", "doc:a,viewer,user:lee", "group:motor,member,user:ben")
 	var records []*wire.RawWrite_Entry
-	for name, record := range map[string]string{
-		"user:Kim":       `{"names": ["user:Kim"], "spelling": "user:kim"}`,
-		"user:Lee":       `{"names": ["user:Lee"]}`,
-		"group:vehicles": `{"names": ["group:cars", "group:motor", "group:vehicles"]}`,
-	} {
-		records = append(records, &wire.RawWrite_Entry{Key: keys.DirectoryRecordKey(name), Value: []byte(record)},
+	for i := range users {
+		g.write("hr", fmt.Sprint("group:team,member,user:user", i))
+		name := fmt.Sprint("user:User", i)
+		records = append(records, &wire.RawWrite_Entry{Key: keys.DirectoryRecordKey(name), Value: fmt.Appendf(nil, `{"names": [%q]}`, name)},
 			&wire.RawWrite_Entry{Key: keys.DirectoryHolderKey(name), Value: []byte(name)})
 	}
-	s := &step{}
-	s.vacate("user:kim", "user:Kim")
-	require.NoError(t, g.Write(t.Context(), s.changes, records))
+	g.write("hr", "doc:a,viewer,group:team")
+	g.write("hr", "doc:a,blocked,group:team")
+	require.NoError(t, g.Write(t.Context(), nil, records))
 
-	g.store.Protocol = newRig(t).store.Protocol
-	g.write("", "doc:a,blocked,user:Kim", "doc:a,blocked,user:Lee", "doc:a,blocked,group:vehicles")
-	for _, user := range []string{"user:kim", "user:lee", "user:ben"} {
-		require.True(t, g.isWalled(user, "doc:a"), user)
-	}
+	g.store.Protocol = wire.Protocol
+	before := len(g.store.Keys(nil))
+	g.write("", "doc:b,viewer,user:other")
+	require.Less(t, len(g.store.Keys(nil))-before, users)
 }

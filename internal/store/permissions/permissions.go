@@ -91,7 +91,6 @@ func (w *writer) write() ([]byte, error) {
 	w.walls = openIndexes(w.records)
 	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
 	w.prefetch(w.req.Changes)
-	w.upgradeNames()
 	result := wire.PermissionResult{Changed: make([]bool, len(w.req.Changes))}
 	for i, change := range w.req.Changes {
 		result.Changed[i] = w.apply(change)
