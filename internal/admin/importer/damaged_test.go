@@ -62,3 +62,15 @@ func TestAFolderThatMayBeARenamedOneWaitsForItsDamagedFile(t *testing.T) {
 	require.Contains(t, s.live(), "hb/dispute-2027/offer.md")
 	require.Contains(t, s.rows(), "folder:hb/dispute-2027,blocked,user:ben")
 }
+
+func TestADamagedSuccessorHidesNoMove(t *testing.T) {
+	s := newSite(t)
+	s.write("hb/report.md", paragraphs("a", 6)...)
+	s.load("hb")
+	s.relate("doc:hb/report.md", "blocked", "user:ben")
+	s.move("hb/report.md", "hb/report-2026.md")
+	s.damage("hb/report.md")
+	_, err := s.try(importer.Options{}, "hb")
+	require.Error(t, err)
+	s.requireWalled("hb/report-2026.md")
+}
