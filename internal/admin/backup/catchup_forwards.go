@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -113,10 +114,16 @@ func (c *catchUp) carryRenames(ctx context.Context, r *renames, edited *edits, i
 			}
 		}
 	}
+	takers := map[string]bool{}
 	for from, to := range c.wallsToCarry(isNews) {
+		takers[strconv.Quote(to)] = true
 		if err := add(from, to, false); err != nil {
 			return err
 		}
+	}
+	if len(takers) > 0 {
+		c.Say("These get the present walls and levels of the files that their text came from, which the old cluster may have restricted: %s. "+
+			"See picket revoke.", wholeList(slices.Collect(maps.Keys(takers))))
 	}
 	out := c.writer(ctx, token.Permissions)
 	for _, step := range []func() error{copies.flush, func() error { return out.add(r.entries...) }, out.flush} {

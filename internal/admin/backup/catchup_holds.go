@@ -128,8 +128,9 @@ func (h *legalHolds) add(ctx context.Context) error {
 
 // release ends the holds that the old cluster has released.
 //
-// A release that a purge has followed is final. Any other may have been followed by a new hold, on a replica that is
-// lost or, for the same reason and so without a trace, in this cluster once it serves.
+// A release that a purge has followed is final, unless the hold has since kept text that was put here, which nobody
+// has released. Any other may have been followed by a new hold, on a replica that is lost
+// or, for the same reason and so without a trace, in this cluster once it serves.
 func (h *legalHolds) release(ctx context.Context) error {
 	unreleased, err := readHold(ctx, h.Session)
 	if err != nil {
@@ -137,9 +138,15 @@ func (h *legalHolds) release(ctx context.Context) error {
 	}
 	var doubtful []string
 	for _, doc := range slices.Sorted(maps.Keys(h.of)) {
-		switch d := h.of[doc]; {
-		case !d.untouched || len(d.oursAlone()) == 0:
-		case h.purged[doc] != nil || unreleased != "" && h.old.isMajority():
+		d := h.of[doc]
+		if !d.untouched || len(d.oursAlone()) == 0 {
+			continue
+		}
+		ours, err := h.readVersion(ctx, doc)
+		switch {
+		case err != nil:
+			return err
+		case ours.Number <= h.origin.VersionsUsed && (h.purged[doc] != nil || unreleased != "" && h.old.isMajority()):
 			if err := h.releaseOursAlone(ctx, doc, d); err != nil {
 				return err
 			}

@@ -118,7 +118,11 @@ func (c *catchUp) movesFrom(from string, old *survivor, ours *versions.Tracer) (
 			}
 			// A copy that the old cluster had too is a document in its own right, though an edit of its giver renews the link.
 			isShared := func(their versions.Link) bool { return their.To == l.To && their.First == l.First }
-			if ours.HasLeft(l) || !slices.ContainsFunc(theirLinks, isShared) {
+			// So is a section that both clusters have cut out alike: it has there all that it should inherit.
+			isCutOutAlike := func(their versions.Link) bool {
+				return their.To == l.To && !l.IsMove() && old.files.HasLeft(their) && isSameLoad(ours.Record(l.To), old.files.Record(l.To))
+			}
+			if (ours.HasLeft(l) || !slices.ContainsFunc(theirLinks, isShared)) && !slices.ContainsFunc(theirLinks, isCutOutAlike) {
 				m.addTakers(l, ours)
 			}
 			if l.Kind != wire.MoveRecord_KIND_NAMED {

@@ -87,10 +87,15 @@ func (l *leavers) isNew(f storedFact) bool {
 	return l.edited.isTheirNews(pair{key: f.op.Key, theirs: f.op})
 }
 
-// mayHaveNews reports whether a catch-up has written anything about a name, or about what the survivor has it in.
+// mayHaveNews reports whether a catch-up has written anything about a name, or may have brought a wall or level
+// to what the survivor has it in.
 func (l *leavers) mayHaveNews(name string) bool {
-	for place := range l.theirs.above(name, nil) {
-		if l.edited.caughtUp == nil || l.edited.caughtUp[place] {
+	if l.edited.caughtUp == nil || l.edited.caughtUp[name] {
+		return true
+	}
+	mayRestrict := func(f storedFact) bool { return (f.Restricts() || isLink(f.Fact)) && l.isNew(f) }
+	for place, byNewLink := range l.theirs.above(name, l.isNew) {
+		if l.edited.caughtUp[place] && (byNewLink || len(l.given) > 0 || slices.ContainsFunc(l.theirs.of(place), mayRestrict)) {
 			return true
 		}
 	}
