@@ -4,6 +4,7 @@ import base64
 import hashlib
 import http.client
 import http.server
+import io
 import json
 import math
 import os
@@ -13,6 +14,7 @@ import subprocess
 import sys
 import threading
 import time
+import zipfile
 
 from lib import PICKET, PROCS, ROOT, Cluster, add, doc, finish, port, write
 
@@ -30,6 +32,64 @@ def small(*flags):
 
 
 # ---- files
+W = 'xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main"'
+NS = W + (
+    ' xmlns:r="http://schemas.openxmlformats.org/officeDocument/2006/relationships" '
+    'xmlns:m="http://schemas.openxmlformats.org/officeDocument/2006/math"'
+)
+REL = "http://schemas.openxmlformats.org/officeDocument/2006/relationships/"
+
+
+def run(t, props=""):
+    return f'<w:r><w:rPr>{props}</w:rPr><w:t xml:space="preserve">{t}</w:t></w:r>'
+
+
+def para(*parts, props=""):
+    return f"<w:p><w:pPr>{props}</w:pPr>" + "".join(p if p.startswith("<") else run(p) for p in parts) + "</w:p>"
+
+
+def docx(body, raw=(), **parts):
+    """parts: numbering=, footnotes=, styles= (inner XML); raw: (id, type, name, bytes)"""
+    out, rels = (
+        io.BytesIO(),
+        lambda each: (
+            '<Relationships xmlns="http://schemas.openxmlformats.org/package/2006/relationships">'
+            + "".join(f'<Relationship Id="{i}" Type="{REL}{k}" Target="{t}"/>' for i, k, t in each)
+            + "</Relationships>"
+        ),
+    )
+    kind = "application/vnd.openxmlformats-officedocument.wordprocessingml."
+    with zipfile.ZipFile(out, "w") as z:
+        z.writestr(
+            "[Content_Types].xml",
+            '<Types xmlns="http://schemas.openxmlformats.org/package/2006/content-types"><Default Extension="rels" '
+            'ContentType="application/vnd.openxmlformats-package.relationships+xml"/><Default '
+            'Extension="html" ContentType="text/html"/>'
+            f'<Override PartName="/word/document.xml" ContentType="{kind}document.main+xml"/>'
+            + "".join(f'<Override PartName="/word/{k}.xml" ContentType="{kind}{k}+xml"/>' for k in parts)
+            + "</Types>",
+        )
+        z.writestr("_rels/.rels", rels([("r1", "officeDocument", "word/document.xml")]))
+        z.writestr("word/document.xml", f"<w:document {NS}><w:body>{body}</w:body></w:document>")
+        z.writestr("word/_rels/document.xml.rels", rels([(k, k, k + ".xml") for k in parts] + [r[:3] for r in raw]))
+        for k, x in parts.items():
+            z.writestr(f"word/{k}.xml", f"<w:{k} {NS}>{x}</w:{k}>")
+        for r in raw:
+            z.writestr("word/" + r[2], r[3])
+    return out.getvalue()
+
+
+def imported(c, files, folder="in"):
+    """Imports a folder that ana may see. Returns the command's result and each file's chunks."""
+    for name, data in files.items():
+        with open(write(f"{folder}/{name}", ""), "wb") as f:
+            f.write(data if isinstance(data, bytes) else data.encode())
+    rules = write(folder + ".csv", f"object,relation,subject\nfolder:{folder},viewer,user:ana\n")
+    r = c.cli("import", "--folders", os.path.join(ROOT, folder), rules, check=False, timeout=400)
+    return r, {
+        n: [k.get("text", "") for k in c.get("ana", f"{folder}/{n}").get("document", {}).get("chunks", [])]
+        for n in files
+    }
 
 
 # ---- plain HTTP, SCIM

@@ -1,4 +1,4 @@
-"""The lead "explain --at refuses the snapshot that who prints for FetchDocuments" (A9: "--at also takes the snapshot
+"""The case "explain --at refuses the snapshot that who prints for FetchDocuments" (A9: "--at also takes the snapshot
 token of any response"). CONTROL=1 reads with GetDocument.
 """
 

@@ -1,4 +1,4 @@
-"""The lead "hold --release prints Released where there is no hold" (O1, H2). The operator releases the wrong document,
+"""The case "hold --release prints Released where there is no hold" (O1, H2). The operator releases the wrong document,
 is told "Released", and the one that was meant stays held. CONTROL=1 names the held one.
 """
 

@@ -1,4 +1,4 @@
-"""The lead "an interrupted copy add or gateway add, repeated, made two nodes" (O12). On one machine, copy add is
+"""The case "an interrupted copy add or gateway add, repeated, made two nodes" (O12). On one machine, copy add is
 interrupted once its node has started, and is run again as the manual says.
 
 CONTROL=1 interrupts it before the node starts.

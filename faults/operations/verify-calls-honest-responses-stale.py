@@ -1,4 +1,4 @@
-"""The lead "audit verify may call a response stale when clocks step back across a restart" (A7). A cluster's clocks are
+"""The case "audit verify may call a response stale when clocks step back across a restart" (A7). A cluster's clocks are
 all 8 s fast, and are right after a clean restart. verify then reports the honest responses from before the restart as
 stale, for as long as the trail is kept. CONTROL=1 keeps the offset.
 """

@@ -1,4 +1,4 @@
-"""The lead "after an upgrade from 0.1.1, audit verify says that gateways crashed which were stopped cleanly" (A6).
+"""The case "after an upgrade from 0.1.1, audit verify says that gateways crashed which were stopped cleanly" (A6).
 Needs OLD, a binary of c850a07. Every node is stopped with SIGTERM, as the upgrade's step 3 says, stores first.
 
 CONTROL=1 runs the new release throughout.
