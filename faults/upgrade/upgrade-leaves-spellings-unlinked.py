@@ -7,9 +7,9 @@ import os
 
 import lib
 from lib import add, doc, finish, write
-from scim_rig import CONTROL, c, user
 
 new, lib.PICKET = lib.PICKET, os.environ["PREVIOUS"]
+from scim_rig import CONTROL, c, user  # noqa: E402 (this starts the cluster, which must be the earlier release's)
 
 
 def upgrade():
