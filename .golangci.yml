@@ -12,6 +12,7 @@ linters:
     - copyloopvar
     - durationcheck
     - errorlint
+    - forbidigo
     - gocheckcompilerdirectives
     - gocritic
     - gocyclo
@@ -32,6 +33,10 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    forbidigo:
+      forbid:
+        - pattern: ^(require|assert)\.Never
+          msg: its condition can outlive the test; use watch.Never
     gocyclo:
       min-complexity: 25
     nolintlint:

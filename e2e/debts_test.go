@@ -13,6 +13,7 @@ import (
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/lab/watch"
 )
 
 const (
@@ -63,7 +64,7 @@ func TestTextIsNotErasedUntilAGatewayHasMarkedIt(t *testing.T) {
 	s.retract("policy")
 	c.Kill(gateway...)
 	c.Start(index...)
-	require.Never(t, func() bool { return len(holders(c, wrongClause)) == 0 }, 4*time.Second, 200*time.Millisecond)
+	watch.Never(t, func() bool { return len(holders(c, wrongClause)) == 0 }, 4*time.Second, 200*time.Millisecond)
 
 	c.Start(gateway...)
 	c.WaitReady()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/lab/watch"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -18,7 +19,7 @@ func TestContentStaysWhileItsRetractionIsADebt(t *testing.T) {
 	w.commit(marked, 0, true)
 	w.advanceEpoch(2)
 	w.eventually(func() bool { return !w.holds(name, marked) })
-	require.Never(t, func() bool { return !w.holds(name, latest) || !w.holds(name, earlier) }, 20*sweepEvery, sweepEvery)
+	watch.Never(t, func() bool { return !w.holds(name, latest) || !w.holds(name, earlier) }, 20*sweepEvery, sweepEvery)
 
 	w.commit(latest, 0, true)
 	w.save("earlier", &wire.Version{Number: 2, Content: 1, Chunks: 1, Retracted: true, Marked: 2})

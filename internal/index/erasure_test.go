@@ -15,6 +15,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/lab/watch"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -61,7 +62,7 @@ func TestARetractedChunkIsErasedAndNeverCopied(t *testing.T) {
 	retractClause()
 	w.place(0, 1)
 	w.requireFinds(everyone, "a")
-	require.Never(t, func() bool { return !w.onDisk(shard0[0], "clause of a") }, 20*sweepEvery, sweepEvery)
+	watch.Never(t, func() bool { return !w.onDisk(shard0[0], "clause of a") }, 20*sweepEvery, sweepEvery)
 	require.False(t, w.onDisk(shard1[0], "clause of a") || w.onDisk(shard1[1], "clause of a"))
 
 	backups := 0 // each begins before the last one ends
@@ -121,7 +122,7 @@ func TestAStoreThatWentBackCondemnsNothingUntilItIsReleased(t *testing.T) {
 	w.advanceEpoch(100)
 	w.start(shard0...)
 	w.caughtUp(shard0...)
-	require.Never(t, func() bool { return !w.onDisk(shard0[0], "text of lost") }, 20*sweepEvery, sweepEvery)
+	watch.Never(t, func() bool { return !w.onDisk(shard0[0], "text of lost") }, 20*sweepEvery, sweepEvery)
 	w.versions.write(&wire.Op{Key: keys.LossKey, Deleted: true})
 	w.awaitErased(shard0, "text of lost")
 }

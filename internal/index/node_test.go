@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/lab/watch"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -144,7 +145,7 @@ func TestAPinStopsReclaiming(t *testing.T) {
 	w.versions.write(&wire.Op{Key: append(bytes.Clone(keys.PinPrefix), 'x'), Value: keys.PinValue(time.Now().Add(time.Hour))})
 	w.put("a", shard0...)
 	w.advanceEpoch(2)
-	require.Never(t, func() bool { return !w.holds(shard0[0], superseded) }, 20*sweepEvery, sweepEvery)
+	watch.Never(t, func() bool { return !w.holds(shard0[0], superseded) }, 20*sweepEvery, sweepEvery)
 	w.versions.write(&wire.Op{Key: append(bytes.Clone(keys.PinPrefix), 'x'), Value: keys.PinValue(time.Now().Add(-time.Hour))})
 	w.eventually(func() bool { return !w.holds(shard0[0], superseded) })
 }

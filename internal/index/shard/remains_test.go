@@ -16,6 +16,7 @@ import (
 
 	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/lab/watch"
 	"larkmoor.example/picket/internal/metadata"
 )
 
@@ -115,7 +116,7 @@ func TestAnErasureWaitsForASearchThatMapsARemovedFile(t *testing.T) {
 		w.update(Update{fmt.Sprint("d", i), nil})
 	}
 	enough := w.shard.Hurry()
-	require.Never(t, func() bool {
+	watch.Never(t, func() bool {
 		w.shard.Erase()
 		return w.shard.Erasures() >= enough
 	}, 200*time.Millisecond, time.Millisecond)

@@ -17,6 +17,7 @@ import (
 
 	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/index/segcopy"
+	"larkmoor.example/picket/internal/lab/watch"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -142,7 +143,7 @@ func TestALoadThatGoesOnEndsAMerge(t *testing.T) {
 	ctx, stop := w.shard.untilOvertaken(t.Context(), 200)
 	defer stop()
 	w.fill("few", 10, in("f"))
-	require.Never(t, func() bool { return ctx.Err() != nil }, 2*overtakenEvery, overtakenEvery/4)
+	watch.Never(t, func() bool { return ctx.Err() != nil }, 2*overtakenEvery, overtakenEvery/4)
 	w.fill("many", 30, in("f"))
 	require.Eventually(t, func() bool { return ctx.Err() != nil }, time.Minute, time.Millisecond)
 }
