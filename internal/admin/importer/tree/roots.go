@@ -74,6 +74,7 @@ type root struct {
 	recorded *picketv1.Root
 	used     bool
 
+	confirmed bool
 	listed    bool
 	spellings spellings
 }

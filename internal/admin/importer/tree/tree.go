@@ -161,6 +161,11 @@ func (t *Tree) readScope(ctx context.Context, s scope) (err error) {
 	}
 	if err == nil && !r.isFile && (!s.isFile || t.stored[t.idOf(s.path)] == nil) {
 		err = t.confirmAndList(ctx, r)
+	} else if id := t.idOf(s.path); err == nil && !r.confirmed && !r.listed && !isServed(t.stored[id]) {
+		// The import may write nothing of a file that isn't served, so only its root can refuse a late put.
+		if err = t.confirm(ctx, r); err == nil {
+			err = t.describe(ctx, []string{id}, false)
+		}
 	}
 	s.id = t.idOf(s.path)
 	t.scopes = append(t.scopes, s)
@@ -169,12 +174,18 @@ func (t *Tree) readScope(ctx context.Context, s scope) (err error) {
 
 // confirmAndList goes in that order, so that a late put is either listed or refused.
 func (t *Tree) confirmAndList(ctx context.Context, r *root) error {
-	if r.recorded != nil && !r.listed {
-		if err := t.catalog.Confirm(ctx, r.recorded); err != nil {
-			return err
-		}
+	if err := t.confirm(ctx, r); err != nil {
+		return err
 	}
 	return t.list(ctx, r)
+}
+
+func (t *Tree) confirm(ctx context.Context, r *root) error {
+	if r.recorded == nil || r.confirmed || r.listed {
+		return nil
+	}
+	r.confirmed = true
+	return t.catalog.Confirm(ctx, r.recorded)
 }
 
 func (t *Tree) list(ctx context.Context, r *root) error {
