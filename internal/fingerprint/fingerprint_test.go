@@ -112,9 +112,15 @@ func TestTheStoredFormatsStayTheSame(t *testing.T) {
 		Chunks:   chunks("The flood exclusion applies."),
 	}
 	require.Equal(t, "c82cf95a688d6742c1665cb9c5cadf24", hex.EncodeToString(Digest(doc)))
+	earlier, err := hex.DecodeString("00001838938a002d88efc99300bc1a5e00001838938a012d88efc99300bc1a5e")
+	require.NoError(t, err)
+	require.Equal(t, Marks(earlier), markAsEarlier("The flood exclusion applies."))
+	positions, absent := Marks(earlier).Find(doc.Chunks)
+	require.Equal(t, []uint32{0}, positions)
+	require.Empty(t, absent)
 	require.Equal(
 		t,
-		"00001838938a002d88efc99300bc1a5e00001838938a012d88efc99300bc1a5e",
+		"00001838938a032d88efc99300bc1a5e00001838938a042d88efc99300bc1a5e",
 		hex.EncodeToString(Mark(doc.Chunks, nil)),
 	)
 	require.Equal(

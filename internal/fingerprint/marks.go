@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"iter"
-	"maps"
 	"regexp"
 	"slices"
 	"sort"
@@ -38,8 +37,12 @@ const (
 
 // The kinds of mark.
 const (
+	// Releases up to 0.1.2 made these in place of the next three. They are found alike, but are in doubt: see earlier.go.
+	earlierAnywhere byte = iota
+	earlierSentence
+	earlierChunk
 	// anywhere is found inside any text.
-	anywhere byte = iota
+	anywhere
 	// sentence is also found where a file is cut off in the middle of it.
 	sentence
 	// wholeChunk is found only as a chunk, since its words are still served elsewhere in the document.
@@ -55,9 +58,10 @@ const (
 	// doubtedValue and titleCompared are only among Values.
 	doubtedValue
 	titleCompared
-	// partsKnown stands for no text. See PartsKnown.
-	partsKnown
 )
+
+// exactValue is the kind of most Values.
+const exactValue = earlierChunk
 
 // isInner reports whether a mark is looked for at every position.
 func (m mark) isInner() bool {
@@ -288,13 +292,17 @@ func (m Marks) find(chunks []*picketv1.Chunk, where place) (positions []uint32, 
 	if len(m) == 0 {
 		return nil, nil
 	}
-	s := search(m.list(), chunks, where)
+	marks := m.list()
+	for i, each := range marks {
+		marks[i] = each.current()
+	}
+	s := search(marks, chunks, where)
 	for i, hit := range s.hit {
 		if hit {
 			positions = append(positions, uint32(i))
 		}
 	}
-	return positions, m.Without(setOf(slices.Collect(maps.Keys(s.found))))
+	return positions, setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return s.found[each.current()] }))
 }
 
 // A finder looks for marks in one document.
@@ -399,7 +407,7 @@ func (f *finder) findAll(marks []mark, chunks []*picketv1.Chunk) {
 		}
 	}
 	if !endsWithStop(strings.TrimSpace(chunks[len(chunks)-1].GetText())) {
-		f.findCutOff(marks)
+		f.findCutOff(marks, chunks)
 	}
 }
 
@@ -423,7 +431,11 @@ func (f *finder) try(start, end int) {
 }
 
 // findCutOff looks for a marked sentence that begins, but that the document ends before finishing.
-func (f *finder) findCutOff(marks []mark) {
+// Only an opening can be compared, so it looks no further back than the last full stop, and not at a row that is closed.
+func (f *finder) findCutOff(marks []mark, chunks []*picketv1.Chunk) {
+	if strings.HasSuffix(strings.TrimSpace(chunks[len(chunks)-1].GetText()), "|") {
+		return
+	}
 	longest, longestOfAll := map[int]int{}, 0
 	for _, m := range marks {
 		if m.kind() == sentence {
@@ -431,11 +443,27 @@ func (f *finder) findCutOff(marks []mark) {
 			longestOfAll = max(longestOfAll, m.length())
 		}
 	}
-	for start := max(0, len(f.text)-longestOfAll); start+openingSize <= len(f.text); start++ {
-		if start+longest[openingOf(f.text[start:start+openingSize])] > len(f.text) {
+	for start := max(f.lastStop(chunks), len(f.text)-longestOfAll); start+openingSize <= len(f.text); start++ {
+		if f.gaps[start] == betweenWords && start+longest[openingOf(f.text[start:start+openingSize])] > len(f.text) {
 			f.hitChunks(start, len(f.text))
 		}
 	}
+}
+
+// lastStop returns where the last finished sentence ends in the folded text.
+func (f *finder) lastStop(chunks []*picketv1.Chunk) int {
+	for i, chunk := range slices.Backward(chunks) {
+		end, stop := 0, 0
+		for text := range sentencesOf(chunk.GetText()) {
+			if end += len(text); endsWithStop(text) {
+				stop = end
+			}
+		}
+		if stop > 0 {
+			return max(0, f.ends[i]-len(fold(chunk.GetText()[stop:])))
+		}
+	}
+	return 0
 }
 
 func (f *finder) hitChunks(start, end int) {

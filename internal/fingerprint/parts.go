@@ -32,54 +32,85 @@ func wordSet(words string) map[string]bool {
 	return set
 }
 
-// markParts marks a sentence's cells, and within those what lies before, between and after the likely starts of sentences.
-func markParts(whole string) (marks []mark) {
-	add := func(part string, fewestWords int) {
-		if len(part) == len(whole) || !endsWithStop(part) && countWords(part) < fewestWords {
-			return
-		}
-		if m := markPassage(part, kindOf(part)); m.length() >= shortSentence && countWords(part) > 1 {
-			marks = append(marks, m)
-		}
-	}
+// markParts marks a sentence's fields, and what lies before, between and after the likely starts of sentences in its cells.
+func markParts(whole string) []mark {
+	marks := markFields(whole)
 	for cell := range strings.FieldsFuncSeq(whole, isCellBreak) {
-		add(cell, cellWords)
 		from, starts := 0, likelyStarts(cell)
 		for i, start := range starts {
-			add(cell[from:start], statementWords)
+			marks = appendPart(marks, whole, cell[from:start], statementWords)
 			if from = start; i < mostLabels || i == len(starts)-1 {
-				add(cell[start:], statementWords)
-			}
-		}
-		from, starts = 0, fieldStarts(cell)
-		for i, start := range starts {
-			// A field's name stays when its value is corrected.
-			if field := cell[from:start]; !strings.HasSuffix(strings.TrimRight(field, "*_ \r\n"), ":") {
-				add(field, remarkWords)
-			}
-			if from = start; i < mostLabels || i == len(starts)-1 {
-				add(cell[start:], statementWords)
+				marks = appendPart(marks, whole, cell[start:], statementWords)
 			}
 		}
 		for _, start := range startsAfterLabel(cell) {
 			if countWords(cell[start:]) >= remarkWords {
-				add(cell[start:], remarkWords)
+				marks = appendPart(marks, whole, cell[start:], remarkWords)
 			}
 		}
 	}
 	return marks
 }
 
+// markFields marks the parts of a sentence that its layout sets apart.
+func markFields(whole string) (marks []mark) {
+	for cell := range strings.FieldsFuncSeq(whole, isCellBreak) {
+		isInRow := len(cell) < len(whole)
+		if marks = appendPart(marks, whole, cell, cellWords); isInRow && isTerse(cell) {
+			marks = append(marks, newMark(fold(cell), wholeSentence))
+		}
+		from, starts := 0, fieldStarts(cell, isInRow)
+		for i, start := range starts {
+			// A field's name stays when its value is corrected.
+			if field := cell[from:start]; !strings.HasSuffix(strings.TrimRight(field, "*_ \r\n"), ":") {
+				marks = appendPart(marks, whole, field, remarkWords)
+			}
+			if from = start; i < mostLabels || i == len(starts)-1 {
+				marks = appendPart(marks, whole, cell[start:], statementWords)
+			}
+		}
+	}
+	return marks
+}
+
+func appendPart(marks []mark, whole, part string, fewestWords int) []mark {
+	if len(part) == len(whole) || !endsWithStop(part) && countWords(part) < fewestWords {
+		return marks
+	}
+	if m := markPassage(part, kindOf(part)); m.length() >= shortSentence && countWords(part) > 1 {
+		return append(marks, m)
+	}
+	return marks
+}
+
+// isTerse reports whether a cell says something in two words, as "Quillon absconded" does. A name has two capitals, and a
+// state such as "Under investigation" or "Not applicable" begins with a small word. Both stay when their row is corrected.
+func isTerse(cell string) bool {
+	words := strings.Fields(cell)
+	if len(words) != 2 || countWords(cell) != 2 || len(fold(cell)) < shortSentence {
+		return false
+	}
+	first := strings.ToLower(strings.Trim(words[0], `*_"“`))
+	return !joiners[first] && first != "not" && first != "no" && !capitalised.MatchString(words[1])
+}
+
 // fieldBreak is a gap between columns, a dash or a colon, and namedLine begins with the name of a field.
-// labelLine is a first line that is too short to have been wrapped.
+// labelLine is a first line that is too short to have been wrapped. Readers of files put a paragraphBreak within a cell.
 var (
-	fieldBreak = regexp.MustCompile(`\S(?: {2,}| -{1,2} | ?— ?| – |:[*_]*\s+)`)
-	namedLine  = regexp.MustCompile(`\n *\pL+: `)
-	labelLine  = regexp.MustCompile(`^\s*(?:\S+ +){0,2}(\S+) *\r?\n`)
+	fieldBreak     = regexp.MustCompile(`\S(?: {2,}| -{1,2} | ?— ?| – |:[*_]*\s+)`)
+	namedLine      = regexp.MustCompile(`\n *\pL+: `)
+	labelLine      = regexp.MustCompile(`^\s*(?:\S+ +){0,2}(\S+) *\r?\n`)
+	paragraphBreak = regexp.MustCompile(`; \p{Lu}`)
+	capitalised    = regexp.MustCompile(`^\p{Lu}\p{Ll}`)
 )
 
 // fieldStarts returns where the layout begins a field, whatever its first letter.
-func fieldStarts(text string) (starts []int) {
+func fieldStarts(text string, isInRow bool) (starts []int) {
+	if isInRow {
+		for _, at := range paragraphBreak.FindAllStringIndex(text, -1) {
+			starts = append(starts, at[0]+len("; "))
+		}
+	}
 	if at := labelLine.FindStringSubmatchIndex(text); at != nil && !goesOn(text[at[2]:at[3]]) {
 		starts = append(starts, at[1])
 	}
@@ -93,8 +124,8 @@ func fieldStarts(text string) (starts []int) {
 	return slices.Compact(starts)
 }
 
-// startsAfterLabel returns where a capital follows the first few words. Readers of files put only a space for a tab, or
-// between a cell's paragraphs, so those words may be a label.
+// startsAfterLabel returns where a capital follows the first few words. Some formats have only a space for a tab, or
+// between a cell's lines, so those words may be a label.
 func startsAfterLabel(text string) (starts []int) {
 	previous, end, words := "", 0, 0
 	for word := range strings.FieldsSeq(text) {
@@ -195,6 +226,17 @@ func markShort(text string) (_ mark, isShort bool) {
 	return newMark(folded, wholeValue), true
 }
 
+// markPairs marks each two words that punctuation or the layout sets apart. A terse cell is found among those.
+func markPairs(text string) (marks []mark) {
+	isBreak := func(r rune) bool { return isCellBreak(r) || strings.ContainsRune("\n.!?:;", r) }
+	for field := range strings.FieldsFuncSeq(text, isBreak) {
+		if countWords(field) == 2 {
+			marks = append(marks, newMark(fold(field), wholeSentence))
+		}
+	}
+	return marks
+}
+
 func (f *finder) findShortSentences(chunks []*picketv1.Chunk) {
 	if !f.hasShort {
 		return
@@ -202,7 +244,8 @@ func (f *finder) findShortSentences(chunks []*picketv1.Chunk) {
 	for i, chunk := range chunks {
 		// The full stops finish what a cell or the chunk leaves unfinished.
 		text := strings.ReplaceAll(chunk.GetText(), "|", ". ")
-		for _, own := range markShortSentences(strings.ReplaceAll(strings.TrimRight(text, " \n."), "\n\n", ".\n\n") + ".") {
+		short := markShortSentences(strings.ReplaceAll(strings.TrimRight(text, " \n."), "\n\n", ".\n\n") + ".")
+		for _, own := range append(short, markPairs(chunk.GetText())...) {
 			for _, m := range []mark{own.as(wholeSentence), own.as(wholeValue)} {
 				if f.wanted[m] {
 					f.found[m] = true

@@ -141,9 +141,9 @@ func TestTooManySentencesLeaveOnlyTheMarksOfChunks(t *testing.T) {
 
 func TestARowThatTheLastReleaseMarkedGainsTheMarksOfItsCells(t *testing.T) {
 	const row, edited = "Claim 17 | Open | The adjuster suspects arson.", "Claim 17 | Closed | The adjuster suspects arson."
-	stored := setOf([]mark{newMark(fold(row), sentence)})
-	marks := Union(stored, stored.MissingParts(texts(row+" Claim 18 | Open | The roof has been mended."), nil))
+	stored := setOf([]mark{newMark(fold(row), earlierSentence)})
+	marks := Union(stored, stored.Missing(texts(row+" Claim 18 | Open | The roof has been mended."), ""))
 	positions, _ := marks.Find(texts(row, edited, "The roof has been mended."))
 	require.Equal(t, []uint32{0, 1}, positions)
-	require.Empty(t, marks.MissingParts(texts(row), nil))
+	require.Empty(t, marks.Missing(texts(row), ""))
 }

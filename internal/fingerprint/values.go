@@ -28,7 +28,7 @@ func isPhrase(value string) bool {
 	return len(value) >= shortSentence && (len(strings.Fields(value)) >= phraseWords || strings.ContainsFunc(value, isUnspaced))
 }
 
-func valueMark(value string) mark { return newMark([]byte(value), wholeChunk) }
+func valueMark(value string) mark { return newMark([]byte(value), exactValue) }
 
 // valuesOf returns a document's own values, its lists' and its chunks', each once.
 func valuesOf(doc *picketv1.Document) []string {
@@ -110,7 +110,7 @@ func Doubted(exact Marks) Marks {
 }
 
 // Certain returns only the values that are known to have retracted text.
-func Certain(exact Marks) Marks { return exact.ofKind(wholeChunk) }
+func Certain(exact Marks) Marks { return exact.ofKind(exactValue) }
 
 // TitleCompared is among a version's values once they have been compared with its withheld title. Release 0.1.2 didn't do that.
 func TitleCompared() Marks { return setOf([]mark{newMark(nil, titleCompared)}) }

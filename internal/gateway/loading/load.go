@@ -124,6 +124,9 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		l.put.LiftsForgotten = l.GetReinstateUnknown() && l.past.isForgotten()
 		next.Retracted = false
 		l.past.reinstate(slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)))
+		if l.GetReinstateUnknown() {
+			next.Marks = l.past.marks.Settled()
+		}
 	case !next.Retracted:
 		next.RetractedChunks, err = l.heldChunks(ctx)
 	}
@@ -146,7 +149,7 @@ func (l *load) heldChunks(ctx context.Context) ([]uint32, error) {
 		l.next.Marks = fingerprint.Mark(partition(&wire.Version{RetractedChunks: held}, l.doc.GetChunks())).Without(l.past.marks)
 	}
 	if err == nil {
-		held, err = l.holdUnmarkedParts(ctx, marked, held)
+		held, err = l.holdUnmarkedParts(ctx, held)
 	}
 	// What was retracted by its position stays so. What a load held back is judged again, since a debt may be paid.
 	if bytes.Equal(l.next.Digest, l.latest.GetDigest()) && l.latest.RetractedAt == l.latest.Written {

@@ -195,9 +195,6 @@ func (d *debtor) settleInherited(ctx context.Context) []*wire.VersionCommand_Not
 }
 
 func (d *debtor) noteOf(v, learned *wire.Version) *wire.VersionCommand_Note {
-	if len(learned.Marks) > 0 && len(d.v.Marks) == 0 && d.v.MarkPages == 0 { // these are its first
-		learned.Marks = fingerprint.Union(learned.Marks, fingerprint.PartsKnown())
-	}
 	d.v.Marks, d.v.Forgotten = fingerprint.Union(d.v.Marks, learned.Marks), d.v.Forgotten || learned.Forgotten
 	d.v.RetractedTitles = fingerprint.Union(d.v.RetractedTitles, learned.RetractedTitles)
 	return &wire.VersionCommand_Note{Id: d.id, Number: v.Number, Learned: learned}

@@ -1,46 +1,45 @@
 package loading
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// lacksParts reports whether a version holds back chunks that release 0.1.2 may have marked, without their parts.
-func lacksParts(v *wire.Version) bool {
-	return len(v.GetRetractedChunks()) > 0 && fingerprint.Marks(v.GetMarks()).LackParts()
+// lacksParts reports whether an earlier release marked some of a record's text, and no load has brought that since.
+func lacksParts(v *wire.Version) bool { return fingerprint.Marks(v.GetMarks()).LackParts() }
+
+// holdUnmarkedParts learns what the marks lack from the chunks that they have found. It adds to held the chunks that
+// have those parts, or may have some that are still unknown.
+func (l *load) holdUnmarkedParts(ctx context.Context, held []uint32) ([]uint32, error) {
+	if len(l.past.marks) == 0 {
+		return held, nil
+	}
+	chunks := l.doc.GetChunks()
+	found, _ := partition(&wire.Version{RetractedChunks: held}, chunks)
+	missing := l.past.marks.Missing(slices.Concat(found, earlierChunks(l.doc)), l.past.space)
+	marks := fingerprint.Union(l.past.marks, missing)
+	if len(missing) == 0 && len(marks.Doubted(chunks, nil)) == 0 {
+		return held, nil
+	}
+	served, err := l.past.served(ctx, l.doc, l.next.Digest, lacksParts)
+	if err != nil {
+		return nil, err
+	}
+	learned := missing.NotServed(served)
+	l.next.Marks = fingerprint.Union(l.next.Marks, learned)
+	parts, _ := learned.Find(chunks)
+	return union(held, slices.Concat(parts, marks.Doubted(chunks, served))), nil
 }
 
-// holdUnmarkedParts learns what such marks lack from the chunks that they have found. Until a load has brought all of
-// those chunks, any new cell, labelled line, short sentence or bare vector might be from one, and is added to held.
-func (l *load) holdUnmarkedParts(ctx context.Context, marked, held []uint32) ([]uint32, error) {
-	chunks, marks := l.doc.GetChunks(), l.past.marks
-	wanted := 0
-	for _, d := range l.past.debtors {
-		if lacksParts(d.v) {
-			wanted += len(d.v.RetractedChunks)
-		}
+// mayHaveUnmarkedParts is the same doubt for a plain put.
+func (p *past) mayHaveUnmarkedParts(ctx context.Context, doc *picketv1.Document) bool {
+	if len(p.marks.Doubted(doc.GetChunks(), nil)) == 0 {
+		return false
 	}
-	if wanted == 0 && len(marked) == 0 {
-		return held, nil
-	}
-	found, kept := partition(&wire.Version{RetractedChunks: held}, chunks)
-	learned := marks.MissingParts(found, kept)
-	whole := marks.Whole(found)
-	if wanted > 0 || marks.LackParts() {
-		learned = fingerprint.Join(learned, fingerprint.Mark(whole, kept), l.past.space.Mark(whole)).Without(marks)
-	}
-	l.next.Marks = fingerprint.Union(l.next.Marks, learned)
-	if wanted == 0 {
-		return held, nil
-	}
-	if len(whole) >= wanted || len(marked) >= wanted && bytes.Equal(l.next.Digest, l.latest.GetDigest()) {
-		l.next.Marks = fingerprint.Union(l.next.Marks, fingerprint.PartsKnown().Without(l.latest.GetMarks()))
-		return held, nil
-	}
-	unserved, err := l.past.unserved(ctx, l.doc, l.next.Digest, lacksParts)
-	return union(held, slices.DeleteFunc(unserved, func(i uint32) bool { return !fingerprint.HasParts(chunks[i]) })), err
+	served, err := p.served(ctx, doc, nil, lacksParts)
+	return err != nil || len(p.marks.Doubted(doc.GetChunks(), served)) > 0
 }

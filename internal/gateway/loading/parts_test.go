@@ -1,6 +1,7 @@
-package loading
+package loading_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,42 +11,86 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-func TestWhatOldMarksMightMissIsHeldBackUntilTheyAreLearned(t *testing.T) {
-	const intro, plain = "Fire | The premises were inspected.", "The roof has been mended since."
-	const before, after = "We met on Monday. Quillon lied. The file is open.", "We met on Friday. Quillon lied. The file is shut."
-	document := func(texts ...string) *picketv1.Document {
-		doc := &picketv1.Document{Id: "claim"}
-		for _, text := range texts {
-			doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: text})
-		}
-		return doc
-	}
-	stored := document(intro, before)
-	// Of these marks, release 0.1.2 had only those that the edit escapes.
-	_, old := fingerprint.Mark(stored.Chunks[1:], nil).Find(document(after).Chunks)
-	run := func(marks fingerprint.Marks, texts ...string) ([]uint32, fingerprint.Marks) {
-		v := &wire.Version{Chunks: 2, RetractedChunks: []uint32{1}, Marks: marks}
-		l := &load{doc: document(texts...), latest: v, next: &wire.Version{Digest: []byte("new")}}
-		l.past = &past{marks: marks, debtors: []*debtor{{id: "claim", v: v, latest: stored}}}
-		held, err := l.heldChunks(t.Context())
-		require.NoError(t, err)
-		return held, fingerprint.Union(marks, l.next.Marks)
-	}
-	held, _ := run(old, intro, after, plain)
-	require.Equal(t, []uint32{1}, held)
+const (
+	intro  = "Fire | The premises were inspected."
+	remark = "The adjuster suspects that Quillon started the fire."
+	prose  = "Neither Party may assign this agreement without the written consent of the other."
+)
 
-	_, learned := run(old, intro, before)
-	held, _ = run(learned, intro, after, "Hail | The shed has no damage.")
-	require.Equal(t, []uint32{1}, held)
+// retractAsEarlier leaves a document as release 0.1.2 did once it had retracted its second chunk. Of today's marks, that
+// had those which the edited chunk escapes, and numbered their kinds from 0.
+func retractAsEarlier(f feed, doc *picketv1.Document, edited string) {
+	const markSize, kindAt, earlierKinds = 16, 6, 3
+	_, marks := fingerprint.Mark(doc.Chunks[1:], nil).Find(document("", edited).Chunks)
+	for mark := range slices.Chunk(marks, markSize) {
+		mark[kindAt] -= earlierKinds
+	}
+	f.load(doc)
+	f.Rewrite(doc.Id, func(v *wire.Version) {
+		v.RetractedChunks, v.Marked, v.RetractedAt, v.Marks = []uint32{1}, 1, v.Written, fingerprint.Join(marks)
+	})
+}
+
+func TestWhatOldMarksMightMissIsHeldBackUntilTheyAreLearned(t *testing.T) {
+	const before, after = "We met on Monday. Quillon lied. The file is open.", "We met on Friday. Quillon lied. The file is shut."
+	f := newFeed(t)
+	retractAsEarlier(f, document("claim", intro, before), after)
+	require.Equal(t, []uint32{1}, f.load(document("claim", intro, after, prose)).HeldChunks)
+
+	f.load(document("claim", intro, before))
+	require.Equal(t, []uint32{1}, f.load(document("claim", intro, after, "Hail | The shed has no damage.")).HeldChunks)
+}
+
+func TestTheDoubtStaysWithOldMarksInEveryVersionAndPlace(t *testing.T) {
+	const row, edited = "Claim 17 | Open | " + remark, "Claim 17 | Closed | " + remark
+	f := newFeed(t)
+	retractAsEarlier(f, document("claim", intro, row), remark)
+	require.Equal(t, []uint32{1}, f.load(document("claim", intro, remark, prose)).HeldChunks)
+	require.Empty(t, f.load(document("claim", intro, prose)).HeldChunks)
+	require.Equal(t, []uint32{1}, f.load(document("claim", intro, edited)).HeldChunks)
+
+	f.load(document("claim", intro))
+	_, err := f.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("claim", intro, edited)}})
+	require.ErrorContains(t, err, "needs reinstate")
+	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("claim", intro, prose)}})
+
+	f.load(document("host", flood, theft))
+	require.NoError(t, f.Retract("host", 1))
+	merged := document("host", flood, intro, edited)
+	merged.MovedFrom = []string{"claim"}
+	require.Equal(t, []uint32{2}, f.load(merged).HeldChunks)
+}
+
+func TestAnOperatorEndsTheDoubtButNotTheRetraction(t *testing.T) {
+	const row, innocent = "Claim 17 | Open | " + remark, "Hail | The shed has no damage."
+	f := newFeed(t)
+	retractAsEarlier(f, document("claim", intro, row), remark)
+	require.Equal(t, []uint32{1}, f.load(document("claim", intro, innocent)).HeldChunks)
+	req := loadOf("feed", document("claim", intro, innocent))
+	_, req.Load.ReinstateThrough = f.now()
+	req.Load.ReinstateUnknown = true
+	require.Empty(t, f.send(req).Outcomes[0].HeldChunks)
+	require.Equal(t, []uint32{3}, f.load(document("claim", intro, innocent, "Rot | The barn must come down.", row)).HeldChunks)
 }
 
 func TestAnOldMarkOfAVectorGainsItsSpace(t *testing.T) {
-	doc := &picketv1.Document{Id: "claim", Chunks: []*picketv1.Chunk{{Text: "The cellar was flooded."}, {Vector: []float32{1, 2}}}}
-	v := &wire.Version{Chunks: 2, RetractedChunks: []uint32{1}, Marks: fingerprint.Mark(doc.Chunks[1:], nil)}
-	l := &load{doc: doc, latest: v, next: &wire.Version{Digest: []byte("new")}}
-	l.past = &past{marks: v.Marks, space: "first", debtors: []*debtor{{id: "claim", v: v, latest: doc}}}
-	_, err := l.heldChunks(t.Context())
-	require.NoError(t, err)
-	suspects, _ := fingerprint.Space("second").Suspects(l.next.Marks, []*picketv1.Chunk{{Vector: []float32{3, 4}}})
-	require.Equal(t, []uint32{0}, suspects)
+	photos := func(vectors ...float32) *picketv1.Document {
+		doc := document("claim")
+		for _, first := range vectors {
+			doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Vector: append([]float32{first}, slices.Repeat([]float32{1}, 63)...)})
+		}
+		return doc
+	}
+	f := newFeed(t)
+	f.Space = "first"
+	retractAsEarlier(f, photos(1, 2), prose)
+	require.Empty(t, f.load(photos(1, 3)).HeldChunks, "a vector that has stayed shows that the embedding has")
+	require.Equal(t, []uint32{1}, f.load(photos(1, 2)).HeldChunks)
+	require.Empty(t, f.load(photos(4, 5)).HeldChunks)
+	f.Space = "second"
+	require.Equal(t, []uint32{0, 1}, f.load(photos(6, 7)).HeldChunks)
+
+	f = newFeed(t)
+	retractAsEarlier(f, photos(1, 2), prose)
+	require.Equal(t, []uint32{0, 1}, f.load(photos(6, 7)).HeldChunks)
 }

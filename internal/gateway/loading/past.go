@@ -85,11 +85,17 @@ func (p *past) suspects(ctx context.Context, doc *picketv1.Document, digest []by
 		positions, _ := p.space.Suspects(p.marks, doc.GetChunks())
 		return positions, nil
 	}
-	return p.unserved(ctx, doc, digest, hasUnknownText)
+	served, err := p.served(ctx, doc, digest, hasUnknownText)
+	if err != nil {
+		return nil, err
+	}
+	return fingerprint.Novel(doc.GetChunks(), served), nil
 }
 
-// unserved returns the positions of the chunks that neither the document serves, nor another that is in doubt.
-func (p *past) unserved(ctx context.Context, doc *picketv1.Document, digest []byte, inDoubt func(*wire.Version) bool) ([]uint32, error) {
+// served returns the chunks that the document serves, and those of the others that are in doubt.
+func (p *past) served(
+	ctx context.Context, doc *picketv1.Document, digest []byte, inDoubt func(*wire.Version) bool,
+) ([]*picketv1.Chunk, error) {
 	var harmless []*picketv1.Chunk
 	for i, d := range p.debtors {
 		// What another document serves says nothing of this one's unknown text.
@@ -106,7 +112,7 @@ func (p *past) unserved(ctx context.Context, doc *picketv1.Document, digest []by
 		_, served := partition(d.v, stored.GetChunks())
 		harmless = append(harmless, served...)
 	}
-	return fingerprint.Novel(doc.GetChunks(), harmless), nil
+	return harmless, nil
 }
 
 // reinstate lifts the marks of the text that a put's chunks have, and no others. It reports whether they have any.

@@ -164,7 +164,7 @@ func (s Service) planPut(
 	put.Lifted, put.Version.LiftPending = p.lifted, latest.MarkPages > 0 && !stored.marksRead[doc.GetId()]
 	if !doc.GetReinstate() && !put.Revives {
 		suspects, err := p.suspects(ctx, doc, nil)
-		put.Revives = err != nil || len(suspects) > 0
+		put.Revives = err != nil || len(suspects) > 0 || p.mayHaveUnmarkedParts(ctx, doc)
 	}
 	put.Version.RetractedSketch = latest.RetractedSketch
 	p.screenPutTitle(ctx, doc, put, latest)

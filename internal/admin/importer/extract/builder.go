@@ -154,13 +154,13 @@ func (b *builder) endParagraph() {
 
 var unseen = strings.NewReplacer("\u00ad", "", "\u200b", "", "\ufeff", "", "\x00", "")
 
-// tidy folds white space, but keeps line ends, and tabs that pass over a column.
+// tidy folds white space, but keeps line ends, and tabs between fields.
 func (b *builder) tidy(text string) string {
 	var lines []string
 	for line := range strings.Lines(b.legible(unseen.Replace(text))) {
 		line = strings.TrimRightFunc(line, unicode.IsSpace)
 		if !b.keepsSpaces && !strings.Contains("\t"+line, "\t\t") {
-			line = foldSpaces(line)
+			line = b.foldLine(line)
 		}
 		if line != "" {
 			lines = append(lines, line)
@@ -170,6 +170,24 @@ func (b *builder) tidy(text string) string {
 }
 
 func foldSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
+
+// foldFields is foldSpaces for each field between tabs. One that is retracted is then known when its neighbour changes.
+func foldFields(line string) string {
+	var fields []string
+	for field := range strings.SplitSeq(line, "\t") {
+		if field = foldSpaces(field); field != "" {
+			fields = append(fields, field)
+		}
+	}
+	return strings.Join(fields, "\t")
+}
+
+func (b *builder) foldLine(line string) string {
+	if b.asPrevious {
+		return foldSpaces(line)
+	}
+	return foldFields(line)
+}
 
 // legible puts a gap for each run of characters that mean nothing without their font.
 func (b *builder) legible(text string) string {

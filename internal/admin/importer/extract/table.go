@@ -64,7 +64,7 @@ func (b *builder) addRow(cells []cell, isOnlyRow bool) {
 		texts[i] = strings.ReplaceAll(line.Text, "|", "¦")
 		row.Page, row.pieces = cmp.Or(row.Page, line.Page), append(row.pieces, line.pieces...)
 	}
-	row.Text, row.Page = foldSpaces(strings.Join(texts, " | ")), cmp.Or(row.Page, b.page)
+	row.Text, row.Page = b.foldLine(strings.Join(texts, " | ")), cmp.Or(row.Page, b.page)
 	// Spans may make far more text than the file has, so each row counts once more.
 	if b.size += len(row.Text); b.size <= maxText {
 		b.add(row)
@@ -85,7 +85,7 @@ func oneLine(paragraphs []Paragraph) (all Paragraph) {
 			default:
 				text.WriteString(" ")
 			}
-			text.WriteString(foldSpaces(line))
+			text.WriteString(foldFields(line))
 		}
 		all.Page, all.pieces = cmp.Or(all.Page, p.Page), append(all.pieces, p.pieces...)
 	}
