@@ -5,6 +5,9 @@ import "strings"
 // DirectorySource is what SCIM's permissions are recorded as coming from.
 const DirectorySource = "scim"
 
+// OtherNames is the source of a suspension that a feed has made under another of the user's names.
+const OtherNames = "other-names"
+
 // SCIM writes these keys of the bucket Directory, and the permission store reads them to find a user's or group's names.
 
 // DirectoryRecordKey holds a user or group as JSON, with its names in the list "names".

@@ -75,9 +75,9 @@ func Source(name string) error {
 }
 
 func checkSource(name string) error {
-	if name != "" && (!sourceName.MatchString(name) || name == keys.Kept) {
-		return fmt.Errorf(`the source %s must be 1 to 64 of a-z, 0-9, ".", "_" and "-", and not %q`,
-			quote(name), keys.Kept)
+	if name != "" && (!sourceName.MatchString(name) || name == keys.Kept || name == keys.OtherNames) {
+		return fmt.Errorf(`the source %s must be 1 to 64 of a-z, 0-9, ".", "_" and "-", and neither %q nor %q`,
+			quote(name), keys.Kept, keys.OtherNames)
 	}
 	return nil
 }

@@ -40,8 +40,10 @@ type edit struct {
 	mayLift bool
 	// mayUndoLostMove makes a person's placement count as a move, even to where the object is.
 	mayUndoLostMove bool
-	// protocol2 is the writer's.
-	protocol2 bool
+	// spansNames says that it would end the suspension of a user who has other names, or is in the directory.
+	spansNames bool
+	// protocol2 and overtaken are the writer's.
+	protocol2, overtaken bool
 }
 
 func (e edit) byHand() bool { return e.source == keys.ByHand }
@@ -101,6 +103,10 @@ func (s *slot) lift(e edit) {
 	switch {
 	case len(s.pin.Beneath) > 0 && (!e.present || bytes.Equal(request.Target, e.target)):
 		s.lower(e, reason(request.Reason))
+		return
+	case e.spansNames && reason(request.Reason) == missingRow && len(s.others(e.source)) > 0:
+		s.dropSources(e.source)
+		s.dropRequest(e.source)
 		return
 	case !e.present:
 		s.remove()
@@ -188,6 +194,8 @@ func (s *slot) decideRestriction(e edit) {
 		s.deferEdit(e, pinned)
 		if !s.has(e.source) {
 			s.keepBeneath(e.source, e.strength())
+		} else if e.spansNames && e.mayLift && !e.overtaken {
+			s.dropSources(e.source) // so the user's names are resumed together, with the last source
 		}
 	case s.fact.Relation == keys.Level:
 		s.deferEdit(e, lowerLevel)
@@ -199,7 +207,7 @@ func (s *slot) decideRestriction(e edit) {
 	}
 }
 
-// missRestriction leaves the restriction standing. It is listed unless another feed still has it.
+// missRestriction leaves the restriction standing. It is listed unless another feed still has all that it closes.
 func (s *slot) missRestriction(e edit) {
 	switch {
 	case !s.has(e.source) && reason(s.requestOf(e.source).GetReason()) == kept:
@@ -207,10 +215,9 @@ func (s *slot) missRestriction(e edit) {
 		s.deferEdit(e, kept)
 	case !s.has(e.source):
 		s.dropRequest(e.source)
-	case len(s.others(e.source)) == 0:
+	case len(s.others(e.source)) == 0, e.spansNames: // the other sources may not have the user's other names
 		s.deferEdit(e, missingRow)
-	case len(s.others(e.source, keys.ByHand, keys.Kept)) == 0,
-		!s.protocol3 && len(s.others(e.source, keys.ByHand, otherNames)) == 0:
+	case len(s.others(e.source, keys.ByHand, keys.Kept)) == 0:
 		s.deferEdit(e, pinned)
 	case s.inDoubt(): // or the other feed could then end the restriction alone
 	default:

@@ -122,10 +122,12 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	}
 	w.checkNames(change)
 	key, target, present := factOf(change)
+	resumed := change.GetResume() != "" && !change.Missing && w.endLackedClaims(change.GetResume(), source)
 	before := w.handBack(w.load(key), change, source)
 	e := edit{
 		source: source, present: present, target: target, wallsOnly: keys.IsWallsOnly(change.GetAdd().GetRelation()),
 		missing: change.Missing, mayLift: w.mayLift, protocol2: w.protocol2, mayUndoLostMove: w.mayUndoLostMove(before, source),
+		spansNames: !present && w.spansNames(before), overtaken: w.overtaken,
 	}
 	e.lift = w.req.Lift && !before.isClosedBy(e)
 	after := before.clone()
@@ -163,7 +165,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	if after.present && !before.present && !after.isTempWall() {
 		w.noteClosing(after.fact)
 	}
-	return w.forwardChange(change, before, after, e) || !after.sameFact(before)
+	return w.forwardChange(change, before, after, e) || resumed || !after.sameFact(before)
 }
 
 func (w *writer) noteDeferred(s *slot, source string) {

@@ -172,7 +172,13 @@ func (d *Diff) Abandoned() (steps []Step) {
 // last, so that the store finds the walls and levels of their folders as they are going to be.
 func (d *Diff) AtOnce() []Step {
 	moves, rest := splitMoves(d.Steps)
-	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims, d.stale)
+	resumptions, rest := splitResumptions(rest)
+	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims, resumptions, d.stale)
+}
+
+// splitResumptions lets the store hear what the files say, or no longer say, about a user's other names first.
+func splitResumptions(steps []Step) (resumptions, rest []Step) {
+	return split(steps, func(s Step) bool { return s.Relation == Suspended && s.Remove && !s.Missing })
 }
 
 // Steps returns a step for each rule, moves last, as for a store of which nothing is known.
@@ -186,14 +192,18 @@ func (s *Set) Steps() []Step {
 }
 
 func splitMoves(steps []Step) (moves, rest []Step) {
+	return split(steps, func(s Step) bool { return s.Relation == Parent })
+}
+
+func split(steps []Step, isChosen func(Step) bool) (chosen, rest []Step) {
 	for _, s := range steps {
-		if s.Relation == Parent {
-			moves = push(moves, s)
+		if isChosen(s) {
+			chosen = push(chosen, s)
 		} else {
 			rest = push(rest, s)
 		}
 	}
-	return moves, rest
+	return chosen, rest
 }
 
 // byDepth groups moves from the top of the wanted tree down. Each thing then goes

@@ -81,9 +81,10 @@ func (d *Diff) Plan(stored []string) Plan {
 	for _, sameDepth := range d.byDepth(moves) {
 		closeSteps = append(closeSteps, phases.of(sameDepth))
 	}
+	resumptions, opening := splitResumptions(opening)
 	return Plan{
 		Close: slices.Concat(closeSteps...),
-		Open:  slices.Concat(phases.of(joining), phases.of(opening), lift, d.stale),
+		Open:  slices.Concat(phases.of(joining), phases.of(opening), phases.of(resumptions), lift, d.stale),
 	}
 }
 
