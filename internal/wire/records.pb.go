@@ -1140,7 +1140,10 @@ type VersionCommand struct {
 	Outcomes  []byte                    `protobuf:"bytes,9,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	Retention *VersionCommand_Retention `protobuf:"bytes,60,opt,name=retention,proto3" json:"retention,omitempty"`
 	// It is only being tried, to learn which versions a hold would cover. So it needs no copies.
-	DryRun        bool `protobuf:"varint,62,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,62,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// As in picket.v1.PurgeRequest.
+	Also          []string `protobuf:"bytes,70,rep,name=also,proto3" json:"also,omitempty"`
+	Spare         []string `protobuf:"bytes,71,rep,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1255,20 @@ func (x *VersionCommand) GetDryRun() bool {
 	return false
 }
 
+func (x *VersionCommand) GetAlso() []string {
+	if x != nil {
+		return x.Also
+	}
+	return nil
+}
+
+func (x *VersionCommand) GetSpare() []string {
+	if x != nil {
+		return x.Spare
+	}
+	return nil
+}
+
 type VersionResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []uint64               `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
@@ -1263,9 +1280,11 @@ type VersionResult struct {
 	// Of a hold: some or all of the present version had been erased already.
 	PartlyErased bool `protobuf:"varint,3,opt,name=partly_erased,json=partlyErased,proto3" json:"partly_erased,omitempty"`
 	// Of a purge.
-	Purge         *PurgeRecord `protobuf:"bytes,4,opt,name=purge,proto3" json:"purge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Purge *PurgeRecord `protobuf:"bytes,4,opt,name=purge,proto3" json:"purge,omitempty"`
+	// As in picket.v1.RetractDocumentsResponse.
+	OtherDocuments []string `protobuf:"bytes,70,rep,name=other_documents,json=otherDocuments,proto3" json:"other_documents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VersionResult) Reset() {
@@ -1329,6 +1348,13 @@ func (x *VersionResult) GetPartlyErased() bool {
 func (x *VersionResult) GetPurge() *PurgeRecord {
 	if x != nil {
 		return x.Purge
+	}
+	return nil
+}
+
+func (x *VersionResult) GetOtherDocuments() []string {
+	if x != nil {
+		return x.OtherDocuments
 	}
 	return nil
 }
@@ -2635,8 +2661,10 @@ type VersionCommand_Retract struct {
 	Id              string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Chunks          []uint32               `protobuf:"varint,2,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
 	ExpectedVersion *uint64                `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The gateway has added it for a document that has a part of another. If that has changed, it plans again.
+	Implied       bool `protobuf:"varint,4,opt,name=implied,proto3" json:"implied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionCommand_Retract) Reset() {
@@ -2688,6 +2716,13 @@ func (x *VersionCommand_Retract) GetExpectedVersion() uint64 {
 		return *x.ExpectedVersion
 	}
 	return 0
+}
+
+func (x *VersionCommand_Retract) GetImplied() bool {
+	if x != nil {
+		return x.Implied
+	}
+	return false
 }
 
 type VersionCommand_Expire struct {
@@ -2854,7 +2889,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\fR\x06target\x12\x1a\n" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
-	"\trestricts\x18\x06 \x01(\bR\trestricts\"\x9a\x13\n" +
+	"\trestricts\x18\x06 \x01(\bR\trestricts\"\xdf\x13\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -2866,7 +2901,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vwithdrawals\x18\b \x03(\v2$.picket.wire.VersionCommand.WithdrawR\vwithdrawals\x12\x1a\n" +
 	"\boutcomes\x18\t \x01(\fR\boutcomes\x12C\n" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
-	"\adry_run\x18> \x01(\bR\x06dryRun\x1a\xca\x05\n" +
+	"\adry_run\x18> \x01(\bR\x06dryRun\x12\x12\n" +
+	"\x04also\x18F \x03(\tR\x04also\x12\x14\n" +
+	"\x05spare\x18G \x03(\tR\x05spare\x1a\xca\x05\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -2931,24 +2968,26 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
 	"\bmoved_to\x18\x03 \x01(\tR\amovedTo\x12\"\n" +
 	"\ralso_moved_to\x18\x04 \x03(\tR\valsoMovedTo\x12\x18\n" +
-	"\aguessed\x18\x05 \x01(\bR\aguessed\x1av\n" +
+	"\aguessed\x18\x05 \x01(\bR\aguessed\x1a\x90\x01\n" +
 	"\aRetract\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06chunks\x18\x02 \x03(\rR\x06chunks\x12.\n" +
-	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
+	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x18\n" +
+	"\aimplied\x18\x04 \x01(\bR\aimpliedB\x13\n" +
 	"\x11_expected_version\x1aE\n" +
 	"\x06Expire\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x1d\n" +
 	"\aexpires\x18\x02 \x01(\x03H\x00R\aexpires\x88\x01\x01B\n" +
 	"\n" +
 	"\b_expiresB\b\n" +
-	"\x06_epoch\"\xc1\x01\n" +
+	"\x06_epoch\"\xea\x01\n" +
 	"\rVersionResult\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x12#\n" +
 	"\rfirst_content\x18\x0f \x01(\x06R\ffirstContent\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x01(\fR\boutcomes\x12#\n" +
 	"\rpartly_erased\x18\x03 \x01(\bR\fpartlyErased\x12.\n" +
-	"\x05purge\x18\x04 \x01(\v2\x18.picket.wire.PurgeRecordR\x05purge\"\x7f\n" +
+	"\x05purge\x18\x04 \x01(\v2\x18.picket.wire.PurgeRecordR\x05purge\x12'\n" +
+	"\x0fother_documents\x18F \x03(\tR\x0eotherDocuments\"\x7f\n" +
 	"\tKeyRecord\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x18\n" +

@@ -1775,6 +1775,16 @@ func (m *VersionCommand_Retract) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Implied {
+		i--
+		if m.Implied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ExpectedVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedVersion))
 		i--
@@ -1886,6 +1896,28 @@ func (m *VersionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Spare) > 0 {
+		for iNdEx := len(m.Spare) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Spare[iNdEx])
+			copy(dAtA[i:], m.Spare[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Spare[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xba
+		}
+	}
+	if len(m.Also) > 0 {
+		for iNdEx := len(m.Also) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Also[iNdEx])
+			copy(dAtA[i:], m.Also[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Also[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.DryRun {
 		i--
@@ -2035,6 +2067,17 @@ func (m *VersionResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OtherDocuments) > 0 {
+		for iNdEx := len(m.OtherDocuments) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OtherDocuments[iNdEx])
+			copy(dAtA[i:], m.OtherDocuments[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherDocuments[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.FirstContent != 0 {
 		i -= 8
@@ -3229,6 +3272,9 @@ func (m *VersionCommand_Retract) SizeVT() (n int) {
 	if m.ExpectedVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedVersion))
 	}
+	if m.Implied {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3310,6 +3356,18 @@ func (m *VersionCommand) SizeVT() (n int) {
 	if m.DryRun {
 		n += 3
 	}
+	if len(m.Also) > 0 {
+		for _, s := range m.Also {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Spare) > 0 {
+		for _, s := range m.Spare {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3340,6 +3398,12 @@ func (m *VersionResult) SizeVT() (n int) {
 	}
 	if m.FirstContent != 0 {
 		n += 9
+	}
+	if len(m.OtherDocuments) > 0 {
+		for _, s := range m.OtherDocuments {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8249,6 +8313,26 @@ func (m *VersionCommand_Retract) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExpectedVersion = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Implied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Implied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8755,6 +8839,70 @@ func (m *VersionCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Also", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Also = append(m.Also, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spare", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Spare = append(m.Spare, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8982,6 +9130,38 @@ func (m *VersionResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FirstContent = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherDocuments", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherDocuments = append(m.OtherDocuments, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1644,9 +1644,13 @@ func (x *PutDocumentsResponse) GetOutcomes() []*LoadOutcome {
 }
 
 type RetractDocumentsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Retractions   []*Retraction          `protobuf:"bytes,1,rep,name=retractions,proto3" json:"retractions,omitempty"`
-	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Retractions []*Retraction          `protobuf:"bytes,1,rep,name=retractions,proto3" json:"retractions,omitempty"`
+	RequestId   string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// A retraction of a file's old id is refused, and names the document, where a few of its sentences stand in another's
+	// own text. Those in also lose the chunks that have them. No guess reaches those in spare.
+	Also          []string `protobuf:"bytes,3,rep,name=also,proto3" json:"also,omitempty"`
+	Spare         []string `protobuf:"bytes,4,rep,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1693,6 +1697,20 @@ func (x *RetractDocumentsRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *RetractDocumentsRequest) GetAlso() []string {
+	if x != nil {
+		return x.Also
+	}
+	return nil
+}
+
+func (x *RetractDocumentsRequest) GetSpare() []string {
+	if x != nil {
+		return x.Spare
+	}
+	return nil
 }
 
 type Retraction struct {
@@ -1758,10 +1776,12 @@ func (x *Retraction) GetExpectedVersion() uint64 {
 }
 
 type RetractDocumentsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The documents that were retracted too, wholly or in part, since the text has moved to them.
+	OtherDocuments []string `protobuf:"bytes,2,rep,name=other_documents,json=otherDocuments,proto3" json:"other_documents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RetractDocumentsResponse) Reset() {
@@ -1799,6 +1819,13 @@ func (x *RetractDocumentsResponse) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *RetractDocumentsResponse) GetOtherDocuments() []string {
+	if x != nil {
+		return x.OtherDocuments
+	}
+	return nil
 }
 
 type SetExpiryRequest struct {
@@ -3233,20 +3260,23 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x14PutDocumentsResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x122\n" +
-	"\boutcomes\x18\x03 \x03(\v2\x16.picket.v1.LoadOutcomeR\boutcomes\"q\n" +
+	"\boutcomes\x18\x03 \x03(\v2\x16.picket.v1.LoadOutcomeR\boutcomes\"\x9b\x01\n" +
 	"\x17RetractDocumentsRequest\x127\n" +
 	"\vretractions\x18\x01 \x03(\v2\x15.picket.v1.RetractionR\vretractions\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\x8a\x01\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04also\x18\x03 \x03(\tR\x04also\x12\x14\n" +
+	"\x05spare\x18\x04 \x03(\tR\x05spare\"\x8a\x01\n" +
 	"\n" +
 	"Retraction\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x16\n" +
 	"\x06chunks\x18\x02 \x03(\rR\x06chunks\x12.\n" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
-	"\x11_expected_version\"0\n" +
+	"\x11_expected_version\"Y\n" +
 	"\x18RetractDocumentsResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xcf\x01\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12'\n" +
+	"\x0fother_documents\x18\x02 \x03(\tR\x0eotherDocuments\"\xcf\x01\n" +
 	"\x10SetExpiryRequest\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x129\n" +
 	"\n" +

@@ -532,8 +532,12 @@ type PurgeRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	DocumentId string                 `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
 	// Only reports on an earlier purge. Each such call also hurries the erasing.
-	ReceiptOnly   bool   `protobuf:"varint,2,opt,name=receipt_only,json=receiptOnly,proto3" json:"receipt_only,omitempty"`
-	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	ReceiptOnly bool   `protobuf:"varint,2,opt,name=receipt_only,json=receiptOnly,proto3" json:"receipt_only,omitempty"`
+	RequestId   string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// A purge is refused, and names the document, where only a guess leads to another's text or kept versions.
+	// What it has found of those in also is erased too. Those in spare stay as they are.
+	Also          []string `protobuf:"bytes,4,rep,name=also,proto3" json:"also,omitempty"`
+	Spare         []string `protobuf:"bytes,5,rep,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +591,20 @@ func (x *PurgeRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *PurgeRequest) GetAlso() []string {
+	if x != nil {
+		return x.Also
+	}
+	return nil
+}
+
+func (x *PurgeRequest) GetSpare() []string {
+	if x != nil {
+		return x.Spare
+	}
+	return nil
 }
 
 type PurgeReceipt struct {
@@ -795,13 +813,15 @@ const file_picket_v1_retention_proto_rawDesc = "" +
 	"\x10ReadKeptResponse\x12/\n" +
 	"\bdocument\x18\x01 \x01(\v2\x13.picket.v1.DocumentR\bdocument\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"q\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\x9b\x01\n" +
 	"\fPurgeRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12!\n" +
 	"\freceipt_only\x18\x02 \x01(\bR\vreceiptOnly\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"\x9d\x02\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04also\x18\x04 \x03(\tR\x04also\x12\x14\n" +
+	"\x05spare\x18\x05 \x03(\tR\x05spare\"\x9d\x02\n" +
 	"\fPurgeReceipt\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x16\n" +
