@@ -165,6 +165,8 @@ type Version struct {
 	Digest []byte `protobuf:"bytes,12,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The first bytes of the digest of the version before, unless that was a file's.
 	ReplacedDigest []byte `protobuf:"bytes,33,opt,name=replaced_digest,json=replacedDigest,proto3" json:"replaced_digest,omitempty"`
+	// The fingerprint.TextDigest of what any put last sent. Release 0.1.2 stored none.
+	TextDigest []byte `protobuf:"bytes,34,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
 	// A file's fingerprint.Sketch.
 	Sketch []byte `protobuf:"bytes,13,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Retracted is set only because the file is gone. A put needs no reinstate for that.
@@ -337,6 +339,13 @@ func (x *Version) GetDigest() []byte {
 func (x *Version) GetReplacedDigest() []byte {
 	if x != nil {
 		return x.ReplacedDigest
+	}
+	return nil
+}
+
+func (x *Version) GetTextDigest() []byte {
+	if x != nil {
+		return x.TextDigest
 	}
 	return nil
 }
@@ -1705,7 +1714,9 @@ type MoveRecord struct {
 	// No put has confirmed first, so the text may come only with the version after it.
 	Awaited bool `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// A feed named the old id, which had other text: it may have been given to another document by then.
-	Doubted       bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// Of a feed's move: the text_digest of the version that arrived, and of the one that left once that is replaced.
+	TextDigests   [][]byte `protobuf:"bytes,10,rep,name=text_digests,json=textDigests,proto3" json:"text_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1773,6 +1784,13 @@ func (x *MoveRecord) GetDoubted() bool {
 		return x.Doubted
 	}
 	return false
+}
+
+func (x *MoveRecord) GetTextDigests() [][]byte {
+	if x != nil {
+		return x.TextDigests
+	}
+	return nil
 }
 
 type BackupRecord struct {
@@ -2781,7 +2799,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xa7\v\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xc8\v\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -2796,7 +2814,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	" \x01(\x04R\rexpiryWritten\x123\n" +
 	"\x06origin\x18\v \x01(\x0e2\x1b.picket.wire.Version.OriginR\x06origin\x12\x16\n" +
 	"\x06digest\x18\f \x01(\fR\x06digest\x12'\n" +
-	"\x0freplaced_digest\x18! \x01(\fR\x0ereplacedDigest\x12\x16\n" +
+	"\x0freplaced_digest\x18! \x01(\fR\x0ereplacedDigest\x12\x1f\n" +
+	"\vtext_digest\x18\" \x01(\fR\n" +
+	"textDigest\x12\x16\n" +
 	"\x06sketch\x18\r \x01(\fR\x06sketch\x12\x1c\n" +
 	"\twithdrawn\x18\x0e \x01(\bR\twithdrawn\x12\x19\n" +
 	"\bmoved_to\x18\x0f \x01(\tR\amovedTo\x12\"\n" +
@@ -3012,14 +3032,16 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01\x12\x16\n" +
 	"\x06others\x18\a \x03(\tR\x06others\x12\x16\n" +
 	"\x06spared\x18\b \x03(\x04R\x06sparedB\x10\n" +
-	"\x0e_first_written\"\x9b\x02\n" +
+	"\x0e_first_written\"\xbe\x02\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x120\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x1c.picket.wire.MoveRecord.KindR\x04kind\x12\x18\n" +
 	"\aawaited\x18\x04 \x01(\bR\aawaited\x12\x18\n" +
-	"\adoubted\x18\x05 \x01(\bR\adoubted\"}\n" +
+	"\adoubted\x18\x05 \x01(\bR\adoubted\x12!\n" +
+	"\ftext_digests\x18\n" +
+	" \x03(\fR\vtextDigests\"}\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -112,6 +112,15 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.TextDigest) > 0 {
+		i -= len(m.TextDigest)
+		copy(dAtA[i:], m.TextDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TextDigest)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x92
+	}
 	if len(m.ReplacedDigest) > 0 {
 		i -= len(m.ReplacedDigest)
 		copy(dAtA[i:], m.ReplacedDigest)
@@ -2471,6 +2480,15 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TextDigests) > 0 {
+		for iNdEx := len(m.TextDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TextDigests[iNdEx])
+			copy(dAtA[i:], m.TextDigests[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TextDigests[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.Doubted {
 		i--
 		if m.Doubted {
@@ -2692,6 +2710,10 @@ func (m *Version) SizeVT() (n int) {
 		n += 3
 	}
 	l = len(m.ReplacedDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.TextDigest)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3555,6 +3577,12 @@ func (m *MoveRecord) SizeVT() (n int) {
 	}
 	if m.Doubted {
 		n += 2
+	}
+	if len(m.TextDigests) > 0 {
+		for _, b := range m.TextDigests {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4436,6 +4464,40 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 			m.ReplacedDigest = append(m.ReplacedDigest[:0], dAtA[iNdEx:postIndex]...)
 			if m.ReplacedDigest == nil {
 				m.ReplacedDigest = []byte{}
+			}
+			iNdEx = postIndex
+		case 34:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TextDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TextDigest = append(m.TextDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.TextDigest == nil {
+				m.TextDigest = []byte{}
 			}
 			iNdEx = postIndex
 		case 60:
@@ -10100,6 +10162,38 @@ func (m *MoveRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Doubted = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TextDigests", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TextDigests = append(m.TextDigests, make([]byte, postIndex-iNdEx))
+			copy(m.TextDigests[len(m.TextDigests)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
