@@ -13,7 +13,8 @@ Text objects that overlap are drawn in turn, so that a label on a black box lend
 **A doubtful word takes its sentence with it,** in every format. A word that is surely covered leaves a gap.
 
 **Word and HTML aren't laid out.** What an opaque shape may reach is left out. Pictures and pale text boxes in front of
-Word's text aren't taken for covers, since letterheads and signatures are made of them.
+Word's text were spared at first, since letterheads and signatures are made of them, and then spared unless they were strips. Both served
+covered names, so now every such shape counts, and a logo is spared only by where it lies.
 
 **Markdown keeps its own wording.** Its tags go to the reader of HTML with a number in place of each other part, and the
 parts whose numbers aren't shown are dropped. Rendering it to HTML would have reworded every file.

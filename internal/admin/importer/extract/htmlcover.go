@@ -77,6 +77,27 @@ func (p *page) coverOf(n *html.Node, s *style) *style {
 	return nil
 }
 
+// eachFarCover visits the dark, empty boxes within an element that are placed by something outside it.
+func (p *page) eachFarCover(n *html.Node, s *style, visit func(*style)) {
+	if s.isPositioned() {
+		isPlaced := func(side string) bool { return s.value(side) != "" && s.value(side) != "auto" }
+		if s.value("position") == "absolute" && isBlank(n) && (isPlaced("top") || isPlaced("bottom")) && s.isDarkCover() {
+			visit(s)
+		}
+		return
+	}
+	for child := range n.ChildNodes() {
+		if child.Type == html.ElementNode {
+			p.eachFarCover(child, p.styleOf(child, s), visit)
+		}
+	}
+}
+
+func isBlank(parent *html.Node) bool {
+	n := parent.FirstChild
+	return n == nil || n.NextSibling == nil && n.Type == html.TextNode && strings.TrimSpace(n.Data) == ""
+}
+
 // onlyChild returns nil unless an element holds one other, and no text.
 func onlyChild(parent *html.Node) (only *html.Node) {
 	for n := range parent.ChildNodes() {
@@ -109,7 +130,7 @@ func (c *cascade) generatedCover(n *html.Node, s *style, isAfter bool) *style {
 	return nil
 }
 
-// coveredIn returns those of an element's children that a box among them may cover.
+// coveredIn returns those of an element's children that a box among them, or placed by the element, may cover.
 func (p *page) coveredIn(parent *html.Node, s *style) map[*html.Node]bool {
 	const mostCovers = 64 // any more are taken to cover everything
 	if p.asPrevious {
@@ -132,7 +153,11 @@ func (p *page) coveredIn(parent *html.Node, s *style) map[*html.Node]bool {
 		child := &style{}
 		if n.Type == html.ElementNode {
 			child = p.styleOf(n, s)
-			add(p.coverOf(n, child))
+			if near := p.coverOf(n, child); near != nil {
+				add(near)
+			} else if s.isPositioned() || parent.Data == "body" {
+				p.eachFarCover(n, child, add)
+			}
 		}
 		children = append(children, child)
 	}

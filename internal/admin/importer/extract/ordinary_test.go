@@ -42,7 +42,7 @@ func TestWordTellsDecorationFromACover(t *testing.T) {
 	const section = `<w:sectPr><w:pgSz w:w="12240" w:h="15840"/><w:pgMar w:top="720" w:bottom="720" w:left="720" w:right="720"/></w:sectPr>`
 	for file, isShown := range map[string]bool{
 		with(band, "page", 0, 0, 20): true, with(band, "page", 0, 760, 20) + section: true, with(band, "page", 0, 30, 20) + section: false,
-		with(picture, "paragraph", 0, 0, 16): false, with(picture, "paragraph", 300, 0, 16): true, with(picture, "paragraph", 0, 0, 60): true,
+		with(picture, "paragraph", 0, 0, 16): false, with(picture, "paragraph", 300, 0, 16): true, with(picture, "paragraph", 300, 0, 60): true,
 		with(label, "paragraph", 0, 0, 16): false, with(label, "paragraph", 300, 0, 16): true,
 	} {
 		text, _ := wordReaderOf(t)(file) // it is refused if all of it is covered

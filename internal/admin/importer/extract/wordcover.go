@@ -2,6 +2,7 @@ package extract
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,7 +11,7 @@ import (
 // A reach is how far a shape goes above and below the top of the paragraph that it is tied to, in points.
 type reach struct {
 	above, below float64
-	// left, if it is above 0, spares a paragraph whose text is too short to get that far.
+	// left is how far from the left margin it begins, at least.
 	left float64
 }
 
@@ -77,21 +78,18 @@ var wholePage = reach{above: 850, below: 850}
 type laidParagraph struct {
 	*element
 	height float64
-	// size is that of its text, in bytes.
-	size int
+	// width is the most points that its text can reach from the left margin.
+	width float64
 }
 
 // coveredParagraphs finds those that an opaque shape in front of the text may cover.
 // Nothing is laid out, so it takes every paragraph to be as short as it could be.
 func coveredParagraphs(body *element) map[*element]bool {
-	all, covered := layOut(body, true, nil), map[*element]bool{}
+	all, covered := layOut(body, true, false, nil), map[*element]bool{}
 	page := marginsOf(body)
 	for i, p := range all {
 		for _, r := range page.coversIn(p.element, nil) {
-			cover := func(p laidParagraph) {
-				const widestLetter = 8 // points
-				covered[p.element] = covered[p.element] || r.left <= float64(widestLetter*p.size)
-			}
+			cover := func(p laidParagraph) { covered[p.element] = covered[p.element] || r.left <= p.width }
 			for j, passed := i, 0.0; j < len(all) && (j == i || passed < r.below && !breaksPage(all[j-1].element, j-1 == i)); j++ {
 				cover(all[j])
 				passed += all[j].height
@@ -110,25 +108,42 @@ func breaksPage(p *element, hasShape bool) bool {
 	return !hasShape && (p.find("lastRenderedPageBreak") != nil || p.find("br").attribute("type") == "page")
 }
 
-func layOut(parent *element, addsHeight bool, all []laidParagraph) []laidParagraph {
-	const lowestLine, mostOnALine = 10, 150 // points, and bytes
+func layOut(parent *element, addsHeight, inCell bool, all []laidParagraph) []laidParagraph {
+	const lowestLine, mostOnALine, widestLetter = 10, 150, 8 // points, bytes and points
 	for _, e := range parent.children() {
-		if e.name() != "p" {
-			all = layOut(e, addsHeight && (e.name() != "tc" || e == parent.child("tc")), all)
+		if isCell := e.name() == "tc"; e.name() != "p" {
+			all = layOut(e, addsHeight && (!isCell || e == parent.child("tc")), inCell || isCell, all)
 			continue
 		}
-		p, size := laidParagraph{element: e}, 0
-		for _, run := range e.Children {
-			if text := run.child("t"); text != nil {
-				size += len(text.Text)
-			}
+		size, isMoved := ownText(e)
+		p := laidParagraph{element: e, width: float64(widestLetter * size)}
+		if isMoved || inCell {
+			p.width = math.Inf(1)
 		}
-		if p.size = size; addsHeight {
+		if addsHeight {
 			p.height = float64(lowestLine * (1 + size/mostOnALine))
 		}
 		all = append(all, p)
 	}
 	return all
+}
+
+// ownText returns the bytes of a paragraph's own text, and whether anything may move that from the left margin.
+func ownText(parent *element) (size int, isMoved bool) {
+	for _, e := range parent.children() {
+		switch e.name() {
+		case "t":
+			size += len(e.Text)
+		case "jc", "ind", "tab", "ptab", "pStyle", "numPr", "bidi", "framePr":
+			isMoved = true
+		case "drawing", "pict", "AlternateContent":
+			isMoved = isMoved || e.find("inline") != nil
+		default:
+			more, isMovedWithin := ownText(e)
+			size, isMoved = size+more, isMoved || isMovedWithin
+		}
+	}
+	return size, isMoved
 }
 
 func (m margins) coversIn(parent *element, all []reach) []reach {
@@ -148,21 +163,25 @@ func (m margins) coversIn(parent *element, all []reach) []reach {
 	return all
 }
 
-// hidesText is true of a filled shape, unless that is a box of text in any but a dark colour, as letterheads have.
-func hidesText(shape *element, fill *colour, width, height float64) bool {
+// reachOf is for any opaque shape in front of the text. A logo or a signature can't be told from a cover.
+func (m margins) reachOf(across, down placing) []reach {
 	const thickestLine = 4 // points
-	return min(width, height) > thickestLine && (shape.find("t") == nil || fill.isDark())
-}
-
-// reachOfStrip is for a picture, or a pale box of text. Logos, signatures and letterheads are such too,
-// so it is a cover only if it has the shape of a line or two of text, and lies on the first of its paragraph.
-func reachOfStrip(across, down placing) []reach {
-	const lowest, highest, line = 6, 30, 10 // points
-	if down.from != "paragraph" && down.from != "line" || across.from != "column" && across.from != "margin" ||
-		down.size < lowest || down.size > highest || across.size < 2*down.size || down.offset >= line/2 || down.offset+down.size <= line/2 {
+	if min(across.size, down.size) <= thickestLine || m.hold(across, down) {
 		return nil
 	}
-	return []reach{{below: down.offset + down.size, left: across.offset}}
+	r := wholePage
+	switch bottom := down.offset + down.size; down.from {
+	case "paragraph", "line":
+		r = reach{above: -down.offset, below: bottom}
+	case "margin":
+		r.below = bottom
+	case "page":
+		r.below = bottom - m.top
+	}
+	if across.from == "column" || across.from == "margin" {
+		r.left = across.offset
+	}
+	return []reach{r}
 }
 
 func (m margins) reachOfDrawing(anchor *element) []reach {
@@ -171,7 +190,6 @@ func (m margins) reachOfDrawing(anchor *element) []reach {
 		n, _ := strconv.ParseFloat(strings.TrimSpace(units), 64) // no size is a small one
 		return n / unitsPerPoint
 	}
-	shape := anchor.find("wsp")
 	placed := func(position, extent string) placing {
 		p := placing{size: points(anchor.child("extent").attribute(extent))}
 		if offset := anchor.child(position, "posOffset"); offset != nil {
@@ -179,31 +197,19 @@ func (m margins) reachOfDrawing(anchor *element) []reach {
 		}
 		return p
 	}
-	across, down := placed("positionH", "cx"), placed("positionV", "cy")
-	switch {
-	case isTrue(anchor.attribute("behindDoc")) || anchor.child("wrapNone") == nil || m.hold(across, down):
-		return nil
-	case shape == nil && anchor.find("pic") != nil:
-		return reachOfStrip(across, down)
-	case shape == nil:
+	if isTrue(anchor.attribute("behindDoc")) || anchor.child("wrapNone") == nil || anchor.find("pic") == nil && !isOpaque(anchor.find("wsp")) {
 		return nil
 	}
-	unfilled := &colour{}
-	fill := shapeShade(shape, unfilled)
-	if scheme := shape.child("spPr", "solidFill", "schemeClr").value(); scheme == "tx1" || scheme == "dk1" {
-		fill = &black
+	return m.reachOf(placed("positionH", "cx"), placed("positionV", "cy"))
+}
+
+func isOpaque(shape *element) bool {
+	if shape == nil {
+		return false
 	}
-	kind := shape.child("spPr", "prstGeom").attribute("prst")
-	if fill == unfilled || shape.child("spPr", "solidFill").find("alpha") != nil || kind == "line" || strings.Contains(kind, "Connector") {
-		return nil
-	}
-	if !hidesText(shape, fill, across.size, down.size) {
-		return reachOfStrip(across, down)
-	}
-	if down.from != "paragraph" && down.from != "line" {
-		return []reach{wholePage}
-	}
-	return []reach{{above: -down.offset, below: down.offset + down.size}}
+	unfilled, kind := &colour{}, shape.child("spPr", "prstGeom").attribute("prst")
+	return shapeShade(shape, unfilled) != unfilled && shape.child("spPr", "solidFill").find("alpha") == nil &&
+		kind != "line" && !strings.Contains(kind, "Connector")
 }
 
 // reachOfOldShape is for VML, in which a shape is white unless it says otherwise.
@@ -219,25 +225,21 @@ func (m margins) reachOfOldShape(shape *element) []reach {
 	}
 	wrap := shape.child("wrap").attribute("type")
 	if style["position"] != "absolute" || strings.HasPrefix(style["z-index"], "-") || wrap != "" && wrap != "none" ||
-		slices.Contains([]string{"f", "false"}, shape.attribute("filled")) || shape.find("imagedata") != nil ||
-		shape.child("fill").attribute("opacity") != "" || shape.attribute("connectortype") != "" ||
-		!hidesText(shape, shapeShade(shape, &white), points("width"), points("height")) {
+		slices.Contains([]string{"f", "false"}, shape.attribute("filled")) && shape.find("imagedata") == nil ||
+		shape.child("fill").attribute("opacity") != "" || shape.attribute("connectortype") != "" {
 		return nil
 	}
-	placed := func(axis, side, size string) placing {
-		if aligned := style["mso-position-"+axis]; aligned != "" && aligned != "absolute" {
-			return placing{}
+	placed := func(axis, side, size, fromText string) placing {
+		p := placing{size: points(size)}
+		if aligned := style["mso-position-"+axis]; aligned == "" || aligned == "absolute" {
+			p.from, p.offset = style["mso-position-"+axis+"-relative"], points("margin-"+side)+points(side)
+			if p.from == "" || p.from == "text" {
+				p.from = fromText
+			}
 		}
-		return placing{style["mso-position-"+axis+"-relative"], points("margin-"+side) + points(side), points(size)}
+		return p
 	}
-	if m.hold(placed("horizontal", "left", "width"), placed("vertical", "top", "height")) {
-		return nil
-	}
-	if from := style["mso-position-vertical-relative"]; from != "" && from != "text" && from != "line" {
-		return []reach{wholePage}
-	}
-	top := points("margin-top") + points("top")
-	return []reach{{above: -top, below: top + points("height")}}
+	return m.reachOf(placed("horizontal", "left", "width", "column"), placed("vertical", "top", "height", "paragraph"))
 }
 
 // isRowFlat reports whether a row is too low to show any text, which is how forms hide one.
