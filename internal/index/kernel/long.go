@@ -58,8 +58,8 @@ func fillLongPortable(t *LongTable, w *LongWeights) {
 // A LongFactor turns a row's sum of signs into an estimate of its score.
 type LongFactor struct{ Scale, Offset int16 }
 
-// A LongHead is the first LongBlock of a group. It has two sets of factors, of which a scan uses one.
-type LongHead [2][LongRows]LongFactor
+// A LongHead is the first half of the first LongBlock of a group. The other half is unused.
+type LongHead [LongRows]LongFactor
 
 // HeadOf returns the head of a group.
 func HeadOf(group []LongBlock) *LongHead { return (*LongHead)(unsafe.Pointer(&group[0])) }
@@ -89,9 +89,7 @@ type Bounds [LongRows]int32
 // the tables' weights with the row's signs.
 type LongScan struct {
 	// Tables has one table for each of the leading slices. The other slices are not read.
-	Tables []LongTable
-	// Factors says which set of a LongHead to use.
-	Factors              int
+	Tables               []LongTable
 	Margin, OffsetWeight int16
 	Cut                  int32
 }
@@ -110,7 +108,7 @@ func FetchLong(blocks []LongBlock, stride int, list []uint32, s *LongScan) (sum 
 	const streams = 8
 	for some := range slices.Chunk(list, streams) {
 		for _, at := range some {
-			head := (*[LineWords / 2][LongRows]uint8)(blocks[int(at)*stride][s.Factors*LineWords/2:])
+			head := (*[LineWords / 2][LongRows]uint8)(blocks[int(at)*stride][:])
 			sum += head[0][0] + head[1][0] + head[2][0] + head[3][0]
 		}
 		for slice := range s.Tables {
@@ -134,7 +132,7 @@ func scanLongPortable(blocks []LongBlock, stride int, list []uint32, s *LongScan
 				sums[c] += int16(first + w[4][b[4][c]] + w[5][b[5][c]] + w[6][b[6][c]] + w[7][b[7][c]])
 			}
 		}
-		for row, f := range &HeadOf(group)[s.Factors] {
+		for row, f := range HeadOf(group) {
 			bound := int32(f.Scale)*int32(sums[column(row)]+s.Margin) + int32(f.Offset)*int32(s.OffsetWeight)
 			out[i][row] = bound
 			if bound <= s.Cut {

@@ -34,7 +34,7 @@ func scanLongAVX512(blocks []LongBlock, stride int, list []uint32, s *LongScan, 
 	cut, tables := archsimd.BroadcastInt32x16(s.Cut), s.Tables
 	for i, at := range list {
 		group := blocks[int(at)*stride:][:1+len(tables)]
-		factors := (*[4][32]int16)(unsafe.Pointer(&HeadOf(group)[s.Factors]))
+		factors := (*[4][32]int16)(unsafe.Pointer(HeadOf(group)))
 		f0, f1 := archsimd.LoadInt16x32(&factors[0]), archsimd.LoadInt16x32(&factors[1])
 		f2, f3 := archsimd.LoadInt16x32(&factors[2]), archsimd.LoadInt16x32(&factors[3])
 		even, odd := margin, margin
@@ -98,7 +98,7 @@ func scanLongAVX2(blocks []LongBlock, stride int, list []uint32, s *LongScan, ou
 			odd1 = odd1.Add(odds.DotProductPairsSaturated(second))
 		}
 		weight, cut := archsimd.BroadcastInt16x16(s.OffsetWeight), archsimd.BroadcastInt32x8(s.Cut)
-		f, o := (*[8][16]int16)(unsafe.Pointer(&HeadOf(group)[s.Factors])), (*[8][8]int32)(unsafe.Pointer(&out[i]))
+		f, o := (*[8][16]int16)(unsafe.Pointer(HeadOf(group))), (*[8][8]int32)(unsafe.Pointer(&out[i]))
 		masks[i] &= bound8(even0.InterleaveLoGrouped(weight), &f[0], cut, &o[0]) |
 			bound8(even1.InterleaveLoGrouped(weight), &f[1], cut, &o[1])<<8 |
 			bound8(even0.InterleaveHiGrouped(weight), &f[2], cut, &o[2])<<16 |

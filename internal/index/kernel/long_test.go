@@ -15,7 +15,7 @@ func TestScanLong(t *testing.T) {
 		stored := 1 + rng.IntN(32)
 		read := 1 + rng.IntN(stored)
 		scan := LongScan{
-			Tables: make([]LongTable, read), Factors: rng.IntN(2), Cut: int32(rng.IntN(1<<21) - 1<<20),
+			Tables: make([]LongTable, read), Cut: int32(rng.IntN(1<<21) - 1<<20),
 			Margin: int16(rng.IntN(300)), OffsetWeight: int16(rng.IntN(1 << 15)),
 		}
 		var portableTable LongTable
@@ -39,7 +39,7 @@ func TestScanLong(t *testing.T) {
 				}
 				SetLongSigns(group, row, signs)
 				f := LongFactor{Scale: int16(rng.IntN(1 << 15)), Offset: int16(rng.Uint32())}
-				HeadOf(group)[scan.Factors][row] = f
+				HeadOf(group)[row] = f
 				want[g][row] = int32(f.Scale)*sum + int32(f.Offset)*int32(scan.OffsetWeight)
 			}
 		}

@@ -107,7 +107,7 @@ func BenchmarkSearch(b *testing.B) {
 	for page := range slices.Chunk(segfile.Bytes(seg.codes), 4096) { // as after many searches
 		resident += int(page[0]) >> 8
 	}
-	b.Logf("%d resident bytes a row; %d cells; %+v", resident/seg.Rows(), len(seg.cells.list), seg.cells.cellsHeader)
+	b.Logf("%d resident bytes a row", resident/seg.Rows())
 	var vectors [][]float32
 	readHalves(b, *benchSet+".query.f16", func(v []float32) { vectors = append(vectors, slices.Clone(v)) })
 	truth, count, first := readTruth(b, seg.Rows()), len(vectors)/2, len(vectors)/2

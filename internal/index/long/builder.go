@@ -48,16 +48,12 @@ func (e *Engine) NewBuilder() *Builder {
 // Add appends a row with a unit vector. A row whose vector is all zeros has none, and no search returns it.
 func (b *Builder) Add(v []float32) {
 	b.engine.rotate(b.x, v, b.scratch)
-	b.addRotated(b.x)
-}
-
-func (b *Builder) addRotated(x []float32) {
 	to, row := b.added, b.added.Rows()
-	if len(to.codes)+len(x) > cap(to.codes) {
-		to.codes = slices.Grow(to.codes, max(len(to.codes), len(x))) // append would copy them many times
+	if len(to.codes)+len(b.x) > cap(to.codes) {
+		to.codes = slices.Grow(to.codes, max(len(to.codes), len(b.x))) // append would copy them many times
 	}
-	to.codes = to.codes[:len(to.codes)+len(x)]
-	to.scales = append(to.scales, encode(to.code(row), x))
+	to.codes = to.codes[:len(to.codes)+len(b.x)]
+	to.scales = append(to.scales, encode(to.code(row), b.x))
 	b.AddFrom(to, nearest.Run{Start: uint32(row), End: uint32(row + 1)})
 }
 
@@ -87,22 +83,10 @@ func (b *Builder) build(ctx context.Context, seg *Segment, path string) error {
 	if err := b.sketchRows(ctx, seg); err != nil {
 		return err
 	}
-	err := b.buildCells(ctx, seg)
-	if err != nil {
-		return err
-	}
 	if path == "" {
-		err = b.copyCodes(ctx, seg)
-	} else {
-		err = b.saveAndMap(ctx, seg, path)
+		return b.copyCodes(ctx, seg)
 	}
-	if err != nil || seg.cells == nil {
-		return err
-	}
-	if err := seg.calibrate(ctx); err != nil || path == "" {
-		return err
-	}
-	return seg.saveHeader(path)
+	return b.saveAndMap(ctx, seg, path)
 }
 
 // eachRow calls do for every row in order, with the segment and row that it comes from.
@@ -189,10 +173,13 @@ func (b *Builder) findMean(mean []float32) {
 	}
 }
 
-// sketchRows gives a segment that has its mean the rows' scales, and their sketch in row order.
+// sketchRows gives a segment that has its mean the rows' scales, their sketch and, if it is large, their records.
 func (b *Builder) sketchRows(ctx context.Context, seg *Segment) error {
 	seg.scales = pages.Allocate[float32](seg.arena, b.rows)
 	seg.sketch = b.engine.newSketch(seg.arena, groupsFor(b.rows))
+	if b.rows >= b.engine.recordsFrom {
+		seg.records = records{pages.Allocate[kernel.Line](seg.arena, b.rows*b.engine.recordLines()), b.engine.recordLines()}
+	}
 	if err := seg.arena.Err(); err != nil {
 		return err
 	}
@@ -200,11 +187,14 @@ func (b *Builder) sketchRows(ctx context.Context, seg *Segment) error {
 	var squares, count float64
 	err := b.eachRow(ctx, func(row int, from *Segment, at int) {
 		if seg.scales[row] = from.scales[at]; seg.scales[row] <= noVector {
-			seg.sketch.blank(row)
+			seg.blank(row)
 			return
 		}
 		from.vector(b.x, at)
-		squares += float64(sketcher.set(seg.sketch, row, b.x, seg.mean))
+		squares += float64(sketcher.set(seg.sketch, row, b.x))
+		if seg.hasRecords() {
+			seg.records.set(row, sketcher.signs, seg.sketch.factor(row))
+		}
 		count++
 	})
 	seg.radius = sqrt(float32(squares / max(count, 1)))

@@ -20,13 +20,13 @@ type Engine struct {
 	flips  [][]float32
 	stages int
 
-	// cellsFrom is the number of rows from which a segment has cells. Tests lower it.
-	cellsFrom int
+	// recordsFrom is the number of rows from which a segment has records. Tests lower it.
+	recordsFrom int
 }
 
 // New returns the engine for vectors of 1 to 2,048 dimensions.
 func New(dimensions int) *Engine {
-	e := &Engine{dimensions: dimensions, slices: (dimensions + kernel.Dim - 1) / kernel.Dim, cellsFrom: 128 << 10}
+	e := &Engine{dimensions: dimensions, slices: (dimensions + kernel.Dim - 1) / kernel.Dim, recordsFrom: 128 << 10}
 	e.width = e.slices * kernel.Dim
 	e.stages = (bits.Len(uint(e.width-1)) + 1) &^ 1
 	random := rand.NewPCG(0x9e3779b97f4a7c15, 0xbf58476d1ce4e5b9)
@@ -81,5 +81,3 @@ func (e *Engine) codeError() float32 { return 0.008 / sqrt(float32(e.width)) }
 func length(x []float32) float32 { return sqrt(kernel.FloatDot(x, x)) }
 
 func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }
-
-func ln(x float32) float32 { return float32(math.Log(float64(x))) }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"slices"
 
 	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/index/nearest"
@@ -13,22 +12,15 @@ import (
 	"larkmoor.example/picket/internal/index/segfile"
 )
 
-const format = "long vectors 2"
+const format = "long vectors 3"
 
-// The arrays of a file. Those of the cells are empty in a small segment.
+// The arrays of a file. That of the records is empty in a small segment.
 const (
 	headerArray = iota
 	meanArray
 	scalesArray
 	sketchArray
-	cellListArray
-	cellSketchArray
-	cellRowsArray
-	cellOfArray
 	recordsArray
-	centreScalesArray
-	centreSketchArray
-	centreCodesArray
 	codesArray
 	arrayCount
 )
@@ -36,23 +28,13 @@ const (
 type header struct {
 	Dimensions uint32
 	Radius     float32
-	cellsHeader
 }
 
 // arrays returns all but the codes.
 func (s *Segment) arrays() [][]byte {
 	arrays, h := make([][]byte, codesArray), header{Dimensions: uint32(s.engine.dimensions), Radius: s.radius}
 	arrays[meanArray], arrays[scalesArray] = segfile.Bytes(s.mean), segfile.Bytes(s.scales)
-	arrays[sketchArray] = segfile.Bytes(s.sketch.blocks)
-	if cs := s.cells; cs != nil {
-		h.cellsHeader = cs.cellsHeader
-		arrays[cellListArray], arrays[cellRowsArray] = segfile.Bytes(cs.list), segfile.Bytes(cs.rowAt)
-		arrays[cellSketchArray] = segfile.Bytes(cs.sketch.blocks)
-		arrays[cellOfArray], arrays[recordsArray] = segfile.Bytes(cs.cellOf), segfile.Bytes(cs.records.lines)
-		arrays[centreScalesArray] = segfile.Bytes(cs.centres.scales)
-		arrays[centreSketchArray] = segfile.Bytes(cs.centres.sketch.blocks)
-		arrays[centreCodesArray] = segfile.Bytes(cs.centres.codes)
-	}
+	arrays[sketchArray], arrays[recordsArray] = segfile.Bytes(s.sketch.blocks), segfile.Bytes(s.records.lines)
 	arrays[headerArray] = segfile.Bytes([]header{h})
 	return arrays
 }
@@ -110,10 +92,6 @@ func (b *Builder) saveAndMap(ctx context.Context, seg *Segment, path string) (er
 	return nil
 }
 
-func (s *Segment) saveHeader(path string) error {
-	return segfile.Patch(path, []segfile.Change{{Array: headerArray, Bytes: s.arrays()[headerArray]}})
-}
-
 // Check reads the whole of a saved segment. Its error may wrap segfile.ErrFormat or segfile.ErrDamaged.
 func Check(ctx context.Context, path string) error { return segfile.Check(ctx, path, format) }
 
@@ -142,21 +120,11 @@ func (s *Segment) read() (err error) {
 	if len(h) != 1 || int(h[0].Dimensions) != e.dimensions {
 		return fmt.Errorf("%w: its vectors don't have %d dimensions", segfile.ErrFormat, e.dimensions)
 	}
-	readSketch := func(array int) sketch { return sketch{readArray[kernel.LongBlock](s, array, &err), 1 + e.slices} }
 	s.mean, s.radius = readArray[float32](s, meanArray, &err), h[0].Radius
-	s.scales, s.sketch = readArray[float32](s, scalesArray, &err), readSketch(sketchArray)
+	s.scales = readArray[float32](s, scalesArray, &err)
+	s.sketch = sketch{readArray[kernel.LongBlock](s, sketchArray, &err), 1 + e.slices}
+	s.records = records{readArray[kernel.Line](s, recordsArray, &err), e.recordLines()}
 	s.codes = segfile.Values[int8](s.file.Array(codesArray))
-	if list := readArray[cell](s, cellListArray, &err); len(list) > 0 {
-		centres := e.newSegment()
-		centres.mean, centres.codes = s.mean, readArray[int8](s, centreCodesArray, &err)
-		centres.scales, centres.sketch = readArray[float32](s, centreScalesArray, &err), readSketch(centreSketchArray)
-		s.cells = &cells{
-			centres: centres, list: list, cellsHeader: h[0].cellsHeader,
-			sketch: readSketch(cellSketchArray), rowAt: readArray[uint32](s, cellRowsArray, &err),
-			cellOf:  readArray[uint16](s, cellOfArray, &err),
-			records: records{readArray[kernel.Line](s, recordsArray, &err), e.recordLines()},
-		}
-	}
 	if err != nil {
 		return err
 	}
@@ -173,24 +141,9 @@ func readArray[T any](s *Segment, array int, failure *error) []T {
 	return values
 }
 
-// valid reports whether every index in the segment is in range.
+// valid reports whether the arrays have the same number of rows.
 func (s *Segment) valid() bool {
 	rows, width := s.Rows(), s.engine.width
-	if len(s.mean) != width || len(s.codes) != rows*width || s.sketch.groups() != groupsFor(rows) {
-		return false
-	}
-	cs, groups := s.cells, 0
-	if cs == nil {
-		return true
-	}
-	for _, c := range cs.list {
-		if int(c.group) != groups {
-			return false
-		}
-		groups += groupsFor(int(c.rows))
-	}
-	return len(cs.list) <= maxCells && cs.centres.Rows() == len(cs.list) && cs.centres.valid() &&
-		cs.sketch.groups() == groups && len(cs.rowAt) == groups*blockRows &&
-		len(cs.cellOf) == rows && slices.Max(cs.cellOf) <= noCell && len(cs.records.lines) == rows*cs.records.stride &&
-		!slices.ContainsFunc(cs.rowAt, func(row uint32) bool { return int(row) >= rows })
+	return len(s.mean) == width && len(s.codes) == rows*width && s.sketch.groups() == groupsFor(rows) &&
+		(!s.hasRecords() || len(s.records.lines) == rows*s.records.stride)
 }

@@ -99,8 +99,12 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, kind string, dimensions, rows int) *fixture {
+	return newFixtureOf(t, dimensions, rows, sources[kind])
+}
+
+func newFixtureOf(t *testing.T, dimensions, rows int, newSource func(*rand.Rand, int) source) *fixture {
 	f := &fixture{T: t, engine: New(dimensions), rng: rand.New(rand.NewPCG(uint64(dimensions), uint64(rows)))}
-	f.engine.cellsFrom, f.draw = 8<<10, sources[kind](f.rng, dimensions)
+	f.engine.recordsFrom, f.draw = 8<<10, newSource(f.rng, dimensions)
 	b := f.engine.NewBuilder()
 	for row := range rows {
 		f.vectors = append(f.vectors, f.draw(float64(row)/float64(rows)))
@@ -147,6 +151,19 @@ func dot(a, b []float32) float32 {
 		sum += a[d] * b[d]
 	}
 	return sum
+}
+
+func inRuns(runs []nearest.Run, row uint32) bool {
+	_, found := slices.BinarySearchFunc(runs, row, func(run nearest.Run, row uint32) int {
+		switch {
+		case run.End <= row:
+			return -1
+		case run.Start > row:
+			return 1
+		}
+		return 0
+	})
+	return found
 }
 
 // recall checks all that must hold of one search, and returns the share of the true best that it found. Ties count.
@@ -196,7 +213,7 @@ func TestRecallOfEveryKindOfDataQueryAndFilter(t *testing.T) {
 			t.Parallel()
 			const dimensions, rows = 200, 16 << 10
 			f := newFixture(t, kind, dimensions, rows)
-			require.NotNil(t, f.seg.cells)
+			require.True(t, f.seg.hasRecords())
 			like := func() []float32 { return f.draw(f.rng.Float64()) }
 			for _, share := range []float64{0.01, 0.1, 0.3, 1} {
 				f.requireRecall(fmt.Sprint(share, " visible"), 10, func() ([]float32, nearest.Filter) {
@@ -235,33 +252,25 @@ func TestAnyLengthAndSize(t *testing.T) {
 	}
 }
 
-func TestCellsSpareMostRowsAndLeadingSlicesMostBytes(t *testing.T) {
+func TestLeadingSlicesSpareMostBytes(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "stored by topic", 768, 16<<10)
 	q := f.draw(0.01)
 	f.search(f.seg, q, 10, f.all())
-	require.Less(t, f.searcher.Work().Blocks, len(f.seg.sketch.blocks)/5)
-
-	cs := f.seg.cells
-	f.seg.cells = nil
-	f.search(f.seg, q, 10, f.all())
-	f.seg.cells = cs
 	require.Less(t, f.searcher.Work().Blocks, len(f.seg.sketch.blocks)/2)
 }
 
-func TestASiftReadsOnlyRowsThatAreNearAndVisible(t *testing.T) {
+func TestScatteredRowsAreFoundWithFewRecords(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "like a model's", 768, 32<<10)
 	var scattered nearest.Filter
 	for row := uint32(0); row < 32<<10; row += 8 {
 		scattered.Runs = append(scattered.Runs, nearest.Run{Start: row, End: row + 1})
 	}
-	// Sifting costs nothing, as far as the planner can tell.
-	f.seg.cells.Cells, f.seg.cells.Cost = [len(depths)]float32{}, [len(depths)]float32{1e9, 1e9, 1e9}
-	f.requireRecall("a sift", 10, func() ([]float32, nearest.Filter) { return f.draw(0), scattered })
+	f.requireRecall("a query like a row", 10, func() ([]float32, nearest.Filter) { return f.draw(0), scattered })
 	require.Positive(t, f.searcher.Work().Records)
 	require.Less(t, f.searcher.Work().Records, len(scattered.Runs)/2)
-	f.requireRecall("a sift that gives way", 10, func() ([]float32, nearest.Filter) {
+	f.requireRecall("a query like no row", 10, func() ([]float32, nearest.Filter) {
 		return noise(f.rng, 768, flat), f.all()
 	})
 }
@@ -270,10 +279,10 @@ func TestIdenticalRows(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "uniform", 100, 1)
 	b := f.engine.NewBuilder()
-	for range f.engine.cellsFrom {
+	for range f.engine.recordsFrom {
 		b.Add(f.vectors[0])
 	}
-	f.vectors, f.seg = slices.Repeat(f.vectors, f.engine.cellsFrom), f.finish(b, "")
+	f.vectors, f.seg = slices.Repeat(f.vectors, f.engine.recordsFrom), f.finish(b, "")
 	require.InDelta(t, 1, f.recall(f.vectors[0], 10, f.all()), 0)
 	require.InDelta(t, 1, f.recall(f.draw(0), 10, f.some(0.5)), 0)
 }
@@ -371,7 +380,7 @@ func TestAMergeOnDiskLosesNothingAndLoadsAgain(t *testing.T) {
 	require.NoFileExists(t, path+"3")
 }
 
-// requireErased checks that a segment holds nothing of the rows before end, which are whole topics.
+// requireErased checks that a segment holds nothing of the rows before end.
 func requireErased(t *testing.T, seg *Segment, end int) {
 	blank := seg.engine.newSketch(seg.arena, 1)
 	isBlank := func(in sketch, place int) bool {
@@ -384,25 +393,11 @@ func requireErased(t *testing.T, seg *Segment, end int) {
 		require.Equal(t, row < end, seg.IsErased(uint32(row)))
 		require.Equal(t, row < end, slices.Equal(zeros, seg.code(row)))
 		require.Equal(t, row < end, isBlank(seg.sketch, row))
-		record := seg.cells.records.bytes(row)
+		record := seg.records.bytes(row)
 		noSigns := bytes.Count(record[:len(record)-8], []byte{0}) == len(record)-8
-		noFactor := *seg.cells.records.end(uint32(row)) == recordEnd{LongFactor: lowestFactor}
+		noFactor := *seg.records.end(uint32(row)) == recordEnd{LongFactor: lowestFactor}
 		require.Equal(t, row < end, noSigns && noFactor)
-		require.Equal(t, row < end, seg.cells.cellOf[row] == noCell)
 	}
-	cs, emptied := seg.cells, 0
-	for i, c := range cs.list {
-		empty := true
-		for place := int(c.start()); place < int(c.start()+c.rows); place++ {
-			require.Equal(t, int(cs.rowAt[place]) < end, isBlank(cs.sketch, place))
-			empty = empty && int(cs.rowAt[place]) < end
-		}
-		require.Equal(t, empty, slices.Equal(zeros, cs.centres.code(i)) && isBlank(cs.centres.sketch, i))
-		if empty {
-			emptied++
-		}
-	}
-	require.Positive(t, emptied)
 }
 
 func TestErasingReachesEveryCopy(t *testing.T) {

@@ -11,7 +11,7 @@ const (
 	queryUnit = math.MaxInt16 - 7
 
 	// margin is how many standard deviations of a sketch's error a row may fall short by, and still be a candidate.
-	margin = 2.1
+	margin = 2.3
 
 	// These set only speed. A rarity is how many standard deviations an ordinary row should fall short of that by,
 	// when the rows that don't go on to their codes, or to their records. Spread is the usual deviation of a cosine
@@ -83,7 +83,7 @@ func (q *query) centre(mean []float32) {
 	}
 }
 
-// slicesFor returns how many slices to read of rows that must gain so much over their centre, from so far away.
+// slicesFor returns how many slices to read of rows that must gain so much over the mean, from so far away.
 func (q *query) slicesFor(gain, radius, rarity float32) int {
 	n, reach := q.engine.slices, radius*q.distance
 	for n > 1 && gain >= (margin*q.errors[n-1]+rarity*q.deviations[n-1])*reach {
@@ -92,10 +92,9 @@ func (q *query) slicesFor(gain, radius, rarity float32) int {
 	return n
 }
 
-// marginFor returns the margin of a scan, in the units of a sum of signs. Distance is the query's from the point that
-// the scan's factors are about.
-func (q *query) marginFor(slices int, distance float32) float32 {
+// marginFor returns the margin of a scan, in the units of a sum of signs.
+func (q *query) marginFor(slices int) float32 {
 	const tableVariance = 16.0 / 12 // a slice's sum has sixteen roundings
-	signs := distance * q.errors[slices] * float32(slices*q.perSlice)
+	signs := q.distance * q.errors[slices] * float32(slices*q.perSlice)
 	return margin * sqrt(signs*signs+tableVariance*float32(slices))
 }

@@ -10,8 +10,7 @@ import (
 )
 
 // A group of a sketch is read for all of its 64 rows. So a large segment has the same signs and factors once more, in a
-// record for each row, which is read by itself: for the few rows that lie in the nearest cells, and for those that a
-// sketch's leading slices can't rule out.
+// record for each row, which is read by itself: for the few rows that a sketch's leading slices can't rule out.
 //
 // A record is a word of signs for each slice, zeros up to a whole number of cache lines, and in its last word a
 // recordEnd.
@@ -95,7 +94,7 @@ func (q *query) preparePlanes() *planes {
 func (s *Searcher) screen(rows []uint32) {
 	const together = 64
 	var sums [together]int32
-	p, r, list := s.query.preparePlanes(), s.seg.cells.records, s.candidates.list
+	p, r, list := s.query.preparePlanes(), s.seg.records, s.candidates.list
 	base, cut := s.query.atMean+2.0/factorUnit, s.top.kthScore
 	s.work.Records += len(rows)
 	for some := range slices.Chunk(rows, together) {

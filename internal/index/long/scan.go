@@ -22,7 +22,7 @@ type window struct {
 	masks  []uint64 // the places in each that count
 	bounds [largestWindow]kernel.Bounds
 
-	kept    []uint32 // places that wait to be screened
+	kept    []uint32 // rows that wait to be screened
 	fetched uint8    // keeps alive the loads that only fill the cache
 }
 
@@ -43,64 +43,50 @@ func (w *window) add(start, end uint32, limit int) uint32 {
 	return start
 }
 
-// A vantage is how the query sees the centre of some rows.
-type vantage struct {
-	score, distance float32
-	radius          float32 // the rows' typical distance from it
-}
-
-// scanRuns searches in row order. It reads the sketch of every row in the filter, and assumes nothing about the data.
+// scanRuns reads the sketch of every row in the filter, and assumes nothing about the data.
 func (s *Searcher) scanRuns() {
-	s.rowAt = nil
 	s.candidates.reset()
-	from, limit := s.fromMean(), firstWindow
+	limit := firstWindow
 	for _, run := range s.filter.Runs {
 		for at := s.window.add(run.Start, run.End, limit); at < run.End; at = s.window.add(at, run.End, limit) {
-			s.scanWindow(s.seg.sketch, from)
+			s.scanWindow()
 			if s.catchUp(); s.stopped {
 				return
 			}
 			limit = min(2*limit, largestWindow)
 		}
 	}
-	s.scanWindow(s.seg.sketch, from)
+	s.scanWindow()
 	s.catchUp()
 	s.scoreRemaining()
 }
 
-func (s *Searcher) fromMean() vantage {
-	return vantage{score: s.query.atMean, distance: s.query.distance, radius: s.seg.radius}
-}
-
 // slicesFor returns how many slices to read. The higher the score to beat, the fewer it takes to rule out most rows.
-func (s *Searcher) slicesFor(from vantage) int {
+func (s *Searcher) slicesFor() int {
 	rarity := float32(codeRarity)
-	if s.seg.cells != nil {
+	if s.seg.hasRecords() {
 		rarity = recordRarity
 	}
-	return s.query.slicesFor(s.top.kthScore-from.score, from.radius, rarity)
+	return s.query.slicesFor(s.top.kthScore-s.query.atMean, s.seg.radius, rarity)
 }
 
 // scanWindow empties the window, and keeps for catchUp the rows that it can't rule out.
-func (s *Searcher) scanWindow(in sketch, from vantage) {
+func (s *Searcher) scanWindow() {
 	w, all := &s.window, s.query.engine.slices
-	if slices := s.slicesFor(from); slices < all && s.seg.cells != nil {
-		s.scanSlices(in, from, slices)
+	if slices := s.slicesFor(); slices < all && s.seg.hasRecords() {
+		s.scanSlices(slices)
 		w.keepSparse()
 	} else if slices < all {
-		s.collect(s.scanSlices(in, from, slices), crowdedForCodes)
+		s.collect(s.scanSlices(slices), crowdedForCodes)
 	}
 	if len(w.groups) > 0 {
-		s.collect(s.scanSlices(in, from, all), blockRows+1)
+		s.collect(s.scanSlices(all), blockRows+1)
 	}
 }
 
 // catchUp takes a closer look at the rows that scans have kept, and so raises the score to beat.
 func (s *Searcher) catchUp() {
 	if kept := s.window.kept; len(kept) > 0 {
-		for i, place := range kept {
-			kept[i] = s.rowIn(place)
-		}
 		s.screen(kept)
 		s.window.kept = kept[:0]
 	}
@@ -115,24 +101,20 @@ type boundScale struct {
 }
 
 // scanSlices clears the window's masks of the rows that so many of the leading slices rule out.
-func (s *Searcher) scanSlices(in sketch, from vantage, slices int) boundScale {
-	q, w := &s.query, &s.window
-	scan := kernel.LongScan{Tables: q.tables[:slices], Factors: fromMean, OffsetWeight: int16(slices * q.perSlice)}
-	distance := q.distance
-	if slices == q.engine.slices && from.distance < distance {
-		scan.Factors, distance = fromCentre, from.distance
-	}
-	scan.Margin = int16(q.marginFor(slices, distance) + 1)
+func (s *Searcher) scanSlices(slices int) boundScale {
+	q, w, in := &s.query, &s.window, s.seg.sketch
+	scan := kernel.LongScan{Tables: q.tables[:slices], OffsetWeight: int16(slices * q.perSlice)}
+	scan.Margin = int16(q.marginFor(slices) + 1)
 	perScore := factorUnit * float32(scan.OffsetWeight)
-	// A bound is relative to the centre, and may be too low by the rounding of its factors.
-	base := from.score + 2.0/factorUnit
+	// A bound is relative to the mean, and may be too low by the rounding of its factors.
+	base := q.atMean + 2.0/factorUnit
 	scan.Cut = int32(max(-3.9, min(3.9, s.top.kthScore-base)) * perScore)
 	if len(in.blocks) > cachedBlocks {
 		w.fetched += kernel.FetchLong(in.blocks, in.stride, w.groups, &scan)
 	}
 	kernel.ScanLong(in.blocks, in.stride, w.groups, &scan, w.bounds[:], w.masks)
 	s.work.Blocks += len(w.groups) * (1 + 2*slices) / 2
-	return boundScale{base, 1 / perScore, float32(scan.Margin) / float32(scan.OffsetWeight) * from.radius}
+	return boundScale{base, 1 / perScore, float32(scan.Margin) / float32(scan.OffsetWeight) * s.seg.radius}
 }
 
 // takeSparse calls take for each group that has rows left, but fewer than crowded. Only the crowded groups stay.
@@ -149,14 +131,6 @@ func (w *window) takeSparse(crowded int, take func(i int)) {
 	w.groups, w.masks = w.groups[:kept], w.masks[:kept]
 }
 
-// rowIn returns the row in a place of the sketch being scanned.
-func (s *Searcher) rowIn(place uint32) uint32 {
-	if s.rowAt == nil {
-		return place
-	}
-	return s.rowAt[place]
-}
-
 // collect makes candidates of the rows that are left in the groups that aren't crowded.
 func (s *Searcher) collect(scale boundScale, crowded int) {
 	w, list := &s.window, s.candidates.list
@@ -164,7 +138,7 @@ func (s *Searcher) collect(scale boundScale, crowded int) {
 		for mask := w.masks[i]; mask != 0; mask &= mask - 1 {
 			at := bits.TrailingZeros64(mask) % blockRows
 			bound := scale.base + float32(w.bounds[i][at])*scale.perBound
-			row := s.rowIn(w.groups[i]*blockRows + uint32(at))
+			row := w.groups[i]*blockRows + uint32(at)
 			list = append(list, candidate{row: row, estimate: bound - scale.usualMargin, bound: bound})
 		}
 	})

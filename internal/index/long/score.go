@@ -99,39 +99,15 @@ func (s *Searcher) scoreCandidates(list []candidate) {
 			continue
 		}
 		if rows = append(rows, c.row); len(rows) == scoreRows {
-			s.score(s.inside(rows))
+			s.score(rows)
 			rows = rows[:0]
 		}
 	}
-	s.score(s.inside(rows))
-}
-
-// inside drops the rows that are outside the filter's runs, as those of cells may be.
-func (s *Searcher) inside(rows []uint32) []uint32 {
-	if s.rowAt == nil {
-		return rows
-	}
-	inside := slices.DeleteFunc(rows, func(row uint32) bool { return !inRuns(s.filter.Runs, row) })
-	s.outsiders += len(rows) - len(inside)
-	return inside
-}
-
-func inRuns(runs []nearest.Run, row uint32) bool {
-	_, found := slices.BinarySearchFunc(runs, row, func(run nearest.Run, row uint32) int {
-		switch {
-		case run.End <= row:
-			return -1
-		case run.Start > row:
-			return 1
-		}
-		return 0
-	})
-	return found
+	s.score(rows)
 }
 
 // scoreAll scores every row of the filter.
 func (s *Searcher) scoreAll() {
-	s.rowAt = nil
 	s.candidates.reset()
 	for _, run := range s.filter.Runs {
 		for row := run.Start; row < run.End; row++ {
@@ -180,7 +156,6 @@ func (s *Searcher) allows(row uint32) bool {
 		return true
 	}
 	s.refusals++
-	s.outsiders += outsidersPerRank // it was good enough by its code, and not just by its sketch
 	s.stopped = s.stopped || s.filter.MostRefusals > 0 && s.refusals >= s.filter.MostRefusals
 	return false
 }

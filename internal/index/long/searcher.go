@@ -36,12 +36,8 @@ type Searcher struct {
 	seg        *Segment
 	filter     nearest.Filter
 	tag        uint32
-	rowAt      []uint32 // the row in each place of the sketch being scanned, or nil in row order
 	window     window
 	candidates candidates
-	ranking    ranking
-	sieve      sieve
-	outsiders  int // rows of cells that were worth scoring, and that the filter left out
 	refusals   int // counted as Filter.MostRefusals says
 	stopped    bool
 }
@@ -64,11 +60,6 @@ func (e *Engine) NewSearcher() *Searcher {
 func (s *Searcher) Start(q []float32, k int, minScore float32) {
 	copy(s.original, q)
 	s.query.engine.rotate(s.query.rotated, q, s.scratch)
-	s.start(k, minScore)
-}
-
-// start is Start for a query that is in s.query.rotated already.
-func (s *Searcher) start(k int, minScore float32) {
 	s.query.round()
 	s.top.reset(max(k, 0), minScore)
 	s.visible, s.work, s.yieldAt = 0, Work{}, yieldCost
@@ -77,7 +68,7 @@ func (s *Searcher) start(k int, minScore float32) {
 // Search adds one segment's rows to the result, under the given tag. It returns false if it stopped at
 // Filter.MostRefusals or Filter.Yield. Any next call must then search that segment again, under the same tag.
 func (s *Searcher) Search(seg *Segment, filter nearest.Filter, tag uint32) (complete bool) {
-	rows, groups := extent(filter.Runs)
+	rows := nearest.CountRows(filter.Runs)
 	if s.top.k == 0 || rows == 0 {
 		return true
 	}
@@ -86,30 +77,14 @@ func (s *Searcher) Search(seg *Segment, filter nearest.Filter, tag uint32) (comp
 		s.scoreAll()
 	} else {
 		s.query.centre(seg.mean)
-		if !s.searchCells(rows, groups) {
-			s.scanRuns()
-		}
+		s.scanRuns()
 	}
-	s.seg, s.filter, s.rowAt = nil, nearest.Filter{}, nil
+	s.seg, s.filter = nil, nearest.Filter{}
 	runtime.KeepAlive(seg)
 	if !s.stopped {
 		s.visible += rows
 	}
 	return !s.stopped
-}
-
-// extent returns the rows in some runs, and the groups of a sketch that they touch.
-func extent(runs []nearest.Run) (rows, groups int) {
-	next := 0
-	for _, run := range runs {
-		if run.Start < run.End {
-			end := groupsFor(int(run.End))
-			rows += int(run.End - run.Start)
-			groups += end - max(next, int(run.Start/blockRows))
-			next = end
-		}
-	}
-	return rows, groups
 }
 
 // Hits returns the result, best first. It is valid until the next Start.

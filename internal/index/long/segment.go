@@ -32,9 +32,9 @@ type Segment struct {
 	// Vectors from a model have much in common, so sketches are of what is left once the mean is taken away.
 	mean   []float32
 	radius float32 // the typical length of that
-	sketch sketch  // in row order
+	sketch sketch
 
-	cells *cells // nil in a small segment
+	records records // none in a small segment
 }
 
 func (e *Engine) newSegment() *Segment {
@@ -49,14 +49,20 @@ func (s *Segment) code(row int) []int8 { return s.codes[row*s.engine.width:][:s.
 // vector sets x to a row's rotated vector.
 func (s *Segment) vector(x []float32, row int) { kernel.Widen(x, s.code(row), s.scales[row]) }
 
+func (s *Segment) hasRecords() bool { return len(s.records.lines) > 0 }
+
+// blank makes a row's sketch and record say nothing, and score below any row.
+func (s *Segment) blank(row int) {
+	if s.sketch.blank(row); s.hasRecords() {
+		s.records.blank(row)
+	}
+}
+
 // Close frees the segment at once. Nothing may still be using it.
 func (s *Segment) Close() {
 	s.arena.Free()
 	if s.file != nil {
 		s.file.Close()
 	}
-	if s.cells != nil {
-		s.cells.centres.Close()
-	}
-	s.file, s.codes, s.scales, s.sketch, s.cells = nil, nil, nil, sketch{}, nil
+	s.file, s.codes, s.scales, s.sketch, s.records = nil, nil, nil, sketch{}, records{}
 }

@@ -7,21 +7,14 @@ import (
 	"larkmoor.example/picket/internal/index/pages"
 )
 
-// A row x is sketched by the signs s of its residual r = x - c, where the centre c is the segment's mean m or the
-// centre of the row's cell. The vector f*s stands for r, with a scale f for each row. A query q then scores
+// A row x is sketched by the signs s of its residual r = x - m, where m is the segment's mean. The vector f*s stands
+// for r, with a scale f for each row. A query q then scores
 //
-//	q.x = q.c + m.r + (q-m).r  ≈  q.c + offset + f * (q-m).s
+//	q.x = q.m + m.r + (q-m).r  ≈  q.m + offset + f * (q-m).s
 //
 // with one table look-up for every four components of q-m. This follows RaBitQ (Gao and Long, 2024). The estimate has
 // no bias, and its error is in proportion to |r| |q-m|. Since the rotation makes all components alike, the leading
 // slices alone give an estimate too, with a larger error.
-//
-// A second offset, c.r - f*(c-m).s, makes the error follow |q-c| in place of |q-m|, which is less in the nearest cells.
-// It holds only for all slices together. These name the two sets of factors.
-const (
-	fromMean = iota
-	fromCentre
-)
 
 const (
 	// factorUnit is the value of a factor that stands for 1.
@@ -51,17 +44,16 @@ func (s sketch) groups() int { return len(s.blocks) / s.stride }
 
 func (s sketch) group(i int) []kernel.LongBlock { return s.blocks[i*s.stride:][:s.stride] }
 
-// factor returns a place's factor from the mean.
+// factor returns a place's factor.
 func (s sketch) factor(place int) kernel.LongFactor {
-	return kernel.HeadOf(s.group(place / blockRows))[fromMean][place%blockRows]
+	return kernel.HeadOf(s.group(place / blockRows))[place%blockRows]
 }
 
 // blank makes a place say nothing, and score below any row.
 func (s sketch) blank(place int) {
 	group := s.group(place / blockRows)
 	kernel.SetLongSigns(group, place%blockRows, noSigns[:])
-	head := kernel.HeadOf(group)
-	head[fromMean][place%blockRows], head[fromCentre][place%blockRows] = lowestFactor, lowestFactor
+	kernel.HeadOf(group)[place%blockRows] = lowestFactor
 }
 
 var (
@@ -72,35 +64,25 @@ var (
 // A sketcher sketches rows around one mean.
 type sketcher struct {
 	mean, residual []float32
-	signs          []byte
+	signs          []byte // of the latest row
 }
 
 func (e *Engine) newSketcher(mean []float32) *sketcher {
 	return &sketcher{mean: mean, residual: e.newVector(), signs: make([]byte, e.width/8)}
 }
 
-// signsOf sets k.residual, and returns its signs, which are valid until the next call.
-func (k *sketcher) signsOf(x, centre []float32) []byte {
-	kernel.AddScaled(k.residual, x, centre, -1)
-	kernel.SignBits(k.signs, k.residual)
-	return k.signs
-}
-
-// set sketches x around a centre, and returns the square of its distance from that.
-func (k *sketcher) set(in sketch, place int, x, centre []float32) (squared float32) {
+// set sketches x, and returns the square of its distance from the mean.
+func (k *sketcher) set(in sketch, place int, x []float32) (squared float32) {
 	r, group := k.residual, in.group(place/blockRows)
-	kernel.SetLongSigns(group, place%blockRows, k.signsOf(x, centre))
+	kernel.AddScaled(r, x, k.mean, -1)
+	kernel.SignBits(k.signs, r)
+	kernel.SetLongSigns(group, place%blockRows, k.signs)
 
 	// Scales are stored as the length that they imply for r, which is near the true one.
 	squared = kernel.FloatDot(r, r)
 	perLength := signLoss / sqrt(float32(len(r)))
 	scale := toFactor(squared / max(kernel.SignedSum(r, r), 1e-20) / perLength)
-	f := float32(scale) / factorUnit * perLength
-	centreSigns := kernel.SignedSum(r, centre) - kernel.SignedSum(r, k.mean)
-
-	head, at := kernel.HeadOf(group), place%blockRows
-	head[fromMean][at] = kernel.LongFactor{Scale: scale, Offset: toFactor(kernel.FloatDot(k.mean, r))}
-	head[fromCentre][at] = kernel.LongFactor{Scale: scale, Offset: toFactor(kernel.FloatDot(centre, r) - f*centreSigns)}
+	kernel.HeadOf(group)[place%blockRows] = kernel.LongFactor{Scale: scale, Offset: toFactor(kernel.FloatDot(k.mean, r))}
 	return squared
 }
 
