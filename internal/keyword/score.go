@@ -112,6 +112,10 @@ func (t *QueryTerm) titleShare() float32 {
 
 // shareOut divides the full points among the terms, by their weights.
 func (s *Scorer) shareOut(weights []float32) {
+	if len(s.Terms) == 0 {
+		s.likeness = 1 // nothing else orders the chunks
+		return
+	}
 	var total float32
 	telling := 0
 	for i, t := range s.Terms {

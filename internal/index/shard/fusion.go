@@ -14,9 +14,6 @@ const (
 	// A fusion starts from spareNeighbours more than twice its limit, and one more for each neighbourDivisor in the square
 	// root of the limit times the matches. More neighbours leave fewer matches to look at, and this evens the two costs.
 	spareNeighbours, neighbourDivisor = 16, 8
-	// It looks at freeMatches, and matchesPerNeighbour for each neighbour. Then it lowers its reach by reachStep,
-	// and again whenever it has looked at a quarter as many more.
-	freeMatches, matchesPerNeighbour, reachStep = 512, 8, 0.05
 	// usualError is how far the engine's similarities are from the exact ones, for nearly all rows.
 	usualError = 0.005
 	// estimatedAtOnce is how many matches wait for their similarities, so that the cache misses overlap.
@@ -31,15 +28,13 @@ const (
 //  2. So any other row needs a certain number of points to beat the best so far. It searches the postings for those,
 //     and asks the engine for the similarity of each. The points that are needed rise as it goes.
 //
-// That misses only what the engine does, unless step 2 meets very many rows. It then assumes less and less similarity.
+// That misses only what the engine does.
 type fusion struct {
 	wordSearch
 	limit int
 	// neighbours is ordered by compareRows, and reach is the most similarity that is expected of any other row.
 	neighbours matches
 	reach      float32
-	// allowance is how many matches it may look at before it lowers reach, and renewal how many after that.
-	allowance, renewal int
 	// contenders have upper bounds as their scores. best has the highest lower bounds, from the top.
 	contenders []Hit
 	best       []float32
@@ -52,8 +47,7 @@ type fusion struct {
 // boundFused returns the hits among which to look for so many, in order. Their scores are upper bounds.
 func (w wordSearch) boundFused(limit int) []Hit {
 	count := 2*limit + spareNeighbours + int(math.Sqrt(float64(limit*w.expectedMatches())))/neighbourDivisor
-	allowance := freeMatches + matchesPerNeighbour*count
-	f := &fusion{wordSearch: w, limit: limit, allowance: allowance, renewal: allowance / 4}
+	f := &fusion{wordSearch: w, limit: limit}
 	f.findNeighbours(count)
 	f.scoreNeighbours()
 	for i := range w.view.parts {
@@ -146,9 +140,6 @@ func (f *fusion) estimateWaiting(part uint32) {
 		if f.mayWin(f.points[i], f.similarities[i]) && f.neighbours.at(part, row) == nil && f.allows(row) {
 			f.admit(f.matchAt(part, row, f.points[i]), f.similarities[i])
 		}
-	}
-	if f.allowance -= len(f.rows); f.allowance < 0 {
-		f.allowance, f.reach = f.renewal, f.reach-reachStep
 	}
 	f.rows, f.points = f.rows[:0], f.points[:0]
 }

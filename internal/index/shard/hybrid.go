@@ -14,20 +14,24 @@ const engineError = 0.03
 // The engine's error depends on the other rows of the segment, so exact similarities are read from content. That is
 // mostly on the disk in a large shard, and few of a shard's hits win. So at first such a shard reads only the hits that
 // will bring their text and one more, and gives a ceiling for the rest.
+//
+// A bound can't tell whether its chunk is a match at all, nor which of a document's chunks are the best. So under a cap,
+// or once a hit that it has read is no match, it reads until every hit is certain.
 func (w wordSearch) searchFused() (hits []Hit, ceiling float32) {
-	likely, first := int(w.req.Passages)+1, w.req.Floor <= 0 && !w.isStale() && w.req.Passages > 0
-	if !first || likely >= int(w.req.Limit) || w.shard.Stats().Rows < w.shard.tuning.costlyRows {
+	limit, likely := int(w.req.Limit), int(w.req.Passages)+1
+	first, capped := w.req.Floor <= 0 && !w.isStale() && w.req.Passages > 0, w.req.Selection.GetMaxPerDocument() > 0
+	if !first || capped || likely >= limit || w.shard.Stats().Rows < w.shard.tuning.costlyRows {
 		return w.capPerDocument(w.bestFused), 0
 	}
-	bounds := w.capPerDocument(func(limit int) []Hit {
-		all := w.boundFused(limit)
-		return all[:min(len(all), limit)]
-	})
-	read := CountWithKin(bounds, likely)
-	if read < len(bounds) || len(bounds) == int(w.req.Limit) {
+	bounds := w.boundFused(limit)
+	read := min(CountWithKin(bounds, likely), limit)
+	if hits = w.bestExact(bounds[:read], read); len(hits) < read {
+		return w.bestExact(bounds, limit), 0
+	}
+	if read < len(bounds) || read == limit {
 		ceiling = bounds[min(read, len(bounds)-1)].Score
 	}
-	return w.bestExact(bounds[:read], read), ceiling
+	return hits, ceiling
 }
 
 // CountWithKin returns how many of the hits to read, if the first few are wanted. Further chunks of the documents that

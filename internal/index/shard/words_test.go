@@ -103,9 +103,6 @@ func (w *twin) checkWords(q *query) {
 // checkCeiling asks a hybrid search as a gateway does at first. It may leave out only hits that its ceiling covers.
 func (w *twin) checkCeiling(req *wire.ShardSearchRequest, all []Hit) {
 	w.t.Helper()
-	if req.Selection.GetMaxPerDocument() > 0 { // then estimates choose among a document's chunks
-		return
-	}
 	lazy := proto.CloneOf(req)
 	lazy.Passages = 1
 	hits, ceiling := w.shard.SearchYielding(lazy, func() bool { return true })
