@@ -87,11 +87,7 @@ func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRe
 	mean := float64(query.Limit) / float64(len(l.shards))
 	// The slack is more than chance would need, since one document's chunks are often near each other.
 	ask := min(int(query.Limit)+1, int(mean+3*math.Sqrt(mean)+5))
-	first := s.request(ask, passagesFor(mean), NoMinScore)
-	if len(l.shards) > 1 {
-		first.Winners = float32(mean)
-	}
-	body := s.encode(first)
+	body := s.encode(s.request(ask, passagesFor(mean), NoMinScore))
 	calls := make([]call, len(l.shards))
 	for i := range calls {
 		calls[i] = s.call(&s.sources[i], body, ask, NoMinScore)

@@ -91,7 +91,7 @@ func (s *Searcher) firstEdge(tiles int) int {
 // It reports whether edge made no difference.
 func (s *Searcher) pick(start int32, parts []part, cuts *cutTable, edge int) (all bool) {
 	b, end := &s.batch, parts[len(parts)-1].end
-	all = s.cuts.set(parts, start, cuts, s.aim(), edge)
+	all = s.cuts.set(parts, start, cuts, s.top.kthScore, edge)
 	b.picked = append(b.picked, s.picker.Pick(b.tiles[start:end], b.sums[start:end], s.cuts[:], b.pending[start:end])...)
 	return all
 }
@@ -115,7 +115,5 @@ func (s *Searcher) rowsAt(positions []uint32) []uint32 {
 	if !s.window.walking || s.share == 1 {
 		return positions
 	}
-	kept := s.sketch.keep(positions)
-	s.walk.seeShare(float32(len(kept)) / float32(len(positions)+8)) // a few rows say little
-	return kept
+	return s.sketch.keep(positions)
 }

@@ -2,12 +2,12 @@ package nearest
 
 import "math"
 
-// cells holds a large segment's signs a second time, grouped by the nearest of some directions. Within a cell they
-// keep the order of their rows, so a long run of rows is one piece of each cell, and a search reads only what is
+// cells holds a large segment's signs a second time, grouped by the nearest of some random directions. Within a cell
+// they keep the order of their rows, so a long run of rows is one piece of each cell, and a search reads only what is
 // both near and visible.
 //
 // A row is a*direction + sqrt(1-a²)*residual, the residual being a unit vector at right angles to the
-// direction. Only the residual's bits are kept, and for each cell the usual range of a, its rows' alignment.
+// direction. Only the residual's bits are kept, and for each cell the range of a, its rows' alignment.
 // So the score that a row needs becomes a cosine that its residual needs.
 type cells struct {
 	cellsHeader
@@ -23,11 +23,8 @@ type cells struct {
 }
 
 type cellsHeader struct {
-	// Stretch is how much further than independent residuals would these rows must be searched: 1 or more.
-	Stretch float32
 	// Typical is the usual walk for a user who sees all of the rows, and for each further filterStep times fewer.
 	Typical [3]effort
-	All     span
 }
 
 const filterStep = 16
@@ -66,10 +63,6 @@ func (cs *cells) rowsIn(index uint32, regions []region) (rows int) {
 	return rows
 }
 
-// tightAlignment divides a direction's rows into two cells. Above it, what a residual needs depends so much on
-// the alignment that no row can be taken for a usual one.
-const tightAlignment = 0.88
-
 // span is a range of alignments.
 type span struct{ Lo, Hi alignment }
 
@@ -80,28 +73,21 @@ func alignmentOf(a float32) alignment { return alignment{a, 1 / sqrt(1.0001-a*a)
 
 var noSpan = span{Lo: alignmentOf(1), Hi: alignmentOf(-1)}
 
-func (sp span) join(other span) span {
-	if other.Lo.A < sp.Lo.A {
-		sp.Lo = other.Lo
+func (sp *span) include(a float32) {
+	if a < sp.Lo.A {
+		sp.Lo = alignmentOf(a)
 	}
-	if other.Hi.A > sp.Hi.A {
-		sp.Hi = other.Hi
+	if a > sp.Hi.A {
+		sp.Hi = alignmentOf(a)
 	}
-	return sp
 }
 
 // across returns the length of a unit vector's part across a direction, given its part along it.
 func across(along float32) float32 { return sqrt(max(1-along*along, 1e-4)) }
 
-// From this alignment, residuals are so short that the rounding in the kth score could rule them all out.
-const shortResiduals = 0.95
-
 // need returns the least that the query's product with a residual must be, for a row in the span to reach kthScore.
 // Divided by the query's part across the direction, it is a cosine.
 func (sp *span) need(along, kthScore float32) float32 {
-	if sp.Hi.A > shortResiduals {
-		kthScore -= codeSlack
-	}
 	if along > sp.Lo.A*kthScore && along < sp.Hi.A*kthScore {
 		return sqrt(kthScore*kthScore - along*along) // the least lies inside, at a = along/kthScore
 	}

@@ -138,9 +138,10 @@ func FuzzLoad(f *testing.F) {
 	})
 }
 
-// A user who sees an eighth of the rows, in one run, must not pay for the others, nor for all of their own.
+// Where the best rows score high, a user who sees an eighth of the rows, in one run, must not pay for the others, nor
+// for all of their own.
 func TestOnlyWhatIsNearAndVisibleIsRead(t *testing.T) {
-	c := drawCorpus(400_000, 50, func(rng *rand.Rand, _ int) Vector { return near(rng, topics[rng.IntN(100)], 0.8) })
+	c := drawCorpus(400_000, 50, func(rng *rand.Rand, _ int) Vector { return near(rng, topics[rng.IntN(400)], 0.3) })
 	seg, s := buildWithCells(t, c.rows), c.searcher()
 	spent := func(f Filter, rowTileCost int) (total int) {
 		s.rowTileCost = rowTileCost

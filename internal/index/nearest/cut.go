@@ -18,8 +18,8 @@ var (
 // A row that just reaches the kth score is passed over if a sum falls more than so many deviations short.
 var (
 	likelyCuts   = signsAlone.cuts(0.5) // at the first look
-	rowCuts      = signsAlone.cuts(1.75)
-	cellCuts     = signsAlone.cuts(1.9) // wider, since a walk also loses rows in the cells that it skips
+	rowCuts      = signsAlone.cuts(2.1)
+	cellCuts     = signsAlone.cuts(2.4) // wider, since a walk also loses rows in the cells that it skips
 	minScoreCuts = signsAlone.cuts(2.8) // while the kth score is the caller's minimum, and the result is short
 
 	likelyHalvedCuts   = withHalves.cuts(0.3)

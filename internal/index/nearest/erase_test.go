@@ -47,7 +47,6 @@ func TestErasedRowsLeaveTheFileAndNoOthersDo(t *testing.T) {
 }
 
 func TestNoDirectionIsACopyOfARow(t *testing.T) {
-	// Strays among rows that are all alike are the seeds of directions, and the only rows to fit them.
 	c := drawCorpus(4096, 0, func(rng *rand.Rand, i int) Vector {
 		if i%16 == 0 {
 			return near(rng, Vector{}, 1)

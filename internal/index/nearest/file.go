@@ -11,7 +11,7 @@ import (
 	"larkmoor.example/picket/internal/index/segfile"
 )
 
-const format = "nearest 6"
+const format = "nearest 7"
 
 // The arrays of a segment's file. Those from cellsHeaderArray on are there only if it has cells.
 const (

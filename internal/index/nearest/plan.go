@@ -69,19 +69,12 @@ func (s *Searcher) startWalk(rows, rowOrderCost int) bool {
 		return false
 	}
 	typical := cs.typical(float64(rows) / float64(s.seg.rows))
-	if rowCost, walkCost := s.keepWalking(typical); rowCost-walkCost < 2*len(cs.list)*directionCost {
+	rowCost, walkCost := s.keepWalking(typical)
+	if rowCost-walkCost < 2*len(cs.list)*directionCost {
 		return false
 	}
 	w.start(cs, &s.query)
-	least := effort{max(typical.Cells, uint32(len(w.topic))), typical.Rows}
-	if w.best > clearTopic {
-		least.Rows = max(least.Rows, w.topicRows*2/3) // most of the topic will be scanned
-	}
-	if w.budget, _ = s.keepWalking(least); len(s.regions) == 0 {
-		return false
-	}
-	s.share = s.sketch.set(s.regions, s.seg.rows)
-	w.setReach(s.top.k, s.visible, s.regions, s.share)
+	w.budget, s.share = rowCost, s.sketch.set(s.regions, s.seg.rows)
 	return true
 }
 

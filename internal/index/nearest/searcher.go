@@ -18,7 +18,6 @@ type Searcher struct {
 	picker          kernel.Picker
 	batch           batch
 	stream          stream
-	steps           float32 // how far the aim is above the kth score
 	contenders      []contender
 	asking          [8]uint32
 	dots            [scoreRows]int32
@@ -58,7 +57,6 @@ func (s *Searcher) Start(q *Vector, k int, minScore float32) {
 
 func (s *Searcher) start(rotated Vector, k int, minScore float32) {
 	s.visible, s.spent, s.yieldAt, s.stopped = 0, 0, yieldCost, false
-	s.steps = 0
 	s.query.set(&rotated)
 	s.top.reset(max(k, 0), minScore)
 }

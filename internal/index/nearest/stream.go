@@ -21,8 +21,8 @@ const (
 	windowRows = windowTiles * tileRows
 )
 
-// A stream reads long runs straight through, at the speed of memory, and lists the few rows that might reach the aim.
-// As in a batch, the likely ones are scored soon, and the doubtful ones wait until the aim is as high as it will get.
+// A stream reads long runs straight through, at the speed of memory, and lists the few rows that may enter the result.
+// As in a batch, the likely ones are scored soon, and the doubtful ones wait until the kth score is as high as it will get.
 type stream struct {
 	kernel.Streamer
 	likely   []uint32 // positions
@@ -38,7 +38,7 @@ type doubtfulRow struct {
 func (s *Searcher) addLongRun(run Run) {
 	for run.rows() >= longRun && !s.stopped {
 		end := run.Start + uint32(min(run.rows(), windowRows))
-		switch cut := s.signCuts().at(s.aim()); {
+		switch cut := s.signCuts().at(s.top.kthScore); {
 		case cut < streamCut:
 			// A full window may raise the cut enough. A short one would only score rows that a full one spares.
 			if s.addRun(Run{run.Start, end}); len(s.window.tiles) >= s.window.limit {
@@ -59,7 +59,7 @@ func (s *Searcher) addLongRun(run Run) {
 // streamGroups lists the rows of some whole groups whose sums exceed cut.
 func (s *Searcher) streamGroups(run Run, cut int) {
 	st, tiles := &s.stream, s.window.sheet.tiles[run.Start/tileRows:run.End/tileRows]
-	st.list(st.Stream(tiles, &s.query.table, int8(cut)), run.Start, likelyCuts.at(s.aim()))
+	st.list(st.Stream(tiles, &s.query.table, int8(cut)), run.Start, likelyCuts.at(s.top.kthScore))
 	s.spend(len(tiles) * streamTileCost)
 	if len(st.likely) >= likelyRows {
 		s.scoreLikely()
@@ -90,12 +90,12 @@ func (s *Searcher) scoreLikely() {
 	s.stream.likely = s.stream.likely[:0]
 }
 
-// scoreDoubtful scores every listed row that may yet reach the aim, and empties the lists.
+// scoreDoubtful scores every listed row that may yet reach the kth score, and empties the lists.
 func (s *Searcher) scoreDoubtful() {
 	st := &s.stream
 	s.scoreLikely()
 	for part := range slices.Chunk(st.doubtful, 4*scoreRows) {
-		cut, n := s.signCuts().at(s.aim()), 0
+		cut, n := s.signCuts().at(s.top.kthScore), 0
 		picked := slices.Grow(st.likely, len(part))[:len(part)]
 		for _, d := range part { // without a branch
 			picked[n] = d.position

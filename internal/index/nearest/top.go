@@ -30,7 +30,6 @@ type top struct {
 	// kthScore is the score to beat: the kth best, or minScore if that is higher or there are not yet k.
 	kthScore float32
 	best     []float32 // the best k scores in pool that reach the minimum; once there are k, a min-heap
-	sum      float32   // of best
 	pool     []Hit
 	// pool[:settled] are scored with their tails, best first. The rest are of the current segment.
 	settled int
@@ -53,11 +52,9 @@ func (t *top) add(h Hit) {
 	switch {
 	case h.Score < t.kthScore:
 	case t.full():
-		t.sum += h.Score - t.best[0]
 		t.sink(0, h.Score)
 		t.kthScore = t.best[0]
 	default:
-		t.sum += h.Score
 		if t.best = append(t.best, h.Score); t.full() {
 			for i := t.k/2 - 1; i >= 0; i-- {
 				t.sink(i, t.best[i])
@@ -128,9 +125,7 @@ func (t *top) order() {
 		n--
 	}
 	t.pool, t.settled, t.best, t.kthScore = t.pool[:n], n, t.best[:0], t.minScore
-	t.sum = 0
 	for _, h := range slices.Backward(t.pool[:min(n, t.k)]) {
-		t.sum += h.Score
 		t.best = append(t.best, h.Score)
 	}
 	if t.full() {

@@ -3,7 +3,7 @@ package nearest
 import "larkmoor.example/picket/internal/index/kernel"
 
 // walkCells searches the regions in cell order, from where it left off. It returns false if it has spent its budget
-// and promising cells remain.
+// and cells within reach remain.
 func (s *Searcher) walkCells(budget int) (done bool) {
 	w, start := &s.walk, s.spent
 	s.begin(&w.cells.sheet, true)
@@ -12,9 +12,6 @@ func (s *Searcher) walkCells(budget int) (done bool) {
 		if len(w.band) == 0 {
 			if !w.step(s.top.kthScore) {
 				return true
-			}
-			if len(w.whole) == 0 {
-				s.scanWindow() // what lies beyond a gap is judged against a kth score that is up to date
 			}
 			w.touch(s.regions)
 		}
@@ -33,14 +30,11 @@ func (s *Searcher) walkCells(budget int) (done bool) {
 // cosine, and from so many rows times the square of the cosine.
 const ownTableAlong, ownTableRows = 0.3, 24
 
-// addCell adds the regions' pieces of a cell to the batch, if it is still promising.
+// addCell adds the regions' pieces of a cell to the batch.
 func (s *Searcher) addCell(index uint32) {
 	w := &s.walk
 	c := &w.cells.list[index]
 	p := part{span: c.span, along: w.along(index), perTable: 1, table: queryTable}
-	if !w.promising(&c.span, p.along, s.top.kthScore) {
-		return
-	}
 	if p.along > ownTableAlong {
 		var product [1]int32
 		kernel.Dots(w.cells.codes, []uint32{index}, &s.query.words, product[:])

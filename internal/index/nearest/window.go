@@ -112,10 +112,10 @@ func (s *Searcher) scanWindow() {
 	w.pad()
 	start, firstPart := int32(len(b.tiles)), len(b.parts)
 	s.sumSigns()
-	if !w.walking && s.signCuts().at(s.aim()) < lowCut {
+	if !w.walking && s.signCuts().at(s.top.kthScore) < lowCut {
 		w.passOnAll(&b.tileList)
 	} else {
-		s.cuts.set(w.parts, 0, s.signCuts(), s.aim(), math.MinInt8)
+		s.cuts.set(w.parts, 0, s.signCuts(), s.top.kthScore, math.MinInt8)
 		w.passOn(s.picker.Sift(w.sums, s.cuts[:len(w.tiles)], w.pending), &b.tileList)
 	}
 	if w.walking {

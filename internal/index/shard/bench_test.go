@@ -20,7 +20,6 @@ import (
 
 var (
 	loadRate     = flag.Int("loadrate", 0, "rows a second at which the benchmarks load; 0 is flat out")
-	shardCount   = flag.Int("shards", 1, "shards of which the benchmarks' is one, so that fewer of its hits are expected to win")
 	recallChecks = flag.Int("recall", 0, "searches of each benchmark to compare with exact ones")
 )
 
@@ -143,7 +142,7 @@ func eachKind(b *testing.B, c *corpus, s *Shard, name string, limit uint32, sele
 			b.Run(kind.String(), func(b *testing.B) {
 				reqs := c.requests(kind, 4000, limit)
 				for _, req := range reqs {
-					req.Selection, req.Winners = selection, float32(limit)/float32(*shardCount)
+					req.Selection = selection
 				}
 				timeSearches(b, s, reqs)
 			})

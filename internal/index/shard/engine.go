@@ -46,7 +46,6 @@ type vectorBuilder interface {
 
 type vectorSearcher interface {
 	start(query []float32, k int, minScore float32)
-	Expect(winners float32)
 	search(in vectorSet, filter nearest.Filter, tag uint32) (complete bool)
 	Hits() []nearest.Hit
 	// Estimates is Hits, with scores that are only within engineError of the exact ones.

@@ -76,9 +76,6 @@ type longSearcher struct{ *long.Searcher }
 
 func (s longSearcher) start(query []float32, k int, minScore float32) { s.Start(query, k, minScore) }
 
-// Expect does nothing: this engine takes the same care over every hit.
-func (longSearcher) Expect(float32) {}
-
 func (s longSearcher) search(in vectorSet, filter nearest.Filter, tag uint32) bool {
 	return s.Search(in.(longSet).Segment, filter, tag)
 }

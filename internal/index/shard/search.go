@@ -59,9 +59,6 @@ func (s *Shard) SearchYielding(req *wire.ShardSearchRequest, yield func() bool) 
 func (q *searcher) nearest(limit int) []Hit {
 	v := q.view
 	q.engine.start(q.req.Vector, limit, q.req.Floor)
-	if q.req.Selection.GetMaxPerDocument() == 0 { // under a cap, a hit of any rank may win
-		q.engine.Expect(q.req.Winners)
-	}
 	for i := range v.parts {
 		q.part = &v.parts[i]
 		q.searchPart(uint32(i))

@@ -2,7 +2,6 @@ package nearest
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -32,10 +31,9 @@ func deal(t *testing.T, rows []Vector, shards, together int) (d dealt) {
 func (d *dealt) gather(t *testing.T, s *Searcher, q *Vector, ask int) (scores []float32) {
 	const limit = 10
 	found := make([][]Hit, len(d.segs))
-	one := func(shard, k int, winners float32) {
+	one := func(shard, k int) {
 		s.Exact = func(_, row uint32, into *Vector) bool { *into = d.rows[shard][row]; return true }
 		s.Start(q, k, noMinScore)
-		s.Expect(winners)
 		s.Search(d.segs[shard], everything(len(d.rows[shard])), uint32(shard))
 		found[shard] = slices.Clone(s.Hits())
 		require.Len(t, found[shard], k)
@@ -46,12 +44,12 @@ func (d *dealt) gather(t *testing.T, s *Searcher, q *Vector, ask int) (scores []
 		return all[:limit]
 	}
 	for shard := range found {
-		one(shard, ask, limit/float32(len(found)))
+		one(shard, ask)
 	}
 	floor := best()[limit-1].Score
 	for shard, hits := range found {
 		if hits[ask-1].Score > floor {
-			one(shard, limit+1, 0)
+			one(shard, limit+1)
 		}
 	}
 	for _, h := range best() {
@@ -60,11 +58,11 @@ func (d *dealt) gather(t *testing.T, s *Searcher, q *Vector, ask int) (scores []
 	return scores
 }
 
-func TestShardsThatExpectFewStillFindTheBestOfAll(t *testing.T) {
+func TestShardsTogetherFindTheBestOfAll(t *testing.T) {
 	for _, kind := range corpora {
 		t.Run(kind.name, func(t *testing.T) {
 			t.Parallel()
-			c, s := kind.make(t, 6*(manyRows+1000), 100), NewSearcher()
+			c, s := kind.make(t, 6*(32<<10+1000), 100), NewSearcher()
 			truth := c.truth(slices.Repeat([]Filter{everything(len(c.rows))}, len(c.queries)), 10)
 			for shards, ask := range map[int]int{2: 11, 6: 10} {
 				d := deal(t, c.rows, shards, 14)
@@ -86,7 +84,7 @@ func TestShardsThatExpectFewStillFindTheBestOfAll(t *testing.T) {
 
 func TestOutstandingRowsDoNotHideTheNextBest(t *testing.T) {
 	rng, s, found := rand.New(rand.NewPCG(9, 1)), NewSearcher(), 0
-	rows, queries := uniform(rng, manyRows), uniform(rng, 200)
+	rows, queries := uniform(rng, 32<<10), uniform(rng, 200)
 	for _, q := range queries {
 		for range 4 {
 			rows = append(rows, near(rng, q, 0.3))
@@ -95,7 +93,6 @@ func TestOutstandingRowsDoNotHideTheNextBest(t *testing.T) {
 	seg := build(t, rows)
 	for _, q := range queries {
 		s.Start(&q, 7, noMinScore)
-		s.Expect(0.5)
 		s.Search(seg, everything(len(rows)), 0)
 		fifth := exact(rows, &q, everything(len(rows)), 5)[4]
 		if slices.ContainsFunc(s.Hits(), func(h Hit) bool { return h.Row == fifth.Row }) {
@@ -103,32 +100,4 @@ func TestOutstandingRowsDoNotHideTheNextBest(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, found, 190)
-}
-
-func TestExpectingFewScoresFewer(t *testing.T) {
-	c, s := uniformCorpus(t, 50_000, 30), NewSearcher()
-	seg, spent := build(t, c.rows), map[float32]int{}
-	for _, winners := range []float32{0, 0.5} {
-		for _, q := range c.queries {
-			s.Start(&q, 7, noMinScore)
-			s.Expect(winners)
-			s.Search(seg, everything(len(c.rows)), 0)
-			spent[winners] += s.spent - len(seg.signs.tiles)*streamTileCost
-		}
-	}
-	require.Less(t, spent[0.5], spent[0]*2/3)
-}
-
-func TestNonsenseExpectationsChangeNothing(t *testing.T) {
-	c, s := uniformCorpus(t, 2*manyRows, 10), NewSearcher()
-	seg, all := build(t, c.rows), everything(len(c.rows))
-	for _, q := range c.queries {
-		want := slices.Clone(search(s, seg, &q, all, 7))
-		for _, winners := range []float64{-1, 7, 1e30, math.Inf(1), math.NaN()} {
-			s.Start(&q, 7, noMinScore)
-			s.Expect(float32(winners))
-			s.Search(seg, all, 0)
-			require.Equal(t, want, s.Hits(), "expecting %v", winners)
-		}
-	}
 }

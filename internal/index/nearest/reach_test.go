@@ -1,0 +1,40 @@
+package nearest
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/index/kernel"
+)
+
+// at returns a random direction at a given cosine to v.
+func at(rng *rand.Rand, v Vector, cosine float32) Vector {
+	other := near(rng, Vector{}, 1)
+	other = plus(other, -dot(&other, &v), v)
+	return plus(other, cosine/sqrt(1-cosine*cosine), v)
+}
+
+func TestAWalkReachesNearlyEveryRowAtTheKthScore(t *testing.T) {
+	rng := rand.New(rand.NewPCG(14, 1))
+	rows := uniform(rng, 4000)
+	codes, cellOf := make([]kernel.Code, len(rows)), make([]uint16, len(rows))
+	for i := range rows {
+		encode(&rows[i], &codes[i], &tail{})
+	}
+	for _, count := range []int{kernel.PanelRows, 512, maxCells} {
+		ds := randomDirections(count, 1)
+		require.NoError(t, ds.assign(job{ctx: t.Context()}, codes, cellOf))
+		for _, score := range []float32{0.2, 0.5, 0.7, 0.9, 0.999} {
+			missed := 0
+			for i, cell := range cellOf {
+				q, direction := at(rng, rows[i], score), unit(widen(&ds.codes[cell]))
+				if dot(&q, &direction) < reachFor(count).least(score) {
+					missed++
+				}
+			}
+			require.Less(t, missed, len(rows)*15/1000, "%d cells, at %v", count, score)
+		}
+	}
+}
