@@ -37,6 +37,9 @@ type folders struct {
 	free   []folderID
 	// nested counts the folders that have a parent.
 	nested int
+	// wallsOnly has the walls-only parents, which are not in parent. wallsOnlyByParent is made from it on demand.
+	wallsOnly         map[folderID]folderID
+	wallsOnlyByParent []wallsOnlyChildren
 
 	// byKey is sorted, and never changed in place. unsorted has the folders that are yet to join it.
 	byKey, unsorted []folderID
@@ -56,7 +59,7 @@ type folders struct {
 func newFolders(mostWork int) *folders {
 	f := &folders{
 		ids: map[uint64]folderID{}, keys: []uint64{0}, parent: []folderID{noFolder}, level: []uint8{0},
-		mostWork: mostWork,
+		wallsOnly: map[folderID]folderID{}, mostWork: mostWork,
 	}
 	f.reorder()
 	return f
@@ -151,6 +154,9 @@ func (f *folders) reorder() {
 func (f *folders) sweep(used []bool) {
 	for _, parent := range f.parent {
 		used[parent] = true
+	}
+	for id, parent := range f.wallsOnly {
+		used[id], used[parent] = true, true
 	}
 	gone := func(id folderID) bool { return !used[id] && f.parent[id] == noFolder && f.level[id] == 0 }
 	free := len(f.free)

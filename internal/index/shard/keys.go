@@ -16,7 +16,7 @@ func (s *Shard) sweepNames() {
 			return stored || len(s.viewers.get(key)) > 0 || len(s.walls.get(key)) > 0
 		})
 	}
-	if s.folderNames.SweepDue(s.folders.nested) {
+	if s.folderNames.SweepDue(s.folders.nested + len(s.folders.wallsOnly)) {
 		s.sweepFolders()
 	}
 	if s.principalNames.SweepDue(0) {

@@ -36,7 +36,12 @@ func (w world) changeRule() {
 	case n < 12:
 		w.set(object, keys.Level, string(rune(1+w.rng.IntN(3))), w.oneIn(3) != (w.classified && object[0] == 'd'))
 	default:
-		if parent := w.name("f", w.folders); !slices.Contains(w.chain("folder:"+parent), object) {
+		parent := w.name("f", w.folders)
+		switch above, _ := w.chain("folder:" + parent); {
+		case slices.Contains(above, object):
+		case w.wallsOnly && w.oneIn(2):
+			w.setWallsOnlyParent(object, parent)
+		default:
 			w.set(object, keys.Parent, parent, !w.oneIn(8))
 		}
 	}
@@ -114,7 +119,7 @@ func (w world) randomQuery() *query {
 }
 
 func TestAgreesWithNaiveTwin(t *testing.T) {
-	for run := range uint64(60) {
+	for run := range uint64(76) {
 		seed, tuning := run/2, small
 		if run%2 == 1 {
 			tuning.largePostings = 2000 // so that even new segments' postings go to the disk
@@ -122,10 +127,11 @@ func TestAgreesWithNaiveTwin(t *testing.T) {
 		t.Run(fmt.Sprint(seed, "-", tuning.largePostings), func(t *testing.T) {
 			t.Parallel()
 			space := embed.DefaultSpace
-			if seed >= 24 {
+			if seed >= 24 && seed < 30 {
 				space = longSpace
 			}
 			twin := newTwinIn(t, space, seed, tuning)
+			twin.wallsOnly = seed >= 30
 			w := world{twin, 20 << (seed % 4), 3 + int(seed%3)*40, 3 + int(seed%5)*3, seed%7 < 3}
 			found, best := 0, 0
 			search := func() {

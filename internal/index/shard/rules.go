@@ -70,7 +70,12 @@ func (s *Shard) applyToFolder(fact keys.Fact, present bool) {
 		rule := newFolderRule(id, fact.Relation == keys.Blocked)
 		s.folderRules.stage(s.principalNames.Add(fact.Target), uint64(rule), present)
 	case keys.Parent:
-		s.folders.setParent(id, s.parentIn(fact, present))
+		parent, wallsOnlyParent := s.parentIn(fact, present), noFolder
+		if fact.WallsOnly {
+			parent, wallsOnlyParent = noFolder, parent
+		}
+		s.folders.setParent(id, parent)
+		s.folders.setWallsOnlyParent(id, wallsOnlyParent)
 	case keys.Level:
 		s.folders.setLevel(id, levelIn(fact, present))
 	}
@@ -95,7 +100,7 @@ func (s *Shard) applyToDoc(fact keys.Fact, present bool) {
 			seg.noteChange(d.slot)
 		}
 	case keys.Parent:
-		d.folder = s.parentIn(fact, present)
+		d.folder, d.wallsOnly = s.parentIn(fact, present), present && fact.WallsOnly
 		s.setDoc(key, d)
 		if seg != nil && present {
 			seg.index.moved = append(seg.index.moved, group{d.folder, seg.rowsOf(d.slot)})
@@ -109,9 +114,8 @@ func (s *Shard) applyToDoc(fact keys.Fact, present bool) {
 	}
 }
 
-// parentIn takes a walls-only parent for none. That loses no grant, and the recheck applies the walls.
 func (s *Shard) parentIn(fact keys.Fact, present bool) folderID {
-	if !present || fact.WallsOnly {
+	if !present {
 		return noFolder
 	}
 	return s.folders.id(s.folderNames.Add(fact.Target))

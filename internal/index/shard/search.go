@@ -205,6 +205,7 @@ func (q *searcher) markFolders() {
 	}
 	t.inherit(&q.granted, q.granted.usedWords())
 	t.inherit(&q.walled, q.walled.usedWords())
+	q.wallBelowClosedParents()
 	// By words, a gap in the runs costs more than searching the few rows in it, and refusing those that score.
 	overlooked := 0
 	if q.req.Keywords != nil || len(q.req.SampleTerms) > 0 {
@@ -267,7 +268,8 @@ func (q *searcher) allowsDocument(slot *slot, st state) bool {
 			return false
 		}
 	}
-	return q.granted.has(position) || st.is(hasViewers) && q.principals.meets(q.shard.viewers.get(slot.key))
+	return q.granted.has(position) && !st.is(wallsOnlyParent) ||
+		st.is(hasViewers) && q.principals.meets(q.shard.viewers.get(slot.key))
 }
 
 // wants applies the request's selection and skip lists to a row in a slot.

@@ -62,6 +62,7 @@ const (
 	hasViewers
 	hasWalls
 	hasRetractions
+	wallsOnlyParent
 )
 
 func (s state) is(flag state) bool { return s&flag != 0 }
@@ -71,6 +72,9 @@ func (s state) level() uint8       { return uint8(s >> 32) }
 // stateOf works out the state of a live document.
 func (s *Shard) stateOf(key docKey, d doc) state {
 	st := live | state(d.level)<<32 | state(d.folder)
+	if d.wallsOnly {
+		st |= wallsOnlyParent
+	}
 	if len(s.viewers.get(key)) > 0 {
 		st |= hasViewers
 	}

@@ -109,11 +109,12 @@ func (w world) selectRandomly(q *query) {
 // isWithin is the naive twin's test of a query's folders and documents.
 func (w *twin) isWithin(q *query, doc string) bool {
 	folders, documents := q.Selection.GetFolders(), q.Selection.GetDocuments()
+	chain, granting := w.chain("doc:" + doc)
 	return len(folders)+len(documents) == 0 ||
 		slices.ContainsFunc(documents, func(name []byte) bool { return string(name) == doc }) ||
 		slices.ContainsFunc(
 			folders,
-			func(name []byte) bool { return slices.Contains(w.chain("doc:"+doc), "folder:"+string(name)) },
+			func(name []byte) bool { return slices.Contains(chain[:granting], "folder:"+string(name)) },
 		)
 }
 

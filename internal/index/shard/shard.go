@@ -112,6 +112,8 @@ type doc struct {
 	place  // of its live rows, if it has any
 	folder folderID
 	level  uint8
+	// wallsOnly says that the folder passes down no grants.
+	wallsOnly bool
 }
 
 // A place names a slot. Segment numbers start at 1.

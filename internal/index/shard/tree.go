@@ -15,6 +15,7 @@ type tree struct {
 	*order
 	keys       []uint64 // by folderID
 	levelMasks levelMasks
+	wallsOnly  []wallsOnlyChildren
 	// pieces cut all positions, in order, into spans of one graft or of none. It is empty if there are no grafts.
 	pieces []piece
 	// firstPieces has the piece of the first position in each block. It spares a search a binary one for each rule.
@@ -140,7 +141,7 @@ func (t *tree) link(grafted, parents []folderID, firsts []int32) {
 }
 
 func (f *folders) newTree() *tree {
-	t := &tree{order: f.order, keys: f.keys, levelMasks: f.order.levelMasks}
+	t := &tree{order: f.order, keys: f.keys, levelMasks: f.order.levelMasks, wallsOnly: f.groupWallsOnly()}
 	if len(f.grafted) == 0 {
 		return t
 	}

@@ -79,6 +79,8 @@ type twin struct {
 	tuning tuning
 	shard  *Shard
 	puts   uint64
+	// wallsOnly makes half of a world's parents pass down no grants.
+	wallsOnly bool
 
 	facts    map[string]*wire.Op // by key
 	pending  []*wire.Op
@@ -114,6 +116,11 @@ func (w *twin) set(object string, relation keys.Relation, target string, present
 	if delete(w.facts, string(op.Key)); present {
 		w.facts[string(op.Key)] = op
 	}
+}
+
+// setWallsOnlyParent is set for a parent that passes down no grants.
+func (w *twin) setWallsOnlyParent(object, folder string) {
+	w.set(object, keys.Parent, string(keys.WallsOnlyValue([]byte(folder), nil)), true)
 }
 
 func (w *twin) flush() {
@@ -194,13 +201,20 @@ func (w *twin) value(object string, relation keys.Relation) []byte {
 	return w.facts[string(keys.FactKey(object, relation, ""))].GetValue()
 }
 
-func (w *twin) chain(object string) []string {
-	chain := []string{object}
-	for parent := w.value(object, keys.Parent); parent != nil; parent = w.value(object, keys.Parent) {
-		object = "folder:" + string(parent)
-		chain = append(chain, object)
+// chain returns an object and the folders above it. The grants of so many of the first reach it.
+func (w *twin) chain(object string) (chain []string, granting int) {
+	for cut := false; ; {
+		if chain = append(chain, object); !cut {
+			granting++
+		}
+		op := w.facts[string(keys.FactKey(object, keys.Parent, ""))]
+		if op == nil {
+			return chain, granting
+		}
+		parent, err := keys.ParseFact(op.Key, op.Value)
+		require.NoError(w.t, err)
+		object, cut = "folder:"+string(parent.Target), cut || parent.WallsOnly
 	}
-	return chain
 }
 
 // A query is a search, with its names as strings.
@@ -237,7 +251,8 @@ func selecting(filter map[string]string, where map[string]*picketv1.Condition) *
 }
 
 func (w *twin) permits(q *query, doc string) (viewer bool) {
-	for _, object := range w.chain("doc:" + doc) {
+	chain, granting := w.chain("doc:" + doc)
+	for i, object := range chain {
 		if level := w.value(object, keys.Level); level != nil && uint32(level[0]) > q.Level {
 			return false
 		}
@@ -245,7 +260,7 @@ func (w *twin) permits(q *query, doc string) (viewer bool) {
 			if w.facts[string(keys.FactKey(object, keys.Blocked, name))] != nil {
 				return false
 			}
-			if w.facts[string(keys.FactKey(object, keys.Viewer, name))] != nil && !slices.Contains(q.closed, object) {
+			if i < granting && w.facts[string(keys.FactKey(object, keys.Viewer, name))] != nil && !slices.Contains(q.closed, object) {
 				viewer = true
 			}
 		}

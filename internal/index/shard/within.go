@@ -71,8 +71,11 @@ func (q *searcher) rowsWithin() []run {
 
 func (q *searcher) isWithin(slot uint32) bool {
 	w := &q.within
-	return !w.set || w.documents.has(q.part.id(slot)) ||
-		w.folders.has(q.view.tree.position(q.part.segment.slots[slot].state().folder()))
+	if !w.set || w.documents.has(q.part.id(slot)) {
+		return true
+	}
+	st := q.part.segment.slots[slot].state()
+	return !st.is(wallsOnlyParent) && w.folders.has(q.view.tree.position(st.folder()))
 }
 
 var nameSeed = maphash.MakeSeed()

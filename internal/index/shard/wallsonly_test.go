@@ -1,0 +1,35 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/keys"
+)
+
+func TestWallsOnlyParentsOutlastSweepsAndPassDownNoGrant(t *testing.T) {
+	w := newTwin(t, 1, small)
+	w.set("folder:top", keys.Blocked, "user:ben", true)
+	w.set("folder:top", keys.Viewer, "user:lee", true)
+	w.setWallsOnlyParent("folder:bare", "top") // nothing else refers to it
+	w.setWallsOnlyParent("folder:low", "bare")
+	w.grant("folder:low", "group:staff")
+	w.fill("d", 5, in("low"))
+	for round := range 60 {
+		for _, present := range []bool{true, false} {
+			for i := range 100 {
+				w.set(fmt.Sprint("folder:", round, "-", i), keys.Parent, "f", present)
+			}
+			w.flush()
+		}
+		require.Equal(t, 20, w.count("user:ana", "group:staff"))
+		require.Zero(t, w.count("user:ben", "group:staff"))
+		require.Zero(t, w.count("user:lee"))
+	}
+	require.Less(t, len(w.shard.folders.keys), 3000, "nothing was swept")
+	w.set("folder:bare", keys.Parent, "", false)
+	w.flush()
+	require.Equal(t, 20, w.count("user:ben", "group:staff"))
+}
