@@ -118,7 +118,7 @@ func (s *session) checkNames(
 	return problems, rest, nil
 }
 
-// A MisspeltError ends a load that has restrictions on unknown names.
+// A MisspeltError ends a load that has restrictions on unknown names. With no problems, it follows a list of malformed rows.
 type MisspeltError struct {
 	Problems []string
 	// Outcome says what became of the rest.
@@ -126,11 +126,18 @@ type MisspeltError struct {
 }
 
 func (e *MisspeltError) Error() string {
-	lines := slices.Clone(e.Problems[:min(len(e.Problems), mostListed)])
-	if more := len(e.Problems) - len(lines); more > 0 {
+	if len(e.Problems) == 0 {
+		return e.Outcome + " Correct the rows"
+	}
+	return strings.Join(append(firstRows(e.Problems), e.Outcome+" Correct the names, or pass --allow-unknown if they are meant"), "\n")
+}
+
+func firstRows(problems []string) []string {
+	lines := slices.Clone(problems[:min(len(problems), mostListed)])
+	if more := len(problems) - len(lines); more > 0 {
 		lines = append(lines, fmt.Sprintf("and %d more rows", more))
 	}
-	return strings.Join(append(lines, e.Outcome+" Correct the names, or pass --allow-unknown if they are meant"), "\n")
+	return lines
 }
 
 // restrictOnly applies what closes access, since that is urgent, and then fails.

@@ -71,7 +71,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	if err != nil {
 		return nil, err
 	}
-	wanted, warnings := files, []string(nil)
+	wanted, warnings, malformed := files.WithMended(current, s.sourceName()), []string(nil), files.Malformed()
 	if !options.Complete {
 		if wanted, warnings, err = s.withoutCutRows(ctx, wanted, current); err != nil {
 			return nil, err
@@ -82,33 +82,39 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		return nil, err
 	}
 	diff, err := rules.Compare(current, wanted, s.sourceName(), rules.Drop)
+	if err != nil { // a folder cycle
+		malformed = append(malformed, err.Error())
+		diff, err = rules.Compare(current, wanted.WithoutFolderMoves(current, s.sourceName()), s.sourceName(), rules.Drop)
+	}
 	if err != nil {
 		return nil, err
 	}
 	now, own, load := time.Now(), current.From(s.sourceName()), files.Load(note, s.asOf, rules.Drop)
 	load.Complete = options.Complete
 	stale := withoutRepeats(note.Judge(load, now), diff, func(s age.Stale) bool { return s.Amended || s.Cut || note.LacksDigests() })
-	s.endsPins = len(problems) == 0 && len(stale) == 0 && (options.Complete || !diff.MayBeCut(note, now) && len(warnings) == 0)
-	refusal := checkComplete(diff, note, files, len(own), options)
+	load.Whole = len(problems)+len(malformed) == 0 // files that only get to restrict replace none
+	s.endsPins = load.Whole && len(stale) == 0 && (options.Complete || !diff.MayBeCut(note, now) && len(warnings) == 0)
+	refusal, badRows := checkComplete(diff, note, files, len(own), options), errMalformed(malformed)
 	switch {
 	case options.DryRun:
-		return s.dryRun(diff, refusal, stale, problems, warnings), nil
+		return s.dryRun(diff, errors.Join(badRows, refusal), stale, problems, warnings, badRows != nil), nil
 	case refusal != nil && len(stale) > 0:
-		return nil, errors.Join(refusal, &age.Error{Stale: stale, Outcome: "Nothing was written."})
+		return nil, errors.Join(badRows, refusal, &age.Error{Stale: stale, Outcome: "Nothing was written."})
 	case refusal != nil:
-		return nil, refusal
+		return nil, errors.Join(badRows, refusal)
 	case len(stale) > 0:
-		return nil, s.closeOnly(ctx, diff, stale)
+		return nil, errors.Join(badRows, s.closeOnly(ctx, diff, stale))
+	case badRows != nil && len(problems)+len(diff.Restrictions()) == 0: // so the last file isn't stale once it is mended
+		return nil, badRows
 	}
 	s.exportID = string(load.Digest)
-	load.Whole = len(problems) == 0 // files that only get to restrict replace none
 	note = note.WithSync()
 	note.History = note.WithStored(own).After(load, now)
-	if len(problems) > 0 {
+	if !load.Whole {
 		if err := s.saveSyncNote(ctx, current, note); err != nil {
 			return nil, err
 		}
-		return nil, s.restrictOnly(ctx, diff, problems)
+		return nil, errors.Join(badRows, s.restrictOnly(ctx, diff, problems))
 	}
 	plan, err := s.plan(ctx, diff, false)
 	if err == nil {
@@ -148,14 +154,23 @@ func readExport(paths []string, options SyncOptions) (*rules.Set, error) {
 		}
 	}
 	if files.Len() == 0 && options.MaxRemovals == nil {
-		return nil, errors.New("the export has no rows; to remove every grant of its source, pass --max-removals")
+		return nil, cmp.Or(errMalformed(files.Malformed()),
+			errors.New("the export has no rows; to remove every grant of its source, pass --max-removals"))
 	}
 	return files, nil
 }
 
+// errMalformed returns nil if there are no bad rows.
+func errMalformed(problems []string) error {
+	if len(problems) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(firstRows(problems), "\n"))
+}
+
 // checkComplete refuses files that seem to lack rows by accident. They would lock people out, and end pins.
 func checkComplete(diff *rules.Diff, note rules.Note, wanted *rules.Set, own int, options SyncOptions) error {
-	if err := diff.CutShort(note); err != nil && !options.Complete {
+	if err := cmp.Or(diff.CutShort(note), diff.Damaged()); err != nil && !options.Complete {
 		return fmt.Errorf("%w; if it is whole, pass --complete", err)
 	}
 	removals, most := len(diff.Removals()), max(10, own/20)
@@ -172,12 +187,17 @@ func checkComplete(diff *rules.Diff, note rules.Note, wanted *rules.Set, own int
 	return nil
 }
 
-func (s *session) dryRun(diff *rules.Diff, refusal error, stale []age.Stale, problems, warnings []string) *SyncReport {
+func (s *session) dryRun(
+	diff *rules.Diff, refusal error, stale []age.Stale, problems, warnings []string, onlyRestricts bool,
+) *SyncReport {
 	report := &SyncReport{Shared: diff.Shared, Warnings: warnings, Refusal: refusal}
 	if len(problems) > 0 {
 		report.Refusal = errors.Join(refusal, &MisspeltError{Problems: problems, Outcome: "Nothing would be granted."})
 	}
 	steps, write := diff.Steps, diff.AtOnce()
+	if onlyRestricts {
+		steps, write = diff.Restrictions(), diff.Restrictions()
+	}
 	if len(stale) > 0 {
 		steps, write = diff.Closings(), diff.Closings()
 		report.Refusal = errors.Join(report.Refusal, &age.Error{Stale: stale, Outcome: "Nothing would be granted."})
@@ -219,5 +239,5 @@ func readCSV(into *rules.Set, name string, ignored []string) error {
 		return err
 	}
 	defer file.Close()
-	return into.ReadCSV(name, file, ignored)
+	return into.ReadExport(name, file, ignored)
 }

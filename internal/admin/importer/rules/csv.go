@@ -54,6 +54,11 @@ func IsCSV(r io.Reader) (isTable, hasTitle bool) {
 // ReadCSV adds a file's rows to the set. A column that it doesn't know must be
 // empty or ignored by name, since it might qualify the rows ("until", "remove").
 func (s *Set) ReadCSV(file string, r io.Reader, ignored []string) error {
+	return s.read(file, r, ignored, func(bad badRow) error { return bad.err })
+}
+
+// read goes on past a bad row unless skip returns an error.
+func (s *Set) read(file string, r io.Reader, ignored []string, skip func(badRow) error) error {
 	text, err := io.ReadAll(textfile.Decode(r))
 	if err != nil {
 		return fmt.Errorf("%s: %w", file, err)
@@ -65,34 +70,66 @@ func (s *Set) ReadCSV(file string, r io.Reader, ignored []string) error {
 		return textfile.Position{File: file, Line: 1}.Wrap(whyNoTable(head))
 	}
 	t.ignored = ignored
-	rows := newReader(bytes.NewReader(text), t.separator)
+	rows := &rowReader{table: t, text: text}
 	end := fileEnd{file: file, written: writtenAt(r), unterminated: !bytes.HasSuffix(text, []byte("\n"))}
 	counted := make([]bool, s.Len())
 	for lastCell := ""; ; {
-		cells, err := rows.Read()
+		cells, line, err := rows.next()
 		if errors.Is(err, io.EOF) {
 			end.openName, end.openLevel = openName(end.last, lastCell, text), isOpenLevel(end.last, lastCell, text)
 			s.ends = append(s.ends, end)
 			return nil
-		} else if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-			return textfile.Position{File: file, Line: malformed.StartLine}.Wrap(malformed.Err)
-		} else if err != nil {
-			return fmt.Errorf("%s: %w", file, err)
 		}
-		at := textfile.Position{File: file}
-		at.Line, _ = rows.FieldPos(0)
-		if err := t.checkQuotes(cells); err != nil {
-			return at.Wrap(err)
+		at, rule, isRow := textfile.Position{File: file, Line: line}, Rule{}, false
+		if err == nil {
+			rule, isRow, err = t.parse(line, trimmed(cells))
 		}
-		if rule, ok, err := t.parse(at.Line, trimmed(cells)); err != nil {
-			return at.Wrap(err)
-		} else if ok {
+		if end.unreadable = err != nil; end.unreadable {
+			lastCell, err = "", skip(t.badRow(at.Wrap(err), cells))
+		} else if isRow {
 			lastCell = cells[len(cells)-1]
-			if err := s.addRow(rule, at, &end, counted); err != nil {
-				return err
+			if err = s.addRow(rule, at, &end, counted); err != nil {
+				err = skip(badRow{err: err})
 			}
 		}
+		if err != nil {
+			return err
+		}
 	}
+}
+
+// A rowReader goes on at the next line after a stray quote, which would otherwise take in the rows that follow.
+type rowReader struct {
+	*table
+	// text is what rows reads, and linesBefore how many of the file's lines come before it.
+	text        []byte
+	linesBefore int
+	rows        *csv.Reader
+}
+
+// next returns a row and its line. With an error other than io.EOF, the cells are a guess.
+func (r *rowReader) next() (cells []string, line int, err error) {
+	if r.rows == nil {
+		r.rows = newReader(bytes.NewReader(r.text), r.separator)
+	}
+	cells, err = r.rows.Read()
+	if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+		line, err = malformed.StartLine, malformed.Err
+	} else if err != nil {
+		return nil, 0, err
+	} else {
+		line, _ = r.rows.FieldPos(0)
+		err = r.checkQuotes(cells)
+	}
+	if err == nil {
+		return cells, r.linesBefore + line, nil
+	}
+	var bad []byte
+	for range line {
+		bad, r.text, _ = bytes.Cut(r.text, []byte("\n"))
+	}
+	r.linesBefore, r.rows = r.linesBefore+line, nil
+	return strings.Split(strings.ReplaceAll(string(bad), `"`, ""), string(r.separator)), r.linesBefore, err
 }
 
 // addRow adds a row to the set and to its file's end. counted says which of the earlier files' rows this one has had.

@@ -25,6 +25,8 @@ type fileEnd struct {
 	tail []Rule
 	// unterminated says that the last line has no line end.
 	unterminated bool
+	// unreadable says that the last line is a bad row, which comes after last.
+	unreadable bool
 	// openName is the name that the file ends in, if its last row can open access.
 	openName string
 	// openLevel says that the file ends in a document's or folder's level, which may be the start of a higher one.
@@ -63,7 +65,7 @@ func (d *Diff) CutShort(note Note) error {
 	var highest fileEnd
 	for _, end := range d.wanted.ends {
 		isNew, start := !d.current.Has(end.last) && !end.last.isDefault(), end.last.String()
-		mayGoOn := func(r Rule) bool { return isNew && suspect || strings.HasPrefix(r.String(), start) }
+		mayGoOn := func(r Rule) bool { return (isNew || end.unreadable) && suspect || strings.HasPrefix(r.String(), start) }
 		if end.unterminated && slices.ContainsFunc(missing, mayGoOn) {
 			return fmt.Errorf("%s seems to be cut short: its last line has no line end, and %d rows are missing",
 				end.file, len(missing))

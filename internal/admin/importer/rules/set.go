@@ -31,6 +31,8 @@ type Set struct {
 	vouched map[string]bool
 	// weakened has the rows that are walls-only because they may be cut short.
 	weakened []Rule
+	// malformed has the rows that ReadExport has left out.
+	malformed []badRow
 }
 
 // push is append that always doubles. With millions of rules, append's smaller steps spend more on copying than on reading.
@@ -91,6 +93,7 @@ func (s *Set) add(r Rule, at textfile.Position) (place int, err error) {
 		s.from = push(s.from, at)
 	}
 	if earlier := s.rules[place]; !earlier.same(r) {
+		s.keepStricter(place, r)
 		return place, fmt.Errorf("%s: %q contradicts %q at %s", at, r, earlier, s.from[place])
 	}
 	return place, nil
@@ -106,7 +109,7 @@ func (s *Set) Get(r Rule) (Rule, bool) {
 
 // without returns a set that was read from files, less some of its rows.
 func (s *Set) without(drop func(place int) bool) *Set {
-	rest := &Set{ends: s.ends, digest: s.digest, vouched: s.vouched, weakened: s.weakened}
+	rest := &Set{ends: s.ends, digest: s.digest, vouched: s.vouched, weakened: s.weakened, malformed: s.malformed}
 	for place, r := range s.rules {
 		if !drop(place) {
 			rest.Put(r)
