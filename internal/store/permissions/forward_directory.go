@@ -23,28 +23,30 @@ type directoryRecord struct {
 }
 
 // directoryNames returns the names of the user or group that has, or last had, a name in the directory.
-func (w *writer) directoryNames(name string) []string {
+func (w *writer) directoryNames(name string) []string { return w.directoryRecord(name).Names }
+
+func (w *writer) directoryRecord(name string) directoryRecord {
 	if !w.isUsed(keys.Directory.Key("")) {
-		return nil
+		return directoryRecord{}
 	}
 	id, ok := w.get(keys.DirectoryHolderKey(name))
 	if !ok {
-		return nil
+		return directoryRecord{}
 	}
 	if last, ok := w.get(keys.DirectoryLeaverKey(string(id))); ok {
 		if holder, _ := w.get(keys.DirectoryHolderKey(string(last))); !bytes.Equal(holder, id) {
-			return nil // a newcomer has it
+			return directoryRecord{} // a newcomer has it
 		}
-		return []string{string(last)}
+		return directoryRecord{Names: []string{string(last)}}
 	}
 	var record directoryRecord
 	if encoded, ok := w.get(keys.DirectoryRecordKey(string(id))); ok && json.Unmarshal(encoded, &record) != nil {
-		return nil // a damaged record must not hold up a revocation
+		return directoryRecord{} // a damaged record must not hold up a revocation
 	}
 	if isGroup(name) && !slices.Contains(record.Names, name) {
-		return nil
+		return directoryRecord{}
 	}
-	return record.Names
+	return record
 }
 
 func (w *writer) spellings(name string) []string {
@@ -69,20 +71,29 @@ func (w *writer) linkSpelling(spelling, name string) (changed bool) {
 	if w.has(indexKey(spellingPrefix, name, spelling)) || len(w.linksFrom(spelling)) > 0 {
 		return false
 	}
-	w.unlinkSpellings(spelling)
-	w.setDerived(spellingPrefix, name, spelling, []byte{1})
-	w.setDerived(spellingPrefix, spelling, name, nil)
-	ofSpelling, ofName := w.restrictionsOf(spelling), w.restrictionsOf(name)
-	for _, r := range []*restrictions{&ofSpelling, &ofName} {
-		w.set(oldNameKey(r.name), nil)
-		r.own = slices.DeleteFunc(r.own, isSuspendedByDirectoryAlone)
-	}
+	w.joinSpellings(spelling, name)
+	ofSpelling, ofName := w.restrictionsToShare(spelling), w.restrictionsToShare(name)
 	changed = w.carry(ofSpelling, name, keys.DirectorySource)
 	changed = w.carry(ofName, spelling, keys.DirectorySource) || changed
 	if w.load(keys.FactKey(name, keys.Suspended, "")).has(keys.DirectorySource) {
 		changed = w.suspendSpellings(name, true) || changed
 	}
 	return changed
+}
+
+func (w *writer) joinSpellings(spelling, name string) {
+	w.unlinkSpellings(spelling)
+	w.setDerived(spellingPrefix, name, spelling, []byte{1})
+	w.setDerived(spellingPrefix, spelling, name, nil)
+	w.set(oldNameKey(spelling), nil)
+	w.set(oldNameKey(name), nil)
+}
+
+// restrictionsToShare leaves out the directory's own suspension, which is for suspendSpellings.
+func (w *writer) restrictionsToShare(name string) restrictions {
+	r := w.restrictionsOf(name)
+	r.own = slices.DeleteFunc(r.own, isSuspendedByDirectoryAlone)
+	return r
 }
 
 func isSuspendedByDirectoryAlone(s *slot) bool {

@@ -10,20 +10,27 @@ import (
 // upgradeWaitsFor are the keys that exist while a restore or a catch-up may still copy facts past the indexes.
 var upgradeWaitsFor = [][]byte{keys.RestoringKey, keys.HoldKey}
 
-// NeedsUpgrade implements state.Upgrader. It has the indexes built before a revocation needs them.
+// NeedsUpgrade implements state.Upgrader. It has the indexes built before a revocation needs them,
+// and then the directory's names joined.
 func (Machine) NeedsUpgrade(view *state.View) (bool, error) {
-	built := keys.Derived.Key(builtKey)
-	found, err := view.Get(append([][]byte{built}, upgradeWaitsFor...), nil)
+	built, named := keys.Derived.Key(builtKey), keys.Derived.Key(namesUpgradedKey)
+	found, err := view.Get(append([][]byte{built, named}, upgradeWaitsFor...), nil)
 	if err != nil {
 		return false, err
 	}
+	subject := keys.Seen
 	for _, op := range found {
-		if !bytes.Equal(op.Key, built) || keys.BucketOf(op.Value) > keys.Folders {
+		switch {
+		case bytes.Equal(op.Key, built):
+			if keys.BucketOf(op.Value) > keys.Folders {
+				subject = keys.Directory
+			}
+		case !bytes.Equal(op.Key, named), string(op.Value) == everyName:
 			return false, nil
 		}
 	}
-	names, _, err := view.Scan(keys.NewSet(keys.Seen), nil, 1)
-	return len(names) > 0, err // an empty store may yet be restored into
+	some, _, err := view.Scan(keys.NewSet(subject), nil, 1)
+	return len(some) > 0, err // an empty store may yet be restored into
 }
 
 // Upgrade implements state.Upgrader. It does nothing if a restore has begun since it was proposed.
@@ -33,6 +40,9 @@ func (Machine) Upgrade(tx state.Txn) error {
 		if k.has(key) {
 			return k.err
 		}
+	}
+	if built, _ := k.get(keys.Derived.Key(builtKey)); len(built) > 0 && keys.BucketOf(built) > keys.Folders && tx.Protocol() >= 4 {
+		return upgradeNames(tx)
 	}
 	openIndexes(k)
 	return k.err
