@@ -32,7 +32,7 @@ func newRig(t *testing.T) rig { return rig{t, permissionstest.New(t)} }
 
 func (g rig) Read(ctx context.Context, req *wire.GetRequest) ([]*wire.Op, error) {
 	all := memory{}
-	for _, op := range g.store.Keys(keys.NewSet(keys.Directory, keys.Control)) {
+	for _, op := range g.store.Keys(keys.NewSet(keys.Directory, keys.Control, keys.Principals)) {
 		all[string(op.Key)] = op.Value
 	}
 	return all.Read(ctx, req)

@@ -50,6 +50,8 @@ type record struct {
 	Names []string `json:"names"`
 	// Former are a user's earlier names. A person may have resumed one.
 	Former []string `json:"former,omitempty"`
+	// Foreign are other users' earlier names that differ from one of this user's only in case.
+	Foreign []string `json:"foreign,omitempty"`
 	// Spelling is the one other spelling that release 0.1.2 kept for a user. The store now links them all.
 	Spelling string `json:"spelling,omitempty"`
 	// Groups has the first name of each group that it is directly in, by that group's id.

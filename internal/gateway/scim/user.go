@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
 )
 
 // followUser makes the permissions follow a user's name, and whether they are active.
@@ -35,13 +37,14 @@ func (s *step) followUser(r *record, before object) error {
 }
 
 func (s *step) nameUser(r *record, name string) error {
-	isTheirs, err := s.claim(keys.DirectoryHolderKey(name), r.id)
+	wasAnothers, err := s.wasAnothers(r, name)
 	if err != nil {
 		return err
 	}
-	s.takeName(name, !isTheirs)
-	if !isTheirs {
-		if err := s.takeLeaversSpellings(name); err != nil {
+	s.put(keys.DirectoryHolderKey(name), r.id)
+	s.takeName(name, wasAnothers)
+	if wasAnothers {
+		if err := s.takeLeaversSpellings(r, name); err != nil {
 			return err
 		}
 		s.suspend(name).Source = keys.ByHand // it has the last holder's grants, so a person must let the newcomer in
@@ -64,15 +67,60 @@ func (s *step) nameUser(r *record, name string) error {
 	return nil
 }
 
-// takeLeaversSpellings is for a name whose last holder, if deleted, may have had it in another case.
-func (s *step) takeLeaversSpellings(name string) error {
-	key := keys.DirectoryHolderKey(name)
-	if last, err := s.records(string(s.read[string(key)])); err != nil || len(last) > 0 {
+// wasAnothers reports whether a name may have another user's grants, in this or another case.
+// One that nobody has held may, if it was suspended as a spelling of theirs.
+func (s *step) wasAnothers(r *record, name string) (bool, error) {
+	if holder, err := s.holder(name); err != nil || holder != "" {
+		return holder != r.id || slices.Contains(r.Foreign, name), err
+	}
+	spellings, err := s.store.Spellings(s.ctx, name, r.Attributes["active"] != false)
+	if err != nil && r.Attributes["active"] != false { // a deactivation waits for nothing
+		return false, err
+	}
+	hasLookalike, suspensions := false, [][]byte{keys.FactKey(name, keys.Suspended, "")}
+	for _, spelling := range spellings {
+		holder, err := s.holder(spelling)
+		if err != nil {
+			return false, err
+		}
+		hasLookalike = hasLookalike || holder != "" && holder != r.id
+		if isSameButForCase(spelling, name) {
+			suspensions = append(suspensions, keys.FactKey(spelling, keys.Suspended, ""))
+		}
+	}
+	if !hasLookalike {
+		return false, nil
+	}
+	found, err := s.store.Read(s.ctx, &wire.GetRequest{Keys: suspensions})
+	return slices.ContainsFunc(found, func(op *wire.Op) bool {
+		fact, _ := keys.ParseFact(op.Key, op.Value) // the store wrote it
+		return slices.Contains(strings.Split(fact.Sources(), ","), Source)
+	}), err
+}
+
+func isSameButForCase(a, b string) bool {
+	return bytes.Equal(keys.DirectoryHolderKey(a), keys.DirectoryHolderKey(b))
+}
+
+// takeLeaversSpellings is for a name that its last holder may have had in another case.
+// Unless they have been deleted, that one goes on leading to them.
+func (s *step) takeLeaversSpellings(r *record, name string) error {
+	r.Foreign = slices.DeleteFunc(r.Foreign, func(foreign string) bool { return foreign == name })
+	last, err := s.records(string(s.read[string(keys.DirectoryHolderKey(name))]))
+	if err != nil || len(last) > 0 && last[0].id == r.id {
 		return err
+	}
+	if len(last) > 0 {
+		for _, former := range slices.Concat(last[0].Former, last[0].Foreign) {
+			if former != name && isSameButForCase(former, name) && !slices.Contains(r.Former, former) {
+				r.Foreign = append(r.Foreign, former)
+			}
+		}
+		return nil
 	}
 	spellings, err := s.store.Spellings(s.ctx, name, true)
 	for _, spelling := range spellings {
-		if bytes.Equal(keys.DirectoryHolderKey(spelling), key) {
+		if isSameButForCase(spelling, name) {
 			s.takeName(spelling, true)
 		}
 	}
