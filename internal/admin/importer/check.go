@@ -11,7 +11,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
-	"larkmoor.example/picket/internal/admin/importer/extract"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/admin/importer/source"
 	"larkmoor.example/picket/internal/admin/importer/textfile"
@@ -40,7 +39,7 @@ type input struct {
 	warnings []string
 	// textless names the files whose text can't be had, such as scans and damaged files. The import then fails.
 	textless []error
-	// waiting has the files that aren't loaded until a damaged one beside them can be read.
+	// waiting has the files that aren't loaded until a damaged one can be read.
 	waiting map[string]bool
 }
 
@@ -97,14 +96,14 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	return in, nil
 }
 
-// noteTextless takes the errors by their files' paths. A scan, a locked file and one with only doubtful text count as empty.
+// noteTextless takes the errors by their files' paths.
 func (in *input) noteTextless(errs map[string]error) {
 	if len(errs) == 0 {
 		return
 	}
 	damaged := map[string]bool{}
 	for path, err := range errs {
-		damaged[path] = !errors.Is(err, extract.ErrScan) && !errors.Is(err, extract.ErrLocked) && !errors.Is(err, extract.ErrUnclear)
+		damaged[path] = tree.IsDamage(err)
 	}
 	kept := in.tree.NoteDamaged(damaged)
 	for _, path := range slices.Sorted(maps.Keys(errs)) {
@@ -114,12 +113,19 @@ func (in *input) noteTextless(errs map[string]error) {
 		}
 		in.textless = append(in.textless, err)
 	}
-	in.waiting = map[string]bool{}
 	for _, id := range in.tree.BesideDamaged() {
-		in.waiting[id] = true
-		in.textless = append(in.textless, fmt.Errorf("%s: its folder may be a restricted one that was renamed, "+
-			"which can't be told until the damaged files in it are mended or removed", in.tree.PathOf(id)))
+		in.wait(id, "its folder may be a restricted one that was renamed, "+
+			"which can't be told until the damaged files in it are mended or removed")
 	}
+}
+
+// wait keeps a file out of the import, which then fails and says why.
+func (in *input) wait(id, why string) {
+	if in.waiting == nil {
+		in.waiting = map[string]bool{}
+	}
+	in.waiting[id] = true
+	in.textless = append(in.textless, fmt.Errorf("%s: %s", in.tree.PathOf(id), why))
 }
 
 // A badItem is the error of one document, and not of the cluster.

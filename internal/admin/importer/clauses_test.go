@@ -198,3 +198,34 @@ func TestARetractedParagraphUnderANewLabelHasNotLeftItsFile(t *testing.T) {
 	require.False(t, s.servesFlood("hb/home.md"))
 	require.True(t, s.servesFlood("hb/motor.md"))
 }
+
+func TestASentenceThatIsAddedToARetractedParagraphIsNoRewordingOfAnother(t *testing.T) {
+	s := newSite(t)
+	s.writeWith("hb/home.md", prose("second")+"\n\n"+floodClause)
+	s.load("hb")
+	require.NoError(t, s.Retract("hb/home.md", 4, 5))
+	s.writeWith("hb/home.md", prose("second")+" This page was last reviewed on the seventh of January.")
+	s.load("hb")
+	s.writeWith("hb/motor.md", floodClause)
+	s.load("hb")
+	require.False(t, s.servesFlood("hb/motor.md"))
+}
+
+func TestAClauseThatIsPastedIntoSeveralFilesAndThenCutBringsItsWall(t *testing.T) {
+	for _, files := range []int{1, 3, 6} {
+		s, takers := newSite(t), paragraphs("hb/open", files)
+		for _, text := range []string{"", floodClause} {
+			s.writeWith("hb/walled.md", floodClause)
+			for _, name := range takers {
+				s.writeWith(name+".md", text)
+			}
+			s.load("hb")
+		}
+		s.relate("doc:hb/walled.md", "blocked", "user:ben")
+		s.writeWith("hb/walled.md", "")
+		s.load("hb")
+		for _, name := range takers {
+			s.requireWalled(name + ".md")
+		}
+	}
+}

@@ -71,6 +71,39 @@ func TestADamagedSuccessorHidesNoMove(t *testing.T) {
 	s.move("hb/report.md", "hb/report-2026.md")
 	s.damage("hb/report.md")
 	_, err := s.try(importer.Options{}, "hb")
-	require.Error(t, err)
+	require.ErrorContains(t, err, "report-2026.md: it has new text from hb/report.md")
+	require.NotContains(t, s.live(), "hb/report-2026.md")
+
+	s.write("hb/report.md", paragraphs("b", 6)...)
+	s.load("hb")
 	s.requireWalled("hb/report-2026.md")
+}
+
+func TestTextFromADamagedFileWaitsUntilItIsKnownToBeACopyOrAMove(t *testing.T) {
+	for _, giver := range []string{"legal/w.md", "share/w.md"} {
+		for _, isMoved := range []bool{false, true} {
+			s := newSite(t)
+			s.writeWith("legal/other.md", "")
+			s.writeWith(giver, floodClause)
+			s.writeWith("share/guide.md", "")
+			s.load("legal", "share")
+			s.relate("doc:"+giver, "blocked", "user:ben")
+
+			s.damage(giver)
+			s.writeWith("share/guide.md", floodClause)
+			s.writeWith("share/new.md", "")
+			_, err := s.try(importer.Options{}, "share")
+			require.ErrorContains(t, err, "guide.md: it has new text from "+giver)
+			require.False(t, s.servesFlood("share/guide.md"))
+			require.Contains(t, s.live(), "share/new.md")
+
+			if s.writeWith(giver, floodClause); isMoved {
+				s.writeWith(giver, "")
+			}
+			s.load("legal")
+			s.load("share")
+			require.True(t, s.servesFlood("share/guide.md"))
+			require.Equal(t, isMoved, len(s.restrictionsOf("doc:share/guide.md")) > 0, giver)
+		}
+	}
 }

@@ -60,8 +60,12 @@ func (l *loader) warn(text string, ids []string) {
 	}
 }
 
-// warnOf adds what a plan couldn't be sure of to the report.
+// warnOf reports what a plan couldn't be sure of, and keeps out the files that must wait until it can.
 func (l *loader) warnOf(plan *tree.Plan) {
+	for _, text := range plan.Waiting {
+		l.input.wait(text.To, "it has new text from "+text.From+", and whether that was copied or moved "+
+			"can't be told until that damaged file is mended or removed")
+	}
 	expiring := map[string]bool{}
 	for _, guess := range plan.Guesses {
 		if guess.Expires {

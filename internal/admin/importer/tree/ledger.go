@@ -113,7 +113,10 @@ func (x *ledger) enter(id string) {
 	cut := cutFrom(doc).Union(givenBy(doc))
 	switch {
 	case !x.wasGone(id):
-		kept, cut = x.had(id).all.Without(x.lost[id]), cut.Without(x.had(id).all).Without(rewordedIn(doc))
+		kept, cut = x.had(id).all.Without(x.lost[id]), cut.Without(x.had(id).all)
+		if slices.ContainsFunc(cut, func(hash uint32) bool { return x.of[hash] != nil }) { // or else its file needn't be read
+			cut = cut.Without(x.rewordedIn(doc))
+		}
 	case doc.GetMovedTo() == "":
 		cut = cut.Union(x.had(id).all)
 	case x.movedTo[id] != "": // an interrupted import has withdrawn it
@@ -154,10 +157,13 @@ func (x *ledger) isCommon(hash uint32) bool {
 	if len(w.keepers)+len(w.losers)+len(w.cutters) < unrelatedFiles {
 		return false
 	}
+	// A move may be a paste and then a cut. A footer, though, also leaves other files or goes on spreading.
+	isMovingNow := len(w.losers) == 1 && w.givers[x.firstID(w.losers[0])] && w.takers == 0
 	var unrelated []string
 	for _, id := range slices.Sorted(slices.Values(slices.Concat(w.keepers, w.losers, w.cutters))) {
 		isRelative := func(other string) bool { return x.firstID(other) == x.firstID(id) || x.isAlike(other, id) }
-		if w.heirs[x.firstID(id)] || slices.ContainsFunc(unrelated, isRelative) || !x.hasServed(id, hash) {
+		isHeir := w.heirs[x.firstID(id)] || isMovingNow && w.receivers[x.firstID(id)] && slices.Contains(w.keepers, id)
+		if isHeir || slices.ContainsFunc(unrelated, isRelative) || !x.hasServed(id, hash) {
 			continue
 		}
 		if unrelated = append(unrelated, id); len(unrelated) == unrelatedFiles {

@@ -61,6 +61,8 @@ type matcher struct {
 	common map[uint32]bool
 	// dropped is, by document outside the import, the sentences that its file no longer has, and that an arrival gains.
 	dropped map[string]fingerprint.Passages
+	// damagedOutside is the documents outside the import that have such sentences, and whose files can't be read.
+	damagedOutside []string
 }
 
 func (t *Tree) newMatcher() *matcher {
@@ -104,6 +106,7 @@ func (m *matcher) findLinks(ctx context.Context, plan *Plan) error {
 	m.finishTransfers(x.gained)
 	m.matchReturningText()
 	x.followCopies(plan)
+	m.findWaiting(plan)
 	m.findUnread(plan, slices.Collect(maps.Keys(x.gained)))
 	return nil
 }

@@ -24,22 +24,22 @@ func (t *Tree) pathOf(id string) (_ string, isLocal bool) {
 	return filepath.Join(r.path, below), true
 }
 
-// readOutside returns what a file outside the import holds now. That is nil if it has no text, or can't be read.
-func (t *Tree) readOutside(id string) (doc *picketv1.Document) {
+// readOutside returns what a file holds now, though it may be outside the import. That is nil if it is gone, has no text or is damaged.
+func (t *Tree) readOutside(id string) (doc *picketv1.Document, isDamaged bool) {
 	name, _ := t.pathOf(id)
 	info, err := os.Stat(name)
 	if err != nil || !info.Mode().IsRegular() {
-		return nil
+		return nil, os.IsPermission(err)
 	}
 	files := source.Texts([]source.TextFile{{Path: name, ID: id, Size: info.Size()}}, source.Options{})
 	if err := files(func(item source.Item) (err error) { doc, err = item.Decode(); return err }); err != nil {
-		return nil
+		return nil, IsDamage(err)
 	}
-	return doc
+	return doc, false
 }
 
 // findDropped looks whether the files outside the import still have the sentences that those in it gain.
-// One that can't be read counts as having lost them.
+// One that is damaged has lost none.
 func (m *matcher) findDropped() {
 	var all fingerprint.Passages
 	for _, passages := range m.gains() {
@@ -57,16 +57,32 @@ func (m *matcher) findDropped() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(shared)) {
 		isRare := slices.ContainsFunc(shared[id], func(hash uint32) bool { return holders[hash] <= manyFiles })
-		if isRare && !m.HasLeft(id) {
-			_, has := m.outline(m.readOutside(id))
+		if !isRare || m.HasLeft(id) {
+			continue
+		}
+		if doc, isDamaged := m.readOutside(id); isDamaged {
+			m.damagedOutside = append(m.damagedOutside, id)
+		} else {
+			_, has := m.outline(doc)
 			m.dropped[id] = shared[id].Without(has)
+		}
+	}
+}
+
+// findWaiting fills in the plan's Waiting.
+func (m *matcher) findWaiting(plan *Plan) {
+	for _, id := range m.damagedOutside {
+		for _, l := range m.linksFrom[id] {
+			if m.hasText(l.To) {
+				plan.Waiting = append(plan.Waiting, l.Move)
+			}
 		}
 	}
 }
 
 // hasChangedOutside reports whether a file outside the import is known to differ from its document.
 func (t *Tree) hasChangedOutside(id string) bool {
-	doc := t.readOutside(id)
+	doc, _ := t.readOutside(id)
 	if doc == nil || sketchOf(t.stored[id]) == (fingerprint.Sketch{}) {
 		return false
 	}
@@ -91,7 +107,8 @@ func (m *matcher) retractOutside(plan *Plan) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(owed)) {
-		stored, chunks := m.stored[id], m.readOutside(id).GetChunks()
+		doc, _ := m.readOutside(id)
+		stored, chunks := m.stored[id], doc.GetChunks()
 		if len(chunks) != int(stored.GetChunks()) || fingerprint.SketchOf(chunks) != sketchOf(stored) {
 			plan.Unreached = append(plan.Unreached, id)
 			continue

@@ -39,6 +39,9 @@ type Plan struct {
 	// Unread is the documents that may have lost text to another file, and that can't be read. With any, the plan
 	// may lack links, and must not be carried out. Uncompared is the others that can't be read.
 	Unread, Uncompared []string
+	// Waiting is the text that files have gained from a damaged one outside the import. Nothing tells whether it was
+	// copied or moved, so they must not be put.
+	Waiting []Move
 	// Templated is the files with text that others lose, and that so many have or had that it links none of them.
 	Templated []string
 	// Forgetful is the files that have lost so much text that the store forgets the earliest.

@@ -24,13 +24,28 @@ func cutFrom(doc *picketv1.StoredDocument) (cut fingerprint.Passages) {
 }
 
 // rewordedIn returns the retracted sentences that a document lacks, if it holds back as many new ones in their place.
-// Their text is then still in its file, as when another cell of a table's row has changed.
-func rewordedIn(doc *picketv1.StoredDocument) fingerprint.Passages {
+// Their text is then still in its file, as when another cell of a table's row has changed. A new sentence in a chunk
+// that has a retracted one unchanged is in no other's place: it may be held back just for standing there.
+func (t *Tree) rewordedIn(doc *picketv1.StoredDocument) fingerprint.Passages {
 	then, now := fingerprint.RetractedPassages(doc.GetRetractedSketch()), fingerprint.RetractedPassages(doc.GetSketch())
-	if missing := then.Without(now); len(missing) <= len(now.Without(then)) {
+	missing, added := then.Without(now), now.Without(then)
+	if len(missing) == 0 || len(missing) > len(added) {
+		return nil
+	}
+	if len(missing) == len(then) {
 		return missing
 	}
-	return nil
+	file, _ := t.readOutside(doc.GetId())
+	var apart fingerprint.Passages
+	for chunk := range slices.Chunk(file.GetChunks(), 1) {
+		if _, has := fingerprint.Outline(chunk); then.Count(has) == 0 {
+			apart = apart.Union(has.Among(added))
+		}
+	}
+	if len(missing) > len(apart) {
+		return nil
+	}
+	return missing
 }
 
 // givenBy returns the sentences that earlier imports saw go from a document to others.
