@@ -30,12 +30,13 @@ func paragraphsOn(subject string, n int) string {
 	return text.String()
 }
 
-func TestAnActOnAFileReachesItsTextAndNoOther(t *testing.T) {
+// startNightly returns a cluster that keeps every version, and a function that writes or removes some files of a folder and imports it.
+func startNightly(t *testing.T) (*rig.Cluster, session, func(files map[string]string, flags ...string)) {
 	settings := cluster.Settings{KeepSuperseded: time.Hour}
 	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1, Settings: settings}})
 	dir := filepath.Join(t.TempDir(), "share")
 	require.NoError(t, os.Mkdir(dir, 0o700))
-	night := func(files map[string]string) {
+	return c, s, func(files map[string]string, flags ...string) {
 		for name, text := range files {
 			if text == "" {
 				require.NoError(t, os.Remove(filepath.Join(dir, name)))
@@ -43,8 +44,12 @@ func TestAnActOnAFileReachesItsTextAndNoOther(t *testing.T) {
 				require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 			}
 		}
-		mustRun(t, "import", "--dir", c.Dir, dir)
+		mustRun(t, append([]string{"import", "--dir", c.Dir, dir}, flags...)...)
 	}
+}
+
+func TestAnActOnAFileReachesItsTextAndNoOther(t *testing.T) {
+	c, s, night := startNightly(t)
 	rest, part, note := paragraphsOn("rest", 10), paragraphsOn("part", 1), paragraphsOn("note", 1)
 	one, two, year := paragraphsOn("one", 20), paragraphsOn("two", 20), paragraphsOn("year", 4)
 	night(map[string]string{"split.md": rest + part, "note.md": note, "one.md": one, "two.md": two, "current.md": year})
@@ -70,11 +75,54 @@ func TestAnActOnAFileReachesItsTextAndNoOther(t *testing.T) {
 	}
 	for _, id := range []string{"share/split.md", "share/note.md"} {
 		_, err := retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: id})
-		require.ErrorContains(t, err, "is in service")
+		require.ErrorContains(t, err, "only inferred")
 	}
 
 	t.Log("a purge leaves the past of the file that had its id")
 	_, err = retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "share/current.md"})
 	require.NoError(t, err)
 	require.Contains(t, keptText(t, c, "share/current.md", "1"), "yearaaa")
+}
+
+func TestARetractionNamesWhatAGuessClosesAndThatCanBeLifted(t *testing.T) {
+	c, s, night := startNightly(t)
+	rest, part, own := paragraphsOn("rest", 10), paragraphsOn("part", 1), paragraphsOn("own", 1)
+	host, third := paragraphsOn("host", 20), paragraphsOn("third", 20)
+	night(map[string]string{"a.md": rest + part, "host.md": host + own, "third.md": third})
+	night(map[string]string{"a.md": rest, "host.md": host + own + part})
+	night(map[string]string{"a.md": "", "b.md": rest, "host.md": host + part, "third.md": third + own})
+	s.permit("doc:share/host.md viewer user:ana", "doc:share/third.md viewer user:ana")
+
+	resp, err := once(c, 0).RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{{DocumentId: "share/a.md"}}})
+	require.NoError(t, err)
+	require.Equal(t, []string{"share/b.md", "share/host.md"}, resp.GetOtherDocuments())
+	require.NotContains(t, s.get("ana", "share/host.md").String(), "partaaa")
+	require.Contains(t, s.get("ana", "share/third.md").String(), "ownaaa", "which never was the file's")
+
+	night(nil, "--reinstate")
+	require.Contains(t, s.get("ana", "share/host.md").String(), "partaaa")
+	require.Contains(t, keptText(t, c, "share/host.md", "1"), "hostaaa")
+}
+
+func TestAStockSentenceCostsALetterNothingUnasked(t *testing.T) {
+	c, s, night := startNightly(t)
+	const stock = "4.2 Please quote your policy number whenever you write to us about a claim.\n\n"
+	archer := "Mr Archer's cellar was flooded on the second of March, for the third time in as many years and to the depth of a yard. "
+	night(map[string]string{"quill.md": paragraphsOn("quill", 4) + stock, "other.md": paragraphsOn("other", 4)})
+	night(map[string]string{"quill.md": "", "archer.md": paragraphsOn("archer", 4) + archer + stock})
+	s.permit("doc:share/archer.md viewer user:ana")
+
+	_, err := once(c, 0).RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{{DocumentId: "share/quill.md"}}})
+	refused(t, err, connect.CodeFailedPrecondition, "share/archer.md")
+	require.NotContains(t, mustRun(t, "retract", "--dir", c.Dir, "share/quill.md", "--spare", "share/archer.md"), "archer")
+	_, err = retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "share/quill.md"})
+	refused(t, err, connect.CodeFailedPrecondition, "share/archer.md")
+	receipt, err := retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "share/quill.md", Spare: []string{"share/archer.md"}})
+	require.NoError(t, err)
+	require.Empty(t, receipt.GetOtherDocuments())
+	night(nil)
+	require.Contains(t, s.get("ana", "share/archer.md").String(), "cellar")
+
+	require.Contains(t, mustRun(t, "retract", "--dir", c.Dir, "share/quill.md", "--also", "share/archer.md"), "share/archer.md")
+	require.NotContains(t, s.get("ana", "share/archer.md").String(), "policy number")
 }

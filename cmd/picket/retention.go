@@ -104,10 +104,12 @@ that is on hold. A node that is away erases it on its return: run the command ag
 		Args: cobra.ExactArgs(1),
 	}
 	wait := cmd.Flags().Duration("wait", 15*time.Minute, "how long the nodes that are up get")
+	also := cmd.Flags().StringArray("also", nil, "a `document` that a refusal has named, whose linked versions go too; may be repeated")
+	spare := cmd.Flags().StringArray("spare", nil, "a `document` that a refusal has named, which stays as it is; may be repeated")
 	asJSON := cmd.Flags().Bool("json", false, "print the receipt as JSON")
 	return withRetention(cmd, func(service retention, args []string) error {
 		ctx, deadline := cmd.Context(), time.Now().Add(*wait)
-		receipt, err := service.Purge(ctx, &picketv1.PurgeRequest{DocumentId: args[0], RequestId: rand.Text()})
+		receipt, err := service.Purge(ctx, &picketv1.PurgeRequest{DocumentId: args[0], RequestId: rand.Text(), Also: *also, Spare: *spare})
 		for err == nil && len(receipt.Erasing) > 0 && time.Now().Before(deadline) && clock.Sleep(ctx, time.Second) {
 			receipt, err = service.Purge(ctx, &picketv1.PurgeRequest{DocumentId: args[0], ReceiptOnly: true})
 		}

@@ -22,9 +22,11 @@ func retractCommand() *cobra.Command {
 	target := addClientFlags(cmd)
 	chunks := cmd.Flags().UintSlice("chunks", nil, "withdraw only the chunks at these positions, from 0; needs --version")
 	version := cmd.Flags().Uint64("version", 0, "fail unless this is the document's latest version")
+	also := cmd.Flags().StringArray("also", nil, "a `document` that a refusal has named, and that should lose the chunks; may be repeated")
+	spare := cmd.Flags().StringArray("spare", nil, "a `document` that no guess should reach; may be repeated")
 	asJSON := cmd.Flags().Bool("json", false, "print the API's response as JSON")
 	cmd.RunE = func(cmd *cobra.Command, ids []string) error {
-		req := &picketv1.RetractDocumentsRequest{}
+		req := &picketv1.RetractDocumentsRequest{Also: *also, Spare: *spare}
 		for _, id := range ids {
 			req.Retractions = append(req.Retractions, &picketv1.Retraction{DocumentId: id})
 		}
@@ -51,6 +53,10 @@ func retractCommand() *cobra.Command {
 			return display.JSON(cmd.OutOrStdout(), saved)
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), "Retracted. Token:", saved.GetToken())
+		for _, id := range saved.GetOtherDocuments() {
+			fmt.Fprintf(cmd.OutOrStdout(), "The text had moved to %s, and is retracted there too. "+
+				"If that is wrong, import its file with --reinstate.\n", display.Safe(id))
+		}
 		return nil
 	}
 	return cmd

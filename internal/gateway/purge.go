@@ -29,7 +29,7 @@ const (
 // Purge implements picketv1connect.RetentionServiceHandler. It is a retraction that also drops the kept versions.
 // Index nodes erase what is retracted anyway, so one that is away does so when it returns.
 func (g *gateway) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*picketv1.PurgeReceipt, error) {
-	if err := validate.AboutDocument(req); err != nil {
+	if err := validate.Purge(req); err != nil {
 		return nil, err
 	}
 	id := req.DocumentId
@@ -43,6 +43,8 @@ func (g *gateway) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*picke
 		Retracts:  []*wire.VersionCommand_Retract{{Id: id}},
 		Notes:     g.loading().MarkRetracted(brief, []string{id}, []*picketv1.Retraction{{DocumentId: id}}),
 		Retention: &wire.VersionCommand_Retention{Id: id, Purge: record},
+		Also:      req.Also,
+		Spare:     req.Spare,
 	}
 	w, err := g.newWrite(ctx, token.Versions, req)
 	if err != nil {

@@ -150,16 +150,28 @@ func (g *gateway) RetractDocuments(ctx context.Context, req *picketv1.RetractDoc
 	if err := validate.RetractDocuments(req); err != nil {
 		return nil, err
 	}
-	service := g.loadingSinceArrival()
-	parts, err := service.RetractionsOfParts(ctx, req.Retractions)
+	return restage(ctx, g, func(replanned bool) (*picketv1.RetractDocumentsResponse, error) {
+		if replanned { // a document that has a part of a retracted file has changed
+			return g.tryRetract(ctx, g.loading(), req)
+		}
+		return g.tryRetract(ctx, g.loadingSinceArrival(), req)
+	})
+}
+
+func (g *gateway) tryRetract(
+	ctx context.Context, service loading.Service, req *picketv1.RetractDocumentsRequest,
+) (*picketv1.RetractDocumentsResponse, error) {
+	parts, err := service.RetractionsOfParts(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	cmd, retractions := &wire.VersionCommand{}, slices.Concat(req.Retractions, parts)
+	cmd, retractions := &wire.VersionCommand{Spare: req.Spare}, slices.Concat(req.Retractions, parts)
 	var ids []string
-	for _, r := range retractions {
+	for i, r := range retractions {
 		ids = append(ids, r.DocumentId)
-		cmd.Retracts = append(cmd.Retracts, &wire.VersionCommand_Retract{Id: r.DocumentId, Chunks: r.Chunks, ExpectedVersion: r.ExpectedVersion})
+		cmd.Retracts = append(cmd.Retracts, &wire.VersionCommand_Retract{
+			Id: r.DocumentId, Chunks: r.Chunks, ExpectedVersion: r.ExpectedVersion, Implied: i >= len(req.Retractions),
+		})
 	}
 	brief, cancel := context.WithTimeout(ctx, markPatience)
 	defer cancel()
@@ -174,8 +186,9 @@ func (g *gateway) RetractDocuments(ctx context.Context, req *picketv1.RetractDoc
 	case <-time.After(2 * markPatience): // it is busy with a long document
 	}
 	w.command.Bulk = isBulkRestriction(cmd)
-	saved, err := w.commit(ctx, cmd, &wire.VersionResult{})
-	return &picketv1.RetractDocumentsResponse{Token: saved}, err
+	var result wire.VersionResult
+	saved, err := w.commit(ctx, cmd, &result)
+	return &picketv1.RetractDocumentsResponse{Token: saved, OtherDocuments: result.OtherDocuments}, err
 }
 
 // SetExpiry implements picketv1connect.DocumentServiceHandler.

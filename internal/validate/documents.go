@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/embed"
@@ -121,7 +122,24 @@ func checkVector(vector []float32) error {
 // RetractDocuments checks a request. Whether a position lies within its
 // document is for the store to say.
 func RetractDocuments(req *picketv1.RetractDocumentsRequest) error {
-	return invalid(checkWrite(req, req.GetRequestId()), each("retractions", req.GetRetractions(), checkRetraction))
+	return invalid(checkWrite(req, req.GetRequestId()), each("retractions", req.GetRetractions(), checkRetraction),
+		checkAnswers(req.GetAlso(), req.GetSpare()))
+}
+
+// checkAnswers takes the documents that a retraction or a purge is to reach by a guess, and those that it is not to.
+func checkAnswers(also, spare []string) error {
+	if len(also)+len(spare) > MaxItems {
+		return fmt.Errorf("also and spare have %d items; the limit is %d", len(also)+len(spare), MaxItems)
+	}
+	for _, id := range slices.Concat(also, spare) {
+		if err := checkID("a document in also or spare", id); err != nil {
+			return err
+		}
+		if slices.Contains(also, id) && slices.Contains(spare, id) {
+			return fmt.Errorf("document %s is in both also and spare", quote(id))
+		}
+	}
+	return nil
 }
 
 func checkRetraction(r *picketv1.Retraction) error {

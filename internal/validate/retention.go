@@ -20,6 +20,11 @@ func AboutDocument(req interface {
 	return invalid(checkWrite(req, req.GetRequestId()), checkID("document_id", req.GetDocumentId()))
 }
 
+// Purge checks a request.
+func Purge(req *picketv1.PurgeRequest) error {
+	return cmp.Or(AboutDocument(req), invalid(checkAnswers(req.GetAlso(), req.GetSpare())))
+}
+
 // Hold checks a request.
 func Hold(req *picketv1.HoldRequest) error {
 	if req.GetReason() == "" {

@@ -20,12 +20,16 @@ import (
 const hostPatience = 5 * time.Second
 
 // RetractionsOfParts returns what retractions of old ids imply for the documents that have taken parts of their files.
-func (s Service) RetractionsOfParts(ctx context.Context, asked []*picketv1.Retraction) ([]*picketv1.Retraction, error) {
+func (s Service) RetractionsOfParts(ctx context.Context, req *picketv1.RetractDocumentsRequest) ([]*picketv1.Retraction, error) {
 	var ids []string
-	for _, r := range asked {
+	passed := map[string]bool{}
+	for _, r := range req.GetRetractions() {
 		if len(r.GetChunks()) == 0 {
-			ids = append(ids, r.GetDocumentId())
+			ids, passed[r.GetDocumentId()] = append(ids, r.GetDocumentId()), true
 		}
+	}
+	for _, id := range req.GetSpare() {
+		passed[id] = true
 	}
 	ids, err := s.mayHaveHosts(ctx, ids)
 	if err != nil {
@@ -42,12 +46,20 @@ func (s Service) RetractionsOfParts(ctx context.Context, asked []*picketv1.Retra
 			})
 			hosts, given := tracer.Hosts(id)
 			for _, host := range hosts {
-				r, err := s.retractionFrom(ctx, host, given)
-				if err != nil {
+				if passed[host.ID] {
+					continue
+				}
+				r, mayBeChance, err := s.retractionFrom(ctx, host, given)
+				switch {
+				case err != nil:
 					return refusal.Unavailable(refusal.Unreachable, "nothing was done, since %q has a part of %q, and can't be read (%s): "+
 						"try again, or retract all of it first", host.ID, id, refusal.Message(err))
-				}
-				if r != nil {
+				case r == nil:
+				case mayBeChance && !slices.Contains(req.GetAlso(), host.ID):
+					return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "nothing was done, since the chunks %v of %q have "+
+						"a little of %q amid text of their own, perhaps by chance: look at them, and name that document "+
+						"in --also to retract those chunks too, or in --spare to leave them", r.Chunks, host.ID, id)
+				default:
 					found[i] = append(found[i], r)
 				}
 			}
@@ -76,22 +88,30 @@ func (s Service) mayHaveHosts(ctx context.Context, ids []string) ([]string, erro
 	return slices.Sorted(maps.Keys(stored.of)), err
 }
 
-// retractionFrom returns nil if a host serves none of the sentences.
-func (s Service) retractionFrom(ctx context.Context, host versions.Place, given fingerprint.Passages) (*picketv1.Retraction, error) {
+// retractionFrom returns nil if a host serves none of the sentences. They may be there by chance, unless they are most of some chunk.
+func (s Service) retractionFrom(
+	ctx context.Context, host versions.Place, given fingerprint.Passages,
+) (_ *picketv1.Retraction, mayBeChance bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, hostPatience)
 	defer cancel()
 	doc, err := s.Backend.Content(ctx, host.ID, host.Record)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	r := &picketv1.Retraction{DocumentId: host.ID, ExpectedVersion: &host.Record.Number}
-	for i, chunk := range doc.GetChunks() {
-		if _, has := fingerprint.Outline([]*picketv1.Chunk{chunk}); given.Count(has) > 0 {
-			r.Chunks = append(r.Chunks, uint32(i))
+	r, mayBeChance := &picketv1.Retraction{DocumentId: host.ID, ExpectedVersion: &host.Record.Number}, true
+	chunks := doc.GetChunks()
+	for i := range chunks {
+		_, has := fingerprint.Outline(chunks[i : i+1])
+		if given.Count(has) == 0 || slices.Contains(host.Record.RetractedChunks, uint32(i)) {
+			continue
 		}
+		headings, numbered := fingerprint.Phrases(chunks[i : i+1])
+		has = has.Without(numbered) // which it has without their numbers too
+		r.Chunks = append(r.Chunks, uint32(i))
+		mayBeChance = mayBeChance && given.Count(has) <= len(has.Without(given).Without(headings))
 	}
 	if len(r.Chunks) == 0 {
-		return nil, nil
+		return nil, false, nil
 	}
-	return r, nil
+	return r, mayBeChance, nil
 }

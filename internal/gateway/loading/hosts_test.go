@@ -29,7 +29,7 @@ func (b *longRecords) Read(_ context.Context, req *wire.GetRequest) (*wire.GetRe
 func TestLongRecordsStopNoRetraction(t *testing.T) {
 	store := &longRecords{}
 	asked := []*picketv1.Retraction{{DocumentId: "a"}, {DocumentId: "b"}, {DocumentId: "c"}}
-	_, err := loading.Service{Backend: store}.RetractionsOfParts(t.Context(), asked)
+	_, err := loading.Service{Backend: store}.RetractionsOfParts(t.Context(), &picketv1.RetractDocumentsRequest{Retractions: asked})
 	require.NoError(t, err)
 	require.Equal(t, len(asked), store.read)
 }

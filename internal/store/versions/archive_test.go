@@ -3,7 +3,9 @@ package versions
 import (
 	"fmt"
 	"log/slog"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -177,6 +179,28 @@ func purgeOf(id string) *wire.VersionCommand {
 	cmd := retractionOf(id)
 	cmd.Retention = &wire.VersionCommand_Retention{Id: id, Purge: &wire.PurgeRecord{Time: 1}}
 	return cmd
+}
+
+// answering returns a purge that erases some documents too, and spares others.
+func answering(id string, also, spare []string) *wire.VersionCommand {
+	cmd := purgeOf(id)
+	cmd.Also, cmd.Spare = also, spare
+	return cmd
+}
+
+// doubtedBy returns the documents that a purge must be told about.
+func (a *archive) doubtedBy(id string) (ids []string) {
+	a.t.Helper()
+	_, _, err := a.effectOf(purgeOf(id))
+	if err == nil {
+		return nil
+	}
+	list, _, found := strings.Cut(err.Error(), " may have text of ")
+	require.True(a.t, found, err)
+	for _, quoted := range regexp.MustCompile(`"(.*?)"`).FindAllStringSubmatch(list, -1) {
+		ids = append(ids, quoted[1])
+	}
+	return ids
 }
 
 // effectOf changes nothing. It returns the served documents that a command would write, and the copies that it would drop.

@@ -76,7 +76,7 @@ func TestAPurgeOfAFeedsDocumentErasesItAndNoOther(t *testing.T) {
 				for _, c := range r.claims {
 					erased, dropped, err := r.effectOf(purgeOf(c.id()))
 					if err != nil {
-						require.ErrorContains(t, err, "retract it first")
+						require.ErrorContains(t, err, "only inferred")
 						require.True(t, edits || c != r.claims[0], "it has had its ids first, and the same text: %v", err)
 						continue
 					}

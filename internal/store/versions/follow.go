@@ -17,6 +17,8 @@ type linking struct {
 	earlierMoves map[string][]string
 	// purged is the places that the command's purge covers.
 	purged []place
+	// others is the served documents that the command retracts text from, though its request doesn't name them.
+	others []string
 	giver  decodedGiver
 }
 
@@ -35,9 +37,11 @@ func (w *writer) followLinks(cmd *wire.VersionCommand) {
 	}
 	var purged []*wire.VersionCommand_Retract
 	if cmd.Retention.GetPurge() != nil {
-		purged = w.planPurge(cmd.Retention.Id)
+		purged = w.planPurge(cmd)
 	}
-	cmd.Retracts = slices.Concat(cmd.Retracts, w.laterRetractions(cmd.Retracts), purged)
+	implied := w.laterRetractions(cmd.Retracts, cmd.Spare)
+	w.linking.others = w.othersClosed(cmd.Retracts, implied)
+	cmd.Retracts = slices.Concat(cmd.Retracts, implied, purged)
 	w.expireLater(cmd.Expire)
 }
 
@@ -97,7 +101,8 @@ func (w *writer) receiveAll(t taker, number uint64, arrived *wire.Version) {
 }
 
 // laterRetractions returns the retractions that others imply for the later places of their files.
-func (w *writer) laterRetractions(retracts []*wire.VersionCommand_Retract) (implied []*wire.VersionCommand_Retract) {
+// No guess reaches a document that is spared.
+func (w *writer) laterRetractions(retracts []*wire.VersionCommand_Retract, spared []string) (implied []*wire.VersionCommand_Retract) {
 	whole, asked := w.newWalk(), map[string]bool{}
 	for _, r := range retracts {
 		asked[r.Id] = true
@@ -106,7 +111,9 @@ func (w *writer) laterRetractions(retracts []*wire.VersionCommand_Retract) (impl
 	for _, r := range retracts {
 		if len(r.Chunks) == 0 {
 			for _, p := range presentAmong(whole.later(r.Id)) {
-				implied = append(implied, &wire.VersionCommand_Retract{Id: p.id})
+				if p.sure || !slices.Contains(spared, p.id) {
+					implied = append(implied, &wire.VersionCommand_Retract{Id: p.id})
+				}
 			}
 			continue
 		}
@@ -116,6 +123,23 @@ func (w *writer) laterRetractions(retracts []*wire.VersionCommand_Retract) (impl
 		implied = append(implied, w.sameChunks(r, later[r.Id], asked)...)
 	}
 	return implied
+}
+
+// othersClosed returns the served documents that only implied retractions name. A gateway's may be among those that it sent.
+func (w *writer) othersClosed(sent, implied []*wire.VersionCommand_Retract) (ids []string) {
+	seen := map[string]bool{}
+	for _, r := range sent {
+		seen[r.Id] = seen[r.Id] || !r.Implied && len(r.Chunks) == 0
+	}
+	sent = slices.DeleteFunc(slices.Clone(sent), func(r *wire.VersionCommand_Retract) bool { return !r.Implied })
+	for _, r := range slices.Concat(sent, implied) {
+		if !seen[r.Id] && !w.load(r.Id).Retracted {
+			ids = append(ids, r.Id)
+		}
+		seen[r.Id] = true
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // sameChunks repeats a retraction of chunks wherever a feed has moved their document unchanged. Positions mean nothing

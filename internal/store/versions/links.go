@@ -13,8 +13,8 @@ import (
 // Ids are used again, so a link joins versions: the last of one document that had some text, and the first of another.
 //
 //	kind     made by                                  a later act on an older id follows it
-//	exact    a withdrawal, to the same text           always
-//	guessed  any other withdrawal                     always, but a purge erases nothing live
+//	exact    a withdrawal, to the same text           always, but like a guessed one once the file has been edited
+//	guessed  any other withdrawal                     always, but a purge asks first. See purge.go
 //	named    a feed's moved_from                      always, but like a guessed one if the two ids had other text
 //	derived  a file's moved_from, with no withdrawal  like a guessed one, once the text has left its giver
 //	part     a transfer, or text_from                 a hold does, once the text has left its giver. See also parts.go
@@ -198,11 +198,7 @@ func (w *writer) receiveNamed(from, to string, others []string, number uint64, a
 
 // receiveText is receive for the kinds of link that leave the giver in its place.
 func (w *writer) receiveText(from, to string, kind wire.MoveRecord_Kind, number uint64, arrived *wire.Version) {
-	giver := w.load(from)
-	l := link{from, to, &wire.MoveRecord{Kind: kind, Last: giver.Number, First: number}}
-	transfer := transferOver(l, giver)
-	l.Doubted = kind == derived && transfer != nil && !isMadeOf(arrived, transfer.Passages)
-	w.receive(l, arrived)
+	w.receive(link{from, to, &wire.MoveRecord{Kind: kind, Last: w.load(from).Number, First: number}}, arrived)
 }
 
 // receive records that a version of a document has text from another, and passes on that one's holds.

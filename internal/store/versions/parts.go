@@ -17,9 +17,9 @@ func MayHaveHosts(v *wire.Version) bool {
 
 // Hosts returns the served hosts of the file that has left an id, and the sentences that went to any of them.
 func (t *Tracer) Hosts(id string) (hosts []Place, given fingerprint.Passages) {
-	whole := map[string]bool{}
-	for _, p := range presentAmong(t.w.newWalk().later(id)) {
-		whole[p.id] = true
+	whole, wasFile := map[string]bool{}, map[string]bool{id: true}
+	for _, p := range t.w.newWalk().later(id) {
+		whole[p.id], wasFile[p.id] = whole[p.id] || p.isPresent(), true
 	}
 	k := t.w.newWalk()
 	k.parts = true
@@ -29,6 +29,9 @@ func (t *Tracer) Hosts(id string) (hosts []Place, given fingerprint.Passages) {
 		}
 	}
 	for _, l := range k.partsFollowed {
+		if !wasFile[l.from] { // a host may pass on the part, but also text of its own
+			continue
+		}
 		giver := k.of(l.from).Version
 		if transfer := transferOver(l, giver); transfer != nil {
 			given = append(given, transfer.Passages...)

@@ -13,8 +13,8 @@ type place struct {
 	first, last uint64
 	// latest is the document's record as the walk found it.
 	latest *wire.Version
-	// sure says that only exact links lead to it.
-	sure bool
+	// sure says that no guess leads to any of the versions, and arrivedSure says so of the first.
+	sure, arrivedSure bool
 }
 
 func (p place) isPending() bool { return p.first > p.last }
@@ -26,11 +26,20 @@ func (p place) isPresent() bool { return !p.isPending() && p.last == p.latest.Nu
 
 func (p place) isLive() bool { return p.isPresent() && !p.latest.Retracted }
 
+// placesByID is a set of versions.
+type placesByID map[string][]place
+
+func (s placesByID) has(id string, number uint64) bool {
+	return slices.ContainsFunc(s[id], func(p place) bool { return p.has(number) })
+}
+
 // A step is a version that a walk has come to.
 type step struct {
 	id     string
 	number uint64
 	sure   bool
+	// isFile says that a file's link led here. Nothing tells an edit of it from another file that is saved over it.
+	isFile bool
 	// over is the link that led here, if the text may have come only with the next version.
 	over *wire.MoveRecord
 	from string
@@ -40,13 +49,11 @@ type step struct {
 type walk struct {
 	*writer
 	// parts says that it also follows the links that carry only some sentences.
-	parts bool
-	// firm says that it stops wherever the versions beyond may be those of an unrelated document.
-	firm      bool
+	parts     bool
 	histories map[string]*history
 	taken     map[step]bool
 	queue     []step
-	// partsFollowed is the links of that kind that it has followed.
+	// partsFollowed is the links that it has followed, other than moves.
 	partsFollowed []link
 }
 
@@ -84,9 +91,11 @@ func (k *walk) isSure(l link) bool {
 func (k *walk) later(id string) []place {
 	h := k.of(id)
 	for _, l := range h.links {
-		if l.Last == h.Number {
+		switch {
+		case l.Last == h.Number:
 			k.follow(l, true)
-		} else if l.Kind == named && l.Last >= h.startOf(h.Number) && !k.firm {
+		case l.Last < h.startOf(h.Number):
+		case l.Kind == named, !l.isMove() && k.parts && hasGone(h.Version): // a file may be broken up over several nights
 			k.follow(l, false)
 		}
 	}
@@ -94,15 +103,15 @@ func (k *walk) later(id string) []place {
 }
 
 func (k *walk) follow(l link, sure bool) {
-	if (l.Kind != part || k.parts) && (!k.firm || !l.Doubted) && !k.isCopy(l, k.of(l.from)) {
-		if k.cross(l, sure); l.Kind == part {
+	if (l.Kind != part || k.parts) && !k.isCopy(l, k.of(l.from)) {
+		if k.cross(l, sure); !l.isMove() {
 			k.partsFollowed = append(k.partsFollowed, l)
 		}
 	}
 }
 
 func (k *walk) cross(l link, sure bool) {
-	s := step{id: l.to, number: l.First, sure: sure && k.isSure(l)}
+	s := step{id: l.to, number: l.First, sure: sure && k.isSure(l), isFile: l.Kind != named}
 	if l.Awaited {
 		s.over, s.from = l.MoveRecord, l.from
 	}
@@ -113,15 +122,16 @@ func (k *walk) cross(l link, sure bool) {
 func (k *walk) onward() (places []place) {
 	for s, ok := k.next(); ok; s, ok = k.next() {
 		h := k.of(s.id)
-		p := place{id: s.id, first: s.number, last: h.endOf(s.number), latest: h.Version, sure: s.sure}
+		p := place{id: s.id, first: s.number, last: h.endOf(s.number), latest: h.Version, arrivedSure: s.sure}
+		p.sure = s.sure && (!s.isFile || p.last <= p.first)
 		places = append(places, p)
 		for _, l := range h.links {
 			if p.first <= l.Last && l.Last <= p.last {
-				k.follow(l, s.sure)
+				k.follow(l, p.sure)
 			}
 		}
 		switch awaited := s.over != nil; {
-		case h.after[p.last] == maybeSame && !k.firm, awaited && p.last == p.first && p.last < h.Number:
+		case h.after[p.last] == maybeSame, awaited && p.last == p.first && p.last < h.Number:
 			k.add(step{id: s.id, number: p.last + 1})
 		case awaited && p.isPending() && h.MovedTo != "" && !k.awaitsOtherFile(link{s.from, s.id, s.over}):
 			k.add(step{id: s.id, number: h.Number}) // it may have joined the file that has since left this id
@@ -144,56 +154,53 @@ func (k *walk) earlier(id string) (places []place) {
 		if own.after[p.last] == otherFile {
 			hasMoved = len(own.movesAt(p.last)) > 0
 		}
-		if p.sure = i == 0; p.sure || !hasMoved && !k.firm {
+		if p.sure = i == 0; p.sure || !hasMoved {
 			places = append(places, p)
-			k.addGivers(p, own.Version)
+			k.addGivers(p)
 		}
 	}
 	for s, ok := k.next(); ok; s, ok = k.next() {
 		h := k.of(s.id)
 		for i, p := range h.stays(s.id, s.number) {
-			if i > 0 && (k.firm || h.after[p.last] == otherFile) {
+			if i > 0 && h.after[p.last] == otherFile {
 				break
 			}
 			p.sure = s.sure && i == 0
 			places = append(places, p)
-			k.addGivers(p, own.Version)
+			k.addGivers(p)
 		}
 	}
 	return places
 }
 
-// isFirm reports whether a link has brought so much of a document, or of the one that a walk began at, that it is no accident.
-func (k *walk) isFirm(l link, start *wire.Version) bool {
-	if l.Kind != part {
-		return !l.Doubted
-	}
-	given := transferOver(l, k.of(l.from).Version).GetPassages()
-	return isMadeOf(k.of(l.to).Version, given) || isMadeOf(start, given)
-}
-
-// owners returns the documents that have a version among their own earlier ones, whether or not they are in service.
-func (k *walk) owners(id string, number uint64) (places []place) {
-	k.add(step{id: id, number: number})
+// owners returns the documents whose text or history a place is: those where its file is in service, or has ended up.
+// It goes no further than a version that is settled.
+func (k *walk) owners(start place, settled placesByID) (places []place) {
+	clear(k.taken)
+	k.add(step{id: start.id, number: start.last})
 	for s, ok := k.next(); ok; s, ok = k.next() {
 		h := k.of(s.id)
 		p := place{id: s.id, first: s.number, last: h.endOf(s.number), latest: h.Version}
-		moves := h.movesAt(p.last)
+		if settled.has(p.id, p.last) {
+			continue
+		}
+		moves, hasLeft := h.movesAt(p.last), false
 		for _, l := range moves {
 			k.add(step{id: l.to, number: l.First})
+			hasLeft = hasLeft || l.Kind == named && !l.Doubted
 		}
-		if len(moves) == 0 && h.after[p.last] == maybeSame {
-			k.add(step{id: s.id, number: p.last + 1})
-		} else if p.isPresent() && h.MovedTo == "" {
+		if h.after[p.last] == maybeSame && !hasLeft {
+			k.add(step{id: p.id, number: p.last + 1})
+		} else if len(moves) == 0 || p.isLive() {
 			places = append(places, p)
 		}
 	}
 	return places
 }
 
-func (k *walk) addGivers(p place, start *wire.Version) {
+func (k *walk) addGivers(p place) {
 	for _, l := range k.linksTo(p.id) {
-		if l.First > p.last || l.First < p.first && (!l.Awaited || l.First+1 < p.first) || k.firm && !k.isFirm(l, start) {
+		if l.First > p.last || l.First < p.first && (!l.Awaited || l.First+1 < p.first) {
 			continue
 		}
 		giver := k.of(l.from)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -88,6 +89,16 @@ func TestAPurgeErasesNoLiveDocumentByAGuess(t *testing.T) {
 			a.rename("old", "new", text)
 			a.file("new", a.text(4))
 		},
+		"another with the same long footer was saved over it": func(a *archive, text []string) {
+			a.rename("old", "new", text)
+			a.file("new", slices.Concat(a.text(1), text[1:]))
+		},
+		"that was under an earlier release": func(a *archive, text []string) {
+			a.rename("old", "new", text)
+			a.protocol = 3
+			a.file("new", a.text(4))
+			a.protocol = wire.Protocol
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := newArchive(t)
@@ -95,10 +106,17 @@ func TestAPurgeErasesNoLiveDocumentByAGuess(t *testing.T) {
 			a.file("old", text)
 			then(a, text)
 			require.Equal(t, []string{"new"}, a.reach(retractionOf("old")))
-			require.ErrorContains(t, a.try(purgeOf("old")), `"new" is in service`)
-			a.apply(retractionOf("new"))
-			a.apply(purgeOf("old"))
+			require.Equal(t, []string{"new"}, a.doubtedBy("old"))
+			require.Empty(t, a.reach(answering("old", nil, []string{"new"})))
+			a.apply(retractionOf("old"))
+			require.Equal(t, []string{"new"}, a.doubtedBy("old"), "a retraction is no leave to erase")
+			latest := a.record("new").Number
+			a.apply(answering("old", nil, []string{"new"}))
+			require.False(t, a.isKept("old", 1))
+			require.True(t, a.isKept("new", latest))
+			a.apply(answering("old", []string{"new"}, nil))
 			require.False(t, a.isKept("new", 1))
+			require.False(t, a.isKept("new", latest))
 		})
 	}
 }
@@ -110,8 +128,9 @@ func TestAPurgeOfAMergedFileLeavesItsHostsEarlierVersions(t *testing.T) {
 	a.file("part", merged)
 	a.withdraw(a.leaving("part", true, "host"))
 	a.file("host", slices.Concat(own, merged), "part")
-	a.apply(retractionOf("host"))
-	a.apply(purgeOf("part"))
+	require.ErrorContains(t, a.try(answering("part", []string{"host", "hots"}, nil)), `nothing links "hots"`)
+	a.apply(answering("part", []string{"host"}, nil))
+	require.True(t, a.record("host").Retracted)
 	require.True(t, a.isKept("host", 1))
 	require.False(t, a.isKept("host", 2))
 }
@@ -131,7 +150,8 @@ func TestAPurgeCoversTheGiverOfAPartOnceThatHasLeftIt(t *testing.T) {
 	a.apply(holdOf("claims"))
 	require.ErrorContains(t, a.try(purgeOf("quill")), `"claims" is on legal hold`)
 	a.apply(&wire.VersionCommand{Retention: &wire.VersionCommand_Retention{Id: "claims"}})
-	a.apply(purgeOf("quill"))
+	require.Equal(t, []string{"claims"}, a.doubtedBy("quill"))
+	a.apply(answering("quill", []string{"claims"}, nil))
 	require.Equal(t, []bool{false, false, true}, []bool{a.isKept("claims", 1), a.isKept("claims", 2), a.isKept("claims", 3)})
 	require.False(t, a.record("claims").Retracted)
 	require.Equal(t, []string{"claims"}, a.othersPurgedWith("quill"))
@@ -188,7 +208,7 @@ func TestActsFollowAFeedsMovedFrom(t *testing.T) {
 	a.feed("old", a.text(2))
 	a.feed("new", a.text(2), "old")
 	require.Equal(t, []string{"new", "old"}, a.reach(retractionOf("old")))
-	require.ErrorContains(t, a.try(purgeOf("old")), `"new" is in service`)
+	require.Equal(t, []string{"new"}, a.doubtedBy("old"))
 	require.Equal(t, []string{"new"}, a.reach(purgeOf("new")))
 }
 
@@ -238,4 +258,15 @@ func TestMovesThatAreWrittenRawAreFollowed(t *testing.T) {
 	a.apply(purgeOf("new"))
 	require.Equal(t, []string{"middle", "old"}, a.othersPurgedWith("new"))
 	require.True(t, a.isKept("middle", 2))
+}
+
+func TestAGatewayPlansAgainIfTheHostOfAPartHasChanged(t *testing.T) {
+	a := newArchive(t)
+	a.file("host", a.text(2))
+	a.file("host", a.text(2))
+	cmd := retractionOf("host", 1)
+	cmd.Retracts[0].ExpectedVersion, cmd.Retracts[0].Implied = new(uint64(1)), true
+	require.Equal(t, Replan, refusal.ReasonOf(a.try(cmd)))
+	cmd.Retracts[0].Implied = false
+	require.Equal(t, refusal.Conflict, refusal.ReasonOf(a.try(cmd)))
 }

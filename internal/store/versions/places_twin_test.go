@@ -35,6 +35,15 @@ type draft struct {
 	parents, children map[*draft]tie
 	// copies were made of it, or of an earlier version of its text. If it goes, they may be all that is left.
 	copies []*draft
+	// next is what its document went on as: the version that replaced it, or the files that it was withdrawn for.
+	next []*draft
+	// movedTo is the ids that it has left for. isRenamed says that it went unchanged.
+	movedTo   []string
+	isRenamed bool
+	// isForgotten says that it was deleted, and that an earlier release then gave its id to another file without a trace.
+	isForgotten bool
+	// replaced is the version before it, if its id had a file then or has got the very same one back.
+	replaced *draft
 }
 
 func (d *draft) String() string { return fmt.Sprintf("%s@%d", d.id, d.number) }
@@ -91,6 +100,15 @@ func (f *folder) save(id string, text []string, parents map[*draft]tie) {
 		if before.deleted && slices.Equal(before.text, text) && f.protocol == wire.Protocol {
 			d.parents[before] = certain // nothing tells it from the file that was deleted
 		}
+		for v := before; v != nil && before.deleted && f.protocol < wire.Protocol; v = v.replaced {
+			v.isForgotten = true
+		}
+		if !before.gone || d.parents[before] == certain {
+			d.replaced = before
+		}
+		if d.parents[before] > stray && (!before.isRenamed || slices.Equal(before.text, text)) || !before.gone {
+			before.next = append(before.next, d)
+		}
 	}
 	maps.Copy(d.parents, parents)
 	var givers []string
@@ -101,7 +119,10 @@ func (f *folder) save(id string, text []string, parents map[*draft]tie) {
 		}
 	}
 	for parent, strength := range parents {
-		if strength > stray {
+		if slices.Contains(parent.movedTo, id) {
+			parent.next = append(parent.next, d)
+		}
+		if strength > stray || parent.id == id {
 			d.copies = append(d.copies, parent.copies...)
 		}
 	}
@@ -116,7 +137,7 @@ func (f *folder) save(id string, text []string, parents map[*draft]tie) {
 }
 
 func (f *folder) leave(d *draft, guessed bool, to ...string) *wire.VersionCommand_Withdraw {
-	d.gone, d.deleted = true, len(to) == 0
+	d.gone, d.deleted, d.movedTo, d.isRenamed = true, len(to) == 0, to, len(to) > 0 && !guessed
 	for _, id := range to {
 		f.split[d.id+" "+id] = len(to) > 1 && f.protocol < wire.Protocol
 	}
@@ -163,8 +184,8 @@ func (f *folder) night() {
 	case act == 6:
 		f.withdraw(f.leave(a, true, b.id))
 		f.save(b.id, slices.Concat(b.text, a.text), map[*draft]tie{a: inferred, b: certain})
-	case act == 9: // an unrelated file with the same last line is saved over it
-		f.save(a.id, append(f.text(16), a.text[len(a.text)-1]), map[*draft]tie{a: stray})
+	case act == 9: // an unrelated file with the same footer is saved over it
+		f.save(a.id, append(f.text(1+f.rand.IntN(16)), tail...), map[*draft]tie{a: stray})
 	case act == 10 && isDivisible: // it drops a line that an unrelated new file has
 		line := tail[len(tail)-1:]
 		f.transfer(a.id, free[0], line)
@@ -208,71 +229,121 @@ func copiesOf(drafts ...map[*draft]bool) (ids []string) {
 	return ids
 }
 
-// related returns all that a purge may cover: the versions with any tie to those of an id, however roundabout a copy makes it.
-// It has no other versions of the files that are served elsewhere.
-func (f *folder) related(d *draft) map[*draft]bool {
-	found := d.heirs(loose)
-	maps.Copy(found, d.sources(loose))
+// reachOf returns the versions that an act on an id may find, by ties of some strength. If its file has gone,
+// that includes what it had given away before.
+func (f *folder) reachOf(d *draft, least tie) map[*draft]bool {
+	found := d.heirs(least)
 	for _, other := range f.all {
-		if other.id == d.id && !f.isServedElsewhere(other, d.id) {
-			maps.Copy(found, other.sources(loose))
+		if d.gone && other.id == d.id && other.goesOnAs(d) {
+			maps.Copy(found, other.heirs(least))
 		}
 	}
-	for _, other := range f.all {
-		if other.id == d.id {
-			for source := range other.sources(stray) {
-				found[source] = found[source] || !f.isServedElsewhere(source, d.id)
-			}
-		}
-	}
-	maps.DeleteFunc(found, func(_ *draft, isRelated bool) bool { return !isRelated })
 	return found
 }
 
-func (f *folder) isServedElsewhere(d *draft, id string) bool {
-	return slices.ContainsFunc(f.served(d.heirs(certain)), func(other string) bool { return other != id })
+// goesOnAs reports whether a later version under its id is of the same document.
+func (d *draft) goesOnAs(later *draft) bool {
+	return d == later || slices.ContainsFunc(d.next, func(n *draft) bool { return n.id == d.id && n.goesOnAs(later) })
 }
 
-// isDoubtful reports whether anything but its own moves and splits bears on the purge of an id.
-func (f *folder) isDoubtful(d *draft) bool {
-	return slices.ContainsFunc(f.all, func(other *draft) bool {
-		return other.id == d.id && (other != d && !d.sources(inferred)[other] ||
-			len(other.heirs(stray)) > len(other.heirs(inferred)) || len(other.sources(stray)) > len(other.sources(inferred)))
-	})
+// certainlyOf returns the versions of an id's latest file, and that very text under later ids.
+func certainlyOf(d *draft) map[*draft]bool {
+	found := map[*draft]bool{}
+	for own := d; own != nil; own = own.replaced {
+		found[own] = true
+	}
+	for d.isRenamed {
+		d = d.next[slices.IndexFunc(d.next, func(n *draft) bool { return n.id == d.movedTo[0] })]
+		found[d] = true
+	}
+	return found
+}
+
+// owners returns the ids at which a version's document has ended up, unless that was by way of some versions.
+func (d *draft) owners(settled map[*draft]bool) (ids []string) {
+	if settled[d] {
+		return nil
+	}
+	for _, next := range d.next {
+		ids = append(ids, next.owners(settled)...)
+		for _, edit := range next.next { // a settled version's document may go on with other text
+			if settled[next] && edit.replaced == next {
+				ids = append(ids, edit.owners(settled)...)
+			}
+		}
+	}
+	if len(d.next) == 0 {
+		ids = append(ids, d.id)
+	}
+	return ids
 }
 
 // check tries each act on each id. Where the store knows only what an earlier release recorded, it may reach too far.
 func (f *folder) check(precise bool) {
 	for id, d := range f.latest {
-		must, may := f.served(d.heirs(inferred)), f.served(d.heirs(stray))
-		if !d.gone {
-			may = must
-		}
+		must := f.served(d.heirs(inferred))
 		for _, cmd := range []*wire.VersionCommand{retractionOf(id), holdOf(id)} {
-			reached := f.reach(cmd)
+			reached, may := f.reach(cmd), must
 			require.Subset(f.t, reached, must, "%v", cmd)
+			if d.gone && cmd.Retention == nil {
+				may = f.served(d.heirs(stray))
+			} else if d.gone {
+				may = f.served(f.reachOf(d, stray))
+			}
 			if precise {
 				require.Subset(f.t, may, reached, "%v", cmd)
 			}
 		}
-		erased, dropped, err := f.effectOf(purgeOf(id))
-		for _, other := range f.all {
-			if i := slices.Index(dropped, keys.CopyID(other.id, other.number)); i >= 0 {
-				dropped[i] = other.String()
-			}
-		}
-		sure := f.served(d.heirs(certain))
-		if err != nil {
-			require.ErrorContains(f.t, err, "retract it first")
-			require.False(f.t, precise && len(may) == len(sure) && !f.isDoubtful(d), "the purge of %s had no doubt: %v", id, err)
-			continue
-		}
+		doubted := f.doubtedBy(id)
+		erased, dropped := f.purge(id, doubted, nil)
 		require.Subset(f.t, erased, must, "purge of %s", id)
-		require.Subset(f.t, dropped, copiesOf(d.heirs(inferred), d.sources(inferred)), "purge of %s", id)
+		heirs := d.heirs(inferred)
+		maps.DeleteFunc(heirs, func(heir *draft, _ bool) bool { return heir.isForgotten })
+		require.Subset(f.t, copiesOf(dropped), copiesOf(heirs, d.sources(inferred)), "purge of %s", id)
 		if precise {
-			require.Subset(f.t, sure, erased, "purge of %s", id)
-			require.Subset(f.t, copiesOf(f.related(d)), dropped, "purge of %s", id)
+			f.checkDoubts(d, doubted, dropped)
 		}
+	}
+}
+
+func (f *folder) purge(id string, also, spare []string) (erased []string, dropped map[*draft]bool) {
+	erased, copies, err := f.effectOf(answering(id, also, spare))
+	require.NoError(f.t, err, "purge of %s", id)
+	dropped = map[*draft]bool{}
+	for _, d := range f.all {
+		if slices.Contains(copies, keys.CopyID(d.id, d.number)) {
+			dropped[d] = true
+		}
+	}
+	return erased, dropped
+}
+
+// checkDoubts takes all that a purge drops if it may. It must ask about just the other documents that those versions
+// are of, and whichever of them it is told to spare must lose nothing.
+func (f *folder) checkDoubts(d *draft, doubted []string, all map[*draft]bool) {
+	settled, tied := certainlyOf(d), f.reachOf(d, stray)
+	for _, other := range f.all {
+		if other.id == d.id {
+			maps.Copy(tied, other.sources(stray))
+		}
+	}
+	require.Subset(f.t, copiesOf(tied), copiesOf(all), "purge of %s", d.id)
+	var owners []string
+	for version := range all {
+		owners = append(owners, version.owners(settled)...)
+	}
+	owners = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(owners))), func(id string) bool { return id == d.id })
+	require.ElementsMatch(f.t, owners, doubted, "purge of %s", d.id)
+
+	for i := range doubted {
+		also, spare := doubted[:i], doubted[i:]
+		want := maps.Clone(all)
+		maps.DeleteFunc(want, func(version *draft, _ bool) bool {
+			return slices.ContainsFunc(version.owners(settled), func(id string) bool { return slices.Contains(spare, id) })
+		})
+		erased, dropped := f.purge(d.id, also, spare)
+		require.ElementsMatch(f.t, copiesOf(want), copiesOf(dropped), "purge of %s, but not %v", d.id, spare)
+		require.ElementsMatch(f.t, f.served(want), erased, "purge of %s, but not %v", d.id, spare)
 	}
 }
 

@@ -5,71 +5,104 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// planPurge finds the other places that a purge covers, before its retraction hides which of them are live. It returns
-// the retractions of the earlier ids that a feed has left in service.
-func (w *writer) planPurge(id string) (retracts []*wire.VersionCommand_Retract) {
+// A purge erases unasked only what is certain to be its document's: the latest versions under its id, the same text
+// under a later one, and the past of files that have become nothing else. Whatever else a link leads to is another
+// document's too. The operator says of each such document whether it is erased or spared, or else the purge is refused.
+
+// planPurge finds the places that a purge covers, before its retraction hides which of them are live. It returns
+// the retractions of the others that are in service.
+func (w *writer) planPurge(cmd *wire.VersionCommand) (retracts []*wire.VersionCommand_Retract) {
 	if !w.convertSome() && w.err == nil {
 		w.err = refusal.Unavailable(refusal.Unreachable,
 			"the version store is still reading where files moved before an upgrade or a restore: purge again in a moment")
 	}
-	w.linking.purged = w.placesToPurge(id, false)
-	refused := map[string]bool{id: true}
-	for _, p := range presentAmong(w.linking.purged) {
-		switch {
-		case !p.isLive() || p.id == id:
-		case p.sure:
-			retracts = append(retracts, &wire.VersionCommand_Retract{Id: p.id})
-		default:
-			refused[p.id] = true
-			w.conflicts = append(w.conflicts, fmt.Sprintf("%q is in service, and may have the text of %q, though that is only "+
-				"inferred: look at it, and retract it first if the purge should erase it too", p.id, id))
+	id, k := cmd.Retention.Id, w.newWalk()
+	linked, certain := w.placesToPurge(id)
+	served := placesByID{}
+	for _, p := range linked {
+		if p.sure && p.isLive() { // such as the old id that a feed has left in service
+			p.first = p.last
+			w.linking.purged, served[p.id] = append(w.linking.purged, p), []place{p}
 		}
 	}
-	for _, other := range w.doubtedOwners(id) {
-		if !refused[other] {
-			w.conflicts = append(w.conflicts, fmt.Sprintf("%q has kept versions that may have some text of %q, though that is only "+
-				"inferred: look at them, and retract it first if the purge should erase them too", other, id))
+	var tied, undecided []string
+	for _, other := range slices.Sorted(maps.Keys(certain)) {
+		w.linking.purged, tied = append(w.linking.purged, certain[other]...), append(tied, other)
+	}
+	isSpared := func(owner string) bool { return slices.Contains(cmd.Spare, owner) }
+	for _, p := range linked {
+		var owners []string
+		for _, owner := range k.owners(p, certain) {
+			if owner.id != id && !served.has(owner.id, owner.last) {
+				owners = append(owners, owner.id)
+			}
+		}
+		if tied = append(tied, owners...); slices.ContainsFunc(owners, isSpared) {
+			continue
+		}
+		if w.linking.purged = append(w.linking.purged, p); len(owners) > 0 && w.hasMoreThan(p, certain) {
+			undecided = append(undecided, owners...)
+		}
+	}
+	w.requireAnswers(cmd, undecided, tied)
+	for _, p := range presentAmong(w.linking.purged) {
+		if p.isLive() && p.id != id {
+			retracts = append(retracts, &wire.VersionCommand_Retract{Id: p.id})
 		}
 	}
 	return retracts
 }
 
-// placesToPurge has, for an id that its file has left, the documents that took parts of it. firm is as for a walk.
-func (w *writer) placesToPurge(id string, firm bool) []place {
-	forward, back := w.newWalk(), w.newWalk()
-	forward.firm, back.firm = firm, firm
-	forward.parts = !firm && hasGone(w.load(id))
-	return slices.DeleteFunc(slices.Concat(forward.later(id), back.earlier(id)), place.isPending)
-}
-
-// doubtedOwners returns the documents whose kept versions only a guess ties to a purge, unless they are retracted or go with it.
-func (w *writer) doubtedOwners(id string) (ids []string) {
-	firm := map[string][]place{}
-	for _, p := range w.placesToPurge(id, true) {
-		firm[p.id] = append(firm[p.id], p)
-	}
-	isFirm := func(id string, number uint64) bool {
-		return slices.ContainsFunc(firm[id], func(p place) bool { return p.has(number) })
-	}
-	k := w.newWalk()
-	for _, p := range w.linking.purged {
-		for _, op := range w.scan(keys.KeptPrefix(p.id)) {
-			if number := keys.KeptNumber(op.Key); p.has(number) && !isFirm(p.id, number) {
-				for _, owner := range k.owners(p.id, number) {
-					if !keys.WhollyRetracted(owner.latest) && !isFirm(owner.id, owner.last) {
-						ids = append(ids, owner.id)
-					}
-				}
-			}
+// placesToPurge returns all that links lead to, and among that the document's own versions, and their text under later ids.
+func (w *writer) placesToPurge(id string) (linked []place, certain placesByID) {
+	forward := w.newWalk()
+	forward.parts = hasGone(w.load(id))
+	later, earlier := slices.DeleteFunc(forward.later(id), place.isPending), w.newWalk().earlier(id)
+	certain = placesByID{id: {earlier[0]}}
+	for _, p := range later {
+		if !p.sure {
+			p.last = p.first
+		}
+		if p.arrivedSure {
+			certain[p.id] = append(certain[p.id], p)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(ids)))
+	return slices.Concat(later, slices.DeleteFunc(earlier, place.isPending)), certain
+}
+
+// hasMoreThan reports whether a place has a served or kept version besides some.
+func (w *writer) hasMoreThan(p place, some placesByID) bool {
+	return p.isLive() && !some.has(p.id, p.last) || slices.ContainsFunc(w.scan(keys.KeptPrefix(p.id)), func(op *wire.Op) bool {
+		number := keys.KeptNumber(op.Key)
+		return p.has(number) && !some.has(p.id, number)
+	})
+}
+
+// requireAnswers refuses a purge that doesn't name the documents whose fate is in doubt, or names one that it can't reach.
+func (w *writer) requireAnswers(cmd *wire.VersionCommand, undecided, tied []string) {
+	var unnamed []string
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(undecided))) {
+		if !slices.Contains(cmd.Also, id) {
+			unnamed = append(unnamed, strconv.Quote(id))
+		}
+	}
+	if len(unnamed) > 0 {
+		w.conflicts = append(w.conflicts, fmt.Sprintf("the served or kept versions of %s may have text of %q, though that is only "+
+			"inferred: look at them, and name each document in --also to erase those versions too, or in --spare to leave them",
+			refusal.List(unnamed), cmd.Retention.Id))
+	}
+	for _, id := range cmd.Also {
+		if !slices.Contains(tied, id) {
+			w.conflicts = append(w.conflicts, fmt.Sprintf("nothing links %q to %q: purge it by itself", id, cmd.Retention.Id))
+		}
+	}
 }
 
 // purge follows the document's retraction, in the same command. It covers the other places that its file has had.

@@ -123,21 +123,6 @@ func isUnrelated(a, b *wire.Version) bool {
 	return areComparable(a, b) && sketchOf(a).Likeness(sketchOf(b)) < alike && len(sentences(a).Among(sentences(b))) == 0
 }
 
-// mayBeOtherFile reports whether two texts have no more in common than a footer might explain.
-func mayBeOtherFile(a, b *wire.Version) bool {
-	if !areComparable(a, b) || isSameText(a, b) {
-		return false
-	}
-	ofA, ofB := sentences(a), sentences(b)
-	return sketchOf(a).Likeness(sketchOf(b)) < alike && 2*ofA.Count(ofB) <= min(ofA.InRangeOf(ofB), ofB.InRangeOf(ofA))
-}
-
-// isMadeOf reports whether some sentences are several, and most of a file's.
-func isMadeOf(v *wire.Version, given fingerprint.Passages) bool {
-	n := given.Count(sentences(v))
-	return n > 1 && 2*n > len(sentences(v))
-}
-
 func sentences(v *wire.Version) fingerprint.Passages {
 	return fingerprint.ParsePassages(v.Sketch).Union(fingerprint.RetractedPassages(v.Sketch))
 }
@@ -188,8 +173,6 @@ func (w *writer) whatFollows(p *wire.VersionCommand_Put, h *history) (_ wire.Mov
 		return maybeSame, true
 	case movedBy(named): // a feed that gives the id to another of its documents says so
 		return otherFile, slices.ContainsFunc(w.linksTo(p.Id), func(l link) bool { return l.Kind == named && l.First > latest.Number })
-	case mayBeOtherFile(latest, next): // it has been rewritten, or another file was saved over it
-		return maybeSame, len(moves) > 0 || len(w.linksTo(p.Id)) > 0
 	}
 	return sameFile, len(moves) > 0 // a retracted file came back, which made no version
 }

@@ -102,7 +102,7 @@ func (t *Tracer) HeirsOver(l Link, passes func(Link) bool) []Place {
 
 func (k *walk) present(all []place) (places []Place) {
 	for _, p := range slices.Concat(presentAmong(all), slices.DeleteFunc(slices.Clone(all), func(p place) bool { return !p.isPending() })) {
-		isHost := !p.sure && p.first > 1 && !slices.Contains(k.of(p.id).ends, p.first-1)
+		isHost := !p.sure && !p.arrivedSure && p.first > 1 && !slices.Contains(k.of(p.id).ends, p.first-1)
 		places = append(places, Place{ID: p.id, First: p.first, Record: p.latest, Sure: p.sure, IsHost: isHost})
 	}
 	return places

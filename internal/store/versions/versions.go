@@ -41,6 +41,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		}
 	}
 	w.followLinks(&cmd)
+	result.OtherDocuments = w.linking.others
 	if len(cmd.Puts) > 0 && !w.protocol3 {
 		w.beginUpgrade()
 	}
@@ -234,6 +235,10 @@ func (w *writer) retractAll(retracts []*wire.VersionCommand_Retract) {
 	}
 	for _, r := range retracts {
 		v := open(r.Id)
+		if r.Implied && v.GetNumber() != r.GetExpectedVersion() {
+			w.unseen = append(w.unseen, strconv.Quote(r.Id))
+			continue
+		}
 		if v == nil || !w.expect(r.Id, v, r.ExpectedVersion) {
 			continue
 		}
