@@ -41,9 +41,6 @@ type ShardSearchRequest struct {
 	SkipChunks []*ChunkRef `protobuf:"bytes,9,rep,name=skip_chunks,json=skipChunks,proto3" json:"skip_chunks,omitempty"`
 	// This many of the best candidates bring their passage, if it is under 8 KiB.
 	Passages uint32 `protobuf:"varint,10,opt,name=passages,proto3" json:"passages,omitempty"`
-	// How many of a shard's candidates are in the merged answer, on average. A search by vector takes less care over the
-	// rest. Zero means all of them.
-	Winners float32 `protobuf:"fixed32,23,opt,name=winners,proto3" json:"winners,omitempty"`
 	// The ids of folders whose viewers no longer include the user.
 	ClosedFolders [][]byte `protobuf:"bytes,17,rep,name=closed_folders,json=closedFolders,proto3" json:"closed_folders,omitempty"`
 	// The caller understands Candidate.like.
@@ -156,13 +153,6 @@ func (x *ShardSearchRequest) GetSkipChunks() []*ChunkRef {
 func (x *ShardSearchRequest) GetPassages() uint32 {
 	if x != nil {
 		return x.Passages
-	}
-	return 0
-}
-
-func (x *ShardSearchRequest) GetWinners() float32 {
-	if x != nil {
-		return x.Winners
 	}
 	return 0
 }
@@ -1745,7 +1735,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xfd\x04\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xe9\x04\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -1759,8 +1749,7 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\vskip_chunks\x18\t \x03(\v2\x15.picket.wire.ChunkRefR\n" +
 	"skipChunks\x12\x1a\n" +
 	"\bpassages\x18\n" +
-	" \x01(\rR\bpassages\x12\x18\n" +
-	"\awinners\x18\x17 \x01(\x02R\awinners\x12%\n" +
+	" \x01(\rR\bpassages\x12%\n" +
 	"\x0eclosed_folders\x18\x11 \x03(\fR\rclosedFolders\x12\x14\n" +
 	"\x05brief\x18\r \x01(\bR\x05brief\x12!\n" +
 	"\fknown_covers\x18\x0e \x01(\x06R\vknownCovers\x12\x16\n" +
@@ -1769,7 +1758,7 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\tselection\x18\x1e \x01(\v2\x16.picket.wire.SelectionR\tselection\x121\n" +
 	"\bkeywords\x18\x14 \x01(\v2\x15.picket.wire.KeywordsR\bkeywords\x12!\n" +
 	"\fsample_terms\x18\x15 \x03(\x06R\vsampleTerms\x12!\n" +
-	"\fsample_slice\x18\x16 \x01(\rR\vsampleSliceJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11\"\xe2\x01\n" +
+	"\fsample_slice\x18\x16 \x01(\rR\vsampleSliceJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xe2\x01\n" +
 	"\tSelection\x12)\n" +
 	"\x05where\x18\x01 \x03(\v2\x13.picket.wire.ClauseR\x05where\x12\x18\n" +
 	"\afolders\x18\x02 \x03(\fR\afolders\x12\x1c\n" +

@@ -62,14 +62,6 @@ func (m *ShardSearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.Winners != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Winners))))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xbd
-	}
 	if m.SampleSlice != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SampleSlice))
 		i--
@@ -1748,9 +1740,6 @@ func (m *ShardSearchRequest) SizeVT() (n int) {
 	if m.SampleSlice != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SampleSlice))
 	}
-	if m.Winners != 0 {
-		n += 6
-	}
 	if m.Selection != nil {
 		l = m.Selection.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2825,17 +2814,6 @@ func (m *ShardSearchRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 23:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Winners", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.Winners = float32(math.Float32frombits(v))
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Selection", wireType)
