@@ -35,6 +35,10 @@ A gateway can't see that a caller has gone if a proxy keeps the connection.
 A write that is past the limit may still use what the gateway knew 50 ms after reading it. Without that, a large put would be refused for its
 own caller's previous one. A caller that gives up within 250 ms, or during a queue of quick turns, still looks like one that waits.
 
+So before a bare write gets a newer basis, the gateway reads the records that it would postpone or reinstate. If one was expired or
+retracted after the fence that began at its arrival, it is refused. Puts that only compete with puts still take turns. A shorter limit would only
+have narrowed the window, and refused honest writers on a busy machine.
+
 ## A slow put that confirmations keep overtaking
 
 | option | why not, or why |

@@ -28,6 +28,7 @@ import (
 //
 // A proxy may keep the connection of a caller that has gone. So a write that has been held up for longer than a
 // caller would surely wait gets no newer basis than what the gateway knew as it read the request.
+// However quick it is, it gets none that would let it lift an expiry or a retraction made since (basis_documents.go).
 //
 // A request may have lain unread through a stall of the gateway, and its caller may have
 // gone long ago. So "shortly before" is counted in ticks, which stand still in a stall,
@@ -208,6 +209,9 @@ func (w *write) renewBasis(ctx context.Context, stale error) error {
 		if latest = w.arrival.known.Load()[w.store].Wire(); latest.GetRevision() <= w.command.Basis.GetRevision() {
 			return refusal.Unavailable(refusal.CatchingUp, "the write was held up, and %s: send it again", refusal.Message(stale))
 		}
+	}
+	if err := w.refuseToLift(ctx, token.PointOf(latest)); err != nil {
+		return err
 	}
 	w.command.Basis = latest
 	return nil

@@ -43,6 +43,8 @@ type write struct {
 	arrival arrival
 	// slow says that it was held up on its way to being refused for a stale basis.
 	slow bool
+	// versions is the body of a write to the version store.
+	versions *wire.VersionCommand
 }
 
 // newWrite must be called after the request has arrived, since it takes the stamp.
@@ -113,6 +115,7 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 	if w.command.Body, err = body.MarshalVT(); err != nil {
 		return "", err
 	}
+	w.versions, _ = body.(*wire.VersionCommand)
 	if ticket := ticketOf(ctx); ticket != nil && !w.command.Bulk {
 		if err := ticket.Begin(ctx, 1+len(w.command.Body)/commandBytesPerCost); err != nil {
 			return "", err

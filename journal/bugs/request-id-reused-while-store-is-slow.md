@@ -1,0 +1,13 @@
+# A request id was reused while the other store was slow
+
+Open.
+
+Found by the journal's own list of gaps, through a script, which a model ran. A grant reused a retraction's id while the version store
+was paused, and was applied: after 100 ms a write goes on without the other store's answer.
+
+Tried: a write that only adds grants waits for that answer, and is `unavailable` without it. The script then passes. But our clients give
+every write an id, so no grant got in while the version store had no majority, and `TestOneStoreLosesItsMajority` requires that they do.
+It was taken out again. A revocation may not wait in any case (W13), and a longer wait only moves the window.
+
+Only the silent store knows its ids. So a write can't both go on without it and be checked: either ids become per store, or each store's
+writes need both.
