@@ -49,11 +49,11 @@ func (w *writer) guardFirst(p *wire.VersionCommand_Put) {
 	}
 }
 
-// guardRoot refuses a file whose sender has not seen the start of the last import of its folder, which saves the root.
+// guardRoot refuses a file whose sender has not seen the start of the last import of its root, which saves that.
 // That import can't confirm the absence of a file by its id.
 func (w *writer) guardRoot(p *wire.VersionCommand_Put) {
-	root, _, inFolder := strings.Cut(p.Id, "/")
-	if inFolder && p.WholeRecord && p.Version.Origin == wire.Version_ORIGIN_FILE && !w.protocol3 {
+	root, _, _ := strings.Cut(p.Id, "/")
+	if p.WholeRecord && p.Version.Origin == wire.Version_ORIGIN_FILE && !w.protocol3 {
 		w.tx.Opens(keys.Roots.Key(root), root)
 	}
 }
