@@ -9,6 +9,12 @@ import (
 // WhollyRetracted reports whether a document is retracted, and not just withdrawn because its file is gone.
 func WhollyRetracted(v *wire.Version) bool { return v.GetRetracted() && !v.GetWithdrawn() }
 
+// RetractedAndDeleted knows a retracted document whose file has gone, by the cut that the deletion made.
+// Such a one is never withdrawn. Release 0.1.2 made no cuts.
+func RetractedAndDeleted(v *wire.Version) bool {
+	return v.GetRetracted() && slices.ContainsFunc(v.Transfers, func(t *wire.Transfer) bool { return t.Last == v.Number })
+}
+
 // RetractedExtent measures how much of a version is retracted: the number of
 // retracted chunks, or one more than all for the whole document. It only rises.
 func RetractedExtent(v *wire.Version) uint32 {

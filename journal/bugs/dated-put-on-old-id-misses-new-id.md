@@ -1,7 +1,8 @@
-# A dated put on an old id misses the new id
+# A dated put on an old id missed the new id
 
-Open.
-
-Found by a model that tested the forwarding of expiries as a user would, with a script of this name.
-
-A plain put's date on an old id does not reach the new id, since only loads name a date to forward. Nothing was tried.
+- **Found by** a check of the forwarding of expiries, which a model ran.
+- **It showed** when a program put an old id with a past expiry, or put it unchanged before a feed expired it.
+- **Cause.** Only loads named a date to forward, and a plain put had no digest.
+- **Fix.** A plain put names its date, and has a digest of its words. See [the options](../a-feeds-move.md).
+- **Test.** `TestADateOnAnOldIDReachesTheDocumentByAnyWrite`.
+- **Cost.** One scan for links for each dated put.

@@ -49,30 +49,6 @@ func (l *load) inheritExpiry() (kept bool) {
 	return false
 }
 
-// noteSameChunks tells the store if a dated document has the chunks that it replaces, whatever its title and metadata.
-// The date is then meant for the ids that those have moved to as well. See versions.keepNamedMoves.
-func (l *load) noteSameChunks(ctx context.Context) error {
-	latest, next := l.latest, l.next
-	if l.put.NamedExpiry == nil || latest == nil || latest.Retracted || latest.Chunks != next.Chunks ||
-		bytes.Equal(latest.Digest, next.Digest) {
-		return nil
-	}
-	links, err := l.Backend.Read(ctx, &wire.GetRequest{Prefixes: [][]byte{keys.LinksFromPrefix(l.doc.GetId())}})
-	if err != nil || len(links.GetOps()) == 0 {
-		return err // a document that has never moved must not wait for its shard
-	}
-	old, err := l.Backend.Content(ctx, l.doc.GetId(), latest)
-	if err != nil {
-		return err
-	}
-	_, served := partition(latest, old.GetChunks())
-	_, wanted := partition(latest, l.doc.GetChunks())
-	if len(served) > 0 && slices.EqualFunc(served, wanted, func(a, b *picketv1.Chunk) bool { return a.GetText() == b.GetText() }) {
-		next.ReplacedDigest = next.Digest
-	}
-	return nil
-}
-
 // joinedExpiry returns the earliest expiry of the document's own record and those that it has moved from.
 // It is a source's to postpone only if all their dates are.
 func (l *load) joinedExpiry() *wire.Version {

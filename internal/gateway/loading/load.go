@@ -44,6 +44,9 @@ func (l *load) plan(ctx context.Context) (step, error) {
 	if err := l.inheritRetractions(ctx); err != nil {
 		return step{}, err
 	}
+	if err := l.noteMovedText(ctx); err != nil {
+		return step{}, err
+	}
 	if l.next.Retracted && keys.WhollyRetracted(l.latest) {
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_RETRACTED), nil
@@ -56,9 +59,6 @@ func (l *load) plan(ctx context.Context) (step, error) {
 	case l.isOutdated() && !l.mendsStoredVersion():
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_OUTDATED), nil
-	}
-	if err := l.noteSameChunks(ctx); err != nil {
-		return step{}, err
 	}
 	return l.write(), nil
 }
@@ -265,7 +265,7 @@ func (l *load) note(learned *wire.Version) *wire.VersionCommand_Note {
 
 // identify gives the next version its origin. A file's document stays the file's, whatever loads it, until the file has gone.
 func (l *load) identify() {
-	gone := l.latest.GetWithdrawn() || l.latest.GetMovedTo() != "" && !l.next.Retracted
+	gone := l.latest.GetWithdrawn() || (keys.RetractedAndDeleted(l.latest) || l.latest.GetMovedTo() != "") && !l.next.Retracted
 	if !l.GetFiles() && (l.latest.GetOrigin() != wire.Version_ORIGIN_FILE || gone) {
 		return
 	}

@@ -134,7 +134,7 @@ func (s Service) planDocument(
 		Reinstate:       doc.GetReinstate(),
 		Version: &wire.Version{
 			Chunks: uint32(len(doc.GetChunks())), Expires: Micros(doc.GetExpiresAt()), SourceVersion: doc.SourceVersion,
-			Origin: wire.Version_ORIGIN_NAMED,
+			Origin: wire.Version_ORIGIN_NAMED, TextDigest: textDigest(doc),
 		},
 	}
 	if text := cmp.Or(doc.GetBasedOn(), req.GetBasedOn()); text != "" {
@@ -155,6 +155,7 @@ func (s Service) planPut(
 	ctx context.Context, doc *picketv1.Document, put *wire.VersionCommand_Put, stored records,
 ) (step, error) {
 	ids, latest := []string{doc.GetId()}, stored.of[doc.GetId()]
+	put.NamedExpiry = put.Version.Expires
 	if !keys.HasRetractions(latest) {
 		put.Unscreened = true
 		return step{put: put}, nil

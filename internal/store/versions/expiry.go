@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"bytes"
 	"slices"
 
 	"larkmoor.example/picket/internal/keys"
@@ -18,23 +19,19 @@ func (w *writer) shareExpiries(notes []*wire.VersionCommand_Note) {
 	}
 }
 
-// forwardExpiries follows a command's puts. A feed may still know a document by an id that it has moved from, so the
-// date that a load names binds the document's present places too. It postpones none, and confirms them all.
+// forwardExpiries follows a command's puts. A feed or a program may still know a document by an id that it has moved
+// from, so the date that a put names binds the document's present places too. It postpones none, and confirms them all.
 func (w *writer) forwardExpiries(puts []*wire.VersionCommand_Put) {
 	for _, p := range puts {
 		if p.NamedExpiry == nil || w.protocol3 {
 			continue
 		}
 		old := w.load(p.Id)
-		w.forwardExpiry(p, max(old.Written, old.ExpiryWritten) == w.tx.Revision())
-	}
-}
-
-// forwardExpiry forwards one put's date. isNews says that the put changes its own document.
-func (w *writer) forwardExpiry(p *wire.VersionCommand_Put, isNews bool) {
-	for _, place := range w.placesOfText(p.Id) {
-		w.bindExpiry(place.id, p, isNews)
-		w.confirm(place.id)
+		isNews := max(old.Written, old.ExpiryWritten) == w.tx.Revision()
+		for _, place := range w.placesOfText(p.Id) {
+			w.bindExpiry(place.id, p, isNews)
+			w.confirm(place.id)
+		}
 	}
 }
 
@@ -43,54 +40,74 @@ func (w *writer) forwardExpiry(p *wire.VersionCommand_Put, isNews bool) {
 func (w *writer) placesOfText(id string) []place {
 	k := w.newWalk()
 	for _, l := range w.linksFrom(id) {
-		if v := w.load(id); l.isMove() && (l.Last == v.Number || isSameDigest(v, w.load(l.to))) {
+		if l.isMove() && w.hasMovedText(w.load(id), l) {
 			k.follow(l, true)
 		}
 	}
 	return slices.DeleteFunc(presentAmong(k.onward()), func(p place) bool { return p.id == id || k.isNewcomer(p, id) })
 }
 
+// hasMovedText reports whether the record of a link's old id has the text as it left, as it arrived, or as it is now.
+func (w *writer) hasMovedText(v *wire.Version, l link) bool {
+	return l.Last == v.Number || l.knowsTextOf(v) || haveSameWords(v, w.load(l.to))
+}
+
+func (l link) knowsTextOf(v *wire.Version) bool {
+	return slices.ContainsFunc(l.TextDigests, func(digest []byte) bool { return bytes.Equal(digest, v.TextDigest) })
+}
+
+func (l link) addTextOf(v *wire.Version) {
+	if len(v.TextDigest) > 0 && !l.knowsTextOf(v) {
+		l.TextDigests = append(l.TextDigests, v.TextDigest)
+	}
+}
+
+// haveSameWords reports false where it can't tell.
+func haveSameWords(a, b *wire.Version) bool {
+	return isSameDigest(a, b) || len(a.TextDigest) > 0 && bytes.Equal(a.TextDigest, b.TextDigest)
+}
+
 // isNewcomer reports whether a place is an id that the text of another has passed through, and that has other text now.
 func (k *walk) isNewcomer(p place, start string) bool {
-	if p.sure || len(p.latest.Digest) == 0 || isSameDigest(p.latest, k.load(start)) {
+	if p.sure || len(p.latest.Digest)+len(p.latest.TextDigest) == 0 || haveSameWords(p.latest, k.load(start)) {
 		return false
 	}
 	return slices.ContainsFunc(k.of(p.id).links, func(l link) bool {
 		isBack := slices.ContainsFunc(k.linksTo(p.id), func(in link) bool { return in.First > l.Last })
-		return l.Kind == named && !l.Doubted && l.Last < p.latest.Number && !isBack && !isSameDigest(p.latest, k.load(l.to))
+		return l.Kind == named && !l.Doubted && !isBack && !k.hasMovedText(p.latest, l)
 	})
 }
 
-// bindExpiry gives a document the date that a load has named for one of its earlier ids.
+// bindExpiry gives a document the date that a put has named for one of its earlier ids. isNews says that the put has
+// changed its own document.
 func (w *writer) bindExpiry(id string, p *wire.VersionCommand_Put, isNews bool) {
 	v := w.load(id)
 	own := v.ExpirySource == p.NamedBy
-	if own && !isNews {
-		return // the source's word on the new id is the later one
+	if !isNews && (own || p.NamedBy == "") {
+		return // the source's word on the new id is the later one, or source_version has kept a plain put out
 	}
 	if keys.Postpones(p.NamedExpiry, v.Expires) || !own && v.ExpirySource != "" {
-		w.joinExpiry(v, &wire.Version{Expires: p.NamedExpiry, ExpirySource: p.NamedBy, ExpiryShortened: true})
+		w.joinExpiry(v, &wire.Version{Expires: p.NamedExpiry, ExpirySource: p.NamedBy, ExpiryShortened: p.NamedBy != ""})
 		w.save(id, v)
 	}
 }
 
-// keepNamedMoves is for a load that gives an old id a new version with the text that it had. That text has still moved.
-// Purges rely on links, so only equal digests move one. If just the chunks are the same, the date alone follows it.
-// The gateway says so by sending the new digest as the replaced one.
+// keepNamedMoves is for a put that replaces a version which a feed has moved. The link remembers that version's text.
+// If a load has changed nothing, the new version has moved too. Purges rely on that, so the same words aren't enough.
 func (w *writer) keepNamedMoves(p *wire.VersionCommand_Put, latest *wire.Version) {
-	if latest.Number == 0 || len(p.MovedFrom) > 0 {
-		return
-	}
-	if p.NamedExpiry != nil && len(p.Version.ReplacedDigest) > 0 {
-		w.forwardExpiry(p, true)
-	}
-	if !isSameDigest(latest, p.Version) && (len(latest.Digest) > 0 || p.NamedExpiry == nil) {
+	if latest.Number == 0 {
 		return
 	}
 	for _, l := range w.linksFrom(p.Id) {
-		isSame := len(latest.Digest) > 0 || isSameDigest(w.load(l.to), p.Version)
-		if l.Kind == named && l.Last == latest.Number && isSame {
-			w.changeLink(l, func() { l.Last, l.Doubted = p.Version.Number, l.Doubted || len(latest.Digest) == 0 })
+		if l.Kind != named || l.Last != latest.Number {
+			continue
 		}
+		wasPlainPut := len(latest.Digest) == 0
+		isSame := isSameDigest(latest, p.Version) || wasPlainPut && p.NamedExpiry != nil && isSameDigest(w.load(l.to), p.Version)
+		w.changeLink(l, func() {
+			if l.addTextOf(latest); isSame && len(p.MovedFrom) == 0 {
+				l.Last, l.Doubted = p.Version.Number, l.Doubted || wasPlainPut
+			}
+		})
 	}
 }

@@ -29,7 +29,7 @@ func inherit(p *wire.VersionCommand_Put, latest *wire.Version) {
 	if next.Expires == nil && !p.NeverExpires {
 		next.Expires, next.ExpirySource, next.ExpiryShortened = latest.Expires, latest.ExpirySource, latest.ExpiryShortened
 	}
-	if latest.Number > 0 && !latest.Withdrawn { // a file's document stays the file's
+	if latest.Number > 0 && !latest.Withdrawn && !keys.RetractedAndDeleted(latest) { // a file's document stays the file's
 		next.Origin, next.Sketch, next.FirstId = latest.Origin, latest.Sketch, latest.FirstId
 	}
 }
@@ -113,6 +113,9 @@ func (w *writer) learn(v, learned *wire.Version) {
 	w.shorten(v, learned)
 	if len(learned.Digest) > 0 { // a load has found the file in this place
 		v.Digest, v.MovedTo, v.AlsoMovedTo = learned.Digest, "", nil
+	}
+	if len(learned.TextDigest) > 0 {
+		v.TextDigest = learned.TextDigest
 	}
 	if len(learned.Sketch) > 0 {
 		v.Sketch = learned.Sketch

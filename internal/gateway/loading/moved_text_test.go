@@ -1,0 +1,72 @@
+package loading_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A document is renumbered, with or without edits. Feeds and programs go on writing to its old ids: its text under
+// other titles and in other chunks, or a newcomer's. The twin keeps the earliest date that came with its text.
+func TestADateOnAnOldIDReachesTheDocumentByAnyWrite(t *testing.T) {
+	for seed := range uint64(300) {
+		f, r := newFeed(t), rand.New(rand.NewPCG(seed, 1))
+		write := func(doc *picketv1.Document) {
+			doc.Title = fmt.Sprint("Title ", r.IntN(3))
+			if source := []string{"", "policies", "retention"}[r.IntN(3)]; source == "" {
+				f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{doc}})
+			} else {
+				f.send(loadOf(source, doc))
+			}
+		}
+		ids, texts, want := []string{"0"}, map[string][]string{"0": {flood, theft}}, never
+		write(document("0", texts["0"]...))
+		if seed%3 == 0 { // as release 0.1.2 stored it
+			f.Rewrite("0", func(v *wire.Version) { v.TextDigest = nil })
+		}
+		for step := 1; step < 14; step++ {
+			present := ids[len(ids)-1]
+			if step == 1 || r.IntN(6) == 0 {
+				next := fmt.Sprint(step)
+				if ids, texts[next] = append(ids, next), texts[present]; r.IntN(2) == 0 {
+					texts[next] = []string{fmt.Sprint("Edition ", step, "."), flood}
+				}
+				f.send(loadOf("policies", renamed(present, document(next, texts[next]...))))
+				continue
+			}
+			old := ids[r.IntN(len(ids)-1)]
+			text, isNewcomer := texts[old], r.IntN(4) == 0
+			if isNewcomer {
+				text = []string{fmt.Sprint(fire, step)}
+			} else if r.IntN(3) == 0 {
+				text = []string{strings.Join(text, "\n")}
+			}
+			doc := document(old, text...)
+			if r.IntN(2) == 0 {
+				if doc = expiring(old, 2060-step, text...); !isNewcomer {
+					want = 2060 - step
+				}
+			}
+			write(doc)
+			require.Equal(t, want, f.year(present), "seed %d, step %d", seed, step)
+		}
+	}
+}
+
+func TestAPutThatItsSourceVersionKeepsOutForwardsNoDate(t *testing.T) {
+	f := newFeed(t)
+	doc := document("old", flood)
+	doc.SourceVersion = new(uint64(2))
+	f.load(doc)
+	f.load(renamed("old", expiring("new", 2040, flood)))
+	doc = expiring("old", 2020, flood)
+	doc.SourceVersion = new(uint64(1))
+	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{doc}})
+	require.Equal(t, 2040, f.year("new"))
+}
