@@ -150,6 +150,7 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 			file.MovedTo = ""
 		}
 	}
+	l.warnOfRenumbered()
 	return l.withdraw(ctx, plan)
 }
 
@@ -245,6 +246,7 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 	}
 	for _, r := range l.renumbered {
 		add("doc:", tree.Carry{Move: r.Move, Exact: r.isSole && !r.isServed, Vacated: !r.isRefilled}, placed || r.isServed)
+		copies[len(copies)-1].Named = r.bringsText
 	}
 	return copies
 }

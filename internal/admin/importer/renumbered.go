@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -16,6 +17,8 @@ type renumbering struct {
 	isServed, isRefilled bool
 	// isSole says that the document had the old id last, and is made of no other.
 	isSole bool
+	// bringsText is false if the old id has no document, or the new one has already come from it.
+	bringsText bool
 }
 
 // findRenumbered returns the moves that the input states and that no import has finished. A feed may name an earlier
@@ -50,9 +53,22 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 				isServed := stored[to] != nil && !stored[to].GetRetracted()
 				next := stored[from].GetMovedTo()
 				isSole := slices.Equal(latest, []string{from}) && (next == "" || next == to) && !l.input.merged[to]
-				found = append(found, renumbering{tree.Move{From: from, To: to}, isServed, inInput[from], isSole})
+				bringsText := stored[from] != nil && stored[to].GetFirstId() != cmp.Or(stored[from].GetFirstId(), from)
+				found = append(found, renumbering{tree.Move{From: from, To: to}, isServed, inInput[from], isSole, bringsText})
 			}
 		}
 	}
 	return found, err
+}
+
+// warnOfRenumbered names the documents in service that a feed's moves have closed to anybody.
+func (l *loader) warnOfRenumbered() {
+	var closed []string
+	for _, r := range l.renumbered {
+		if r.isServed && l.closed[tree.Move{From: "doc:" + r.From, To: "doc:" + r.To}] {
+			closed = append(closed, r.To)
+		}
+	}
+	l.warn("these documents were in service, and are now closed as far as the ids in their moved_from; "+
+		"picket lift lists the grants that they have lost", slices.Compact(closed))
 }

@@ -44,7 +44,7 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		return false
 	}
 	r := w.restrictionsOf(c.From)
-	r.hearing = heard
+	r.own, r.hearing = w.withoutGuessedGrants(c, r.own), heard
 	switch {
 	case w.protocol3:
 	case departs(c) && !w.links.reused[c.From]: // a repeat, so the old id's parent may be the other file's by now

@@ -70,7 +70,8 @@
 //
 // Whatever closes an old id later reaches every present place of its thing, by links (forward_links.go), and all of
 // a user's spellings (forward_directory.go). Only an exact link carries a parent (forward_parent.go). What a guessed
-// one closes is listed, as a deferred edit of "hand".
+// one closes is listed, as a deferred edit of "hand". An id in service that a feed moves text to loses the readers
+// that the old id lacks (forward_named.go).
 //
 // twin_test.go checks the table against a naive twin, and claims_test.go the facts with a value. carry_test.go and
 // forward_parent_test.go check a renamed store against one that is not, and forward_links_test.go where closings go.

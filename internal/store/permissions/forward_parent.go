@@ -77,7 +77,7 @@ func (w *writer) handBack(s *slot, change *picketv1.PermissionChange, source str
 	case s.has(keys.ByHand):
 		after.sources = feeds
 		w.store(s, after)
-	case !present || keys.IsWallsOnly(change.GetAdd().GetRelation()):
+	case !present || keys.IsWallsOnly(change.GetAdd().GetRelation()) || s.isDisplacedRow(source, target):
 		return s
 	case slices.Contains(s.pin.GetAgreed(), source): // the pin that withholds it is none against this feed
 		after.pin.Reopened = true
@@ -244,7 +244,7 @@ func (w *writer) givesWay(s *slot, oldPlacers []string) bool {
 }
 
 // exposes reports whether a document would show text of an old id to people whom that was filed away from.
-// It wasn't if its folder has readers, and they include all of its own directory's.
+// A file wasn't if its folder has readers, and they include all of its own directory's. A feed's id names no directory.
 func (w *writer) exposes(host *slot, old string, filedIn []byte) bool {
 	if !host.grants() {
 		return false
@@ -253,14 +253,20 @@ func (w *writer) exposes(host *slot, old string, filedIn []byte) bool {
 	if len(allowed) == 0 {
 		return true
 	}
-	isKeptOut := func(viewer string) bool {
-		principals := w.principals(viewer)
-		return !slices.ContainsFunc(allowed, func(name string) bool { return principals[name] })
-	}
 	_, id, _ := strings.Cut(old, ":")
 	directory := path.Dir(id)
-	isFiledAway := !w.known("folder:"+directory) || slices.ContainsFunc(w.viewers([]byte(directory)), isKeptOut)
-	return isFiledAway && slices.ContainsFunc(w.viewers(host.target), isKeptOut)
+	isFile := w.known("folder:"+directory) && !w.isNamedMove(old, host.fact.Name())
+	return (!isFile || w.hasOtherReaders([]byte(directory), allowed)) && w.hasOtherReaders(host.target, allowed)
+}
+
+// hasOtherReaders reports whether a folder may be read by somebody who is not among some viewers.
+func (w *writer) hasOtherReaders(folder []byte, allowed []string) bool {
+	return slices.ContainsFunc(w.viewers(folder), func(viewer string) bool { return w.isKeptOut(viewer, allowed) })
+}
+
+func (w *writer) isKeptOut(viewer string, allowed []string) bool {
+	principals := w.principals(viewer)
+	return !slices.ContainsFunc(allowed, func(name string) bool { return principals[name] })
 }
 
 // viewers returns those of a folder and of all above it.
@@ -297,8 +303,16 @@ func (s *slot) displace() {
 	}
 }
 
+// isDisplacedRow reports whether a feed only repeats the row that it had before the id was withheld.
+func (s *slot) isDisplacedRow(source string, folder []byte) bool {
+	if s.protocol3 || s.present || s.guess() == nil || source == keys.ByHand || bytes.Equal(s.guess().Target, folder) {
+		return false
+	}
+	return bytes.Equal(s.requestOf(source).GetTarget(), folder)
+}
+
 // withhold takes a new id out of its folder, since it may belong in another. Only a person, or the feeds
-// that placed its old id, may place it again. Lifting the guess puts it in that other folder.
+// that placed its old id, may place it again, and those only with a new row. Lifting the guess puts it in that other folder.
 func (w *writer) withhold(s *slot, folder []byte, placers []string) {
 	s.unplace(placers)
 	w.noteCarried(s, placers)

@@ -92,12 +92,17 @@ func (w *writer) write() ([]byte, error) {
 	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
 	w.prefetch(w.req.Changes)
 	result := wire.PermissionResult{Changed: make([]bool, len(w.req.Changes))}
+	arrivals := w.findArrivals()
 	for i, change := range w.req.Changes {
 		result.Changed[i] = w.apply(change)
 		if w.err != nil {
 			return nil, w.err
 		}
 	}
+	for _, a := range arrivals {
+		result.Changed[a.change] = w.closeArrival(a) || result.Changed[a.change]
+	}
+	w.noteNamedMoves()
 	w.restrictHeldMoves()
 	w.wallNewNames()
 	w.tree.save()
@@ -116,7 +121,7 @@ func (w *writer) write() ([]byte, error) {
 
 // apply reports whether the change altered a fact, and not merely its sources or its pin.
 func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
-	source := cmp.Or(change.Source, w.req.Source, keys.ByHand)
+	source := w.sourceOf(change)
 	if c := change.GetCopyRestrictions(); c != nil {
 		return w.copyRestrictions(c, source)
 	}
@@ -166,6 +171,10 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 		w.noteClosing(after.fact)
 	}
 	return w.forwardChange(change, before, after, e) || resumed || !after.sameFact(before)
+}
+
+func (w *writer) sourceOf(change *picketv1.PermissionChange) string {
+	return cmp.Or(change.Source, w.req.Source, keys.ByHand)
 }
 
 func (w *writer) noteDeferred(s *slot, source string) {

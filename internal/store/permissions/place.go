@@ -17,7 +17,7 @@ func (s *slot) decideParent(e edit) {
 		s.adopt(e.source)
 	case isThere && s.grants() && !s.insists(e):
 		s.confirmParent(e)
-	case !e.byHand() && (placedByOthers || s.closedTo(e.source)):
+	case !e.byHand() && (placedByOthers || s.closedTo(e.source) || s.isDisplacedRow(e.source, e.target)):
 		if others := s.others(e.source); len(others) > 0 || !s.wallsOnly && s.protocol3 {
 			s.sources = others
 		}

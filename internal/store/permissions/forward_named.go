@@ -1,0 +1,106 @@
+package permissions
+
+import (
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keys"
+)
+
+// A feed may move text to an id that is in service: it merges two documents, or gives a number to another. That id's
+// rows were written for other text. So when the move is first named, the id loses the readers that the old one lacks,
+// whoever gave them and however. What is taken away is listed as a guess.
+
+// heardPrefix, a new id and an old one say that a feed has named that move before. It may do so every night.
+const heardPrefix = "n"
+
+// An arrival is a feed's move to an id in service, and how the old id stood before the request. Ids may be swapped.
+type arrival struct {
+	// change is the copy's position in the request.
+	change int
+	to     string
+	// readers is the viewers of the old id and of its folders.
+	readers []string
+	// folder is empty unless the old id had a folder's grants. placers is who put it there.
+	folder  []byte
+	placers []string
+	source  string
+}
+
+func (w *writer) isNamedMove(from, to string) bool {
+	return w.isUsed(keys.Derived.Key(heardPrefix)) && w.has(indexKey(heardPrefix, to, from))
+}
+
+// findArrivals comes before a request's changes.
+func (w *writer) findArrivals() (arrivals []arrival) {
+	for i, change := range w.req.Changes {
+		c := change.GetCopyRestrictions()
+		if !c.GetNamed() || !c.Placed || c.From == c.To || w.isNamedMove(c.From, c.To) || w.hasLostItsRows(c.From) {
+			continue
+		}
+		a := arrival{change: i, to: c.To, readers: w.targets(c.From, keys.Viewer), source: w.sourceOf(change)}
+		if parent := w.load(keys.FactKey(c.From, keys.Parent, "")); parent.grants() {
+			a.readers, a.folder = slices.Concat(a.readers, w.viewers(parent.target)), parent.target
+			if placers := w.placers(parent); !slices.ContainsFunc(placers, parent.closedTo) {
+				a.placers = placers
+			}
+		}
+		arrivals = append(arrivals, a)
+	}
+	return arrivals
+}
+
+// hasLostItsRows reports whether a document has had rows, and has none left. Its feed has gone over to the new id
+// then, so that one's rows are already for its text.
+func (w *writer) hasLostItsRows(name string) bool {
+	return w.has(keys.Seen.Key(name)) && len(w.restrictionsOf(name).own) == 0
+}
+
+// closeArrival comes after all of a request's changes, so that none of them carries away what it closes.
+func (w *writer) closeArrival(a arrival) (changed bool) {
+	for _, viewer := range w.targets(a.to, keys.Viewer) {
+		if w.isKeptOut(viewer, a.readers) {
+			before := w.load(keys.FactKey(a.to, keys.Viewer, viewer))
+			after := before.clone()
+			after.carryRevocation()
+			after.listAsGuessed(before)
+			changed = w.saveCarried(before, after, a.source) || changed
+		}
+	}
+	before := w.load(keys.FactKey(a.to, keys.Parent, ""))
+	if !before.grants() || !w.hasOtherReaders(before.target, a.readers) {
+		return changed
+	}
+	after := before.clone()
+	if len(a.folder) > 0 {
+		w.withhold(after, a.folder, a.placers)
+	} else {
+		w.withhold(after, before.target, nil)
+	}
+	return w.saveCarried(before, after, a.source) || changed
+}
+
+// noteNamedMoves ends a request. An id that has been vacated may get the same document again, and that is news.
+func (w *writer) noteNamedMoves() {
+	for _, change := range w.req.Changes {
+		c := change.GetCopyRestrictions()
+		if !c.GetNamed() || w.isNamedMove(c.From, c.To) {
+			continue
+		}
+		if c.Vacated {
+			for _, earlier := range w.suffixes(indexKey(heardPrefix, c.From, "")) {
+				w.delete(indexKey(heardPrefix, c.From, earlier))
+			}
+		}
+		w.setDerived(heardPrefix, c.To, c.From, nil)
+	}
+}
+
+// withoutGuessedGrants is for a repeat of a feed's move from an id that another document has taken. The grants that a
+// guess has closed there were closed for that one's sake.
+func (w *writer) withoutGuessedGrants(c *picketv1.CopyRestrictions, own []*slot) []*slot {
+	if !c.Named || !c.Refilled || !w.isNamedMove(c.From, c.To) {
+		return own
+	}
+	return slices.DeleteFunc(own, func(s *slot) bool { return !s.fact.Restricts() && s.guess() != nil })
+}

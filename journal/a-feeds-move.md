@@ -1,0 +1,31 @@
+# A feed's move
+
+`moved_from` leaves the old id in service, and may name a new id that is in service too.
+
+## Which dates follow it
+
+A date on the old id may be meant for the document that moved, or for a newcomer.
+
+| option | why not, or why |
+| --- | --- |
+| The digest of the whole document | A new title or a plain put cut the link |
+| The gateway compares the chunks with the stored ones | It needs a shard, and the store forgot the answer by the next night |
+| Move the link whenever the words are the same | Purges follow links, and two documents may differ only in their metadata |
+| A likeness of sketches | Two claims on one form are alike, so a newcomer would expire the other |
+| **A digest of the words in each record, and those that moved in the link** | It works for any write, in any order |
+
+An old id whose words were edited is still taken for a newcomer. `SetExpiry` on it reaches both.
+
+## Who may read the new id
+
+| option | why not, or why |
+| --- | --- |
+| Let every placement yield at a reused id | It misses viewers, and swaps, where no id is ever vacant |
+| Compare as each copy is applied | In a swap the second copy sees what the first has closed |
+| **Note the old ids' readers before the request, and close the others after it** | One rule for merges, reuse and swaps |
+
+It applies when a move is first named, since a feed may name it every night, long after another document has the old id. So two ids
+that are swapped again, in the same directions, are not compared again.
+
+Leaving out every old id without rows was wrong: text that nobody could read was opened. Only one that has lost its rows is left out,
+since a feed that syncs before it imports would otherwise need an operator for each merge.
