@@ -70,3 +70,15 @@ func TestAPutThatItsSourceVersionKeepsOutForwardsNoDate(t *testing.T) {
 	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{doc}})
 	require.Equal(t, 2040, f.year("new"))
 }
+
+func TestAnOldIDThatANewcomerTookFirstForwardsADateOnceItsTextIsBack(t *testing.T) {
+	f := newFeed(t)
+	f.load(document("old", flood))
+	f.load(document("old", fire))
+	f.load(renamed("old", document("new", flood)))
+	f.load(document("new", flood, theft))
+	f.send(loadOf("retention", expiring("old", 2020, fire)))
+	require.Equal(t, never, f.year("new"))
+	f.send(loadOf("retention", expiring("old", 2030, flood)))
+	require.Equal(t, 2030, f.year("new"))
+}

@@ -189,10 +189,11 @@ func (w *writer) receiveNamed(from, to string, others []string, number uint64, a
 		for _, earlier := range w.linksFrom(from) {
 			isOnTheWay := earlier.to != to && (slices.Contains(others, earlier.to) || isSameDigest(w.load(earlier.to), arrived))
 			if earlier.Kind == named && isOnTheWay {
-				l.Last, l.Doubted = earlier.Last, earlier.Doubted
+				l.Last, l.Doubted, l.TextDigests = earlier.Last, earlier.Doubted, earlier.TextDigests
 			}
 		}
 	}
+	l.addTextOf(arrived)
 	w.receive(l, arrived)
 }
 
