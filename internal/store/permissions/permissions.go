@@ -126,15 +126,10 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 		return w.copyRestrictions(c, source)
 	}
 	w.checkNames(change)
-	key, target, present := factOf(change)
+	key, target, _ := factOf(change)
 	resumed := change.GetResume() != "" && !change.Missing && w.endLackedClaims(change.GetResume(), source)
 	before := w.handBack(w.load(key), change, source)
-	e := edit{
-		source: source, present: present, target: target, wallsOnly: keys.IsWallsOnly(change.GetAdd().GetRelation()),
-		missing: change.Missing, mayLift: w.mayLift, protocol2: w.protocol2, mayUndoLostMove: w.mayUndoLostMove(before, source),
-		spansNames: !present && w.spansNames(before), overtaken: w.overtaken,
-	}
-	e.lift = w.req.Lift && !before.isClosedBy(e)
+	e := w.editOf(change, before)
 	after := before.clone()
 	after.keepsPins = w.req.KeepPins
 	placesWallsOnly := e.wallsOnly && before.fact.Relation == keys.Parent
@@ -171,6 +166,18 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 		w.noteClosing(after.fact)
 	}
 	return w.forwardChange(change, before, after, e) || resumed || !after.sameFact(before)
+}
+
+func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {
+	_, target, present := factOf(change)
+	source := w.sourceOf(change)
+	e := edit{
+		source: source, present: present, target: target, wallsOnly: keys.IsWallsOnly(change.GetAdd().GetRelation()),
+		missing: change.Missing, mayLift: w.mayLift, protocol2: w.protocol2, mayUndoLostMove: w.mayUndoLostMove(before, source),
+		spansNames: !present && w.spansNames(before), overtaken: w.overtaken,
+	}
+	e.lift = w.req.Lift && !before.isClosedBy(e)
+	return e
 }
 
 func (w *writer) sourceOf(change *picketv1.PermissionChange) string {
