@@ -107,3 +107,28 @@ func TestTextFromADamagedFileWaitsUntilItIsKnownToBeACopyOrAMove(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatMayBeARenamedOneKeepsItsWallIfItsDamagedFileIsRemoved(t *testing.T) {
+	s := newSite(t)
+	s.write("hb/dispute/papers/advice.md", paragraphs("a", 4)...)
+	s.write("hb/cases/half.md", paragraphs("b", 4)...)
+	s.write("hb/cases/other.md", "other")
+	s.load("hb")
+	s.relate("folder:hb/dispute", "blocked", "user:ben")
+	s.relate("folder:hb/cases", "blocked", "user:ben")
+
+	s.move("hb/dispute", "hb/dispute-2027")
+	s.damage("hb/dispute-2027/papers/advice.md")
+	s.write("hb/dispute-2027/offer.md", "offer")
+	s.remove("hb/cases/half.md")
+	s.damage("hb/unrelated/half.md")
+	s.write("hb/unrelated/memo.md", "memo")
+	_, err := s.try(importer.Options{}, "hb")
+	require.Error(t, err)
+
+	s.remove("hb/dispute-2027/papers/advice.md")
+	s.remove("hb/unrelated/half.md")
+	s.load("hb")
+	require.Contains(t, s.rows(), "folder:hb/dispute-2027,blocked,user:ben")
+	require.Empty(t, s.restrictionsOf("folder:hb/unrelated"))
+}

@@ -35,7 +35,7 @@ func (t *Tree) NoteDamaged(paths map[string]bool) (kept map[string]bool) {
 }
 
 // BesideDamaged returns the files of the new folders that may be old ones renamed, since a damaged file in them is
-// called like one that has gone. The old folders' walls can't be carried until that file can be read.
+// called like one that has gone. Which walls they need is only a guess until that file can be read.
 func (t *Tree) BesideDamaged() (ids []string) {
 	if len(t.damaged) == 0 {
 		return nil
@@ -65,4 +65,23 @@ func (t *Tree) BesideDamaged() (ids []string) {
 		}
 	}
 	return ids
+}
+
+// aboveDamaged returns the pairs of folders that would have moved, if a new, damaged file were a served one of its name
+// that has gone. It may never be mended, and no later import would see that move.
+func (m *matcher) aboveDamaged() (pairs []Move) {
+	byName := map[string][]string{}
+	for id := range m.damaged {
+		if m.Has(id) {
+			byName[path.Base(id)] = append(byName[path.Base(id)], id)
+		}
+	}
+	for from := range m.gone {
+		if isServed(m.stored[from]) && m.movedTo[from] == "" {
+			for _, to := range byName[path.Base(from)] {
+				pairs = append(pairs, m.above(Move{from, to})...)
+			}
+		}
+	}
+	return pairs
 }

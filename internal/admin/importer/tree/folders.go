@@ -70,10 +70,15 @@ func (m *matcher) takeCensus(plan *Plan) folderCensus {
 
 // folderMoves pairs each folder with those that have taken over from it.
 func (m *matcher) folderMoves(plan *Plan) (moves []Carry) {
-	if len(plan.Moves) == 0 {
+	if len(plan.Moves)+len(m.damaged) == 0 {
 		return nil
 	}
 	c, sources := m.takeCensus(plan), map[string]int{}
+	for _, pair := range m.aboveDamaged() {
+		if c.moved[pair] == 0 && c.before[pair.To] == 0 && m.isOffDisk(pair.From) {
+			c.moved[pair] = 1
+		}
+	}
 	for pair, moved := range c.moved {
 		vacated := c.after[pair.From] == 0 || m.isOffDisk(pair.From)
 		isNew, tookMost := c.before[pair.To] == 0, 2*moved > c.before[pair.From]
