@@ -91,9 +91,18 @@ class AsyncClient:
         """Saves a new version of each document, as one step."""
         return await self._write("DocumentService/PutDocuments", {"documents": documents, **options})
 
-    async def retract(self, retractions: Sequence[Retraction], *, request_id: str = "") -> Written:
-        """Withdraws documents or chunks, as one step."""
-        request = {"retractions": retractions, "request_id": request_id}
+    async def retract(
+        self,
+        retractions: Sequence[Retraction],
+        *,
+        also: Sequence[str] = (),
+        spare: Sequence[str] = (),
+        request_id: str = "",
+    ) -> Written:
+        """Withdraws documents or chunks, as one step. also and spare answer a refusal that names other documents."""
+        request: Json = {"retractions": retractions, "request_id": request_id}
+        if also or spare:
+            request.update(also=also, spare=spare)
         return await self._write("DocumentService/RetractDocuments", request)
 
     async def set_expiry(
@@ -170,8 +179,15 @@ class Client:
     def put(self, documents: Sequence[Document], **options: Unpack[WriteOptions]) -> Written:
         return self._wait(self._calls.put(documents, **options))
 
-    def retract(self, retractions: Sequence[Retraction], *, request_id: str = "") -> Written:
-        return self._wait(self._calls.retract(retractions, request_id=request_id))
+    def retract(
+        self,
+        retractions: Sequence[Retraction],
+        *,
+        also: Sequence[str] = (),
+        spare: Sequence[str] = (),
+        request_id: str = "",
+    ) -> Written:
+        return self._wait(self._calls.retract(retractions, also=also, spare=spare, request_id=request_id))
 
     def set_expiry(
         self, document_ids: Sequence[str], expires_at: datetime | None, **options: Unpack[WriteOptions]
