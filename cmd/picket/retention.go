@@ -105,7 +105,7 @@ that is on hold. A node that is away erases it on its return: run the command ag
 	}
 	wait := cmd.Flags().Duration("wait", 15*time.Minute, "how long the nodes that are up get")
 	also := cmd.Flags().StringArray("also", nil, "a `document` that a refusal has named, whose linked versions go too; may be repeated")
-	spare := cmd.Flags().StringArray("spare", nil, "a `document` that a refusal has named, which stays as it is; may be repeated")
+	spare := cmd.Flags().StringArray("spare", nil, "a `document` that a refusal has named, which loses nothing by a guess; may be repeated")
 	asJSON := cmd.Flags().Bool("json", false, "print the receipt as JSON")
 	return withRetention(cmd, func(service retention, args []string) error {
 		ctx, deadline := cmd.Context(), time.Now().Add(*wait)

@@ -8,6 +8,8 @@ Found by a test of the links between versions, which a model wrote and ran.
 
 **Fix.** It walks twice, once only over firm links. Kept versions that only the other walk finds make it refuse, and name their document, unless that is retracted.
 
+Later [no link counted as firm](../asking-before-erasing.md), and `--spare` ended the cost below.
+
 **Test.** `TestAnActOnAnyIDReachesThePlacesOfItsFileAndNoOthers`, whose files now share stray sentences.
 
 **Cost.** Such a letter can be retracted, but not purged until the handbook is retracted too.

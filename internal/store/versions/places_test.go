@@ -270,3 +270,11 @@ func TestAGatewayPlansAgainIfTheHostOfAPartHasChanged(t *testing.T) {
 	cmd.Retracts[0].Implied = false
 	require.Equal(t, refusal.Conflict, refusal.ReasonOf(a.try(cmd)))
 }
+
+func TestAPurgeThatCannotSpareADocumentErasesNothing(t *testing.T) {
+	a := newArchive(t)
+	text := a.text(4)
+	a.file("old", text)
+	a.rename("old", "new", text)
+	require.ErrorContains(t, a.try(answering("old", nil, []string{"new"})), "can't spare it")
+}

@@ -25,6 +25,9 @@ func (w *writer) planPurge(cmd *wire.VersionCommand) (retracts []*wire.VersionCo
 	}
 	id, k := cmd.Retention.Id, w.newWalk()
 	linked, certain := w.placesToPurge(id)
+	for _, other := range slices.Sorted(maps.Keys(certain)) {
+		w.linking.purged = append(w.linking.purged, certain[other]...)
+	}
 	served := placesByID{}
 	for _, p := range linked {
 		if p.sure && p.isLive() { // such as the old id that a feed has left in service
@@ -32,11 +35,7 @@ func (w *writer) planPurge(cmd *wire.VersionCommand) (retracts []*wire.VersionCo
 			w.linking.purged, served[p.id] = append(w.linking.purged, p), []place{p}
 		}
 	}
-	var tied, undecided []string
-	for _, other := range slices.Sorted(maps.Keys(certain)) {
-		w.linking.purged, tied = append(w.linking.purged, certain[other]...), append(tied, other)
-	}
-	isSpared := func(owner string) bool { return slices.Contains(cmd.Spare, owner) }
+	var guessed, undecided []string
 	for _, p := range linked {
 		var owners []string
 		for _, owner := range k.owners(p, certain) {
@@ -44,14 +43,16 @@ func (w *writer) planPurge(cmd *wire.VersionCommand) (retracts []*wire.VersionCo
 				owners = append(owners, owner.id)
 			}
 		}
-		if tied = append(tied, owners...); slices.ContainsFunc(owners, isSpared) {
+		guessed = append(guessed, owners...)
+		if slices.ContainsFunc(owners, func(owner string) bool { return slices.Contains(cmd.Spare, owner) }) {
 			continue
 		}
 		if w.linking.purged = append(w.linking.purged, p); len(owners) > 0 && w.hasMoreThan(p, certain) {
 			undecided = append(undecided, owners...)
 		}
 	}
-	w.requireAnswers(cmd, undecided, tied)
+	w.requireAnswers(cmd, undecided)
+	w.checkAnswers(cmd, guessed)
 	for _, p := range presentAmong(w.linking.purged) {
 		if p.isLive() && p.id != id {
 			retracts = append(retracts, &wire.VersionCommand_Retract{Id: p.id})
@@ -85,8 +86,8 @@ func (w *writer) hasMoreThan(p place, some placesByID) bool {
 	})
 }
 
-// requireAnswers refuses a purge that doesn't name the documents whose fate is in doubt, or names one that it can't reach.
-func (w *writer) requireAnswers(cmd *wire.VersionCommand, undecided, tied []string) {
+// requireAnswers refuses a purge that doesn't name the documents whose fate is in doubt.
+func (w *writer) requireAnswers(cmd *wire.VersionCommand, undecided []string) {
 	var unnamed []string
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(undecided))) {
 		if !slices.Contains(cmd.Also, id) {
@@ -98,8 +99,16 @@ func (w *writer) requireAnswers(cmd *wire.VersionCommand, undecided, tied []stri
 			"inferred: look at them, and name each document in --also to erase those versions too, or in --spare to leave them",
 			refusal.List(unnamed), cmd.Retention.Id))
 	}
-	for _, id := range cmd.Also {
-		if !slices.Contains(tied, id) {
+}
+
+// checkAnswers refuses a purge that couldn't do as it is told. guessed is the documents that it has a choice about.
+func (w *writer) checkAnswers(cmd *wire.VersionCommand, guessed []string) {
+	for _, id := range slices.Concat(cmd.Also, cmd.Spare) {
+		switch isCovered := slices.ContainsFunc(w.linking.purged, func(p place) bool { return p.id == id }); {
+		case slices.Contains(guessed, id):
+		case isCovered && slices.Contains(cmd.Spare, id):
+			w.conflicts = append(w.conflicts, fmt.Sprintf("%q is the same document as %q, so the purge can't spare it", id, cmd.Retention.Id))
+		case !isCovered && slices.Contains(cmd.Also, id):
 			w.conflicts = append(w.conflicts, fmt.Sprintf("nothing links %q to %q: purge it by itself", id, cmd.Retention.Id))
 		}
 	}
