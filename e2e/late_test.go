@@ -283,6 +283,9 @@ func testRequestIDsOfCredentials(t *testing.T, c *rig.Cluster, s session) {
 	}
 	require.NoError(t, repeats.Wait())
 	require.Len(t, slices.Compact(secrets), 1)
+	_, err = client.Service(s.Client, picketv1connect.NewCredentialServiceClient).
+		CreateKey(ctx, &pb.CreateKeyRequest{Name: "another", Scopes: []string{"search"}, RequestId: "one request, sent many times"})
+	refused(t, err, connect.CodeInvalidArgument, "request_id")
 
 	revoke := changes("-doc:shared viewer user:ann")
 	revoke.RequestId = "number 1"

@@ -166,8 +166,8 @@ func (r credentialRecords) FreshAdminKeys(ctx context.Context) ([][]byte, error)
 	return [][]byte{first.value, second.value}, cmp.Or(second.err, first.err)
 }
 
-func (g *gateway) writeCredential(ctx context.Context, entry *wire.RawWrite_Entry) (string, error) {
-	w, err := g.newWrite(ctx, token.Permissions, &picketv1.WritePermissionsRequest{})
+func (g *gateway) writeCredential(ctx context.Context, req *picketv1.CreateKeyRequest, entry *wire.RawWrite_Entry) (string, error) {
+	w, err := g.newWrite(ctx, token.Permissions, req)
 	if err != nil {
 		return "", err
 	}

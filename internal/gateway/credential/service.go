@@ -28,8 +28,9 @@ import (
 type Service struct {
 	*Links
 	Permissions *store.Client
-	// Write saves one control record of the permission store, and returns the token.
-	Write func(context.Context, *wire.RawWrite_Entry) (string, error)
+	// Write saves one control record of the permission store, and returns the token. The request, which may be nil,
+	// is what the store's receipt is for.
+	Write func(context.Context, *picketv1.CreateKeyRequest, *wire.RawWrite_Entry) (string, error)
 	// Secrets returns the gateways' secrets, newest first.
 	Secrets func() [][]byte
 }
@@ -96,8 +97,17 @@ func (s *Service) createKey(
 		return nil, false, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict,
 			"there has been a key named %q, and names are never reused", req.Name)
 	}
-	saved, err := s.save(ctx, req.Name, cmp.Or(old, key), stored)
+	saved, err := s.saveFor(ctx, withHiddenID(req), req.Name, cmp.Or(old, key), stored)
 	return &picketv1.CreateKeyResponse{Secret: secret, Token: saved}, refusal.ReasonOf(err) == refusal.Conflict, err
+}
+
+// withHiddenID keeps the id, from which the secret is derived, out of the stores and their history.
+func withHiddenID(req *picketv1.CreateKeyRequest) *picketv1.CreateKeyRequest {
+	hidden := &picketv1.CreateKeyRequest{Name: req.Name, Scopes: sortedSet(req.Scopes), User: req.User}
+	if req.RequestId != "" {
+		hidden.RequestId = hex.EncodeToString(cluster.HashKey(req.RequestId))
+	}
+	return hidden
 }
 
 // deriveSecret uses the gateways' newest secret, unless an older one gives the key with the wanted hash.
@@ -172,11 +182,17 @@ func (s *Service) get(ctx context.Context, req *wire.GetRequest) ([]*wire.Op, er
 }
 
 func (s *Service) save(ctx context.Context, name string, key *wire.KeyRecord, expected []byte) (string, error) {
+	return s.saveFor(ctx, nil, name, key, expected)
+}
+
+func (s *Service) saveFor(
+	ctx context.Context, req *picketv1.CreateKeyRequest, name string, key *wire.KeyRecord, expected []byte,
+) (string, error) {
 	value, err := key.MarshalVT()
 	if err != nil {
 		return "", err
 	}
-	return s.Write(ctx, &wire.RawWrite_Entry{Key: keyRecord(name), Value: value, Expected: expected})
+	return s.Write(ctx, req, &wire.RawWrite_Entry{Key: keyRecord(name), Value: value, Expected: expected})
 }
 
 // ListKeys lists the keys by name.

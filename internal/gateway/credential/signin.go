@@ -32,7 +32,7 @@ func (s *Service) SetSignIn(ctx context.Context, req *picketv1.SetSignInRequest)
 			return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Unreachable, "no OIDC provider at %q: %v", settings.Issuer, err)
 		}
 	}
-	saved, err := s.Write(ctx, entry)
+	saved, err := s.Write(ctx, nil, entry)
 	return &picketv1.SetSignInResponse{Token: saved}, err
 }
 
