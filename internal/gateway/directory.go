@@ -46,6 +46,11 @@ func (d directoryStore) Spellings(ctx context.Context, name string, mayWait bool
 	return m.Spellings(ctx, name), cmp.Or(err, ctx.Err())
 }
 
+// BeginListing takes a turn among the API's listings, so that a flood of them holds up no revocation.
+func (d directoryStore) BeginListing(ctx context.Context) error {
+	return ticketOf(ctx).BeginIn(ctx, d.g.lanes.reports, reportCost)
+}
+
 func (d directoryStore) Write(
 	ctx context.Context, changes []*picketv1.PermissionChange, records []*wire.RawWrite_Entry,
 ) error {

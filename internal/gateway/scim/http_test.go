@@ -43,6 +43,8 @@ func (m memory) Write(_ context.Context, _ []*picketv1.PermissionChange, records
 	return nil
 }
 
+func (memory) BeginListing(context.Context) error { return nil }
+
 func (memory) Spellings(context.Context, string, bool) ([]string, error) { return nil, nil }
 
 func FuzzNoPatchOrFilterIsAServersError(f *testing.F) {

@@ -169,6 +169,9 @@ func (v view) candidates(e filter.Expression) ([]string, error) {
 	case strings.ToLower(v.kind.nameAttribute):
 		return v.idsUnder(nameKey(v.kind, value))
 	default:
+		if err := v.store.BeginListing(v.ctx); err != nil {
+			return nil, err
+		}
 		return v.idsUnder(nameKey(v.kind, ""))
 	}
 }

@@ -44,6 +44,8 @@ func (g rig) Write(_ context.Context, changes []*picketv1.PermissionChange, reco
 	return err
 }
 
+func (rig) BeginListing(context.Context) error { return nil }
+
 func (g rig) Spellings(_ context.Context, name string, _ bool) (found []string, _ error) {
 	for _, op := range g.store.Keys(keys.NewSet(keys.Seen)) {
 		if known := string(keys.Name(op.Key)); known != name && keys.Folded(known) == keys.Folded(name) {

@@ -36,6 +36,8 @@ type Store interface {
 	// Spellings returns the known names that differ from one only in case, Unicode form or spaces.
 	// Unless it may wait, it can lack those of the latest writes.
 	Spellings(ctx context.Context, name string, mayWait bool) ([]string, error)
+	// BeginListing returns once the request may read every user or group.
+	BeginListing(ctx context.Context) error
 }
 
 // A record is a user or a group.
