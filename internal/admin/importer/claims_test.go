@@ -97,7 +97,7 @@ func TestALaterFileThatEndsInANameGrantsItNothing(t *testing.T) {
 			"group:deal,member,user:new": list("group:deal,member_walls,user:new"),
 		} {
 			w := newWorld(t)
-			w.accepts(command, w.rawFile(strings.Join(rows, "\n"))...)
+			w.accepts(command, w.file(rows...)...)
 			w.accepts(command, w.rawFile(strings.Join(rows, "\n"))...)
 			w.holds(rows)
 			w.accepts(command, w.rawFile(strings.Join(append(rows, cut), "\n"))...)

@@ -219,6 +219,9 @@ func TestANameThatIsCutShortIsNotGranted(t *testing.T) {
 			w.byHand("group:other,member,user:anabel")
 			return load(w, cutFile(w, rows...))
 		},
+		"nobody has it, and it is the source's first file": func(w *world) []string {
+			return load(w, cutFile(w, rows...))
+		},
 		"nobody has it, but the file had a line end": func(w *world) []string {
 			w.sync("hr", rows...)
 			return sync(w, cutFile(w, rows...), false)
@@ -232,7 +235,7 @@ func TestANameThatIsCutShortIsNotGranted(t *testing.T) {
 	}
 
 	w := newWorld(t)
-	require.Empty(t, sync(w, cutFile(w, rows...), false), "a feed that has no line end, and no longer name")
+	w.sync("hr", append(rows, cut)...)
 	w.byHand("group:other,member,user:anabel")
 	require.Empty(t, sync(w, cutFile(w, rows...), false), "the row is not new")
 	require.True(t, w.has(cut))

@@ -19,6 +19,9 @@ import (
 func file(t *testing.T, name string, lines ...string) string {
 	path := filepath.Join(t.TempDir(), name)
 	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	if filepath.Ext(name) == ".csv" || name == "walls.txt" {
+		lines = append(lines, "")
+	}
 	require.NoError(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600))
 	return path
 }

@@ -51,11 +51,13 @@ func TestABadRowKeepsNoLeaverAndGrantsNothing(t *testing.T) {
 }
 
 func TestADamagedFileWipesNobody(t *testing.T) {
+	const header = "object,relation,subject\n"
 	for _, size := range []int{4, 400} {
 		rows := numbered(size, "group:staff,member,user:u%d")
-		whole := "object,relation,subject\n" + strings.Join(rows, "\n") + "\n"
+		whole := header + strings.Join(rows, "\n") + "\n"
+		cut, _, _ := strings.Cut(whole, "member,user:u2\n")
 		for _, text := range list(strings.ReplaceAll(whole, "user:", ""), strings.ReplaceAll(whole, "\n", ",x\n"),
-			strings.Replace(whole, "user:", "", size*3/4), whole[:strings.Index(whole, "member,user:u2\n")], whole[:24]+"\x00\x00\n") {
+			strings.Replace(whole, "user:", "", size*3/4), cut, header+"\x00\x00\n") {
 			w := newWorld(t)
 			w.sync("hr", rows...)
 			_, err := importer.Sync(t.Context(), w, w.rawFile(text), importer.SyncOptions{Source: "hr", MaxRemovals: new(size)})
@@ -73,4 +75,12 @@ func TestABadRowsOwnSuspensionCountsAndAnOlderFileUndoesNothing(t *testing.T) {
 	w.syncBad(".csv:4", w.file(staff[0], staff[2], "user:carl,suspended,true,left in May"))
 	w.syncBad("stale", w.file(staff...))
 	w.holds(list(staff[0], staff[2], "user:carl,suspended,true"))
+}
+
+func TestAFirstFileThatEndsInALevelGrantsNothingUnderIt(t *testing.T) {
+	w := newWorld(t)
+	w.accepts("import", w.rawFile("doc:d,viewer,user:ana\ndoc:d,level,1")...)
+	require.False(t, w.has("doc:d,viewer,user:ana"))
+	w.accepts("import", w.file("doc:d,viewer,user:ana", "doc:d,level,12")...)
+	w.holds(list("doc:d,viewer,user:ana", "doc:d,level,12"))
 }

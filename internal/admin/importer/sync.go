@@ -71,7 +71,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	if err != nil {
 		return nil, err
 	}
-	wanted, warnings, malformed := files.WithMended(current, s.sourceName()), []string(nil), files.Malformed()
+	wanted, warnings := files.WithMended(current, s.sourceName()), []string(nil)
 	if !options.Complete {
 		if wanted, warnings, err = s.withoutCutRows(ctx, wanted, current); err != nil {
 			return nil, err
@@ -81,11 +81,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	if err != nil {
 		return nil, err
 	}
-	diff, err := rules.Compare(current, wanted, s.sourceName(), rules.Drop)
-	if err != nil { // a folder cycle
-		malformed = append(malformed, err.Error())
-		diff, err = rules.Compare(current, wanted.WithoutFolderMoves(current, s.sourceName()), s.sourceName(), rules.Drop)
-	}
+	diff, malformed, err := s.compareExport(current, wanted)
 	if err != nil {
 		return nil, err
 	}
@@ -98,10 +94,8 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	switch {
 	case options.DryRun:
 		return s.dryRun(diff, errors.Join(badRows, refusal), stale, problems, warnings, badRows != nil), nil
-	case refusal != nil && len(stale) > 0:
-		return nil, errors.Join(badRows, refusal, &age.Error{Stale: stale, Outcome: "Nothing was written."})
 	case refusal != nil:
-		return nil, errors.Join(badRows, refusal)
+		return nil, errors.Join(badRows, refusal, errUnwritten(stale))
 	case len(stale) > 0:
 		return nil, errors.Join(badRows, s.closeOnly(ctx, diff, stale))
 	case badRows != nil && len(problems)+len(diff.Restrictions()) == 0: // so the last file isn't stale once it is mended
@@ -158,6 +152,24 @@ func readExport(paths []string, options SyncOptions) (*rules.Set, error) {
 			errors.New("the export has no rows; to remove every grant of its source, pass --max-removals"))
 	}
 	return files, nil
+}
+
+// compareExport also returns what is wrong with each bad row, among them one that makes a cycle of folders.
+func (s *session) compareExport(current *rules.State, wanted *rules.Set) (diff *rules.Diff, malformed []string, err error) {
+	malformed = wanted.Malformed()
+	if diff, err = rules.Compare(current, wanted, s.sourceName(), rules.Drop); err != nil {
+		malformed = append(malformed, err.Error())
+		diff, err = rules.Compare(current, wanted.WithoutFolderMoves(current, s.sourceName()), s.sourceName(), rules.Drop)
+	}
+	return diff, malformed, err
+}
+
+// errUnwritten returns nil if no file is stale.
+func errUnwritten(stale []age.Stale) error {
+	if len(stale) == 0 {
+		return nil
+	}
+	return &age.Error{Stale: stale, Outcome: "Nothing was written."}
 }
 
 // errMalformed returns nil if there are no bad rows.

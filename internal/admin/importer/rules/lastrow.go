@@ -23,32 +23,19 @@ func openName(last Rule, lastCell string, text []byte) string {
 	return name
 }
 
-// OpenNames returns the names that the set's files end in, with no quote or line end to close them.
-func (s *Set) OpenNames() (names []string) {
-	for _, end := range s.ends {
-		if end.openName != "" {
-			names = append(names, end.openName)
-		}
-	}
-	return names
+// EndsInName reports whether one of the set's files ends in a name, with no quote or line end to close it.
+func (s *Set) EndsInName() bool {
+	return slices.ContainsFunc(s.ends, func(end fileEnd) bool { return end.openName != "" })
 }
 
-// WithLongerOnes returns those of the names that begin another: one of the set's, or one that the cluster has found.
-func (s *Set) WithLongerOnes(names []string, longer map[string]string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		goesOn := func(other string) bool { return other != name && strings.HasPrefix(other, name) }
-		return longer[name] == "" && !slices.ContainsFunc(s.rules, func(r Rule) bool { return goesOn(r.Object) || goesOn(r.Subject) })
-	})
-}
-
-// WithoutCutRows leaves out the new last rows that end in one of the names, with a warning for each.
+// WithoutCutRows leaves out the new last rows that end in a name, with a warning for each.
 // One that brings walls or a level, or takes something out of its folder, still does that, as a walls-only row.
-func (s *Set) WithoutCutRows(current *State, names []string) (rest *Set, warnings []string) {
+func (s *Set) WithoutCutRows(current *State) (rest *Set, warnings []string) {
 	var doubted []Rule
 	for _, end := range s.ends {
 		now, _ := current.Get(end.last)
 		lowersClearance := end.last.Relation == Level && end.last.Value < now.Value
-		if !slices.Contains(names, end.openName) || current.Has(end.last) || lowersClearance {
+		if end.openName == "" || current.Has(end.last) || lowersClearance {
 			continue
 		}
 		doubted = append(doubted, end.last)
@@ -70,9 +57,9 @@ func (s *Set) WithoutCutRows(current *State, names []string) (rest *Set, warning
 	for _, r := range doubted {
 		if place, _, stays := rest.find(r.slot()); stays {
 			rest.rules[place].Value = wallsOnly
-			rest.weakened = append(rest.weakened, rest.rules[place])
 		}
 	}
+	rest.weakened = append(rest.weakened, doubted...)
 	return rest, warnings
 }
 
@@ -89,12 +76,7 @@ func (s *Set) EndsInLevel() bool {
 }
 
 // WithoutGrantsUnderCutLevels lets no new row grant what lies under such a level, with a warning for each file.
-// If onlyIfLonger is set, some row must have a level of several digits.
-func (s *Set) WithoutGrantsUnderCutLevels(current *State, onlyIfLonger bool) (rest *Set, warnings []string) {
-	isLong := func(r Rule) bool { return r.Relation == Level && r.Value >= 10 }
-	if onlyIfLonger && !slices.ContainsFunc(s.rules, isLong) && !slices.ContainsFunc(current.rules, isLong) {
-		return s, nil
-	}
+func (s *Set) WithoutGrantsUnderCutLevels(current *State) (rest *Set, warnings []string) {
 	inside := map[string][]string{}
 	for _, r := range slices.Concat(current.rules, s.rules) {
 		if r.Relation == Parent {
@@ -117,11 +99,14 @@ func (s *Set) WithoutGrantsUnderCutLevels(current *State, onlyIfLonger bool) (re
 			"may be the start of a higher one. No new row grants %s; end the line to load them", end.file, end.last, end.last.Object))
 		whole := rest
 		rest = whole.without(func(place int) bool { return whole.rules[place].Relation == Viewer && opens(whole.rules[place]) })
-		for place, r := range rest.rules {
-			if opens(r) {
-				rest.rules[place].Value = wallsOnly
-				rest.weakened = append(rest.weakened, rest.rules[place])
+		for _, r := range whole.rules {
+			if !opens(r) {
+				continue
 			}
+			if place, _, stays := rest.find(r.slot()); stays {
+				rest.rules[place].Value = wallsOnly
+			}
+			rest.weakened = append(rest.weakened, r)
 		}
 	}
 	return rest, warnings

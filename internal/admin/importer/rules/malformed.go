@@ -91,7 +91,9 @@ func (s *Set) keepStricter(place int, r Rule) {
 
 // WithoutFolderMoves is for rows that would put a folder inside itself. Any of the cycle's may be the bad one.
 func (s *Set) WithoutFolderMoves(current *State, source string) *Set {
-	isMove := func(r Rule) bool { return r.Relation == Parent && strings.HasPrefix(r.Object, "folder:") && !current.Has(r) }
+	isMove := func(r Rule) bool {
+		return r.Relation == Parent && strings.HasPrefix(r.Object, "folder:") && !current.Has(r)
+	}
 	rest := s.without(func(place int) bool { return isMove(s.rules[place]) })
 	for _, r := range s.rules {
 		if now, stored := current.Get(r); isMove(r) && stored && now.from(source) {

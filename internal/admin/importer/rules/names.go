@@ -66,8 +66,11 @@ func (s *Set) Doubts(current *State, documents []string, mode Mode) *Doubts {
 	if len(d.mentioned) == 0 {
 		return d
 	}
-	for _, r := range s.rules {
-		if r.introduces() || slices.Contains(s.weakened, r) || r.Relation == Level && mode == Drop && !r.Restricts() && !r.isDefault() {
+	for _, rows := range [][]Rule{s.rules, s.weakened} {
+		for _, r := range rows {
+			if !r.introduces() && (r.Relation != Level || mode != Drop || r.Restricts() || r.isDefault()) {
+				continue
+			}
 			for _, name := range [...]string{r.Object, r.Subject} {
 				if _, doubted := d.mentioned[name]; doubted {
 					d.mentioned[name] = true

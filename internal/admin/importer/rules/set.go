@@ -29,7 +29,7 @@ type Set struct {
 	digest digest
 	// vouched has the names of the files' known rows.
 	vouched map[string]bool
-	// weakened has the rows that are walls-only because they may be cut short.
+	// weakened has the rows that are left out or walls-only, because a file may be cut short. They still introduce their names.
 	weakened []Rule
 	// malformed has the rows that ReadExport has left out.
 	malformed []badRow
