@@ -15,7 +15,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/refusal"
 )
 
 // balancer is the connect.HTTPClient that chooses gateways.
@@ -125,13 +128,21 @@ func (b *balancer) Do(req *http.Request) (*http.Response, error) {
 	req.Header["Authorization"] = *b.authorization.Load()
 	// Never sent. It lets net/http repeat a call whose idle connection had just been closed.
 	req.Header["Idempotency-Key"] = nil
-	resp, err := newCall(b, b.policyOf(req.URL.Path), req, body).run()
-	for b.keyReplaced(req, resp) { // it may be replaced again before the repeat arrives
-		req = req.Clone(req.Context()) // an earlier attempt may still be reading the headers
-		req.Header["Authorization"] = *b.authorization.Load()
-		resp, err = newCall(b, b.policyOf(req.URL.Path), req, body).run()
+	for mayHaveApplied := false; ; {
+		c := newCall(b, b.policyOf(req.URL.Path), req, body)
+		resp, err := c.run()
+		mayHaveApplied = mayHaveApplied || c.mayHaveApplied()
+		if b.keyReplaced(req, resp) { // it may be replaced again before the repeat arrives
+			req = req.Clone(req.Context()) // an earlier attempt may still be reading the headers
+			req.Header["Authorization"] = *b.authorization.Load()
+			continue
+		}
+		if resp != nil && mayHaveApplied && precedesReceipt(resp) {
+			return nil, connect.NewError(connect.CodeUnavailable,
+				fmt.Errorf("an attempt may have taken effect, and its repeat was refused: %s %s", resp.Status, field(resp, refusal.Header)))
+		}
+		return resp, err
 	}
-	return resp, err
 }
 
 func (b *balancer) policyOf(procedure string) policy {

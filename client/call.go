@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/refusal"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	lastBackoff  = time.Second
 	// hopeless is the silence after which an attempt is no longer waited for.
 	hopeless = 10 * time.Second
+	// An attempt is overdue after leastOverdue, and a second more for each bytesASecond, since a large write takes long.
+	leastOverdue, mostOverdue, bytesASecond = 10 * time.Second, 5 * time.Minute, 4 << 10
 	// leastRepeats is how often an overtaken write is repeated, however long its attempts take.
 	leastRepeats = 3
 )
@@ -42,8 +46,12 @@ type call struct {
 	// failure is what the caller gets if nothing better comes.
 	failure outcome
 	// unsure says that an attempt has failed in a way that may have taken effect.
-	unsure  bool
+	unsure bool
+	// reached says that such an attempt had a connection.
+	reached bool
 	backoff time.Duration
+	// A live gateway's attempt may be on a dead connection, so another is made once the last has been out for overdue.
+	lastSent, overdue time.Duration
 	// overtaken counts the refusals for a stale basis. The time for repeating runs from the first.
 	overtaken      int
 	firstOvertaken time.Duration
@@ -53,6 +61,8 @@ type attempt struct {
 	// tried is cleared when a round ends, and running when its outcome arrives.
 	tried, running bool
 	sent           time.Duration
+	// copies counts the further attempts that are running there, since the first is overdue.
+	copies int
 }
 
 type outcome struct {
@@ -69,6 +79,7 @@ func newCall(b *balancer, policy policy, req *http.Request, body []byte) *call {
 		outcomes: make(chan outcome, len(b.gateways)),
 		failure:  outcome{err: errSilent},
 		backoff:  firstBackoff,
+		overdue:  min(leastOverdue+time.Duration(len(body)/bytesASecond)*time.Second, mostOverdue),
 	}
 }
 
@@ -91,7 +102,7 @@ func (c *call) run() (*http.Response, error) {
 		}
 		wait, more := c.advance(ctx)
 		if !more {
-			if c.isWrite && !c.unsure && slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.running }) {
+			if c.isWrite && !c.unsure && c.isRunning() {
 				return nil, errSilent // the silent gateway may yet carry the write out
 			}
 			return c.failure.resp, c.failure.err
@@ -100,9 +111,28 @@ func (c *call) run() (*http.Response, error) {
 	}
 }
 
+func (c *call) isRunning() bool {
+	return slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.running })
+}
+
+// mayHaveApplied reports whether an attempt other than the one that ended a write may have taken effect, or may yet.
+func (c *call) mayHaveApplied() bool { return c.isWrite && (c.reached || c.isRunning()) }
+
+// precedesReceipt reports whether a refusal was made before the store could say that the write is a repeat.
+func precedesReceipt(resp *http.Response) bool {
+	denials := []string{strconv.Itoa(int(connect.CodeUnauthenticated)), strconv.Itoa(int(connect.CodePermissionDenied))}
+	return resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusForbidden ||
+		slices.Contains(denials, field(resp, "Grpc-Status")) ||
+		retryCode(resp) == 0 && field(resp, refusal.Header) == string(refusal.EmbeddingFailed)
+}
+
 // final records an outcome, and reports whether the caller should get it.
 func (c *call) final(got *outcome) bool {
-	c.attempts[got.gateway].running = false
+	if a := &c.attempts[got.gateway]; a.copies > 0 {
+		a.copies--
+	} else {
+		a.running = false
+	}
 	if got.err == nil && c.learnBasis(got.resp) {
 		if c.overtaken++; c.overtaken == 1 {
 			c.firstOvertaken = now()
@@ -126,6 +156,9 @@ func (c *call) final(got *outcome) bool {
 		c.failure = *got
 	}
 	c.unsure = c.unsure || code == connect.CodeUnavailable
+	if network, ok := errors.AsType[*net.OpError](got.err); code == connect.CodeUnavailable && (!ok || network.Op != "dial") {
+		c.reached = true
+	}
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](got.err); untrusted {
 		c.retryFor = -1
 	}
@@ -135,7 +168,7 @@ func (c *call) final(got *outcome) bool {
 // retryCode returns the code of a response that is worth repeating, and 0 for any other.
 func retryCode(resp *http.Response) connect.Code {
 	switch resp.StatusCode {
-	case http.StatusServiceUnavailable, http.StatusBadGateway:
+	case http.StatusServiceUnavailable, http.StatusBadGateway, http.StatusGatewayTimeout:
 		return connect.CodeUnavailable
 	case http.StatusTooManyRequests:
 		return connect.CodeResourceExhausted
@@ -159,12 +192,15 @@ func field(resp *http.Response, name string) string {
 func (c *call) advance(ctx context.Context) (time.Duration, bool) {
 	silence := c.watch()
 	if silence < c.patience {
+		if now()-c.lastSent > c.overdue {
+			c.overdue *= 2
+			c.transport.CloseIdleConnections() // whatever ended that one may have ended these
+			c.start(ctx, c.pick(func(int) bool { return true }))
+		}
 		return c.patience / 2, true
 	}
 	if i := c.pick(func(i int) bool { return !c.attempts[i].tried && !c.attempts[i].running }); i >= 0 {
-		c.attempts[i] = attempt{tried: true, running: true, sent: now()}
-		c.gateways[i].inFlight.Add(1)
-		go c.send(ctx, i, c.request())
+		c.start(ctx, i)
 		return c.patience / 2, true
 	}
 	if now()-c.began > c.retryFor {
@@ -175,6 +211,17 @@ func (c *call) advance(ctx context.Context) (time.Duration, bool) {
 	}
 	c.backoff = min(2*c.backoff, lastBackoff)
 	return c.backoff/2 + rand.N(c.backoff/2), true
+}
+
+func (c *call) start(ctx context.Context, gateway int) {
+	c.lastSent = now()
+	if a := &c.attempts[gateway]; a.running {
+		a.copies++
+	} else {
+		*a = attempt{tried: true, running: true, sent: c.lastSent}
+	}
+	c.gateways[gateway].inFlight.Add(1)
+	go c.send(ctx, gateway, c.request())
 }
 
 func (c *call) send(call context.Context, gateway int, req *http.Request) {
@@ -190,7 +237,10 @@ func (c *call) send(call context.Context, gateway int, req *http.Request) {
 		req.URL.Path == picketv1connect.SearchServiceSearchProcedure {
 		c.gateways[gateway].usual.Add(now()-began, slowest)
 	}
-	c.outcomes <- outcome{gateway: gateway, resp: resp, err: err}
+	select {
+	case c.outcomes <- outcome{gateway: gateway, resp: resp, err: err}:
+	case <-call.Done():
+	}
 }
 
 // watch checks on the gateways that hold an attempt, and returns the shortest

@@ -15,6 +15,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"larkmoor.example/picket/client"
 	"larkmoor.example/picket/internal/cluster"
@@ -23,7 +24,9 @@ import (
 
 func TestMCPTakesOnlyTokensForPicketAndNamesItsSnapshots(t *testing.T) {
 	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}})
-	s.texts("ana", s.share("ana", doc("memo", "flood cover"))...)
+	memo := doc("memo", "flood cover")
+	memo.MetadataLists = map[string]*structpb.ListValue{"perils": {Values: []*structpb.Value{structpb.NewStringValue("storm")}}}
+	s.texts("ana", s.share("ana", memo)...)
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
 	provider := &oidctest.Server{
@@ -33,7 +36,7 @@ func TestMCPTakesOnlyTokensForPicketAndNamesItsSnapshots(t *testing.T) {
 	defer issuer.Close()
 	provider.SetIssuer(issuer.URL)
 	picket(t, "sign-in", "--dir", c.Dir, "--issuer", issuer.URL, "--audience", "console", "--audience", "assistant",
-		"--resource", "https://picket.example/mcp")
+		"--resource", "https://picket.example/mcp", "--scope", "search")
 	mint := func(claims string) string {
 		return oidctest.SignIDToken(key, "k", oidc.ES256,
 			fmt.Sprintf(`{"iss": %q, "sub": "ana", "exp": %d, %s}`, issuer.URL, time.Now().Add(time.Hour).Unix(), claims))
@@ -41,6 +44,7 @@ func TestMCPTakesOnlyTokensForPicketAndNamesItsSnapshots(t *testing.T) {
 	type stamped struct {
 		Snapshot string
 		Results  []stamped
+		Lists    map[string][]string `json:"metadata_lists"`
 	}
 	call := func(token, tool, arguments string) (status int, challenge string, content stamped) {
 		body := fmt.Sprintf(`{"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": {"name": %q, "arguments": %s}}`, tool, arguments)
@@ -65,6 +69,7 @@ func TestMCPTakesOnlyTokensForPicketAndNamesItsSnapshots(t *testing.T) {
 		status, challenge, _ := call(mint(claims), "search", `{"query": "flood"}`)
 		require.Equal(t, http.StatusUnauthorized, status, claims)
 		require.Contains(t, challenge, "resource_metadata")
+		require.Contains(t, challenge, `scope="search"`)
 		_, err := c.Client(client.Config{Key: mint(claims)}).Search(s.ctx(), everything(""))
 		require.NoError(t, err, "the API takes an ID token")
 	}
@@ -74,8 +79,11 @@ func TestMCPTakesOnlyTokensForPicketAndNamesItsSnapshots(t *testing.T) {
 		status, _, content := call(access, tool, arguments)
 		require.Equal(t, http.StatusOK, status)
 		require.NotNil(t, s.decode(content.Snapshot).GetTime(), tool)
-		if tool == "search" {
-			require.Equal(t, []stamped{{Snapshot: content.Snapshot}}, content.Results)
+		switch lists := map[string][]string{"perils": {"storm"}}; tool {
+		case "search":
+			require.Equal(t, []stamped{{Snapshot: content.Snapshot, Lists: lists}}, content.Results)
+		case "get":
+			require.Equal(t, lists, content.Lists)
 		}
 	}
 }

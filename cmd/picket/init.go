@@ -21,7 +21,7 @@ func initCommand() *cobra.Command {
 	}
 	flags := addInitFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config, err := flags.create()
+		config, err := flags.create(cmd.ErrOrStderr())
 		if err != nil {
 			return err
 		}
@@ -134,10 +134,14 @@ func (f *initFlags) resolve() (options cluster.Options, err error) {
 	return options, err
 }
 
-func (f *initFlags) create() (*cluster.Config, error) {
+func (f *initFlags) create(notices io.Writer) (*cluster.Config, error) {
 	options, err := f.resolve()
 	if err != nil {
 		return nil, err
+	}
+	if e := options.Settings.Embedding; e.Model != "" && !f.shape.Changed("dimensions") {
+		fmt.Fprintf(notices, "Vectors of %s will have %d dimensions for the cluster's life, and a service may cut longer ones to fit. "+
+			"If the model has more, start again with --dimensions.\n", e.Model, e.Dimensions)
 	}
 	return cluster.Init(f.dir, options)
 }

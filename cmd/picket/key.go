@@ -99,8 +99,9 @@ func listKeysCommand() *cobra.Command {
 		}
 		if s := list.SignIn; s != nil {
 			fmt.Fprintf(table, "\nStaff sign in at %q, for the audience %q, as their claim %q.\n", s.Issuer, s.Audience, s.UserClaim)
-			if len(s.Applications)+len(s.Resources)+len(s.Origins) > 0 {
-				fmt.Fprintf(table, "Further audiences: %q. Resources: %q. Origins: %q.\n", s.Applications, s.Resources, s.Origins)
+			if len(s.Applications)+len(s.Resources)+len(s.Origins)+len(s.Scopes) > 0 {
+				fmt.Fprintf(table, "Further audiences: %q. Resources: %q. Origins: %q. Scopes: %q.\n",
+					s.Applications, s.Resources, s.Origins, s.Scopes)
 			}
 		}
 		return table.Flush()
@@ -126,6 +127,8 @@ func signInCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&settings.Resources, "resource", nil,
 		"what access tokens may be issued for, besides a gateway's /mcp; repeat for several")
 	cmd.Flags().StringArrayVar(&settings.Origins, "origin", nil, "a web origin whose pages may call; repeat for several")
+	cmd.Flags().StringArrayVar(&settings.Scopes, "scope", nil,
+		"a scope that assistants are told to ask the provider for, in place of openid; repeat for several")
 	cmd.Flags().StringVar(&settings.UserClaim, "user-claim", "sub", "the claim that holds a user's id")
 	off := cmd.Flags().Bool("off", false, "accept no more OIDC tokens")
 	cmd.MarkFlagsRequiredTogether("issuer", "audience")

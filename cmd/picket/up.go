@@ -50,7 +50,7 @@ func upCommand() *cobra.Command {
 func (f *initFlags) loadOrCreate(warnings io.Writer) (*cluster.Config, error) {
 	config, err := cluster.Load(f.dir)
 	if errors.Is(err, cluster.ErrNoCluster) {
-		return f.create()
+		return f.create(warnings)
 	}
 	var ignored []string
 	f.shape.VisitAll(func(flag *pflag.Flag) {

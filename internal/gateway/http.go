@@ -168,7 +168,7 @@ func (g *gateway) guardAs(as string, next http.Handler, refuse func(http.Respons
 		conn.Begin(who.Name)
 		defer conn.End()
 		if err := g.auth.Allow(r.Context(), who, calls.RightTo(procedure)); err != nil {
-			return err
+			return withoutNodes(who, err)
 		}
 		ticket, err := g.lanes.of(procedure).Open(who.Name)
 		if err != nil {

@@ -42,6 +42,7 @@ const (
 	TooManyWalls     Reason = "TOO_MANY_WALLS"
 	Overtaken        Reason = "OVERTAKEN"
 	NamesUnchecked   Reason = "NAMES_UNCHECKED"
+	EmbeddingFailed  Reason = "EMBEDDING_FAILED"
 )
 
 // New returns a *connect.Error that carries the reason.

@@ -3,6 +3,8 @@ import multiprocessing
 import os
 import subprocess
 import sys
+import threading
+from collections.abc import Iterator
 from datetime import UTC, date, datetime
 from pathlib import Path
 
@@ -96,3 +98,22 @@ def test_the_example_assistant(cluster: Cluster, client: picket.Client) -> None:
         assert "Storm damage is covered." in chat.stdout.readline()
         client.retract([{"document_id": "storm"}])
         assert "covered" not in chat.communicate("history\n")[0]
+
+
+def test_check_takes_a_generator_that_calls_the_client(client: picket.Client) -> None:
+    share(client, "gil", {"id": "frost", "chunks": [{"text": "Frost"}]})
+
+    def citations() -> Iterator[picket.Citation]:
+        assert threading.current_thread() is threading.main_thread()  # else the next line would hang
+        yield from (result.citation for result in client.search("frost", user="gil"))
+
+    assert client.check(citations(), user="gil") == [True]
+
+
+def test_the_retriever_drops_no_option(client: picket.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    with pytest.raises(ValueError, match="where"):
+        PicketRetriever(client=client, where={"status": {"eq": "open"}})
+    asked: dict[str, object] = {}
+    monkeypatch.setattr(client, "search", lambda _, **options: asked.update(options) or [])
+    PicketRetriever(client=client, user="cy", options={"limit": 2}).invoke("hail")
+    assert asked == {"user": "cy", "limit": 2, "require_complete": True}

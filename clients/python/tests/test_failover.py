@@ -1,11 +1,18 @@
 import asyncio
+import contextlib
+import http.server
+import json
+import queue
 import signal
+import threading
+from collections.abc import Iterator
 
 import httpx
 import pytest
 from conftest import Cluster, grant, share
 
 import picket
+from picket import failover
 
 
 def test_a_paused_or_dead_gateway_fails_no_call(cluster: Cluster) -> None:
@@ -56,3 +63,71 @@ def test_a_late_grant_undoes_no_revocation(cluster: Cluster, client: picket.Clie
 
     with picket.Client(cluster.urls, cluster.key) as waiting:  # it has no basis yet, and learns one
         assert waiting.write_permissions([grant("late", "ed")]).changed == [True]
+
+
+@contextlib.contextmanager
+def answering(*answers: tuple[int, dict[str, str]] | str) -> Iterator[str]:
+    """Serves as a healthy gateway. Each call in turn is answered so, or is "lost" or "ignored"."""
+    left, ended = list(answers), threading.Event()
+
+    class Gateway(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200)
+            self.end_headers()
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            answer = left.pop(0) if left else "ignored"
+            if answer == "ignored":
+                ended.wait()
+            elif not isinstance(answer, str):
+                self.send_response(answer[0])
+                self.send_header("Picket-Reason", answer[1].get("reason", ""))
+                self.end_headers()
+                self.wfile.write(json.dumps(answer[1]).encode())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Gateway) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            ended.set()
+            server.shutdown()
+
+
+def test_a_write_gets_past_a_dead_connection(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(failover, "LEAST_OVERDUE", 0.1, raising=False)
+
+    async def revoke(url: str) -> picket.Written:
+        async with asyncio.timeout(60), picket.AsyncClient(url, "key") as client:
+            return await client.retract([{"document_id": "a"}])
+
+    with answering("ignored", "ignored", (200, {"token": "saved"})) as url:
+        assert asyncio.run(revoke(url)).token == "saved"
+
+
+def test_a_repeats_refusal_does_not_say_that_nothing_was_done() -> None:
+    refused = 400, {"code": "failed_precondition", "reason": "EMBEDDING_FAILED"}
+    with answering("lost", refused, refused) as url, picket.Client(url, "key", patience=60) as client:
+        for code in "unavailable", "failed_precondition":
+            with pytest.raises(picket.PicketError) as failed:
+                client.put([{"id": "a", "chunks": [{"text": "A"}]}])
+            assert failed.value.code == code
+
+
+def test_closing_ends_the_calls_of_other_threads() -> None:
+    failures: queue.Queue[BaseException] = queue.Queue()
+
+    def search() -> None:
+        try:
+            client.search("flood", user="ana")
+        except BaseException as failure:
+            failures.put(failure)
+
+    with answering() as url:
+        client = picket.Client(url, "key")
+        for _ in range(8):
+            threading.Thread(target=search, daemon=True).start()
+        client.close()
+        search()
+        assert all(isinstance(failures.get(timeout=60), picket.PicketError) for _ in range(9))

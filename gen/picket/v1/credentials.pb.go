@@ -512,7 +512,9 @@ type SignIn struct {
 	// gateway's own /mcp URL. Give the URL of /mcp behind a load balancer, or the id that the provider has for it.
 	Resources []string `protobuf:"bytes,5,rep,name=resources,proto3" json:"resources,omitempty"`
 	// The web pages that may call a gateway from a browser, such as "https://chat.example.com".
-	Origins       []string `protobuf:"bytes,6,rep,name=origins,proto3" json:"origins,omitempty"`
+	Origins []string `protobuf:"bytes,6,rep,name=origins,proto3" json:"origins,omitempty"`
+	// The scopes that an assistant is told to ask the provider for; "openid" if unset.
+	Scopes        []string `protobuf:"bytes,7,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +587,13 @@ func (x *SignIn) GetResources() []string {
 func (x *SignIn) GetOrigins() []string {
 	if x != nil {
 		return x.Origins
+	}
+	return nil
+}
+
+func (x *SignIn) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
 	}
 	return nil
 }
@@ -889,7 +898,7 @@ const file_picket_v1_credentials_proto_rawDesc = "" +
 	"\x0fListKeysRequest\"b\n" +
 	"\x10ListKeysResponse\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.picket.v1.KeyR\x04keys\x12*\n" +
-	"\asign_in\x18\x02 \x01(\v2\x11.picket.v1.SignInR\x06signIn\"\xb7\x01\n" +
+	"\asign_in\x18\x02 \x01(\v2\x11.picket.v1.SignInR\x06signIn\"\xcf\x01\n" +
 	"\x06SignIn\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1a\n" +
 	"\baudience\x18\x02 \x01(\tR\baudience\x12\x1d\n" +
@@ -897,7 +906,8 @@ const file_picket_v1_credentials_proto_rawDesc = "" +
 	"user_claim\x18\x03 \x01(\tR\tuserClaim\x12\"\n" +
 	"\fapplications\x18\x04 \x03(\tR\fapplications\x12\x1c\n" +
 	"\tresources\x18\x05 \x03(\tR\tresources\x12\x18\n" +
-	"\aorigins\x18\x06 \x03(\tR\aorigins\">\n" +
+	"\aorigins\x18\x06 \x03(\tR\aorigins\x12\x16\n" +
+	"\x06scopes\x18\a \x03(\tR\x06scopes\">\n" +
 	"\x10SetSignInRequest\x12*\n" +
 	"\asign_in\x18\x01 \x01(\v2\x11.picket.v1.SignInR\x06signIn\")\n" +
 	"\x11SetSignInResponse\x12\x14\n" +

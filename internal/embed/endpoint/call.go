@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -42,7 +43,8 @@ type request struct {
 
 type response struct {
 	Data []struct {
-		Index     *int   `json:"index"`
+		// Index is left out by some services where it is 0.
+		Index     int    `json:"index"`
 		Embedding vector `json:"embedding"`
 	} `json:"data"`
 }
@@ -80,13 +82,16 @@ func (c *Client) callPatiently(ctx context.Context, inputs []string, vectors [][
 		if err := c.awaitTurn(ctx, giveUp); err != nil {
 			return none, backoff.Permanent(err)
 		}
+		began := time.Now()
 		failure := c.negotiate(ctx, inputs, vectors)
+		c.pace(len(inputs), time.Since(began), failure)
 		if !errors.Is(ctx.Err(), context.Canceled) && (failure == nil || failure.kind != tooLarge) {
 			c.failure.Store(failure)
 		}
 		switch {
 		case failure == nil:
 			return none, nil
+		case failure == errTooSlow && len(inputs) > 1: // fewer may do
 		case failure.kind == passing || failure.kind == limited:
 			return none, failure
 		}
@@ -126,7 +131,7 @@ func (c *Client) negotiate(ctx context.Context, inputs []string, vectors [][]flo
 func (c *Client) call(
 	ctx context.Context, inputs []string, vectors [][]float32, omitted uint32,
 ) (failure *callError, objected uint32) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.callTimeout)
 	defer cancel()
 	req, err := c.newRequest(ctx, inputs, omitted)
 	if err != nil {
@@ -176,10 +181,14 @@ func (c *Client) newRequest(ctx context.Context, inputs []string, omitted uint32
 	if key != "" {
 		req.Header.Set("Authorization", "Bearer "+key)
 	}
+	// Azure's versioned API takes only a JWT as a bearer token, and its own keys in this header.
+	if key != "" && req.URL.Query().Has("api-version") && strings.Count(key, ".") != 2 {
+		req.Header.Set("Api-Key", key)
+	}
 	return req, nil
 }
 
-// decode sets one valid vector for each input. The answer's order is given by its indexes.
+// decode sets one valid vector for each input, or none. The answer's order is given by its indexes.
 func (c *Client) decode(body []byte, vectors [][]float32) *callError {
 	var answer response
 	if json.Unmarshal(body, &answer) != nil {
@@ -188,12 +197,9 @@ func (c *Client) decode(body []byte, vectors [][]float32) *callError {
 	if len(answer.Data) != len(vectors) {
 		return &callError{lasting, fmt.Sprintf("answered with %d vectors for %d texts", len(answer.Data), len(vectors))}
 	}
-	clear(vectors)
+	sound := make([][]float32, len(vectors))
 	for _, item := range answer.Data {
-		if item.Index == nil && len(vectors) == 1 {
-			item.Index = new(0)
-		}
-		if item.Index == nil || *item.Index < 0 || *item.Index >= len(vectors) || vectors[*item.Index] != nil {
+		if item.Index < 0 || item.Index >= len(sound) || sound[item.Index] != nil {
 			return &callError{lasting, "answered with an index that is missing, repeated or out of range"}
 		}
 		if err := embed.CheckLength(item.Embedding, c.space.Dimensions); err != nil {
@@ -202,7 +208,8 @@ func (c *Client) decode(body []byte, vectors [][]float32) *callError {
 		if err := embed.Check(item.Embedding); err != nil {
 			return &callError{lasting, "answered, and " + err.Error()}
 		}
-		vectors[*item.Index] = item.Embedding
+		sound[item.Index] = item.Embedding
 	}
+	copy(vectors, sound)
 	return nil
 }

@@ -8,8 +8,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -27,11 +29,13 @@ const (
 
 	// minInputBytes is the length under which a text that is refused as too long is not split again.
 	minInputBytes = 128
+	// fewInputs is a number that any service takes. A larger call that is refused without a known reason is halved.
+	fewInputs = 8
 	// parallelCalls are made for one list of texts.
 	parallelCalls = 4
 )
 
-// A Client is safe for concurrent use. Its errors are refusals with the reason Failed.
+// A Client is safe for concurrent use. Its errors are refusals with the reason EmbeddingFailed.
 type Client struct {
 	config Config
 	url    string
@@ -44,6 +48,10 @@ type Client struct {
 	notBefore atomic.Int64
 	// failure is why the latest call failed, or nil.
 	failure atomic.Pointer[callError]
+	// mostInputs is how many a call takes now. It falls when the service is slow or limits the rate, and rises when it is quick.
+	mostInputs  atomic.Int32
+	callTimeout time.Duration
+	paid        paidVectors
 }
 
 // New returns a client for a space that names its model. It makes no call.
@@ -54,11 +62,13 @@ func New(config Config, space embed.Space) (*Client, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 256, 256
-	return &Client{config: config, url: target.String(), space: space, http: &http.Client{
+	c := &Client{config: config, url: target.String(), space: space, callTimeout: callTimeout, http: &http.Client{
 		Transport: transport,
 		// A redirect would send the text to a place that nobody has configured.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}, nil
+	}}
+	c.mostInputs.Store(maxInputs)
+	return c, nil
 }
 
 // Problem returns what is wrong with the key, or else with the latest call, or "".
@@ -83,16 +93,12 @@ func (c *Client) Vectors(ctx context.Context, texts []string) ([][]float32, erro
 	firsts = append(firsts, len(inputs))
 
 	parts := make([][]float32, len(inputs))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCalls)
-	for next := 0; next < len(inputs); {
-		start, end := next, next+fitInCall(inputs[next:])
-		group.Go(func() error { return c.embed(ctx, inputs[start:end], parts[start:end]) })
-		next = end
-	}
-	if err := group.Wait(); err != nil {
+	c.paid.recall(inputs, parts)
+	if err := c.embedMissing(ctx, inputs, parts); err != nil {
+		c.paid.keep(inputs, parts)
 		return nil, refusalOf(err)
 	}
+	c.paid.forget(inputs)
 	vectors := make([][]float32, len(texts))
 	for i := range vectors {
 		vectors[i] = meanOf(parts[firsts[i]:firsts[i+1]], inputs[firsts[i]:firsts[i+1]])
@@ -100,9 +106,45 @@ func (c *Client) Vectors(ctx context.Context, texts []string) ([][]float32, erro
 	return vectors, nil
 }
 
+// embedMissing sets the vectors that are nil. If it fails, it has set those that came.
+func (c *Client) embedMissing(ctx context.Context, all []string, vectors [][]float32) error {
+	var inputs []string
+	var places []int
+	for i, v := range vectors {
+		if v == nil {
+			inputs, places = append(inputs, all[i]), append(places, i)
+		}
+	}
+	got := make([][]float32, len(inputs))
+	group, failed := errgroup.WithContext(context.Background()) // calls under way go on, since they are paid for
+	group.SetLimit(parallelCalls)
+	for next := 0; next < len(inputs); {
+		start, end := next, next+c.fitInCall(inputs[next:])
+		group.Go(func() error {
+			if failed.Err() != nil {
+				return nil
+			}
+			return c.embed(ctx, inputs[start:end], got[start:end])
+		})
+		next = end
+	}
+	err := group.Wait()
+	for i, place := range places {
+		vectors[place] = got[i]
+	}
+	if failure, ok := errors.AsType[*callError](err); ok && failure.kind == tooLarge {
+		c.failure.Store(failure)
+	}
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && slices.ContainsFunc(got, func(v []float32) bool { return v != nil }) {
+		return errUnfinished
+	}
+	return err
+}
+
 // fitInCall returns how many of the first inputs one call can take.
-func fitInCall(inputs []string) (n int) {
-	for bytes := 0; n < min(len(inputs), maxInputs); n++ {
+func (c *Client) fitInCall(inputs []string) (n int) {
+	most := min(len(inputs), int(c.mostInputs.Load()))
+	for bytes := 0; n < most; n++ {
 		if bytes += len(inputs[n]); bytes > maxCallBytes {
 			break
 		}
@@ -110,18 +152,34 @@ func fitInCall(inputs []string) (n int) {
 	return n
 }
 
-// embed sets the vectors of some inputs. Other services have lower limits than OpenAI's and don't publish them, so it
-// halves whatever is refused as too large.
-func (c *Client) embed(ctx context.Context, inputs []string, vectors [][]float32) error {
-	err := c.callPatiently(ctx, inputs, vectors)
-	if failure, ok := errors.AsType[*callError](err); !ok || failure.kind != tooLarge {
-		return err
+// pace sets the size of later calls by how one has fared.
+func (c *Client) pace(inputs int, took time.Duration, failure *callError) {
+	switch {
+	case failure == nil && took < c.callTimeout/4 && 2*inputs > int(c.mostInputs.Load()):
+		c.mostInputs.Store(int32(min(2*inputs, maxInputs)))
+	case failure == nil || inputs == 1:
+	case failure == errTooSlow && took >= c.callTimeout:
+		c.mostInputs.Store(int32(max(inputs/4, 1)))
+	case failure.kind == limited: // the call may be more than a whole period's quota
+		c.mostInputs.Store(int32(inputs / 2))
 	}
-	if half := len(inputs) / 2; half > 0 {
-		if err := c.embed(ctx, inputs[:half], vectors[:half]); err != nil {
-			return err
-		}
-		return c.embed(ctx, inputs[half:], vectors[half:])
+}
+
+// embed sets the vectors of some inputs. Other services have lower limits than OpenAI's and don't publish them, so it
+// halves whatever is refused as too large, or takes too long.
+func (c *Client) embed(ctx context.Context, inputs []string, vectors [][]float32) error {
+	if n := c.fitInCall(inputs); n < len(inputs) {
+		return c.embedInTwo(ctx, inputs, vectors, n)
+	}
+	err := c.callPatiently(ctx, inputs, vectors)
+	failure, ok := errors.AsType[*callError](err)
+	switch {
+	case !ok || ctx.Err() != nil:
+		return err
+	case len(inputs) > 1 && (failure.kind == tooLarge || failure == errTooSlow), len(inputs) > fewInputs && failure.kind == unexplained:
+		return c.embedInTwo(ctx, inputs, vectors, len(inputs)/2)
+	case failure.kind != tooLarge:
+		return err
 	}
 	if len(inputs[0]) < minInputBytes {
 		return err
@@ -133,6 +191,13 @@ func (c *Client) embed(ctx context.Context, inputs []string, vectors [][]float32
 	}
 	vectors[0] = meanOf(partVectors, parts)
 	return nil
+}
+
+func (c *Client) embedInTwo(ctx context.Context, inputs []string, vectors [][]float32, cut int) error {
+	if err := c.embed(ctx, inputs[:cut], vectors[:cut]); err != nil {
+		return err
+	}
+	return c.embed(ctx, inputs[cut:], vectors[cut:])
 }
 
 // appendParts appends a text in parts of at most so many bytes, cut at spaces where it has them.

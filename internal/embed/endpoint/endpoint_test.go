@@ -194,7 +194,7 @@ func TestBadAnswersAreRefusedWithoutRepeatingThem(t *testing.T) {
 		_, err := f.Vectors(t.Context(), []string{secret, secret})
 		require.ErrorContains(t, err, c.want)
 		require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err), c.want)
-		require.Equal(t, Failed, refusal.ReasonOf(err))
+		require.Equal(t, refusal.EmbeddingFailed, refusal.ReasonOf(err))
 		require.Contains(t, f.Problem(), c.want)
 		require.NotContains(t, err.Error(), secret)
 		require.NotContains(t, err.Error(), embedtest.Key)

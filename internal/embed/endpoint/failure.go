@@ -16,9 +16,6 @@ import (
 	"larkmoor.example/picket/internal/refusal"
 )
 
-// Failed is the reason of every refusal that comes from the service.
-const Failed refusal.Reason = "EMBEDDING_FAILED"
-
 // longestPause bounds what a Retry-After is believed for.
 const longestPause = 5 * time.Minute
 
@@ -31,6 +28,8 @@ const (
 	limited
 	// tooLarge may go away with fewer or shorter texts.
 	tooLarge
+	// unexplained is a refusal of the request in words that aren't known. It may be about its size.
+	unexplained
 	// lasting needs an operator.
 	lasting
 )
@@ -43,7 +42,10 @@ type callError struct {
 
 func (e *callError) Error() string { return "the embedding endpoint " + e.what }
 
-var errTooSlow = &callError{passing, "didn't answer in time"}
+var (
+	errTooSlow    = &callError{passing, "didn't answer in time"}
+	errUnfinished = &callError{limited, "made only some of the vectors in time, and a repeat goes on from those"}
+)
 
 // refusalOf gives an error the code that tells a client whether to try again.
 func refusalOf(err error) error {
@@ -56,9 +58,9 @@ func refusalOf(err error) error {
 	}
 	codes := [...]connect.Code{
 		passing: connect.CodeUnavailable, limited: connect.CodeResourceExhausted,
-		tooLarge: connect.CodeFailedPrecondition, lasting: connect.CodeFailedPrecondition,
+		tooLarge: connect.CodeFailedPrecondition, unexplained: connect.CodeFailedPrecondition, lasting: connect.CodeFailedPrecondition,
 	}
-	return refusal.New(codes[failure.kind], Failed, "%v; nothing was done", failure)
+	return refusal.New(codes[failure.kind], refusal.EmbeddingFailed, "%v; nothing was done", failure)
 }
 
 // transportFailure names only the kind of error, since one about a malformed answer would quote it.
@@ -82,6 +84,8 @@ var (
 	aboutEncoding   = regexp.MustCompile(`(?i)encoding_format|base64`)
 	aboutSize       = regexp.MustCompile(`(?i)too (long|large|many (inputs|tokens))|context.(length|size)|batch size|` +
 		`max(imum)?.{0,30}(tokens|length|inputs|items)|less than \d+ tokens`)
+	// surelyAboutSize is for statuses that usually pass: a throttle says "too many tokens", and a proxy "too long".
+	surelyAboutSize = regexp.MustCompile(`(?i)too large (for|to process)|exceeds.{0,20}context.(length|size)`)
 )
 
 // statusFailure sorts an answer other than 200, and returns the optional parameters that it mentions.
@@ -89,6 +93,7 @@ func statusFailure(status int, body []byte) (failure *callError, objected uint32
 	failed := func(kind failureKind, advice string) *callError {
 		return &callError{kind, fmt.Sprintf("answered %d %s%s", status, http.StatusText(status), advice)}
 	}
+	mayPass := status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || status == http.StatusConflict || status >= 500
 	switch {
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
 		return failed(lasting, ": check the gateways' embedding key"), 0
@@ -96,11 +101,11 @@ func statusFailure(status int, body []byte) (failure *callError, objected uint32
 		return failed(lasting, ": check the embedding's url and model in cluster.json"), 0
 	case status == http.StatusPaymentRequired, aboutQuota.Match(body):
 		return failed(lasting, ": the account has used up its quota"), 0
-	case status == http.StatusRequestEntityTooLarge, aboutSize.Match(body):
+	case status == http.StatusRequestEntityTooLarge, surelyAboutSize.Match(body), !mayPass && aboutSize.Match(body):
 		return failed(tooLarge, ": it takes less text than was sent"), 0
 	case status == http.StatusTooManyRequests:
 		return failed(limited, ""), 0
-	case status == http.StatusRequestTimeout, status == http.StatusConflict, status >= 500:
+	case mayPass:
 		return failed(passing, ""), 0
 	}
 	if aboutDimensions.Match(body) {
@@ -109,7 +114,7 @@ func statusFailure(status int, body []byte) (failure *callError, objected uint32
 	if aboutEncoding.Match(body) {
 		objected |= encodingParameter
 	}
-	return failed(lasting, ": check that it serves the model, at these dimensions"), objected
+	return failed(unexplained, ": check that it serves the model, at these dimensions"), objected
 }
 
 // retryAfter returns the pause that an answer asks for, or 0.

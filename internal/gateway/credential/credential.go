@@ -226,8 +226,11 @@ func (c *Caller) judgeKey(value []byte) error {
 // records before it refuses, since the scope may just have been given.
 func (d *Authenticator) Allow(ctx context.Context, c *Caller, right Right) error {
 	refused := c.May(right)
-	if refused == nil || c.isStaff() || d.records.Refresh(ctx) != nil {
+	if refused == nil || c.isStaff() {
 		return refused
+	}
+	if err := d.records.Refresh(ctx); err != nil {
+		return err
 	}
 	return d.Confirm(ctx, c, right)
 }

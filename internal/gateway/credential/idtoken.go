@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -92,10 +93,15 @@ func (c claims) checkIDToken(clientID string, now time.Time) error {
 	if c.text("sub") == "" {
 		return errors.New("it has no subject")
 	}
-	if issued, _ := c["iat"].(float64); issued > float64(now.Add(maxClockSkew).Unix()) {
+	if c.isFromTheFuture(now) {
 		return errors.New("it was issued in the future")
 	}
 	return nil
+}
+
+func (c claims) isFromTheFuture(now time.Time) bool {
+	issued, _ := c["iat"].(float64)
+	return issued > float64(now.Add(maxClockSkew).Unix())
 }
 
 // isADFSIDToken recognizes an ID token into which AD FS has copied the access token's claims, scp among them, as it
@@ -163,9 +169,13 @@ func (c claims) isOktas() bool { return c["ver"] == 1.0 && strings.HasPrefix(c.t
 // personalAccounts is Entra's tenant for the accounts that anyone can make.
 const personalAccounts = "9188040d-6c67-4c5b-b112-36a304b66dad"
 
+// entraIssuer matches a tenant's own issuer, of version 1 or 2, in each of Microsoft's clouds. It captures the tenant.
+var entraIssuer = regexp.MustCompile(`^https://(?:login\.microsoftonline\.(?:com|us)|login\.partner\.microsoftonline\.cn|` +
+	`sts\.windows\.net|sts\.chinacloudapi\.cn)/([0-9a-f-]{36})/(?:v2\.0)?$`)
+
 // isOfEntraMember leaves out guests, whose names come from a directory that is not the issuer's.
 func (c claims) isOfEntraMember() bool {
-	tenant := c.text("tid")
+	tenant, issuer := c.text("tid"), entraIssuer.FindStringSubmatch(c.text("iss"))
 	guest := c.isTrue("acct") || c.has("idp") && !strings.Contains(c.text("idp"), tenant)
-	return tenant != "" && tenant != personalAccounts && !guest
+	return issuer != nil && issuer[1] == tenant && tenant != personalAccounts && !guest
 }

@@ -136,15 +136,28 @@ func TestAnEmailCountsOnlyIfUsersCannotEditIt(t *testing.T) {
 	s.expect(refused, "", email, okta, login, claims{"email_verified": false})
 	s.expect(refused, "", email, okta, claims{"preferred_username": "\u212aim@example.com"})
 
-	s.expect("", "JWT", email, entra, login)
-	s.expect("", "JWT", email, entra, claims{"ver": "1.0", "upn": "kim@example.com"})
 	s.expect("", "JWT", email, entra, otherLogin, claims{"xms_edov": true})
 	s.expect("", "JWT", email, entra, claims{"xms_edov": "1"})
-	s.expect(refused, "JWT", email, entra, otherLogin)
-	s.expect(refused, "JWT", email, entra, login, claims{"xms_edov": false})
-	s.expect(refused, "JWT", email, entra, login, claims{"acct": 1})
-	s.expect(refused, "JWT", email, entra, login, claims{"idp": "live.com"})
-	s.expect(refused, "JWT", email, entra, login, claims{"tid": personalAccounts})
+	s.expect(refused, "JWT", email, entra, login) // the stand-in isn't Entra, whatever its tokens have
+
+	counts := func(sets ...claims) bool {
+		all := claims{"iss": "https://login.microsoftonline.com/" + tenant + "/v2.0"}
+		for _, set := range append([]claims{email, entra}, sets...) {
+			maps.Copy(all, set)
+		}
+		_, err := all.user("email")
+		return err == nil
+	}
+	require.True(t, counts(login))
+	require.True(t, counts(claims{"iss": "https://sts.windows.net/" + tenant + "/", "ver": "1.0", "upn": "kim@example.com"}))
+	require.False(t, counts(otherLogin))
+	for _, change := range []claims{
+		{"xms_edov": false}, {"acct": 1}, {"idp": "live.com"}, {"tid": personalAccounts},
+		{"tid": personalAccounts, "iss": "https://login.microsoftonline.com/" + personalAccounts + "/v2.0"},
+		{"iss": "https://login.example.com/" + tenant + "/v2.0"},
+	} {
+		require.False(t, counts(login, change), change)
+	}
 
 	newStandIn(t, "nickname").expect("users can edit", "JWT", claims{"nickname": "ana"})
 	newStandIn(t, "phone_number").expect(refused, "JWT", claims{"phone_number": "+4930123"})
@@ -164,4 +177,9 @@ func TestAccessTokensMustBeForThisServiceAndAPerson(t *testing.T) {
 	s.expect("its type", "logout+jwt", ours, claims{"scope": "search"})
 	s.expect("no person", "at+jwt", ours, claims{"sub": "picket"})
 	s.expect("no person", "at+jwt", ours, claims{"idtyp": "app"})
+	s.expect("", "JWT", ours, claims{"scope": "openid", "typ": "Bearer", "nonce": "n"})
+	for _, mark := range []claims{{"at_hash": "x"}, {"c_hash": "x"}, {"typ": "ID"}, {"typ": "Refresh"}} {
+		s.expect("marks of an ID token", "JWT", ours, claims{"scope": "openid"}, mark)
+	}
+	s.expect("future", "at+jwt", ours, claims{"iat": time.Now().Add(time.Hour).Unix()})
 }

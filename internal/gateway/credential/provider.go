@@ -142,5 +142,5 @@ func (p *provider) checkPurpose(jwt string, said claims, audiences []string, own
 	case !isListed(said.application()):
 		return purpose{}, fmt.Errorf("it was issued to the application %q, which sign-in doesn't list", said.application())
 	}
-	return purpose{application: application}, said.checkAccessToken(tokenType)
+	return purpose{application: application}, said.checkAccessToken(tokenType, time.Now())
 }

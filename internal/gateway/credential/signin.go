@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -36,12 +37,17 @@ func (s *Service) SetSignIn(ctx context.Context, req *picketv1.SetSignInRequest)
 	return &picketv1.SetSignInResponse{Token: saved}, err
 }
 
+// scopeToken is from RFC 6749, section 3.3.
+var scopeToken = regexp.MustCompile(`^[!#-\[\]-~]+$`)
+
 func checkSignIn(settings *picketv1.SignIn) error {
 	switch {
 	case !secure(settings.Issuer) || settings.Audience == "":
 		return errors.New("sign-in needs an audience, and an issuer that is https or on loopback")
 	case slices.Contains(settings.Applications, "") || slices.Contains(settings.Resources, ""):
 		return errors.New("an application or a resource is empty")
+	case slices.ContainsFunc(settings.Scopes, func(scope string) bool { return !scopeToken.MatchString(scope) }):
+		return errors.New("a scope must be one word of ASCII, without quotes or backslashes")
 	}
 	for _, origin := range settings.Origins {
 		u, err := url.Parse(origin)

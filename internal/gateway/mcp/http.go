@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/modelcontextprotocol/go-sdk/auth"
@@ -70,7 +71,7 @@ func (e *Endpoint) Handler() http.Handler {
 		}
 		metadata := e.resource(r)
 		metadata.Path = MetadataPath
-		w.Header().Set(challengeHeader, fmt.Sprintf("Bearer resource_metadata=%q", metadata))
+		w.Header().Set(challengeHeader, fmt.Sprintf("Bearer resource_metadata=%q, scope=%q", metadata, strings.Join(e.scopes(r), " ")))
 		guarded.ServeHTTP(w, r)
 	})
 }
@@ -110,9 +111,17 @@ func (e *Endpoint) Metadata(w http.ResponseWriter, r *http.Request) {
 	default:
 		auth.ProtectedResourceMetadataHandler(&oauthex.ProtectedResourceMetadata{
 			Resource: e.resource(r).String(), ResourceName: "Picket",
-			AuthorizationServers: []string{settings.Issuer}, BearerMethodsSupported: []string{"header"},
+			AuthorizationServers: []string{settings.Issuer}, BearerMethodsSupported: []string{"header"}, ScopesSupported: e.scopes(r),
 		}).ServeHTTP(w, r)
 	}
+}
+
+// scopes are what a client is to ask for. Told of none, it asks for none, and its token would be refused.
+func (e *Endpoint) scopes(r *http.Request) []string {
+	if settings, _ := e.Auth.SignIn(r.Context()); len(settings.Scopes) > 0 { // without them, the request is about to be refused
+		return settings.Scopes
+	}
+	return []string{"openid"}
 }
 
 // resource returns the listed URL that a request came by, or else the gateway's own.

@@ -9,6 +9,7 @@ import (
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
@@ -59,11 +60,23 @@ type citation struct {
 
 type passage struct {
 	citation
-	Title         string            `json:"title,omitempty"`
-	Text          string            `json:"text"`
-	Metadata      map[string]string `json:"metadata,omitempty"`
-	ChunkMetadata map[string]string `json:"chunk_metadata,omitempty" jsonschema:"such as the passage's page"`
-	Snapshot      string            `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
+	Title         string              `json:"title,omitempty"`
+	Text          string              `json:"text"`
+	Metadata      map[string]string   `json:"metadata,omitempty"`
+	MetadataLists map[string][]string `json:"metadata_lists,omitempty"`
+	ChunkMetadata map[string]string   `json:"chunk_metadata,omitempty" jsonschema:"such as the passage's page"`
+	Snapshot      string              `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
+}
+
+func listsOf(stored map[string]*structpb.ListValue) map[string][]string {
+	lists := map[string][]string{}
+	for key, list := range stored {
+		lists[key] = []string{}
+		for _, item := range list.GetValues() {
+			lists[key] = append(lists[key], item.GetStringValue())
+		}
+	}
+	return lists
 }
 
 type searchInput struct {
@@ -100,7 +113,8 @@ func (t tools) search(ctx context.Context, in searchInput) (out searchOutput, er
 	for _, r := range found.GetResults() {
 		out.Results = append(out.Results, passage{
 			citation: citation{r.DocumentId, r.Version, r.Chunk},
-			Title:    r.Title, Text: r.Text, Metadata: r.Metadata, ChunkMetadata: r.ChunkMetadata, Snapshot: r.Snapshot,
+			Title:    r.Title, Text: r.Text, Metadata: r.Metadata, MetadataLists: listsOf(r.MetadataLists),
+			ChunkMetadata: r.ChunkMetadata, Snapshot: r.Snapshot,
 		})
 	}
 	return out, err
@@ -112,17 +126,19 @@ type getInput struct {
 }
 
 type getOutput struct {
-	Title     string            `json:"title,omitempty"`
-	Metadata  map[string]string `json:"metadata,omitempty"`
-	Passages  []passage         `json:"passages"`
-	NextChunk uint32            `json:"next_chunk,omitempty" jsonschema:"if set, the from_chunk that reads on"`
-	Snapshot  string            `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
+	Title         string              `json:"title,omitempty"`
+	Metadata      map[string]string   `json:"metadata,omitempty"`
+	MetadataLists map[string][]string `json:"metadata_lists,omitempty"`
+	Passages      []passage           `json:"passages"`
+	NextChunk     uint32              `json:"next_chunk,omitempty" jsonschema:"if set, the from_chunk that reads on"`
+	Snapshot      string              `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
 }
 
 func (t tools) get(ctx context.Context, in getInput) (getOutput, error) {
 	found, err := t.api.GetDocument(ctx, &picketv1.GetDocumentRequest{User: t.user, DocumentId: in.DocumentID})
 	doc := found.GetDocument()
 	out := getOutput{Title: doc.GetTitle(), Metadata: doc.GetMetadata(), Passages: []passage{}, Snapshot: found.GetSnapshot()}
+	out.MetadataLists = listsOf(doc.GetMetadataLists())
 	size := 0
 	for i, chunk := range doc.GetChunks() {
 		position := uint32(i)

@@ -7,11 +7,13 @@ import os
 import threading
 import uuid
 from collections.abc import Coroutine, Iterable, Sequence
+from concurrent.futures import CancelledError
 from dataclasses import asdict
 from datetime import datetime
 from itertools import islice
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 
+from picket.errors import PicketError
 from picket.failover import Balancer, Call, Policy
 from picket.messages import (
     Change,
@@ -139,7 +141,8 @@ class Client:
 
     def __init__(self, urls: str | Sequence[str], key: str, **options: Unpack[Options]) -> None:
         self._connect = functools.partial(AsyncClient, urls, key, **options)
-        self._starting = threading.Lock()
+        self._lock = threading.Lock()
+        self._closed = False
         self._start()
 
     def _start(self) -> None:
@@ -149,15 +152,21 @@ class Client:
 
     @property
     def _calls(self) -> AsyncClient:
-        with self._starting:
-            if self._process != os.getpid():  # a fork copies no thread
+        with self._lock:
+            if self._process != os.getpid() and not self._closed:  # a fork copies no thread
                 self._start()
         return self._client
 
     def _wait(self, call: Coroutine[Any, Any, T]) -> T:
-        future = asyncio.run_coroutine_threadsafe(call, self._loop)
+        with self._lock:
+            if self._closed:
+                call.close()
+                raise PicketError("canceled", "the client is closed")
+            future = asyncio.run_coroutine_threadsafe(call, self._loop)
         try:
             return future.result()
+        except CancelledError:
+            raise PicketError("unavailable", "the client was closed during the call") from None
         finally:
             future.cancel()  # a caller that is interrupted has given up, so no further copy may be sent
 
@@ -168,10 +177,11 @@ class Client:
         return self._wait(self._calls.get(document_id, user=user, at_least=at_least))
 
     def check(self, citations: Iterable[Citation], *, user: str = "") -> list[bool]:
-        return self._wait(self._calls.check(citations, user=user))
+        # A generator must run on the caller's thread, since it may call this client.
+        return self._wait(self._calls.check(list(citations), user=user))
 
     def check_labels(self, citations: Iterable[Citation], *, user: str = "") -> list[tuple[bool, bool]]:
-        return self._wait(self._calls.check_labels(citations, user=user))
+        return self._wait(self._calls.check_labels(list(citations), user=user))
 
     def write_permissions(self, changes: Sequence[Change], **options: Unpack[PermissionOptions]) -> Written:
         return self._wait(self._calls.write_permissions(changes, **options))
@@ -195,14 +205,28 @@ class Client:
         return self._wait(self._calls.set_expiry(document_ids, expires_at, **options))
 
     def close(self) -> None:
-        if not self._loop.is_closed():
-            self._wait(self._calls.close())
-            self._loop.call_soon_threadsafe(self._loop.stop)
-            self._thread.join()
-            self._loop.close()
+        """Ends the calls that other threads have under way."""
+        calls = self._calls
+        with self._lock:
+            if self._closed:
+                return
+            self._closed = True
+        asyncio.run_coroutine_threadsafe(_shut_down(calls), self._loop).result()
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+async def _shut_down(calls: AsyncClient) -> None:
+    # A task that is cancelled while it connects can miss that, so this repeats until none is left.
+    while others := asyncio.all_tasks() - {asyncio.current_task()}:
+        for task in others:
+            task.cancel()
+        await asyncio.wait(others, timeout=0.1)
+    await calls.close()

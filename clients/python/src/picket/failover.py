@@ -17,6 +17,8 @@ FIRST_BACKOFF, LAST_BACKOFF = 0.02, 1.0
 PROBE_TIMEOUT, PROBE_REST = 2.0, 0.25
 # After this much silence, an attempt is no longer waited for.
 HOPELESS = 10.0
+# An attempt is overdue after the least time, and a second more for so many bytes, since a large write takes long.
+LEAST_OVERDUE, MOST_OVERDUE, BYTES_A_SECOND = 10.0, 300.0, 4096
 # A write is repeated with a newer basis for this long, even if retry_for is shorter.
 LEAST_REBASING = 10.0
 LEAST_REPEATS = 3  # of an overtaken write, however long its attempts take
@@ -31,10 +33,10 @@ class Gateway:
     avoided: bool = False
     probing: asyncio.Task[None] | None = None
 
-    async def send(self, path: str, body: bytes, headers: dict[str, str]) -> httpx.Response:
+    async def send(self, via: httpx.AsyncClient, path: str, body: bytes, headers: dict[str, str]) -> httpx.Response:
         self.in_flight += 1
         try:
-            response = await self.http.post(self.url + path, content=body, headers=headers)
+            response = await via.post(self.url + path, content=body, headers=headers)
         finally:
             self.in_flight -= 1
         self.heard = monotonic()
@@ -55,6 +57,10 @@ class Gateway:
         self.avoided = self.avoided and not ready
 
 
+def _burden(gateway: Gateway) -> tuple[bool, int, float]:
+    return gateway.avoided, gateway.in_flight, random.random()
+
+
 @dataclass(frozen=True)
 class Policy:
     retry_for: float
@@ -64,13 +70,20 @@ class Policy:
 
 class Balancer:
     def __init__(self, urls: Sequence[str], key: str, ca_file: str | None) -> None:
-        self.http = httpx.AsyncClient(
-            headers={"Content-Type": "application/json", "Picket-Snapshot-Once": "1"},
-            verify=ssl.create_default_context(cafile=ca_file),
-            timeout=None,  # silence is judged by health checks
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=64, keepalive_expiry=60),
-            trust_env=False,
-        )
+        trusted = ssl.create_default_context(cafile=ca_file)
+
+        def pool(idle: int) -> httpx.AsyncClient:
+            return httpx.AsyncClient(
+                headers={"Content-Type": "application/json", "Picket-Snapshot-Once": "1"},
+                verify=trusted,
+                timeout=None,  # silence is judged by health checks
+                limits=httpx.Limits(max_connections=None, max_keepalive_connections=idle, keepalive_expiry=60),
+                trust_env=False,
+            )
+
+        self.http = pool(64)
+        self.fresh = pool(0)
+        """Makes a new connection for each request."""
         self.gateways = [Gateway(url.rstrip("/"), self.http) for url in urls]
         self.authorization = f"Bearer {key}"
         self.basis = "none"
@@ -81,6 +94,7 @@ class Balancer:
             probe.cancel()
         await asyncio.gather(*probes, return_exceptions=True)
         await self.http.aclose()
+        await self.fresh.aclose()
 
 
 @dataclass
@@ -101,6 +115,11 @@ class Call:
     failure: PicketError | None = None
     unsure: bool = False
     """An attempt has failed in a way that may have taken effect."""
+    reached: bool = False
+    """Such an attempt had a connection."""
+    last_sent: float = 0.0
+    copies: int = 0
+    """Counts the attempts that were made since the one before was overdue: its connection may be dead."""
     overtaken: int = 0
     """Counts the refusals for a stale basis. The time for repeating runs from the first."""
     first_overtaken: float = 0.0
@@ -125,9 +144,13 @@ class Call:
         """Starts an attempt if one is called for, and returns how long to wait before looking again."""
         silence = self._watch()
         if silence < self.policy.patience:
+            overdue = min(LEAST_OVERDUE + len(self.body) / BYTES_A_SECOND, MOST_OVERDUE) * 2**self.copies
+            if monotonic() - self.last_sent > overdue:
+                self.copies += 1
+                self._start(min(self.balancer.gateways, key=_burden), self.balancer.fresh)
             return self.policy.patience / 2
         if gateway := self._pick():
-            self._start(gateway)
+            self._start(gateway, self.balancer.http)
             return self.policy.patience / 2
         if monotonic() - self.began <= self.policy.retry_for:
             self.tried.clear()
@@ -156,15 +179,16 @@ class Call:
         for gateway in eligible:
             if gateway.avoided:
                 gateway.probe()
-        return min(eligible, key=lambda g: (g.avoided, g.in_flight, random.random()), default=None)
+        return min(eligible, key=_burden, default=None)
 
-    def _start(self, gateway: Gateway) -> None:
+    def _start(self, gateway: Gateway, via: httpx.AsyncClient) -> None:
         headers = {"Authorization": self.balancer.authorization}
         if self.policy.is_write:
             # Every copy gets its basis here, while the caller waits, so none knows of what was written afterwards.
             headers["Picket-Basis"] = self.balancer.basis
         self.tried.add(gateway)
-        self.running[asyncio.create_task(gateway.send(self.path, self.body, headers))] = gateway, monotonic()
+        self.last_sent = monotonic()
+        self.running[asyncio.create_task(gateway.send(via, self.path, self.body, headers))] = gateway, self.last_sent
 
     def _judge(self, attempt: asyncio.Task[httpx.Response]) -> httpx.Response | None:
         """Returns an answer, raises a final refusal, or notes a failure that another attempt may mend."""
@@ -173,12 +197,14 @@ class Call:
             response = attempt.result()
         except httpx.TransportError as broken:
             failure = PicketError("unavailable", f"{gateway.url}: {broken!r}")
+            self.reached = self.reached or not isinstance(broken, httpx.ConnectError)
         else:
             self.balancer.basis = response.headers.get("Picket-Basis", self.balancer.basis)
             if response.is_success:
                 gateway.avoided = False
                 return response
             failure = refusal_in(response)
+            self.reached = self.reached or failure.code == "unavailable"
         gateway.avoided = failure.code == "unavailable"
         if failure.reason == "STALE_BASIS":
             self.overtaken += 1
@@ -193,7 +219,15 @@ class Call:
                 self.failure = failure
             self.unsure = True
         elif failure.code != "resource_exhausted" or not self.policy.is_write:
-            raise failure
+            raise self._in_doubt(failure)
         elif not self.unsure:  # "nothing was done" holds for that attempt only
             self.failure = failure
         return None
+
+    def _in_doubt(self, refusal: PicketError) -> PicketError:
+        """A refusal that comes before the store can know a write for a repeat says nothing of the other attempts."""
+        is_early = refusal.code in ("unauthenticated", "permission_denied") or refusal.reason == "EMBEDDING_FAILED"
+        if self.policy.is_write and is_early and (self.reached or self.running):
+            cause = f"{refusal.code} {refusal.reason}"
+            return PicketError("unavailable", f"an attempt may have taken effect, and its repeat was refused: {cause}")
+        return refusal

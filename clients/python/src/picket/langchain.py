@@ -9,7 +9,7 @@ from typing import Any
 from langchain_core.callbacks import AsyncCallbackManagerForRetrieverRun, CallbackManagerForRetrieverRun
 from langchain_core.documents import Document
 from langchain_core.retrievers import BaseRetriever
-from pydantic import Field
+from pydantic import ConfigDict, Field
 
 from picket.client import Client
 from picket.errors import PicketError
@@ -19,12 +19,14 @@ from picket.messages import Citation, Passage, Result, StoredDocument
 class PicketRetriever(BaseRetriever):
     """Retrieves for one user. Make one for each request: they are cheap, and share the client."""
 
+    model_config = ConfigDict(extra="forbid")  # a filter in the wrong place must not be dropped
+
     client: Client = Field(exclude=True)
     user: str = ""
     """Leave it empty if the client's credential names one."""
     k: int = 10
     options: dict[str, Any] = Field(default_factory=dict)
-    """Any of SearchOptions."""
+    """Any of SearchOptions. A list of documents can't say that it is partial, so require_complete is on by default."""
 
     def _get_relevant_documents(
         self, query: str, *, run_manager: CallbackManagerForRetrieverRun, k: int | None = None
@@ -37,7 +39,11 @@ class PicketRetriever(BaseRetriever):
         return await asyncio.to_thread(self._search, query, k)
 
     def _search(self, query: str, k: int | None) -> list[Document]:
-        options: dict[str, Any] = {**self.options, "limit": k or self.k}
+        options: dict[str, Any] = {"limit": self.k, "require_complete": True, **self.options}
+        if options.get("context"):
+            raise ValueError("a Document has no place for context, nor could recheck judge it: use client.search")
+        if k:
+            options["limit"] = k
         return [_document(result) for result in self.client.search(query, user=self.user, **options)]
 
     def recheck(self, documents: Sequence[Document]) -> list[Document]:
