@@ -36,11 +36,17 @@ func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.
 		return refused, err
 	}
 	for root, c := range changes {
-		err := l.updateHistory(ctx, keys.HistoryOfRoot(root), func(history age.History) age.History {
-			return history.AfterChanges(c.Kept, c.Replaced, now)
+		forgot := false
+		err := l.updateHistory(ctx, keys.HistoryOfRoot(root), func(history age.History) (next age.History) {
+			next, forgot = history.AfterChanges(c.Kept, c.Replaced, now)
+			return next
 		})
 		if err != nil {
 			return nil, err
+		}
+		if forgot {
+			l.report.Warnings = append(l.report.Warnings, "too many files of a folder were replaced in 30 days to remember them all, "+
+				"so an old copy of one is known as stale only by its date")
 		}
 	}
 	return nil, nil

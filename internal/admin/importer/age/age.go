@@ -185,12 +185,13 @@ func (h History) After(load Load, now time.Time) History {
 }
 
 // AfterChanges is After for a folder, which may have too many files to remember each. It takes the dates of those that
-// are loaded already, so that an interrupted run makes none stale. If too many are replaced, dates alone must do.
-func (h History) AfterChanges(loaded []File, replaced []Digest, now time.Time) History {
-	next := History{Newest: h.After(Load{Files: loaded}, now).Newest}
+// are loaded already, so that an interrupted run makes none stale. If too many are replaced, dates alone must do,
+// and it reports that.
+func (h History) AfterChanges(loaded []File, replaced []Digest, now time.Time) (next History, forgot bool) {
+	next = History{Newest: h.After(Load{Files: loaded}, now).Newest}
 	next.remember(now, h, History{Current: replaced})
-	next.Forgotten = 0
-	return next
+	forgot, next.Forgotten = next.Forgotten != 0, 0
+	return next, forgot
 }
 
 // Merge joins two histories of a source that have parted, as after a restore. The newer one's last load is current.
