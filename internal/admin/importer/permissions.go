@@ -80,6 +80,9 @@ func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set, inSteps boo
 		return nil, err
 	}
 	note, err := l.noteIn(current)
+	if err == nil {
+		note, err = l.withPastOnce(ctx, note)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,11 @@ func Over(c *client.Client) Cluster {
 		*client.Client
 		picketv1connect.ExportServiceClient
 		picketv1connect.LoadServiceClient
-	}{c, client.Service(c, picketv1connect.NewExportServiceClient), client.Service(c, picketv1connect.NewLoadServiceClient)}
+		historian
+	}{
+		c, client.Service(c, picketv1connect.NewExportServiceClient), client.Service(c, picketv1connect.NewLoadServiceClient),
+		client.Service(c, picketv1connect.NewAuditServiceClient),
+	}
 }
 
 // A session is one run's dealings with the cluster.
