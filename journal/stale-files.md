@@ -76,5 +76,5 @@ test loaded exactly such a beginning as an honest night. Nothing can tell the tw
 
 - An old file that was never loaded, and has a new date, is the source's word. So is a copy that lacks a row before its end.
 - A stalled `import` is stopped by a later sync, but not by a later import, since imports of one source may run side by side.
-- Files that were replaced before the upgrade have no digests. The source's stored rows stand in for the last one, unless it had rows
+- Files that were replaced before the upgrade have no digests. The source's stored rows stand in for the last one, and their past for the others, unless a file had rows
   that store nothing, such as `suspended,false`.

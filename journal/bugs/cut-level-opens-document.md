@@ -5,4 +5,4 @@
 - **Cause.** Only a last cell that is a name was doubted.
 - **Fix.** No new row grants what lies under a level that ends a file, and the load warns.
 - **Test.** `TestNothingNewIsGrantedUnderALevelThatMayBeCut`.
-- **Cost.** Such a file needs its last line ended. A first load is trusted unless a level of 10 or more is known.
+- **Cost.** Such a file needs its last line ended.

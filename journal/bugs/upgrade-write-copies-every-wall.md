@@ -5,4 +5,4 @@
 - **Cause.** That write also linked every user's spellings, and copied their teams' walls to each. Every later write began the same work again.
 - **Fix.** The migration is undone, which also mends `upgrade-gives-newcomer-leavers-suspension`.
 - **Test.** `TestAWriteAfterAnUpgradeDoesOnlyItsOwnWork`.
-- **Cost.** [Earlier spellings stay unlinked](upgrade-leaves-spellings-unlinked.md) until a write uses them.
+- **Cost.** None now: [steps of the upgrade](upgrade-leaves-spellings-unlinked.md) link them.

@@ -1,0 +1,16 @@
+# What does a sync do with a row that it can't read?
+
+| option | why not, or why |
+| --- | --- |
+| Refuse the file | The night's leavers keep their access |
+| Leave the row out, and load the rest | It may be the wall that a new grant needs |
+| Apply only the rows that restrict | Most leavers are rows that are missing |
+| Keep every rule that the row could have been | `group:staff,member,` could be any leaver's |
+| **Grant nothing, remove what is missing, and keep a rule whose object and subject the bad row has** | Chosen. A new column, or a misspelt relation, removes nobody |
+
+The guards against cut files apply as to any file. A bad last row with no line end counts as a cut if the last file's end is gone too.
+Where bad rows and removals are both many, nothing is written, whatever `--max-removals` says.
+
+A sync that closes something is noted, so that yesterday's file can't undo it. One that has nothing to close is not, or the mended file would be stale.
+
+`import` still writes nothing: it removes nobody, and its documents may depend on the row.
