@@ -913,7 +913,9 @@ type PermissionCommand struct {
 	// The version store could not be asked, so known_documents may lack some.
 	DocumentsUnchecked bool `protobuf:"varint,5,opt,name=documents_unchecked,json=documentsUnchecked,proto3" json:"documents_unchecked,omitempty"`
 	// It is only being tried, so no bound on its size applies.
-	DryRun        bool `protobuf:"varint,60,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,60,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Its walls-only memberships stand in for ones that granted in another cluster. They end no grant under other names.
+	StandIns      bool `protobuf:"varint,71,opt,name=stand_ins,json=standIns,proto3" json:"stand_ins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,6 +988,13 @@ func (x *PermissionCommand) GetDocumentsUnchecked() bool {
 func (x *PermissionCommand) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *PermissionCommand) GetStandIns() bool {
+	if x != nil {
+		return x.StandIns
 	}
 	return false
 }
@@ -2885,14 +2894,15 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x1f\n" +
 	"\bexpected\x18\x04 \x01(\fH\x00R\bexpected\x88\x01\x01B\v\n" +
-	"\t_expected\"\xe4\x01\n" +
+	"\t_expected\"\x81\x02\n" +
 	"\x11PermissionCommand\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12'\n" +
 	"\x0fknown_documents\x18\x02 \x03(\tR\x0eknownDocuments\x12'\n" +
 	"\x03raw\x18\x03 \x01(\v2\x15.picket.wire.RawWriteR\x03raw\x12\x19\n" +
 	"\bmay_lift\x18\x04 \x01(\bR\amayLift\x12/\n" +
 	"\x13documents_unchecked\x18\x05 \x01(\bR\x12documentsUnchecked\x12\x17\n" +
-	"\adry_run\x18< \x01(\bR\x06dryRun\"F\n" +
+	"\adry_run\x18< \x01(\bR\x06dryRun\x12\x1b\n" +
+	"\tstand_ins\x18G \x01(\bR\bstandIns\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
 	"\adetails\x18\x02 \x01(\fR\adetails\"\x91\x03\n" +
