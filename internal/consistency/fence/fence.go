@@ -77,6 +77,15 @@ func (f *Fencer) Stamp(s token.Store, done func(token.Point, error)) {
 	}, hurried)
 }
 
+// leastStampTimeout is how long a write waits for a near store.
+const leastStampTimeout = 100 * time.Millisecond
+
+// StampTimeout returns how long a write should wait for Stamp before it goes in unstamped: a second at most. It is
+// long enough for a store that is only far away, since no pair closes while both stores get unstamped writes steadily.
+func (f *Fencer) StampTimeout(s token.Store) time.Duration {
+	return max(leastStampTimeout, 2*f.rounds[s].wholeTrip.Get())
+}
+
 // Query calls done once, with a fence of both stores and the time, or with a
 // refusal. The first attempt is 0. If again is set, another round may
 // succeed, and the caller should call Query with the next attempt.
@@ -140,10 +149,14 @@ func (q *query) hear(s token.Store, t tally) (satisfied bool) {
 		return false // the clocks yet to be heard may outvote a bad one
 	}
 	unasked := q.tallies[0].partial || q.tallies[1].partial
-	again := q.mayRepeat && (unasked || q.narrowest(now, reading.shrunk).width() <= MaxUncertainty)
-	return q.finish(Fence{Uncertainty: fence.Uncertainty}, again, refusal.Unavailable(refusal.ClockUncertainty,
-		"the clocks of this gateway and the stores are up to %v apart, over the limit of %v",
-		fence.Uncertainty.Round(time.Millisecond), MaxUncertainty))
+	mayAgree := q.narrowest(now, reading.shrunk).width() <= MaxUncertainty
+	cause := "the clocks of this gateway and the stores are up to %v apart, over the limit of %v"
+	if mayAgree {
+		cause = "the stores' replies took so long that the time is known only to within %v, over the limit of %v: " +
+			"the clocks may be right, so look for a slow link, or for too much load on this gateway or the stores"
+	}
+	return q.finish(Fence{Uncertainty: fence.Uncertainty}, q.mayRepeat && (unasked || mayAgree),
+		refusal.Unavailable(refusal.ClockUncertainty, cause, fence.Uncertainty.Round(time.Millisecond), MaxUncertainty))
 }
 
 func (q *query) finish(fence Fence, again bool, err error) bool {

@@ -74,6 +74,8 @@ type rounds struct {
 	// trip is how long a majority takes, and pace is the gap that the newest one asked for.
 	trip clock.Mean
 	pace time.Duration
+	// wholeTrip is trip without the limit of slowestTrip.
+	wholeTrip clock.Mean
 	// notBefore ends the gap after the newest round, and shared says that it had several callers.
 	notBefore time.Duration
 	shared    bool
@@ -202,6 +204,7 @@ func (r *rounds) hear(p poll, reply *wire.PollResponse, err error, now time.Dura
 		switch {
 		case this.members != nil:
 			r.trip.Add(now-this.began, slowestTrip)
+			r.wholeTrip.Add(now-this.began, MaxUncertainty)
 			r.pace = min(this.pace(), longestPace)
 		case this.mayGetMajority():
 			return
