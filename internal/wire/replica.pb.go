@@ -268,7 +268,9 @@ type Greeting struct {
 	// As in LogHeader, until the sender has seen the store put on hold.
 	Doubt uint64 `protobuf:"varint,13,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// The sender has found that the receiver's data is not of its history.
-	Foreign       bool `protobuf:"varint,14,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	Foreign bool `protobuf:"varint,14,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	// Whom the sender's hearing still waits for, if it leads one, and what the operator can do about each.
+	Unheard       []string `protobuf:"bytes,15,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +401,13 @@ func (x *Greeting) GetForeign() bool {
 		return x.Foreign
 	}
 	return false
+}
+
+func (x *Greeting) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
 }
 
 // A bulk command that the leader is about to propose, for the receiver to evaluate beforehand.
@@ -1497,7 +1506,7 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x0eexpects_answer\x18\x0f \x01(\bR\rexpectsAnswer\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbd\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd7\x03\n" +
 	"\bGreeting\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\x06R\tchallenge\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x1f\n" +
@@ -1514,7 +1523,8 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x06behind\x18\v \x01(\bR\x06behind\x12\x16\n" +
 	"\x06copied\x18\f \x01(\bR\x06copied\x12\x14\n" +
 	"\x05doubt\x18\r \x01(\x04R\x05doubt\x12\x18\n" +
-	"\aforeign\x18\x0e \x01(\bR\aforeign\"K\n" +
+	"\aforeign\x18\x0e \x01(\bR\aforeign\x12\x18\n" +
+	"\aunheard\x18\x0f \x03(\tR\aunheard\"K\n" +
 	"\tRehearsal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x14\n" +

@@ -262,6 +262,15 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Unheard) > 0 {
+		for iNdEx := len(m.Unheard) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unheard[iNdEx])
+			copy(dAtA[i:], m.Unheard[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unheard[iNdEx])))
+			i--
+			dAtA[i] = 0x7a
+		}
+	}
 	if m.Foreign {
 		i--
 		if m.Foreign {
@@ -1437,6 +1446,12 @@ func (m *Greeting) SizeVT() (n int) {
 	}
 	if m.Foreign {
 		n += 2
+	}
+	if len(m.Unheard) > 0 {
+		for _, s := range m.Unheard {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2700,6 +2715,38 @@ func (m *Greeting) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Foreign = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unheard = append(m.Unheard, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
