@@ -106,6 +106,10 @@ func (p *page) read(parent *html.Node, s *style) {
 			p.readText(n.Data, s)
 		} else if own := p.shownStyle(n, s); own != nil {
 			p.readBox(n, own)
+		} else if own := p.placedStyle(n, s); own != nil && n.Data == "li" {
+			label := p.label
+			p.numberItem(n, own)
+			p.label = label
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/net/html"
 )
 
-// A box is an element that may be shown, and its style.
+// A box is an element that has a place on the page, and its style.
 type box struct {
 	*html.Node
 	style *style
@@ -16,11 +16,22 @@ type box struct {
 
 func (p *page) boxesIn(parent box) (boxes []box) {
 	for n := range parent.ChildNodes() {
-		if s := p.shownStyle(n, parent.style); s != nil {
+		if s := cmp.Or(p.shownStyle(n, parent.style), p.placedStyle(n, parent.style)); s != nil {
 			boxes = append(boxes, box{n, s})
 		}
 	}
 	return boxes
+}
+
+// placedStyle is for a row, cell or item, which keeps its place even if it is struck out or transparent.
+func (p *page) placedStyle(n *html.Node, parent *style) *style {
+	if p.asPrevious || n.Type != html.ElementNode || !slices.Contains([]string{"tr", "td", "th", "li"}, n.Data) {
+		return nil
+	}
+	if s := p.styleOf(n, parent); s.value("display") != "none" && !hasAny(s.values["position"], "absolute", "fixed") {
+		return s
+	}
+	return nil
 }
 
 // hasStyledRows reports whether styles make rows and cells of all that an element holds.
@@ -77,7 +88,11 @@ func (p *page) readRows(rows []box, isOnlyRow bool) {
 		boxes := p.boxesIn(row)
 		for _, b := range boxes {
 			passSpans()
-			c := p.captureCell(func() { p.readElement(b.Node, b.style) })
+			c := p.captureCell(func() {
+				if b.style.boxShown != no {
+					p.readElement(b.Node, b.style)
+				}
+			})
 			width, height := numberIn(b.Node, "colspan", 1), cmp.Or(numberIn(b.Node, "rowspan", 1), len(rows))
 			if len(boxes) == 1 && len(cells) == 0 && height == 1 {
 				width = 1 // it has no neighbours to keep in their columns

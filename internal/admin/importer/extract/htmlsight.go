@@ -2,6 +2,8 @@ package extract
 
 import (
 	"bytes"
+	"net/url"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,7 +15,11 @@ import (
 
 // restyled returns a page with the styles that a browser gives it, where parsePage gives those of the older readings.
 func restyled(root *html.Node, styleSheet func(href string) []byte) *parsedPage {
+	folder := baseFolder(root)
 	c := readCascade(root, func(href string) []byte {
+		if link, err := url.Parse(href); err == nil && !link.IsAbs() && !path.IsAbs(href) {
+			href = path.Join(folder, href)
+		}
 		sheet := styleSheet(href)
 		decoder := encoding.Decoder{Transformer: unicode.BOMOverride(encoding.Nop.NewDecoder())}
 		if decoded, err := decoder.Bytes(sheet); err == nil && len(sheet) > 0 {
@@ -107,4 +113,19 @@ func EachShown(source []byte, visit func(text string, isSure bool)) error {
 	}
 	walk(p.root, pageStyle(), yes)
 	return p.cascade.err()
+}
+
+// baseFolder returns where a page's links start from. A saved page's remote base is passed over, since its sheets lie beside it.
+func baseFolder(root *html.Node) string {
+	for n := range root.Descendants() {
+		if n.Type != html.ElementNode || n.Data != "base" || !hasAttribute(n, "href") {
+			continue
+		}
+		if base, err := url.Parse(attribute(n, "href")); err == nil && !base.IsAbs() && base.Host == "" {
+			folder, _ := path.Split(base.EscapedPath())
+			return folder
+		}
+		break
+	}
+	return ""
 }

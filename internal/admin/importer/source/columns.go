@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/format"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -30,7 +29,15 @@ type column func(r *row, values []parquet.Value) error
 var columnAliases = map[string]string{"document_id": "id", "embedding": "vector"}
 
 // findColumns returns a column for each leaf of the schema.
-func findColumns(schema *parquet.Schema, options Options) ([]column, error) {
+func findColumns(table *parquet.File, options Options) ([]column, error) {
+	counts, err := findCounts(table)
+	if err != nil {
+		return nil, err
+	}
+	schema, namesakes := table.Schema(), map[string]int{}
+	for _, field := range schema.Fields() {
+		namesakes[field.Name()]++
+	}
 	var columns []column
 	source := map[string]string{} // which of the file's columns gives each field
 	for _, path := range schema.Columns() {
@@ -39,6 +46,9 @@ func findColumns(schema *parquet.Schema, options Options) ([]column, error) {
 		if name == "__index_level_0__" || slices.ContainsFunc(options.IgnoredColumns, named) {
 			columns = append(columns, nil)
 			continue
+		}
+		if namesakes[path[0]] > 1 {
+			return nil, fmt.Errorf("the file has two columns called %q", path[0])
 		}
 		name = cmp.Or(columnAliases[name], name)
 		if other, ok := source[name]; ok && other != path[0] {
@@ -57,6 +67,8 @@ func findColumns(schema *parquet.Schema, options Options) ([]column, error) {
 		case takes == "":
 			c = onlyNulls(fmt.Errorf("the column %q is unknown; pass --ignore-column %[1]q, "+
 				"or keep it with --metadata or --chunk-metadata", path[0]))
+		case counts[path[0]] || isInterval(leaf.Node.Type()):
+			c = onlyNulls(fmt.Errorf("the column %q holds periods or durations; store them as strings, or as numbers of a known unit", path[0]))
 		case c == nil:
 			c = onlyNulls(fmt.Errorf("the column %q holds %s, and must hold %s",
 				strings.Join(path, "."), leaf.Node.Type(), takes))
@@ -96,8 +108,7 @@ func columnFor(name string, leaf parquet.LeafColumn, zone *time.Location) (c col
 	case "source_version":
 		return when(flat, counted(name, t, func(r *row, n uint64) { r.doc.SourceVersion = &n })), "integers"
 	case "vector":
-		_, halves := logicalType(t).(*format.Float16Type)
-		floats := t.Kind() == parquet.Float || t.Kind() == parquet.Double || halves && t.Length() == 2
+		floats := t.Kind() == parquet.Float || t.Kind() == parquet.Double || holdsHalves(t)
 		return when(floats && leaf.MaxRepetitionLevel == 1, readVector), "lists of floats"
 	case "expires_at":
 		return when(flat, expiryColumn(t, zone)), "timestamps, dates or strings"
@@ -183,7 +194,8 @@ func expiryColumn(t parquet.Type, zone *time.Location) column {
 func readRow(columns []column, values parquet.Row) (r *row, err error) {
 	r = &row{doc: &picketv1.Document{}, chunk: &picketv1.Chunk{}}
 	values.Range(func(i int, values []parquet.Value) bool {
-		if columns[i] != nil && (len(values) > 1 || !values[0].IsNull()) {
+		awaitsValue := len(r.metadata.keys) > len(r.metadata.values) || len(r.chunkMetadata.keys) > len(r.chunkMetadata.values)
+		if columns[i] != nil && (len(values) > 1 || !values[0].IsNull() || awaitsValue) {
 			err = columns[i](r, values)
 		}
 		return err == nil

@@ -54,13 +54,12 @@ func dropHidden(markdown string) (*shownMarkdown, error) {
 	if !strings.ContainsAny(markdown, "<~") {
 		return nil, nil
 	}
-	source, all := []byte(markdown), make(sights, len(markdown))
-	tildes := &tildeParser{InlineParser: extension.NewStrikethroughParser()}
-	reader := goldmark.New(goldmark.WithExtensions(extension.Table),
-		goldmark.WithParserOptions(parser.WithInlineParsers(util.Prioritized(tildes, 500)))).Parser()
-	document := reader.Parse(text.NewReader(source))
-	tildes.strike(source, all)
-	if err := hideByHTML(source, rawSpans(source, document, all), all); err != nil {
+	source := []byte(markdown)
+	all, document, err := sightsOf(source)
+	if err == nil {
+		err = doubtIndented(source, document, all)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(all, func(s sight) bool { return s != shown }) {
@@ -89,6 +88,39 @@ func dropHidden(markdown string) (*shownMarkdown, error) {
 	}
 	result.text, result.lines = kept.String(), append(result.lines, line+1)
 	return result, nil
+}
+
+func sightsOf(source []byte) (sights, ast.Node, error) {
+	all, tildes := make(sights, len(source)), &tildeParser{InlineParser: extension.NewStrikethroughParser()}
+	reader := goldmark.New(goldmark.WithExtensions(extension.Table),
+		goldmark.WithParserOptions(parser.WithInlineParsers(util.Prioritized(tildes, 500)))).Parser()
+	document := reader.Parse(text.NewReader(source))
+	tildes.strike(source, all)
+	return all, document, hideByHTML(source, rawSpans(source, document, all), all)
+}
+
+// doubtIndented reads indented code as prose, which it is to viewers that have footnotes or admonitions.
+func doubtIndented(source []byte, document ast.Node, all sights) error {
+	return ast.Walk(document, func(node ast.Node, entering bool) (ast.WalkStatus, error) {
+		if !entering || node.Kind() != ast.KindCodeBlock {
+			return ast.WalkContinue, nil
+		}
+		var prose []byte
+		var places []int
+		for _, line := range node.Lines().Sliced(0, node.Lines().Len()) {
+			for i := line.Stop - len(bytes.TrimLeft(source[line.Start:line.Stop], " \t")); i < line.Stop; i++ {
+				prose, places = append(prose, source[i]), append(places, i)
+			}
+		}
+		if !bytes.ContainsAny(prose, "<~") {
+			return ast.WalkContinue, nil
+		}
+		seen, _, err := sightsOf(prose)
+		for i, place := range places {
+			all[place] = max(all[place], min(seen[i], maybeHidden))
+		}
+		return ast.WalkContinue, err
+	})
 }
 
 // A tildeParser notes the runs of tildes that it meets, since the tree doesn't say where struck text begins and ends.

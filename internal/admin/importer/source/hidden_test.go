@@ -156,3 +156,17 @@ func TestMarkdownKeepsRangesAndWhatFollowsAPlaceholder(t *testing.T) {
 	served, _ := servedOf(t, "d.md", "Fire <template>\n\nSECRET\n\n</template>")
 	require.Equal(t, "Fire", served)
 }
+
+func TestIndentedMarkdownMayBeProse(t *testing.T) {
+	for written, want := range map[string]string{
+		"Fire.[^1]\n\n[^1]: See this.\n\n    It is ~~SECRET~~ 50. Hail is.\n":           "Fire.[^1] [^1]: See this. […] Hail is.",
+		"!!! warning\n\n    Hail is.\n\n        It is <span hidden>SECRET</span> 50.\n": "!!! warning Hail is. […]",
+	} {
+		served, doubts := servedOf(t, "d.md", written)
+		require.Equal(t, want, served, written)
+		require.Len(t, doubts, 1, written)
+	}
+	served, doubts := servedOf(t, "d.md", "Run:\n\n    cp ~/a <b>c</b>\n")
+	require.Equal(t, "Run: cp ~/a <b>c</b>", served)
+	require.Empty(t, doubts)
+}

@@ -77,7 +77,7 @@ func metadataColumn(leaf parquet.LeafColumn, zone *time.Location, into func(*row
 
 // valueColumn reads a value, or a list of them, as the metadata of one key.
 func valueColumn(key string, leaf parquet.LeafColumn, zone *time.Location, into func(*row) *pairs) column {
-	spell := valueSpellerFor(leaf.Node.Type(), zone)
+	spell, halves := valueSpellerFor(leaf.Node.Type(), zone), holdsHalves(leaf.Node.Type())
 	isList := leaf.MaxRepetitionLevel == 1 && len(leaf.Path) <= 3 &&
 		(len(leaf.Path) == 1 || slices.Contains(itemNames, leaf.Path[len(leaf.Path)-1]))
 	if spell == nil || !isList && (len(leaf.Path) > 1 || leaf.MaxRepetitionLevel > 0) {
@@ -86,7 +86,7 @@ func valueColumn(key string, leaf parquet.LeafColumn, zone *time.Location, into 
 	return func(r *row, values []parquet.Value) error {
 		var texts []string
 		for _, v := range values {
-			if v.IsNull() || isNaN(v) {
+			if v.IsNull() || isNaN(v) || halves && isNaN(parquet.FloatValue(float16Of(v))) {
 				continue
 			}
 			text, err := spell(v)
@@ -116,6 +116,9 @@ func isNaN(v parquet.Value) bool {
 
 // valueSpellerFor is spellerFor, with the types that make a poor id and good metadata.
 func valueSpellerFor(t parquet.Type, zone *time.Location) speller {
+	if holdsHalves(t) {
+		return func(v parquet.Value) (string, error) { return spellFloat(float64(float16Of(v)), 32, 1<<11) }
+	}
 	exact := spellerFor(t)
 	switch t.Kind() {
 	case parquet.Boolean:

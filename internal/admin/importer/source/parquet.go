@@ -32,7 +32,7 @@ func Parquet(path string, options Options) Source {
 		if err := checkUnits(table.Metadata().Schema); err != nil {
 			return g.at.Wrap(err)
 		}
-		if g.columns, err = findColumns(table.Schema(), options); err != nil {
+		if g.columns, err = findColumns(table, options); err != nil {
 			return g.at.Wrap(err)
 		}
 		for _, group := range table.RowGroups() {

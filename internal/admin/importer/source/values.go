@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/format"
 )
 
@@ -31,6 +32,16 @@ func holdsText(t parquet.Type) bool {
 		return t.Kind() == parquet.ByteArray || t.Kind() == parquet.FixedLenByteArray
 	}
 	return false
+}
+
+func holdsHalves(t parquet.Type) bool {
+	_, halves := logicalType(t).(*format.Float16Type)
+	return halves && t.Length() == 2
+}
+
+func isInterval(t parquet.Type) bool {
+	older := t.ConvertedType()
+	return older != nil && *older == deprecated.Interval
 }
 
 // A speller writes a value as text.

@@ -1,10 +1,11 @@
-"""Writes this folder's Parquet files, as other programs than Go's library write them. It needs pyarrow and duckdb."""
+"""Writes this folder's Parquet files, as other programs than Go's library write them. It needs pyarrow, pandas and duckdb."""
 import datetime
 import decimal
 import uuid
 
 import duckdb
 import numpy
+import pandas
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -52,3 +53,13 @@ table = pa.table({
 with pq.ParquetWriter("empty-row-group.parquet", table.schema, store_schema=False) as writer:
     for rows in table.slice(0, 10), table.slice(0, 0), table.slice(10):
         writer.write_table(rows)
+
+pq.write_table(pa.table([["a"], [five], [None]], names=["id", "expires_at", "expires_at"]), "repeated.parquet")
+
+# Only the Arrow schema says what most of these integers mean.
+pq.write_table(
+    pa.Table.from_pandas(pandas.DataFrame({"id": ["a"], "month": pandas.period_range("2026-03", periods=1, freq="M"), "count": [7]}))
+    .append_column("waits", pa.array([[30]], pa.list_(pa.duration("s"))))
+    .append_column("rate", pa.array(numpy.array([1.5], numpy.float16)))
+    .append_column("metadata", pa.array([[("note", None)]], pa.map_(pa.string(), pa.string()))),
+    "arrow-types.parquet")
