@@ -34,6 +34,7 @@ func (w *writer) forwardChange(change *picketv1.PermissionChange, before, after 
 		changed = w.findSpelling(owner)
 		changed = namesPrincipal(relation) && w.findSpelling(string(after.fact.Target)) || changed
 	}
+	w.guardOtherNames(after, e)
 	switch {
 	case relation == keys.Parent:
 		return w.forwardParent(change, before, after, e)
@@ -48,6 +49,15 @@ func (w *writer) forwardChange(change *picketv1.PermissionChange, before, after 
 		return w.repeatEverywhere(change, after, e) || changed
 	}
 	return changed
+}
+
+// guardOtherNames lets no late write undo a person's parent or clearance under another name, even where it changes nothing.
+func (w *writer) guardOtherNames(s *slot, e edit) {
+	if relation := s.fact.Relation; e.byHand() && (relation == keys.Parent || relation == keys.Level) {
+		for _, other := range w.reach(s.fact.Name())[1:] {
+			w.tx.Closes(keys.FactKey(other.name, relation, ""))
+		}
+	}
 }
 
 func namesPrincipal(relation keys.Relation) bool {
