@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -24,9 +25,14 @@ func (g *gateway) directory() http.Handler {
 			scim.Refuse(w, r, err)
 			return
 		}
-		serve.ServeHTTP(w, r)
+		serve.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), lastStepKey{}, &token.Point{})))
 	})
 }
+
+// lastStepKey is for the point of a request's latest step that saved its user or group. The store would have refused
+// that step if another request had changed the record since the basis, so the next step may take it as its basis.
+// With the first one, a request would be late for its own steps.
+type lastStepKey struct{}
 
 // directoryStore implements scim.Store.
 type directoryStore struct{ g *gateway }
@@ -55,6 +61,17 @@ func (d directoryStore) Write(
 	ctx context.Context, changes []*picketv1.PermissionChange, records []*wire.RawWrite_Entry,
 ) error {
 	req := &picketv1.WritePermissionsRequest{Changes: changes, Source: scim.Source, AllowUnknown: true}
-	_, err := d.g.writePermissions(ctx, req, &wire.RawWrite{Entries: records})
-	return err
+	lastStep, arrived := ctx.Value(lastStepKey{}).(*token.Point), ctx.Value(arrivalKey{}).(arrival)
+	if *lastStep != (token.Point{}) {
+		arrived.before.pair[token.Permissions] = *lastStep
+	}
+	resp, err := d.g.writePermissions(context.WithValue(ctx, arrivalKey{}, arrived), req, &wire.RawWrite{Entries: records})
+	onlyRemoves := len(changes) > 0 && !slices.ContainsFunc(changes, func(c *picketv1.PermissionChange) bool { return c.GetRemove() == nil })
+	if err != nil || onlyRemoves { // such a step leaves the group's record alone
+		return err
+	}
+	if saved, err := d.g.tokens.Decode(resp.Token); err == nil {
+		*lastStep = saved.Pair[token.Permissions]
+	}
+	return nil
 }

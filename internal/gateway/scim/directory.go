@@ -243,6 +243,9 @@ func (s *step) moveMembers(groupID string, ids []string, wanted map[string]bool)
 			return err
 		}
 	}
+	if !slices.ContainsFunc(ids, func(id string) bool { return wanted[id] }) {
+		return nil // so no other change to the group can hold a removal up
+	}
 	return s.save(group)
 }
 

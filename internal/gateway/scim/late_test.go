@@ -1,0 +1,42 @@
+package scim
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/rules"
+	"larkmoor.example/picket/internal/refusal"
+)
+
+func TestARemovalIsNotLateForItsOwnEarlierSteps(t *testing.T) {
+	g := newRig(t)
+	ana := g.user("ana")
+	group := "/Groups/" + g.group("claims", ana)
+	g.store.Basis = g.store.Point()
+	g.patch(http.StatusOK, group, "remove", "members", []object{{"value": ana}})
+	require.False(t, g.has("group:claims,member,user:ana"))
+}
+
+func TestALateWriteYieldsToAClosingUnderAFormerName(t *testing.T) {
+	for closing, late := range map[string]rules.Rule{
+		"user:old,level,0":            {Object: "user:new", Relation: rules.Level, Value: 2},
+		"-doc:old,parent,folder:open": {Object: "doc:new", Relation: rules.Parent, Subject: "folder:open"},
+	} {
+		g, s := newRig(t), &step{}
+		g.set("/Users/"+g.user("old"), "userName", "new")
+		g.write("", "doc:old,parent,folder:open")
+		s.vacate("doc:old", "doc:new")
+		require.NoError(t, g.Write(t.Context(), s.changes, nil))
+		g.write("", late.String())
+		g.write("", closing)
+		sent := g.store.Point()
+		g.write("", closing)
+		g.store.Basis = sent
+		changes := []*picketv1.PermissionChange{rules.Step{Rule: late}.Change()}
+		_, err := g.store.WritePermissions(t.Context(), &picketv1.WritePermissionsRequest{Changes: changes})
+		require.Equal(t, refusal.StaleBasis, refusal.ReasonOf(err), closing)
+	}
+}
