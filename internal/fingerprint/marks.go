@@ -55,9 +55,10 @@ const (
 	wholeValue
 	// vectorSpace stands for the embedding under which a chunk with only a vector was retracted.
 	vectorSpace
-	// doubtedValue and titleCompared are only among Values.
+	// doubtedValue, titleCompared and withheldKey are only among Values.
 	doubtedValue
 	titleCompared
+	withheldKey
 )
 
 // exactValue is the kind of most Values.

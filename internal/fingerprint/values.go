@@ -43,12 +43,31 @@ func valuesOf(doc *picketv1.Document) []string {
 	return slices.Compact(values)
 }
 
+// A key that has retracted text is withheld with its value. Neither is erased, since the value may be innocent.
+func keyMark(key string) mark { return newMark([]byte(key), withheldKey) }
+
+// isStatement tells a key that could be a sentence from the name of a field, which the retracted text may well use.
+func isStatement(key string) bool {
+	words := countWords(key)
+	return words >= remarkWords || words >= statementWords && endsWithStop(key)
+}
+
+// statementKeys returns those among all of a document's keys, each once.
+func statementKeys(doc *picketv1.Document) []string {
+	all := slices.AppendSeq(slices.Collect(maps.Keys(doc.GetMetadata())), maps.Keys(doc.GetMetadataLists()))
+	for _, chunk := range doc.GetChunks() {
+		all = slices.AppendSeq(all, maps.Keys(chunk.GetMetadata()))
+	}
+	slices.Sort(all)
+	return slices.DeleteFunc(slices.Compact(all), func(key string) bool { return !isStatement(key) })
+}
+
 // AnyIn reports whether a document's metadata has one of these values.
 func (v Values) AnyIn(doc *picketv1.Document) bool {
 	return v != Values{} && slices.ContainsFunc(valuesOf(doc), v.Has)
 }
 
-// InMetadata returns, as Values.Exact has them, the values of a document's metadata that have marked text.
+// InMetadata returns, as Values.Exact has them, the values and keys of a document's metadata that have marked text.
 func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 	if len(m) == 0 {
 		return nil
@@ -56,8 +75,9 @@ func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 	// Without a chunk between them, marked text might seem to run from one value into the next.
 	between := &picketv1.Chunk{Text: "ǂǂǂ."}
 	values := valuesOf(doc)
+	texts := slices.Concat(values, statementKeys(doc))
 	var chunks []*picketv1.Chunk
-	for _, value := range values {
+	for _, value := range texts {
 		// The full stop keeps a value from passing for a sentence that is cut short.
 		chunks = append(chunks, &picketv1.Chunk{Text: value + "."}, between)
 	}
@@ -67,8 +87,12 @@ func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 	var found []mark
 	positions, _ := m.find(chunks, inLabel)
 	for _, i := range positions {
-		if i%2 == 0 {
-			found = append(found, valueMark(values[i/2]))
+		switch at := int(i / 2); {
+		case i%2 == 1:
+		case at < len(values):
+			found = append(found, valueMark(texts[at]))
+		default:
+			found = append(found, keyMark(texts[at]))
 		}
 	}
 	return setOf(found)
@@ -80,31 +104,50 @@ func Excerpts(doc *picketv1.Document, retracted, kept []*picketv1.Chunk) Marks {
 	if len(retracted) == 0 {
 		return nil
 	}
-	var phrases []mark
-	valuesBy := map[mark][]mark{}
-	for _, value := range valuesOf(doc) {
+	phrases := unservedPhrases(doc, valuesOf(doc), kept)
+	if len(phrases) == 0 {
+		return nil
+	}
+	var found []mark
+	for m := range servedAmong(slices.Collect(maps.Keys(phrases)), retracted) {
+		found = append(found, phrases[m]...)
+	}
+	return setOf(found)
+}
+
+// Unserved returns, as Values.Exact has them, a document's phrases among these values that its id and kept chunks lack.
+func (v Values) Unserved(doc *picketv1.Document, kept []*picketv1.Chunk) Marks {
+	if v == (Values{}) {
+		return nil
+	}
+	values := slices.DeleteFunc(valuesOf(doc), func(value string) bool { return !v.Has(value) })
+	return setOf(slices.Concat(slices.Collect(maps.Values(unservedPhrases(doc, values, kept)))...))
+}
+
+// unservedPhrases returns the marks of the values that are such phrases, by the marks of their text.
+func unservedPhrases(doc *picketv1.Document, values []string, kept []*picketv1.Chunk) map[mark][]mark {
+	phrases := map[mark][]mark{}
+	for _, value := range values {
 		if m := newMark(fold(value), anywhere); isPhrase(value) && m.length() >= shortSentence {
-			phrases, valuesBy[m] = append(phrases, m), append(valuesBy[m], valueMark(value))
+			phrases[m] = append(phrases[m], valueMark(value))
 		}
 	}
 	if len(phrases) == 0 {
 		return nil
 	}
-	var found []mark
-	served := servedAmong(phrases, append(slices.Clone(kept), &picketv1.Chunk{Text: doc.GetId()}))
-	for m := range servedAmong(phrases, retracted) {
-		if !served[m] {
-			found = append(found, valuesBy[m]...)
-		}
+	for m := range servedAmong(slices.Collect(maps.Keys(phrases)), append(slices.Clone(kept), &picketv1.Chunk{Text: doc.GetId()})) {
+		delete(phrases, m)
 	}
-	return setOf(found)
+	return phrases
 }
 
 // Doubted returns the same values, as ones that are withheld but not erased.
 func Doubted(exact Marks) Marks {
 	marks := exact.list()
 	for i, m := range marks {
-		marks[i] = m.as(doubtedValue)
+		if m.kind() == exactValue {
+			marks[i] = m.as(doubtedValue)
+		}
 	}
 	return setOf(marks)
 }
@@ -134,13 +177,21 @@ func (v Values) Has(value string) bool {
 	return Marks(v.Exact).has(m[:]) || Marks(v.Exact).has(doubted[:])
 }
 
+func (v Values) hasKey(key string) bool {
+	if !isStatement(key) {
+		return false
+	}
+	m := keyMark(key)
+	return v.All || v.Phrases || Marks(v.Exact).has(m[:])
+}
+
 // OutOf returns some metadata without these values.
 func (v Values) OutOf(values map[string]string) map[string]string {
 	if v == (Values{}) || values == nil {
 		return values
 	}
 	rest := maps.Clone(values)
-	maps.DeleteFunc(rest, func(_, value string) bool { return v.Has(value) })
+	maps.DeleteFunc(rest, func(key, value string) bool { return v.Has(value) || v.hasKey(key) })
 	return rest
 }
 
@@ -151,7 +202,9 @@ func (v Values) OutOfLists(lists metadata.Lists) metadata.Lists {
 	}
 	rest := metadata.Lists{}
 	for key, list := range lists {
-		rest[key] = metadata.List(slices.DeleteFunc(slices.Clone(metadata.Items(list)), v.Has)...)
+		if !v.hasKey(key) {
+			rest[key] = metadata.List(slices.DeleteFunc(slices.Clone(metadata.Items(list)), v.Has)...)
+		}
 	}
 	return rest
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/moby/locker"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"larkmoor.example/picket/internal/audit"
@@ -73,8 +72,8 @@ type gateway struct {
 
 	// unmirrored is the newest fence of the permission store that was taken for a credential while there was no mirror.
 	unmirrored floor
-	// valueChecks lets the reads of one version share a call of checkValues.
-	valueChecks singleflight.Group
+	// valueChecks is for checkValues.
+	valueChecks sharedChecks
 	// markFault says which retractions have long been without marks. It is nil if none has.
 	markFault atomic.Pointer[string]
 	// keptFaults is what checkKept last found, or nil until it has looked.

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	prints "larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/gateway/loading"
@@ -22,21 +25,43 @@ func (g *gateway) checkValues(
 	if !withheld.All {
 		return withheld, true
 	}
-	brief, cancel := context.WithTimeout(ctx, valuesTimeout)
+	found, err := g.valueChecks.do(ctx, fmt.Sprint(number, retracted, " ", id), valuesTimeout, func(ctx context.Context) (prints.Marks, error) {
+		return g.loading().CheckValues(ctx, id, number)
+	})
+	if err == nil {
+		withheld.All = false
+		withheld.Exact = string(prints.Union(prints.Marks(withheld.Exact), found))
+	}
+	return withheld, !errors.Is(err, loading.ErrSuperseded)
+}
+
+// sharedChecks lets the reads of one version share a check. It is safe for concurrent use.
+type sharedChecks struct {
+	running singleflight.Group
+	// contexts has those of the running checks. One may outlast its context, since marking a long text can't be interrupted.
+	contexts sync.Map
+}
+
+// do waits for a check, unless that is overdue: then each read would wait out its timeout, perhaps for a minute.
+func (s *sharedChecks) do(
+	ctx context.Context, key string, timeout time.Duration, check func(context.Context) (prints.Marks, error),
+) (prints.Marks, error) {
+	if shared, isRunning := s.contexts.Load(key); isRunning && shared.(context.Context).Err() != nil {
+		return nil, context.DeadlineExceeded
+	}
+	brief, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	checked := g.valueChecks.DoChan(fmt.Sprint(number, retracted, " ", id), func() (any, error) {
-		shared, cancel := context.WithTimeout(context.WithoutCancel(ctx), valuesTimeout)
+	checked := s.running.DoChan(key, func() (any, error) {
+		shared, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 		defer cancel()
-		return g.loading().CheckValues(shared, id, number)
+		s.contexts.Store(key, shared)
+		defer s.contexts.Delete(key)
+		return check(shared)
 	})
 	select {
 	case <-brief.Done():
-		return withheld, true
+		return nil, brief.Err()
 	case result := <-checked:
-		if result.Err == nil {
-			withheld.All = false
-			withheld.Exact = string(prints.Union(prints.Marks(withheld.Exact), result.Val.(prints.Marks)))
-		}
-		return withheld, !errors.Is(result.Err, loading.ErrSuperseded)
+		return result.Val.(prints.Marks), result.Err
 	}
 }

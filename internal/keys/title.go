@@ -44,7 +44,7 @@ func WithheldValues(doc string, v *wire.Version) fingerprint.Values {
 	values := fingerprint.Values{Exact: string(v.GetWithheldValues())}
 	if !v.GetRetracted() && !IsCopy(doc) {
 		values.All = LabelUnchecked(doc, v)
-		values.Phrases = values.All || IsForgotten(v) && len(v.GetRetractedChunks()) > 0
+		values.Phrases = IsForgotten(v) && len(v.GetRetractedChunks()) > 0
 	}
 	return values
 }

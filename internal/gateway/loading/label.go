@@ -53,7 +53,27 @@ func (l *load) withheldValues() []byte {
 	if isEmptied(l.next) {
 		return emptiedValues(l.doc, l.next.TitleCheck)
 	}
-	return fingerprint.Union(withheldValues(l.doc, l.past.marks, l.next, l.next.TitleCheck), excerpts(l.doc, l.next))
+	values := fingerprint.Union(withheldValues(l.doc, l.past.marks, l.next, l.next.TitleCheck), excerpts(l.doc, l.next))
+	if l.reinstates {
+		return values
+	}
+	return fingerprint.Union(values, l.past.stillWithheld(l.doc, l.next))
+}
+
+// stillWithheld returns the phrases of a new version's metadata that were withheld from the version before it, and that
+// it doesn't serve. No mark finds an excerpt, such as a summary, which may outlast the chunk that it was taken from.
+func (p *past) stillWithheld(doc *picketv1.Document, next *wire.Version) fingerprint.Marks {
+	var before fingerprint.Marks
+	for _, d := range p.debtors {
+		if d.v != nil && !isEmptied(d.v) {
+			before = fingerprint.Union(before, fingerprint.Certain(d.v.WithheldValues))
+		}
+	}
+	for _, note := range p.notes {
+		before = fingerprint.Union(before, fingerprint.Certain(note.GetLearned().GetWithheldValues()))
+	}
+	_, kept := partition(next, doc.GetChunks())
+	return fingerprint.Values{Exact: string(before)}.Unserved(doc, kept)
 }
 
 // excerpts returns the values of a version's metadata that are part of its retracted chunks.
@@ -83,14 +103,14 @@ func (s Service) CheckValues(ctx context.Context, id string, number uint64) (fin
 	if err := s.readMarks(ctx, stored, isNeverChecked); err != nil {
 		return nil, err
 	}
-	d := s.newDebtor(id, v)
+	d, wasForgotten := s.newDebtor(id, v), keys.IsForgotten(v)
 	if _, err := d.content(ctx); err != nil {
 		return nil, err
 	}
 	for _, note := range d.notes(ctx, true) {
 		values = fingerprint.Union(values, note.GetLearned().GetWithheldValues())
 	}
-	if keys.InDebt(d.v) {
+	if keys.InDebt(d.v) || !wasForgotten && keys.WithheldValues(id, d.v).Phrases {
 		return nil, unreadable(id)
 	}
 	return values, nil

@@ -168,8 +168,7 @@ func (s Service) planPut(
 		put.Revives = err != nil || len(suspects) > 0 || p.mayHaveUnmarkedParts(ctx, doc)
 	}
 	put.Version.RetractedSketch = latest.RetractedSketch
-	p.screenPutTitle(ctx, doc, put, latest)
-	put.Version.WithheldValues = withheldValues(doc, p.marks, put.Version, put.Version.TitleCheck)
+	p.screenPutLabel(ctx, doc, put, latest)
 	return step{put: put, notes: p.notes, read: ids}, ctx.Err()
 }
 

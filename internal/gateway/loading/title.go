@@ -99,13 +99,17 @@ func (p *past) hasClearedTitle(doc *picketv1.Document, digest []byte) bool {
 	})
 }
 
-// screenPutTitle is screenTitle for a plain put. Every correction of a retracted version says reinstate, so that lifts
-// a title only if the put brings retracted text back, or says it unasked.
-func (p *past) screenPutTitle(
+// screenPutLabel screens a plain put's title and metadata. Every correction of a retracted version says reinstate, so that
+// lifts a title or an excerpt only if the put brings retracted text back, or says it unasked.
+func (p *past) screenPutLabel(
 	ctx context.Context, doc *picketv1.Document, put *wire.VersionCommand_Put, latest *wire.Version,
 ) {
 	reinstates := doc.GetReinstate() && (put.Revives || keys.RetractedExtent(latest) == 0)
 	p.screenTitle(ctx, doc, put.Version, p.unknown && !doc.GetReinstate(), reinstates)
+	put.Version.WithheldValues = withheldValues(doc, p.marks, put.Version, put.Version.TitleCheck)
+	if !reinstates {
+		put.Version.WithheldValues = fingerprint.Union(put.Version.WithheldValues, p.stillWithheld(doc, put.Version))
+	}
 }
 
 // screenTitle is the method of that name for a load. A file whose title is retracted is named after itself.

@@ -38,7 +38,7 @@ func (s *search) checkValues(ctx context.Context, v *verdict) bool {
 		replaced atomic.Bool
 	)
 	for i, c := range v.winners {
-		if version := &v.versions[i]; version.WithheldValues.All {
+		if version := &v.versions[i]; version.WithheldValues.All && v.hasMetadata(i) {
 			group.Go(func() {
 				values, current := s.CheckValues(ctx, c.Doc, version.Number, len(version.RetractedChunks), version.WithheldValues)
 				if version.WithheldValues = values; !current {
@@ -51,10 +51,16 @@ func (s *search) checkValues(ctx context.Context, v *verdict) bool {
 	return !replaced.Load()
 }
 
+// hasMetadata reports whether winner i, or a chunk of its context, has any.
+func (v *verdict) hasMetadata(i int) bool {
+	has := func(c *fanout.Candidate) bool { return len(c.Metadata)+len(c.Lists)+len(c.ChunkMetadata) > 0 }
+	return has(v.winners[i]) || v.context != nil && slices.ContainsFunc(v.context[i], has)
+}
+
 // passesFilter applies the filter to what may be shown of a candidate's metadata. A value that is only in doubt is
 // probably innocent, so its document passes no clause on that key, not even one that excludes.
 func (s *search) passesFilter(c *fanout.Candidate, shown map[string]string, withheld fingerprint.Values) bool {
-	if withheld.Phrases {
+	if withheld.Phrases || withheld.All {
 		doubted := fingerprint.Values{Phrases: true, All: withheld.All}
 		for _, clause := range s.where {
 			if doubted.Has(c.Metadata[clause.Key]) || slices.ContainsFunc(metadata.Items(c.Lists[clause.Key]), doubted.Has) {

@@ -33,18 +33,16 @@ type omission struct {
 	values metadata.Value
 }
 
-// unindexedValues spares the short values that are only unchecked, which filters need. A gateway checks those in each
-// document that it is about to return.
-func (u Update) unindexedValues() fingerprint.Values {
-	values := keys.WithheldValues(u.Doc, u.Version)
-	values.All = false
-	return values
-}
-
+// Of the values that are only unchecked, short ones are indexed, and phrases as metadata.Unchecked. So no filter misses
+// their document. A gateway checks both in each document that it is about to return.
 func (u Update) omission() omission {
 	o := omission{title: u.untitled()}
-	if values := u.unindexedValues(); values != (fingerprint.Values{}) {
-		o.values = metadata.ValueOf(strconv.AppendBool([]byte(values.Exact), values.Phrases))
+	if values := keys.WithheldValues(u.Doc, u.Version); values != (fingerprint.Values{}) {
+		described := strconv.AppendBool([]byte(values.Exact), values.Phrases)
+		if values.All {
+			described = append(described, " unchecked"...)
+		}
+		o.values = metadata.ValueOf(described)
 	}
 	return o
 }
@@ -75,8 +73,22 @@ func (s *Shard) readIndexed(u Update) (content.Blob, []metadata.Term, error) {
 	if o.values != (metadata.Value{}) {
 		terms = append(terms, metadata.Term{Field: withheldField, Value: o.values})
 	}
-	blob = blob.Without(content.Omission{Title: o.title, Values: u.unindexedValues()}, nil)
-	return blob, blob.AppendTerms(terms), nil
+	values := keys.WithheldValues(u.Doc, u.Version)
+	known := fingerprint.Values{Exact: values.Exact, Phrases: values.Phrases}
+	if blob = blob.Without(content.Omission{Title: o.title, Values: known}, nil); !values.All {
+		return blob, blob.AppendTerms(terms), nil
+	}
+	indexed := map[metadata.Term]bool{}
+	for _, term := range blob.Without(content.Omission{Values: fingerprint.Values{Phrases: true}}, nil).AppendTerms(nil) {
+		indexed[term] = true
+	}
+	for _, term := range blob.AppendTerms(nil) {
+		if !indexed[term] {
+			term.Value = metadata.Unchecked
+		}
+		terms = append(terms, term)
+	}
+	return blob, terms, nil
 }
 
 // textOf reads the title and the text from which a row was made, and reports whether it could.

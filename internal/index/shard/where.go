@@ -33,9 +33,14 @@ func (q *searcher) resolveWhere() bool {
 	return true
 }
 
+var onlyUnchecked = []metadata.Interval{{First: metadata.Unchecked, Last: metadata.Unchecked}}
+
 func (q *searcher) resolve(clause *metadata.Clause) condition {
 	c, first := condition{negated: clause.Negated}, len(q.numbers)
 	if column := q.part.dictionary.find(clause.Field); column != nil {
+		if !clause.Negated {
+			q.numbers = q.part.dictionary.appendNumbers(q.numbers, column, onlyUnchecked)
+		}
 		q.numbers = q.part.dictionary.appendNumbers(q.numbers, column, clause.Intervals)
 		c.numbers, c.column = q.numbers[first:], column
 	}
