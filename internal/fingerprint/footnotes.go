@@ -139,9 +139,35 @@ func (f *folded) smallNumbers() (numbers []span) {
 	return numbers
 }
 
-// findFootnoted looks for marked text that has small numbers among its words.
+// without returns the text but for some spans, which are in order. It knows where chunks end, but not sentences.
+// No mark is found in it from or to the middle of a word.
+func (f *folded) without(spans []span) *folded {
+	rest, from := &folded{}, 0
+	for _, end := range f.ends {
+		for ; len(spans) > 0 && spans[0].start < end; spans = spans[1:] {
+			rest.text, rest.gaps = append(rest.text, f.text[from:spans[0].start]...), append(rest.gaps, f.gaps[from:spans[0].start]...)
+			from = spans[0].end
+		}
+		rest.text, rest.gaps = append(rest.text, f.text[from:end]...), append(rest.gaps, f.gaps[from:end]...)
+		rest.ends, from = append(rest.ends, len(rest.text)), end
+	}
+	for i, each := range rest.gaps {
+		if each == inWord {
+			rest.gaps[i] = inNumber
+		}
+	}
+	rest.gaps = append(rest.gaps, betweenWords)
+	return rest
+}
+
+// findFootnoted looks for marked text that has small numbers among its words: a few, or any number if it had none.
 func (f *finder) findFootnoted() {
 	numbers := f.smallNumbers()
+	if len(numbers) > mostFootnotes {
+		bare := *f
+		bare.folded = f.without(numbers)
+		bare.findWhole()
+	}
 	for start := 0; start < len(f.text) && len(numbers) > 0; start++ {
 		if numbers[0].start <= start {
 			numbers = numbers[1:]

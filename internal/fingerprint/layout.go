@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
@@ -74,6 +76,7 @@ func undecorated(text string) string {
 }
 
 // mostInterposed is how many paragraphs may stand in the middle of a sentence: footnotes, a footer and a header.
+// Any number may, if the sentence goes on with a small letter and no more than so many of them begin with one.
 const mostInterposed = 16
 
 // searchLaidOut finds what search misses for the sake of decorations, or of paragraphs that interrupt a sentence.
@@ -87,9 +90,17 @@ func (f *finder) searchLaidOut(chunks []*picketv1.Chunk) {
 	}
 	bare := f.in(paragraphs)
 	bare.findWhole()
+	var continuations []int
+	for i := 1; i < len(paragraphs); i++ {
+		if first, _ := utf8.DecodeRuneInString(strings.TrimSpace(paragraphs[i].GetText())); unicode.IsLower(first) {
+			continuations = append(continuations, bare.ends[i-1])
+		}
+	}
 	for i, paragraph := range paragraphs {
 		if !endsWithStop(paragraph.GetText()) && len(bare.chunk(i)) > 0 {
-			bare.findInterrupted(i)
+			near := bare.ends[i : i+1+min(len(paragraphs)-i-1, mostInterposed)]
+			far := continuations[sort.SearchInts(continuations, near[len(near)-1]+1):]
+			bare.findInterrupted(near[0], slices.Concat(near[1:], far[:min(len(far), mostInterposed)]))
 		}
 	}
 	for i, hit := range bare.hit {
@@ -97,20 +108,18 @@ func (f *finder) searchLaidOut(chunks []*picketv1.Chunk) {
 	}
 }
 
-// findInterrupted looks for a marked sentence that one paragraph leaves unfinished, and a later one finishes.
-func (f *finder) findInterrupted(paragraph int) {
+// findInterrupted looks for a marked sentence that a paragraph leaves unfinished at cut, and that goes on at one of later.
+func (f *finder) findInterrupted(cut int, later []int) {
 	// The sentence may have begun in an earlier paragraph, as a list does, or after what only looks like an end.
 	const earlierEnds = 4
-	cut := f.ends[paragraph]
 	last := sort.SearchInts(f.sentenceEnds, cut)
 	starts := f.sentenceEnds[max(0, last-earlierEnds):last]
 	if last < earlierEnds {
 		starts = append([]int{0}, starts...)
 	}
-	later := f.ends[paragraph+1:]
 	for _, start := range starts {
 		head := f.text[start:cut]
-		for _, resume := range later[:min(len(later), mostInterposed)] {
+		for _, resume := range later {
 			opening := head
 			if len(head) < openingSize {
 				opening = slices.Concat(head, f.text[resume:min(len(f.text), resume+openingSize)])

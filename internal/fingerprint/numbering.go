@@ -6,7 +6,7 @@ import "regexp"
 const (
 	clauseLabel = `(?i:clause|section|article|paragraph|para|rule|item|part|condition|exclusion|schedule|step|note)\s+`
 	numeral     = `(?:[A-Z]\.?)?\d{1,3}(?:\.\d{1,3})*[a-zA-Z]?`
-	bracketed   = `[(\[]?(?:` + numeral + `|[a-zA-Z]{1,2}|[ivx]{1,5}|[IVX]{1,5})[)\]][*_]*\s*`
+	bracketed   = `[(\[]?(?:` + numeral + `|[a-zA-Z]{1,2}|[ivxl]{1,8}|[IVXL]{1,8})[)\]][*_]*\s*`
 	// longestNumbering is in bytes, with the white space and Markdown before it.
 	longestNumbering = 64
 )
@@ -14,7 +14,7 @@ const (
 // numbering's group that matches ends where the clause's words begin. Without a bracket, a capital must follow.
 var numbering = regexp.MustCompile(`^[\s>*_|#+§•"'”’)-]*(?:` +
 	`((?:` + clauseLabel + `)?(?:` + numeral + `\s*)?(?:` + bracketed + `)+)|` +
-	`(` + clauseLabel + `(?:[IVX]{1,5}|[A-Z])|(?:` + clauseLabel + `)?` + numeral + `)[*_:]*[\s|:–—-]+[*_"“]*\p{Lu})`)
+	`(` + clauseLabel + `(?:[IVXL]{1,8}|[A-Z])|(?:` + clauseLabel + `)?` + numeral + `)[*_:]*[\s|:–—-]+[*_"“]*\p{Lu})`)
 
 // numberingOf returns the beginning of a sentence that is only its number, such as "4.2", "(a)" or "Clause 4".
 func numberingOf(sentence string) string {

@@ -29,11 +29,11 @@ func TestAnUncheckedPhrasePassesEveryClauseOnItsKey(t *testing.T) {
 			u.Version.Marked, u.Version.TitleCheck = 1, &wire.TitleCheck{RetractedChunks: 1}
 		}
 		w.update(u)
-		require.True(t, passes(client.Where{"office": client.Eq(office)}))
-		require.True(t, passes(client.Where{"office": client.Not(client.Eq(other))}))
-		require.Equal(t, inDebt, passes(client.Where{"office": client.Eq(other)}))
-		require.Equal(t, inDebt, passes(client.Where{"office": client.Not(client.Eq(office))}))
-		require.Equal(t, inDebt, passes(client.Where{"office": client.Not(client.Exists())}))
-		require.False(t, passes(client.Where{"line": client.Eq("motor")}))
+		require.True(t, passes(client.Where{"office": client.Equal(office)}))
+		require.True(t, passes(client.Where{"office": client.Not(client.Equal(other))}))
+		require.Equal(t, inDebt, passes(client.Where{"office": client.Equal(other)}))
+		require.Equal(t, inDebt, passes(client.Where{"office": client.Not(client.Equal(office))}))
+		require.Equal(t, inDebt, passes(client.Where{"office": {Exists: new(false)}}))
+		require.False(t, passes(client.Where{"line": client.Equal("motor")}))
 	}
 }
