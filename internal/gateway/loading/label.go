@@ -30,7 +30,7 @@ func emptiedTitleCheck(doc *picketv1.Document, v *wire.Version, check *wire.Titl
 }
 
 // withheldValues returns the values of a version's metadata that have retracted text, or a title that is withheld.
-// titles is the record with the marks of those titles, and check is that of the version's own.
+// titles is the record with the marks of those titles and any values withheld so far, and check is that of its own title.
 func withheldValues(doc *picketv1.Document, marks fingerprint.Marks, titles *wire.Version, check *wire.TitleCheck) []byte {
 	retracted, doubted := fingerprint.Marks(titles.RetractedTitles), fingerprint.Marks(titles.DoubtedTitles)
 	var compared fingerprint.Marks
@@ -40,7 +40,8 @@ func withheldValues(doc *picketv1.Document, marks fingerprint.Marks, titles *wir
 		_, retracted = title.Find(retracted)
 		_, doubted = title.Find(doubted)
 	}
-	return fingerprint.Join(fingerprint.Union(marks, retracted).InMetadata(doc), fingerprint.Doubted(doubted.InMetadata(doc)), compared)
+	found := fingerprint.Union(marks, retracted).InMetadata(doc)
+	return fingerprint.Join(titles.WithheldValues, found, fingerprint.Doubted(doubted.InMetadata(doc)), compared)
 }
 
 // emptiedValues is withheldValues for a version with no chunk left.

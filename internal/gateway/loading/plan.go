@@ -168,7 +168,8 @@ func (s Service) planPut(
 		put.Revives = err != nil || len(suspects) > 0 || p.mayHaveUnmarkedParts(ctx, doc)
 	}
 	put.Version.RetractedSketch = latest.RetractedSketch
-	p.screenPutLabel(ctx, doc, put, latest)
+	p.screenPutTitle(ctx, doc, put, latest)
+	put.Version.WithheldValues = withheldValues(doc, p.marks, put.Version, put.Version.TitleCheck)
 	return step{put: put, notes: p.notes, read: ids}, ctx.Err()
 }
 

@@ -99,16 +99,15 @@ func (p *past) hasClearedTitle(doc *picketv1.Document, digest []byte) bool {
 	})
 }
 
-// screenPutLabel screens a plain put's title and metadata. Every correction of a retracted version says reinstate, so that
-// lifts a title or an excerpt only if the put brings retracted text back, or says it unasked.
-func (p *past) screenPutLabel(
+// screenPutTitle is screenTitle for a plain put. Every correction of a retracted version says reinstate, so that lifts
+// a title, or an excerpt among its values, only if the put brings retracted text back, or says it unasked.
+func (p *past) screenPutTitle(
 	ctx context.Context, doc *picketv1.Document, put *wire.VersionCommand_Put, latest *wire.Version,
 ) {
 	reinstates := doc.GetReinstate() && (put.Revives || keys.RetractedExtent(latest) == 0)
 	p.screenTitle(ctx, doc, put.Version, p.unknown && !doc.GetReinstate(), reinstates)
-	put.Version.WithheldValues = withheldValues(doc, p.marks, put.Version, put.Version.TitleCheck)
 	if !reinstates {
-		put.Version.WithheldValues = fingerprint.Union(put.Version.WithheldValues, p.stillWithheld(doc, put.Version))
+		put.Version.WithheldValues = p.stillWithheld(doc, put.Version)
 	}
 }
 
