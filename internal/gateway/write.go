@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// stampPatience is how long a write waits for the other store before it goes in unstamped.
-	stampPatience = 100 * time.Millisecond
 	// announcePatience is how long the first write after an election waits for the other store to hear of that.
 	announcePatience = 250 * time.Millisecond
 	// writePatience is how long a write waits for its own store's majority.
@@ -60,7 +58,7 @@ func (g *gateway) newWrite(ctx context.Context, s token.Store, req writeRequest)
 	}
 
 	// A revocation doesn't wait long for the other store, for its stamp or for its request ids.
-	brief, cancel := context.WithTimeout(ctx, stampPatience)
+	brief, cancel := context.WithTimeout(ctx, g.follower.Fencer.StampTimeout(s.Other()))
 	defer cancel()
 	if cmd.RequestId == "" {
 		cmd.RequestId = rand.Text() // the gateway's own retries need one
