@@ -165,7 +165,7 @@ type Version struct {
 	Digest []byte `protobuf:"bytes,12,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The first bytes of the digest of the version before, unless that was a file's.
 	ReplacedDigest []byte `protobuf:"bytes,33,opt,name=replaced_digest,json=replacedDigest,proto3" json:"replaced_digest,omitempty"`
-	// The fingerprint.TextDigest of what any put last sent. Release 0.1.2 stored none.
+	// A digest of the words that any put last sent. Release 0.1.2 stored none.
 	TextDigest []byte `protobuf:"bytes,34,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
 	// A file's fingerprint.Sketch.
 	Sketch []byte `protobuf:"bytes,13,opt,name=sketch,proto3" json:"sketch,omitempty"`
@@ -2071,9 +2071,11 @@ type VersionCommand_Put struct {
 	MadeFrom []string `protobuf:"bytes,17,rep,name=made_from,json=madeFrom,proto3" json:"made_from,omitempty"`
 	// The documents that have given it some text.
 	TextFrom []string `protobuf:"bytes,18,rep,name=text_from,json=textFrom,proto3" json:"text_from,omitempty"`
-	// The expiry that a load's document names, and the load's source. They also bind the ids that it has moved to.
-	NamedExpiry   *int64 `protobuf:"varint,30,opt,name=named_expiry,json=namedExpiry,proto3,oneof" json:"named_expiry,omitempty"`
-	NamedBy       string `protobuf:"bytes,31,opt,name=named_by,json=namedBy,proto3" json:"named_by,omitempty"`
+	// The expiry that a document names, and its load's source, if any. They also bind the ids that it has moved to.
+	NamedExpiry *int64 `protobuf:"varint,30,opt,name=named_expiry,json=namedExpiry,proto3,oneof" json:"named_expiry,omitempty"`
+	NamedBy     string `protobuf:"bytes,31,opt,name=named_by,json=namedBy,proto3" json:"named_by,omitempty"`
+	// With named_expiry: the text digests of the document without the chunks that may have been added to it as a note.
+	ShorterTexts  [][]byte `protobuf:"bytes,40,rep,name=shorter_texts,json=shorterTexts,proto3" json:"shorter_texts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2246,6 +2248,13 @@ func (x *VersionCommand_Put) GetNamedBy() string {
 		return x.NamedBy
 	}
 	return ""
+}
+
+func (x *VersionCommand_Put) GetShorterTexts() [][]byte {
+	if x != nil {
+		return x.ShorterTexts
+	}
+	return nil
 }
 
 type VersionCommand_CopyOf struct {
@@ -2919,7 +2928,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\fR\x06target\x12\x1a\n" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
-	"\trestricts\x18\x06 \x01(\bR\trestricts\"\xdf\x13\n" +
+	"\trestricts\x18\x06 \x01(\bR\trestricts\"\x84\x14\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -2933,7 +2942,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
 	"\adry_run\x18> \x01(\bR\x06dryRun\x12\x12\n" +
 	"\x04also\x18F \x03(\tR\x04also\x12\x14\n" +
-	"\x05spare\x18G \x03(\tR\x05spare\x1a\xca\x05\n" +
+	"\x05spare\x18G \x03(\tR\x05spare\x1a\xef\x05\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -2958,7 +2967,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tmade_from\x18\x11 \x03(\tR\bmadeFrom\x12\x1b\n" +
 	"\ttext_from\x18\x12 \x03(\tR\btextFrom\x12&\n" +
 	"\fnamed_expiry\x18\x1e \x01(\x03H\x01R\vnamedExpiry\x88\x01\x01\x12\x19\n" +
-	"\bnamed_by\x18\x1f \x01(\tR\anamedByB\x13\n" +
+	"\bnamed_by\x18\x1f \x01(\tR\anamedBy\x12#\n" +
+	"\rshorter_texts\x18( \x03(\fR\fshorterTextsB\x13\n" +
 	"\x11_expected_versionB\x0f\n" +
 	"\r_named_expiry\x1ae\n" +
 	"\x06CopyOf\x12\x0e\n" +

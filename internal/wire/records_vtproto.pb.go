@@ -1197,6 +1197,17 @@ func (m *VersionCommand_Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ShorterTexts) > 0 {
+		for iNdEx := len(m.ShorterTexts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ShorterTexts[iNdEx])
+			copy(dAtA[i:], m.ShorterTexts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ShorterTexts[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.NamedBy) > 0 {
 		i -= len(m.NamedBy)
 		copy(dAtA[i:], m.NamedBy)
@@ -3117,6 +3128,12 @@ func (m *VersionCommand_Put) SizeVT() (n int) {
 	l = len(m.NamedBy)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ShorterTexts) > 0 {
+		for _, b := range m.ShorterTexts {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7160,6 +7177,38 @@ func (m *VersionCommand_Put) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NamedBy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShorterTexts", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShorterTexts = append(m.ShorterTexts, make([]byte, postIndex-iNdEx))
+			copy(m.ShorterTexts[len(m.ShorterTexts)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -490,7 +490,9 @@ type StoredDocument struct {
 	// The text that its file has lost to other files.
 	Transfers []*Transfer `protobuf:"bytes,16,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	// With whole_sketches: its text could not be read, so its sketch has only a sample.
-	Unread        bool `protobuf:"varint,17,opt,name=unread,proto3" json:"unread,omitempty"`
+	Unread bool `protobuf:"varint,17,opt,name=unread,proto3" json:"unread,omitempty"`
+	// The other new ids of a feed's document that has been split.
+	AlsoMovedTo   []string `protobuf:"bytes,25,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,13 @@ func (x *StoredDocument) GetUnread() bool {
 	return false
 }
 
+func (x *StoredDocument) GetAlsoMovedTo() []string {
+	if x != nil {
+		return x.AlsoMovedTo
+	}
+	return nil
+}
+
 // Some sentences that went from one file to another, or were copied. If they come back, they bring that file's restrictions.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -751,7 +760,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xfa\x04\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\x9e\x05\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -771,7 +780,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x10retracted_sketch\x18\x0e \x01(\fR\x0fretractedSketch\x12\x19\n" +
 	"\bfirst_id\x18\x0f \x01(\tR\afirstId\x121\n" +
 	"\ttransfers\x18\x10 \x03(\v2\x13.picket.v1.TransferR\ttransfers\x12\x16\n" +
-	"\x06unread\x18\x11 \x01(\bR\x06unreadB\x11\n" +
+	"\x06unread\x18\x11 \x01(\bR\x06unread\x12\"\n" +
+	"\ralso_moved_to\x18\x19 \x03(\tR\valsoMovedToB\x11\n" +
 	"\x0f_source_version\"^\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

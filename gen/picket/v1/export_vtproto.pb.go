@@ -435,6 +435,17 @@ func (m *StoredDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AlsoMovedTo) > 0 {
+		for iNdEx := len(m.AlsoMovedTo) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AlsoMovedTo[iNdEx])
+			copy(dAtA[i:], m.AlsoMovedTo[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AlsoMovedTo[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if m.Unread {
 		i--
 		if m.Unread {
@@ -876,6 +887,12 @@ func (m *StoredDocument) SizeVT() (n int) {
 	}
 	if m.Unread {
 		n += 3
+	}
+	if len(m.AlsoMovedTo) > 0 {
+		for _, s := range m.AlsoMovedTo {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2409,6 +2426,38 @@ func (m *StoredDocument) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unread = bool(v != 0)
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlsoMovedTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AlsoMovedTo = append(m.AlsoMovedTo, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
