@@ -36,9 +36,10 @@ import (
 const (
 	basisTick  = 25 * time.Millisecond
 	basisTicks = 10
-	longStall  = 500 * time.Millisecond
 	// heldUp is how long one attempt at a bare write may take, before its caller may have given up unseen.
 	heldUp = 250 * time.Millisecond
+	// longStall is no longer, since a caller can tell no difference.
+	longStall = heldUp
 	// hearingDelay lets a gateway hear of the writes that others acknowledged just before it read a request.
 	hearingDelay = 2 * basisTick
 )
