@@ -14,7 +14,7 @@ A date on the old id may be meant for the document that moved, or for a newcomer
 | A likeness of sketches | Two claims on one form are alike, so a newcomer would expire the other |
 | **A digest of the words in each record, and those that moved in the link** | It works for any write, in any order |
 
-An old id whose words were edited is still taken for a newcomer. `SetExpiry` on it reaches both.
+An old id whose words were edited, beyond a note at either end, is still taken for a newcomer. `SetExpiry` on it reaches both.
 
 ## Who may read the new id
 

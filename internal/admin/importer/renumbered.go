@@ -49,7 +49,8 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		})
 		latest = slices.Compact(latest)
 		for _, from := range earlier {
-			if from != to && (stored[to] == nil || stored[from].GetMovedTo() != to) {
+			isLinked := stored[from].GetMovedTo() == to || slices.Contains(stored[from].GetAlsoMovedTo(), to)
+			if from != to && (stored[to] == nil || !isLinked) {
 				isServed := stored[to] != nil && !stored[to].GetRetracted()
 				next := stored[from].GetMovedTo()
 				isSole := slices.Equal(latest, []string{from}) && (next == "" || next == to) && !l.input.merged[to]

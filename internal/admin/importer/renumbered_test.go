@@ -156,3 +156,17 @@ func TestAFeedKeepsItsDocumentAtTheIDOfARetractedFileThatHasGone(t *testing.T) {
 		require.Equal(t, history != "retract", isServed, history)
 	}
 }
+
+func TestASplitThatIsNamedEveryNightBringsBackNoLiftedWall(t *testing.T) {
+	s := newSite(t)
+	s.loadLines(feedLine("whole", "Cargo. Transit."))
+	s.relate("doc:whole", "blocked", "user:ben")
+	parts := []string{feedLine("a", "Cargo.", "whole"), feedLine("b", "Transit.", "whole")}
+	s.loadLines(parts...)
+	require.Subset(t, s.rows(), []string{"doc:a,blocked,user:ben", "doc:b,blocked,user:ben"})
+	s.liftWall("doc:a")
+	s.liftWall("doc:b")
+	lifted := s.rows()
+	s.loadLines(parts...)
+	require.Equal(t, lifted, s.rows())
+}

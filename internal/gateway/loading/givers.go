@@ -50,6 +50,7 @@ func (s Service) readLinks(ctx context.Context, docs []*picketv1.Document, store
 
 // findGivers says whom the document inherits from. One that is unchanged takes nothing again over a link that is
 // stored, since a feed may name its givers every night, and a person may have lifted what they passed on.
+// Nor does an edit take anything again from a feed's old id that has nothing new.
 func (l *load) findGivers() {
 	id := l.doc.GetId()
 	unchanged := bytes.Equal(l.next.Digest, l.latest.GetDigest()) && !l.latest.GetWithdrawn() && l.latest.GetMovedTo() == ""
@@ -58,7 +59,8 @@ func (l *load) findGivers() {
 	take := func(givers []string, saysAsMuch func(wire.MoveRecord_Kind) bool) (counted []string) {
 		for _, from := range givers {
 			linked := slices.ContainsFunc(l.stored.links[pair{from, id}], saysAsMuch)
-			if l.stored.of[from] != nil && !taken[from] && (!unchanged || !linked) {
+			isRepeat := linked && (unchanged || l.hasAllOf(from))
+			if l.stored.of[from] != nil && !taken[from] && !isRepeat {
 				counted, taken[from] = append(counted, from), true
 			}
 		}
@@ -73,6 +75,17 @@ func (l *load) findGivers() {
 	l.movedFrom = slices.Concat(l.put.MovedFrom, l.put.MadeFrom)
 	l.put.Inherits = slices.Concat(l.movedFrom, l.put.TextFrom)
 	l.ids = append([]string{id}, l.put.Inherits...)
+}
+
+// hasAllOf reports whether a feed has moved an id to the document, and that has not been put or closed since the
+// document last was.
+func (l *load) hasAllOf(from string) bool {
+	old, latest := l.stored.of[from], l.latest
+	if keys.HasRetractions(old) && latest.RetractedAt == latest.Written {
+		return false // its last write was no put, so it may lack the old id's marks
+	}
+	return !l.GetFiles() && slices.Contains(l.stored.links[pair{from, l.doc.GetId()}], wire.MoveRecord_KIND_NAMED) &&
+		max(old.Written, old.RetractedAt) <= latest.Written && old.ExpiryWritten <= max(latest.Written, latest.ExpiryWritten)
 }
 
 // named returns the documents whose records the load depends on. A giver that isn't stored might be by its commit.

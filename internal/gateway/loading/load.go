@@ -255,7 +255,9 @@ func (l *load) confirm() step {
 			seen.BasedOn = l.put.BasedOn
 		}
 	}
-	put := &wire.VersionCommand_Put{Id: l.doc.GetId(), NamedExpiry: l.put.NamedExpiry, NamedBy: l.put.NamedBy}
+	put := &wire.VersionCommand_Put{
+		Id: l.doc.GetId(), NamedExpiry: l.put.NamedExpiry, NamedBy: l.put.NamedBy, ShorterTexts: l.put.ShorterTexts,
+	}
 	return step{put: put, outcome: l.outcome, read: l.named(), confirmed: seen}
 }
 

@@ -5,32 +5,62 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// textDigestSize is enough to tell apart the versions of one id.
-const textDigestSize = 8
+const (
+	// textDigestSize is enough to tell apart the versions of one id.
+	textDigestSize = 8
+	// A note that is added to a document has up to so many sentences, before its text or after it.
+	noteBefore, noteAfter = 2, 8
+)
+
+// wordsOf returns a document's words with a space after each, and the offsets at which its sentences and chunks end.
+func wordsOf(doc *picketv1.Document) (words []byte, ends []int) {
+	for _, chunk := range doc.GetChunks() {
+		for word := range strings.FieldsSeq(chunk.GetText()) {
+			if words = append(append(words, word...), ' '); strings.IndexByte(".!?", word[len(word)-1]) >= 0 {
+				ends = append(ends, len(words))
+			}
+		}
+		if len(words) > 0 {
+			ends = append(ends, len(words))
+		}
+	}
+	return words, slices.Compact(ends)
+}
+
+func digestOf(words []byte) []byte {
+	sum := sha256.Sum256(words)
+	return sum[:textDigestSize]
+}
 
 // textDigest stands for a document's words, whatever its title, metadata, spacing and division into chunks.
 // The store tells by it whether an old id still has the text that has moved. It is nil if there are no words.
 func textDigest(doc *picketv1.Document) []byte {
-	hash, size := sha256.New(), 0
-	var words []byte
-	for _, chunk := range doc.GetChunks() {
-		words = words[:0]
-		for word := range strings.FieldsSeq(chunk.GetText()) {
-			words = append(append(words, word...), ' ')
-		}
-		hash.Write(words)
-		size += len(words)
+	if words, _ := wordsOf(doc); len(words) > 0 {
+		return digestOf(words)
 	}
-	if size == 0 {
-		return nil
+	return nil
+}
+
+// shorterTexts returns the digests that a document would have without a note at its start or at its end.
+func shorterTexts(doc *picketv1.Document) (digests [][]byte) {
+	words, ends := wordsOf(doc)
+	ends = ends[:max(len(ends)-1, 0)]
+	for _, end := range ends[:min(len(ends), noteBefore)] {
+		digests = append(digests, digestOf(words[end:]))
 	}
-	return hash.Sum(nil)[:textDigestSize]
+	hash, hashed := sha256.New(), 0
+	for _, end := range ends[max(len(ends)-noteAfter, 0):] {
+		hash.Write(words[hashed:end])
+		digests, hashed = append(digests, hash.Sum(nil)[:textDigestSize]), end
+	}
+	return digests
 }
 
 // noteMovedText gives a text digest to the earlier ids that release 0.1.2 stored without one.

@@ -82,3 +82,54 @@ func TestAnOldIDThatANewcomerTookFirstForwardsADateOnceItsTextIsBack(t *testing.
 	f.send(loadOf("retention", expiring("old", 2030, flood)))
 	require.Equal(t, 2030, f.year("new"))
 }
+
+func TestADateWithANoteReachesTheNewID(t *testing.T) {
+	const note = "Retention has ended."
+	for _, c := range []struct {
+		texts []string
+		want  int
+	}{
+		{[]string{flood, theft, note}, 2020},
+		{[]string{flood, theft + " " + note, note}, 2020},
+		{[]string{"Expired", flood, theft}, 2020},
+		{[]string{flood, fire, note}, never},
+	} {
+		for _, load := range []*picketv1.Load{nil, {Source: "feed"}} {
+			f := newFeed(t)
+			f.load(document("old", flood, theft))
+			f.load(renamed("old", document("new", flood, theft)))
+			f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{expiring("old", 2020, c.texts...)}, Load: load})
+			require.Equal(t, c.want, f.year("new"), c.texts)
+		}
+	}
+}
+
+func TestOnlyAnEarlierDateOnALapsedIDOverridesItsSourcesWordOnTheRenewal(t *testing.T) {
+	f := newFeed(t)
+	f.load(expiring("old", 2020, flood))
+	for night, year := range []int{2020, 2020, 2020, 2019} {
+		old := expiring("old", year, flood)
+		old.Title = fmt.Sprint("Lapsed ", night/2)
+		f.send(loadOf("feed", old, renamed("old", expiring("new", 2035, flood))))
+		require.Equal(t, year == 2020, f.year("new") == 2035, night)
+	}
+}
+
+func TestAnEditTakesFromAnOldIDOnlyWhatIsNew(t *testing.T) {
+	f := newFeed(t)
+	f.load(document("old", flood))
+	require.NoError(t, f.Retract("old"))
+	require.NoError(t, f.SetExpiry("old", new(inYear(2020).AsTime().UnixMicro())))
+	req := loadOf("feed", renamed("old", document("new", fire)))
+	_, req.Load.ReinstateThrough = f.now()
+	f.send(req)
+	require.NoError(t, f.SetExpiry("new", nil))
+	for _, text := range []string{theft, fire} {
+		f.load(renamed("old", document("new", text)))
+		require.False(t, f.stored("new").Retracted)
+		require.Equal(t, never, f.year("new"))
+	}
+	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{{Id: "old", Reinstate: true, Chunks: document("", theft).Chunks}}})
+	f.load(renamed("old", document("new", fire, theft)))
+	require.Equal(t, 2020, f.year("new"), "the old id has given more text")
+}

@@ -137,6 +137,9 @@ func (s Service) planDocument(
 			Origin: wire.Version_ORIGIN_NAMED, TextDigest: textDigest(doc),
 		},
 	}
+	if put.Version.Expires != nil {
+		put.ShorterTexts = shorterTexts(doc)
+	}
 	if text := cmp.Or(doc.GetBasedOn(), req.GetBasedOn()); text != "" {
 		basis, err := s.Backend.Point(text)
 		if err != nil {

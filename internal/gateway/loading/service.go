@@ -103,6 +103,7 @@ func (s Service) DescribeDocuments(
 	for id, v := range found.of {
 		doc := export.Describe(id, v)
 		doc.MovedTo, doc.FirstId, doc.Origin, doc.Sketch = v.MovedTo, v.FirstId, picketv1.Origin(v.Origin), v.Sketch
+		doc.AlsoMovedTo = v.AlsoMovedTo
 		doc.HasRetractions, doc.RetractedSketch, doc.Unread = keys.HasRetractions(v), v.RetractedSketch, unread[id]
 		for _, t := range v.Transfers {
 			doc.Transfers = append(doc.Transfers, &picketv1.Transfer{From: id, To: t.To, Passages: t.Passages, Left: t.Left})
@@ -131,6 +132,9 @@ func (s Service) addNamedMoves(ctx context.Context, found records) error {
 		}
 		from, to, _ := keys.ParseLinkKey(op.GetKey())
 		if v := found.of[from]; link.Kind == wire.MoveRecord_KIND_NAMED && link.Last == v.Number {
+			if v.MovedTo != "" {
+				v.AlsoMovedTo = append(v.AlsoMovedTo, v.MovedTo)
+			}
 			v.MovedTo = to
 		}
 	}

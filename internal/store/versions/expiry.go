@@ -27,8 +27,8 @@ func (w *writer) forwardExpiries(puts []*wire.VersionCommand_Put) {
 			continue
 		}
 		old := w.load(p.Id)
-		isNews := max(old.Written, old.ExpiryWritten) == w.tx.Revision()
-		for _, place := range w.placesOfText(p.Id) {
+		isNews := old.ExpiryWritten == w.tx.Revision() || p.NamedBy == "" && old.Written == w.tx.Revision()
+		for _, place := range w.placesOfText(p.Id, p.ShorterTexts) {
 			w.bindExpiry(place.id, p, isNews)
 			w.confirm(place.id)
 		}
@@ -36,20 +36,26 @@ func (w *writer) forwardExpiries(puts []*wire.VersionCommand_Put) {
 }
 
 // placesOfText returns where the text that an id has now has moved to. An id that has got other text since a move
-// may be another document's.
-func (w *writer) placesOfText(id string) []place {
+// may be another document's, unless one of the shorter texts shows that a note has only been added.
+func (w *writer) placesOfText(id string, shorter [][]byte) []place {
 	k := w.newWalk()
 	for _, l := range w.linksFrom(id) {
-		if l.isMove() && w.hasMovedText(w.load(id), l) {
+		hasMoved := func(text []byte) bool { return w.isMovedText(&wire.Version{TextDigest: text}, l) }
+		if l.isMove() && (w.hasMovedText(w.load(id), l) || slices.ContainsFunc(shorter, hasMoved)) {
 			k.follow(l, true)
 		}
 	}
 	return slices.DeleteFunc(presentAmong(k.onward()), func(p place) bool { return p.id == id || k.isNewcomer(p, id) })
 }
 
-// hasMovedText reports whether the record of a link's old id has the text as it left, as it arrived, or as it is now.
+// hasMovedText takes the record of a link's old id.
 func (w *writer) hasMovedText(v *wire.Version, l link) bool {
-	return l.Last == v.Number || l.knowsTextOf(v) || haveSameWords(v, w.load(l.to))
+	return l.Last == v.Number || w.isMovedText(v, l)
+}
+
+// isMovedText reports whether a record has a link's text as it left, as it arrived, or as it is now.
+func (w *writer) isMovedText(v *wire.Version, l link) bool {
+	return l.knowsTextOf(v) || haveSameWords(v, w.load(l.to))
 }
 
 func (l link) knowsTextOf(v *wire.Version) bool {
@@ -78,8 +84,8 @@ func (k *walk) isNewcomer(p place, start string) bool {
 	})
 }
 
-// bindExpiry gives a document the date that a put has named for one of its earlier ids. isNews says that the put has
-// changed its own document.
+// bindExpiry gives a document the date that a put has named for one of its earlier ids. isNews says that a plain put has
+// made a version, or a load has brought its own document's expiry forward.
 func (w *writer) bindExpiry(id string, p *wire.VersionCommand_Put, isNews bool) {
 	v := w.load(id)
 	own := v.ExpirySource == p.NamedBy
@@ -98,7 +104,11 @@ func (w *writer) keepNamedMoves(p *wire.VersionCommand_Put, latest *wire.Version
 	if latest.Number == 0 {
 		return
 	}
-	for _, l := range w.linksFrom(p.Id) {
+	links := w.linksFrom(p.Id)
+	if len(links) > 0 && keys.Postpones(p.Version.Expires, latest.Expires) {
+		p.Version.ExpiryWritten = w.tx.Revision() // for forwardExpiries
+	}
+	for _, l := range links {
 		if l.Kind != named || l.Last != latest.Number {
 			continue
 		}
