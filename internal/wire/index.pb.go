@@ -1336,7 +1336,9 @@ func (x *CopyRequest) GetSlots() []*Slot {
 type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bitmap.
-	Partitions    []byte `protobuf:"bytes,1,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions []byte `protobuf:"bytes,1,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	// Asks for ListResponse.histories.
+	Histories     bool `protobuf:"varint,2,opt,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,9 +1380,18 @@ func (x *ListRequest) GetPartitions() []byte {
 	return nil
 }
 
+func (x *ListRequest) GetHistories() bool {
+	if x != nil {
+		return x.Histories
+	}
+	return false
+}
+
 type ListResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slots         []*Slot                `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slots []*Slot                `protobuf:"bytes,1,rep,name=slots,proto3" json:"slots,omitempty"`
+	// For each slot, the version store's history under which it was stored.
+	Histories     []uint64 `protobuf:"fixed64,2,rep,packed,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,6 +1429,13 @@ func (*ListResponse) Descriptor() ([]byte, []int) {
 func (x *ListResponse) GetSlots() []*Slot {
 	if x != nil {
 		return x.Slots
+	}
+	return nil
+}
+
+func (x *ListResponse) GetHistories() []uint64 {
+	if x != nil {
+		return x.Histories
 	}
 	return nil
 }
@@ -1845,13 +1863,15 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x04held\x18\x01 \x03(\bR\x04held\x12\x1c\n" +
 	"\tdocuments\x18\x02 \x03(\tR\tdocuments\"6\n" +
 	"\vCopyRequest\x12'\n" +
-	"\x05slots\x18\x01 \x03(\v2\x11.picket.wire.SlotR\x05slots\"-\n" +
+	"\x05slots\x18\x01 \x03(\v2\x11.picket.wire.SlotR\x05slots\"K\n" +
 	"\vListRequest\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x01(\fR\n" +
-	"partitions\"7\n" +
+	"partitions\x12\x1c\n" +
+	"\thistories\x18\x02 \x01(\bR\thistories\"U\n" +
 	"\fListResponse\x12'\n" +
-	"\x05slots\x18\x01 \x03(\v2\x11.picket.wire.SlotR\x05slots\")\n" +
+	"\x05slots\x18\x01 \x03(\v2\x11.picket.wire.SlotR\x05slots\x12\x1c\n" +
+	"\thistories\x18\x02 \x03(\x06R\thistories\")\n" +
 	"\rErasedRequest\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\"\x9e\x01\n" +
 	"\x0eErasedResponse\x126\n" +

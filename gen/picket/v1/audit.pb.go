@@ -856,7 +856,9 @@ type ListChangesResponse struct {
 	Snapshot      string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// On the first page, if the range begins earlier: changes before this are no longer kept.
-	KeptSince     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
+	KeptSince *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
+	// On the first page: the times within the range whose changes a store has lost, since it went back.
+	Lost          []*LostTime `protobuf:"bytes,20,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -919,6 +921,74 @@ func (x *ListChangesResponse) GetKeptSince() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ListChangesResponse) GetLost() []*LostTime {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+type LostTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "permission store" or "version store".
+	Store         string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	From          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostTime) Reset() {
+	*x = LostTime{}
+	mi := &file_picket_v1_audit_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostTime) ProtoMessage() {}
+
+func (x *LostTime) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_audit_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostTime.ProtoReflect.Descriptor instead.
+func (*LostTime) Descriptor() ([]byte, []int) {
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LostTime) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *LostTime) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *LostTime) GetTo() *timestamppb.Timestamp {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
 type RecordedChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By the store leader's clock.
@@ -947,7 +1017,7 @@ type RecordedChange struct {
 
 func (x *RecordedChange) Reset() {
 	*x = RecordedChange{}
-	mi := &file_picket_v1_audit_proto_msgTypes[10]
+	mi := &file_picket_v1_audit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1029,7 @@ func (x *RecordedChange) String() string {
 func (*RecordedChange) ProtoMessage() {}
 
 func (x *RecordedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_audit_proto_msgTypes[10]
+	mi := &file_picket_v1_audit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1042,7 @@ func (x *RecordedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedChange.ProtoReflect.Descriptor instead.
 func (*RecordedChange) Descriptor() ([]byte, []int) {
-	return file_picket_v1_audit_proto_rawDescGZIP(), []int{10}
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecordedChange) GetTime() *timestamppb.Timestamp {
@@ -1131,13 +1201,18 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\xc9\x01\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"\xf2\x01\n" +
 	"\x13ListChangesResponse\x123\n" +
 	"\achanges\x18\x01 \x03(\v2\x19.picket.v1.RecordedChangeR\achanges\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x129\n" +
 	"\n" +
-	"kept_since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tkeptSince\"\xa2\x02\n" +
+	"kept_since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tkeptSince\x12'\n" +
+	"\x04lost\x18\x14 \x03(\v2\x13.picket.v1.LostTimeR\x04lost\"|\n" +
+	"\bLostTime\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12.\n" +
+	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
+	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"\xa2\x02\n" +
 	"\x0eRecordedChange\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x16\n" +
@@ -1168,7 +1243,7 @@ func file_picket_v1_audit_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_audit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_picket_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_picket_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_picket_v1_audit_proto_goTypes = []any{
 	(Denial_Kind)(0),              // 0: picket.v1.Denial.Kind
 	(*ExplainRequest)(nil),        // 1: picket.v1.ExplainRequest
@@ -1181,39 +1256,43 @@ var file_picket_v1_audit_proto_goTypes = []any{
 	(*TrailProblem)(nil),          // 8: picket.v1.TrailProblem
 	(*ListChangesRequest)(nil),    // 9: picket.v1.ListChangesRequest
 	(*ListChangesResponse)(nil),   // 10: picket.v1.ListChangesResponse
-	(*RecordedChange)(nil),        // 11: picket.v1.RecordedChange
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*LostTime)(nil),              // 11: picket.v1.LostTime
+	(*RecordedChange)(nil),        // 12: picket.v1.RecordedChange
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
 }
 var file_picket_v1_audit_proto_depIdxs = []int32{
-	12, // 0: picket.v1.ExplainRequest.time:type_name -> google.protobuf.Timestamp
+	13, // 0: picket.v1.ExplainRequest.time:type_name -> google.protobuf.Timestamp
 	3,  // 1: picket.v1.ExplainResponse.grants:type_name -> picket.v1.AccessPath
 	4,  // 2: picket.v1.ExplainResponse.denials:type_name -> picket.v1.Denial
-	12, // 3: picket.v1.ExplainResponse.expires_at:type_name -> google.protobuf.Timestamp
-	12, // 4: picket.v1.ExplainResponse.snapshot_time:type_name -> google.protobuf.Timestamp
+	13, // 3: picket.v1.ExplainResponse.expires_at:type_name -> google.protobuf.Timestamp
+	13, // 4: picket.v1.ExplainResponse.snapshot_time:type_name -> google.protobuf.Timestamp
 	0,  // 5: picket.v1.Denial.kind:type_name -> picket.v1.Denial.Kind
 	3,  // 6: picket.v1.Denial.path:type_name -> picket.v1.AccessPath
-	12, // 7: picket.v1.WhoSawRequest.from:type_name -> google.protobuf.Timestamp
-	12, // 8: picket.v1.WhoSawRequest.to:type_name -> google.protobuf.Timestamp
+	13, // 7: picket.v1.WhoSawRequest.from:type_name -> google.protobuf.Timestamp
+	13, // 8: picket.v1.WhoSawRequest.to:type_name -> google.protobuf.Timestamp
 	7,  // 9: picket.v1.WhoSawResponse.showings:type_name -> picket.v1.Showing
 	8,  // 10: picket.v1.WhoSawResponse.problems:type_name -> picket.v1.TrailProblem
 	8,  // 11: picket.v1.WhoSawResponse.uncertain:type_name -> picket.v1.TrailProblem
-	12, // 12: picket.v1.Showing.time:type_name -> google.protobuf.Timestamp
-	12, // 13: picket.v1.ListChangesRequest.from:type_name -> google.protobuf.Timestamp
-	12, // 14: picket.v1.ListChangesRequest.to:type_name -> google.protobuf.Timestamp
-	11, // 15: picket.v1.ListChangesResponse.changes:type_name -> picket.v1.RecordedChange
-	12, // 16: picket.v1.ListChangesResponse.kept_since:type_name -> google.protobuf.Timestamp
-	12, // 17: picket.v1.RecordedChange.time:type_name -> google.protobuf.Timestamp
-	1,  // 18: picket.v1.AuditService.Explain:input_type -> picket.v1.ExplainRequest
-	5,  // 19: picket.v1.AuditService.WhoSaw:input_type -> picket.v1.WhoSawRequest
-	9,  // 20: picket.v1.AuditService.ListChanges:input_type -> picket.v1.ListChangesRequest
-	2,  // 21: picket.v1.AuditService.Explain:output_type -> picket.v1.ExplainResponse
-	6,  // 22: picket.v1.AuditService.WhoSaw:output_type -> picket.v1.WhoSawResponse
-	10, // 23: picket.v1.AuditService.ListChanges:output_type -> picket.v1.ListChangesResponse
-	21, // [21:24] is the sub-list for method output_type
-	18, // [18:21] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 12: picket.v1.Showing.time:type_name -> google.protobuf.Timestamp
+	13, // 13: picket.v1.ListChangesRequest.from:type_name -> google.protobuf.Timestamp
+	13, // 14: picket.v1.ListChangesRequest.to:type_name -> google.protobuf.Timestamp
+	12, // 15: picket.v1.ListChangesResponse.changes:type_name -> picket.v1.RecordedChange
+	13, // 16: picket.v1.ListChangesResponse.kept_since:type_name -> google.protobuf.Timestamp
+	11, // 17: picket.v1.ListChangesResponse.lost:type_name -> picket.v1.LostTime
+	13, // 18: picket.v1.LostTime.from:type_name -> google.protobuf.Timestamp
+	13, // 19: picket.v1.LostTime.to:type_name -> google.protobuf.Timestamp
+	13, // 20: picket.v1.RecordedChange.time:type_name -> google.protobuf.Timestamp
+	1,  // 21: picket.v1.AuditService.Explain:input_type -> picket.v1.ExplainRequest
+	5,  // 22: picket.v1.AuditService.WhoSaw:input_type -> picket.v1.WhoSawRequest
+	9,  // 23: picket.v1.AuditService.ListChanges:input_type -> picket.v1.ListChangesRequest
+	2,  // 24: picket.v1.AuditService.Explain:output_type -> picket.v1.ExplainResponse
+	6,  // 25: picket.v1.AuditService.WhoSaw:output_type -> picket.v1.WhoSawResponse
+	10, // 26: picket.v1.AuditService.ListChanges:output_type -> picket.v1.ListChangesResponse
+	24, // [24:27] is the sub-list for method output_type
+	21, // [21:24] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_audit_proto_init() }
@@ -1227,7 +1306,7 @@ func file_picket_v1_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_audit_proto_rawDesc), len(file_picket_v1_audit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -536,8 +536,10 @@ type PurgeRequest struct {
 	RequestId   string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// A purge is refused, and names the document, where only a guess leads to another's text or kept versions.
 	// What it has found of those in also is erased too. Those in spare stay as they are.
-	Also          []string `protobuf:"bytes,4,rep,name=also,proto3" json:"also,omitempty"`
-	Spare         []string `protobuf:"bytes,5,rep,name=spare,proto3" json:"spare,omitempty"`
+	Also  []string `protobuf:"bytes,4,rep,name=also,proto3" json:"also,omitempty"`
+	Spare []string `protobuf:"bytes,5,rep,name=spare,proto3" json:"spare,omitempty"`
+	// With receipt_only: reports on the last purge even if the document has been put since, and says so in caveats.
+	AllowPutSince bool `protobuf:"varint,20,opt,name=allow_put_since,json=allowPutSince,proto3" json:"allow_put_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +609,13 @@ func (x *PurgeRequest) GetSpare() []string {
 	return nil
 }
 
+func (x *PurgeRequest) GetAllowPutSince() bool {
+	if x != nil {
+		return x.AllowPutSince
+	}
+	return false
+}
+
 type PurgeReceipt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	DocumentId string                 `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
@@ -621,8 +630,10 @@ type PurgeReceipt struct {
 	Backups []*BackupRecord `protobuf:"bytes,7,rep,name=backups,proto3" json:"backups,omitempty"`
 	// The other ids that the file has had, whose versions went with it.
 	OtherDocuments []string `protobuf:"bytes,8,rep,name=other_documents,json=otherDocuments,proto3" json:"other_documents,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the receipt doesn't vouch for, in words.
+	Caveats       []string `protobuf:"bytes,20,rep,name=caveats,proto3" json:"caveats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeReceipt) Reset() {
@@ -707,6 +718,13 @@ func (x *PurgeReceipt) GetBackups() []*BackupRecord {
 func (x *PurgeReceipt) GetOtherDocuments() []string {
 	if x != nil {
 		return x.OtherDocuments
+	}
+	return nil
+}
+
+func (x *PurgeReceipt) GetCaveats() []string {
+	if x != nil {
+		return x.Caveats
 	}
 	return nil
 }
@@ -813,7 +831,7 @@ const file_picket_v1_retention_proto_rawDesc = "" +
 	"\x10ReadKeptResponse\x12/\n" +
 	"\bdocument\x18\x01 \x01(\v2\x13.picket.v1.DocumentR\bdocument\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\x9b\x01\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xc3\x01\n" +
 	"\fPurgeRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12!\n" +
@@ -821,7 +839,8 @@ const file_picket_v1_retention_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04also\x18\x04 \x03(\tR\x04also\x12\x14\n" +
-	"\x05spare\x18\x05 \x03(\tR\x05spare\"\x9d\x02\n" +
+	"\x05spare\x18\x05 \x03(\tR\x05spare\x12&\n" +
+	"\x0fallow_put_since\x18\x14 \x01(\bR\rallowPutSince\"\xb7\x02\n" +
 	"\fPurgeReceipt\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x16\n" +
@@ -831,7 +850,8 @@ const file_picket_v1_retention_proto_rawDesc = "" +
 	"\aerasing\x18\x05 \x03(\tR\aerasing\x12\x16\n" +
 	"\x06absent\x18\x06 \x03(\tR\x06absent\x121\n" +
 	"\abackups\x18\a \x03(\v2\x17.picket.v1.BackupRecordR\abackups\x12'\n" +
-	"\x0fother_documents\x18\b \x03(\tR\x0eotherDocuments\"h\n" +
+	"\x0fother_documents\x18\b \x03(\tR\x0eotherDocuments\x12\x18\n" +
+	"\acaveats\x18\x14 \x03(\tR\acaveats\"h\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x120\n" +
