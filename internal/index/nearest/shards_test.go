@@ -101,3 +101,20 @@ func TestOutstandingRowsDoNotHideTheNextBest(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, found, 190)
 }
+
+// A user who sees one huge document and a few small ones has nearly all of the winners in one shard.
+func TestOneHugeDocumentAmongManyShards(t *testing.T) {
+	const huge, shards = 60_000, 20
+	c, s := uniformCorpus(t, huge+(shards-1)*20, 300), NewSearcher()
+	d := deal(t, c.rows[huge:], shards-1, 20)
+	d.rows, d.segs = append(d.rows, c.rows[:huge]), append(d.segs, build(t, c.rows[:huge]))
+	truth, found := c.truth(slices.Repeat([]Filter{everything(len(c.rows))}, len(c.queries)), 10), 0
+	for i, q := range c.queries {
+		for _, score := range d.gather(t, s, &q, 10) {
+			if score >= truth[i][9].Score-1e-6 {
+				found++
+			}
+		}
+	}
+	require.GreaterOrEqual(t, found, 2900, "of 3,000")
+}
