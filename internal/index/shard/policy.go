@@ -16,7 +16,7 @@ type tuning struct {
 	minorRows  int // merges below this never wait for a larger one
 	// From this size a new segment is built on three cores: two for its vectors, and one for its sections.
 	parallelRows int
-	// From this size the engine clusters a segment, at many times the cost a row.
+	// From this size the engine sorts a segment into cells, at many times the cost a row.
 	costlyRows int
 	// Postings of largePostings bytes are never in the heap, and smaller ones take heapPostings there at most.
 	largePostings, heapPostings int
