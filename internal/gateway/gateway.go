@@ -76,6 +76,8 @@ type gateway struct {
 	valueChecks sharedChecks
 	// markFault says which retractions have long been without marks. It is nil if none has.
 	markFault atomic.Pointer[string]
+	// seeksForgotten says that seekForgotten is in the middle of a long history, or has yet to save what it found.
+	seeksForgotten atomic.Bool
 	// keptFaults is what checkKept last found, or nil until it has looked.
 	keptFaults atomic.Pointer[[]string]
 	// keptWarnings is the rest of what it found.
@@ -123,7 +125,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stop()
-	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.markRetracted, g.dropKept, g.checkKept, g.sampleRevisions, g.lanes.regulate} {
+	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.markRetracted, g.seekForgotten, g.dropKept, g.checkKept, g.sampleRevisions, g.lanes.regulate} {
 		workers.Go(func() { work(background) })
 	}
 	return g.serve(ctx)

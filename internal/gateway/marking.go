@@ -79,6 +79,9 @@ func (g *gateway) reportMarking(status *wire.NodeStatus) {
 	if fault := g.markFault.Load(); fault != nil {
 		status.Faults = append(status.Faults, *fault)
 	}
+	if g.seeksForgotten.Load() {
+		status.Faults = append(status.Faults, "it is reading the history for retractions that release 0.1.1 forgot: import nothing until it has")
+	}
 }
 
 // A debtSchedule says when each document with a debt is tried. It is safe for concurrent use.
