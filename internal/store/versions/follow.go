@@ -171,6 +171,9 @@ func (w *writer) expireLater(expire *wire.VersionCommand_Expire) {
 		for _, p := range presentAmong(k.later(id)) {
 			v := w.load(p.id)
 			w.joinExpiry(v, &wire.Version{Expires: expire.Expires})
+			if expire.Expires != nil { // even if it changes nothing, it overtakes a late postponement
+				v.ExpiryWritten = w.tx.Revision()
+			}
 			w.save(p.id, v)
 		}
 	}
