@@ -50,10 +50,14 @@ func (t *Tree) isMoreThanAPhrase(id string, passages fingerprint.Passages) bool 
 	return t.areSeveral(id, passages) || t.files[id].phrases.Count(passages) < len(passages)
 }
 
-// areSeveral counts a sentence once, though a file has it both with and without its number.
 func (t *Tree) areSeveral(id string, passages fingerprint.Passages) bool {
+	return len(passages)-t.countedTwice(id, passages) >= severalSentences
+}
+
+// countedTwice returns how many of some passages are the same sentence as another: a file has it as it stands, and as its core.
+func (t *Tree) countedTwice(id string, passages fingerprint.Passages) int {
 	numbered := t.files[id].numbered.Count(passages)
-	return max(numbered, len(passages)-numbered) >= severalSentences
+	return min(numbered, len(passages)-numbered)
 }
 
 // giversOf returns the documents that a sentence has left for a file. That is in this import, or else in an earlier

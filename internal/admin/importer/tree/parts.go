@@ -117,6 +117,7 @@ func (m *matcher) matchPartsOf(x passageIndex, doc *picketv1.StoredDocument, gon
 			o := overlap{
 				shared: len(byArrival[id]), old: total, new: m.files[id].passages.InRangeOf(sample),
 				held: len(held), sharedHeld: m.files[id].passages.Count(held), retracted: doc.GetRetracted(),
+				twice: m.countedTwice(id, byArrival[id]),
 			}
 			switch {
 			case i == 0 && o.isPart() && m.hasLost(from, byArrival[id], gone):
@@ -151,6 +152,8 @@ func (m *matcher) retractedParts(x passageIndex, doc *picketv1.StoredDocument) (
 // An overlap counts sentences: those of a stored document, those of an arrival, and those that both have.
 type overlap struct {
 	old, new, shared int
+	// twice is how many of shared repeat another. Shares are taken with those, since old and new have them too.
+	twice int
 	// held counts the document's retracted sentences, which are not in old. The arrival has sharedHeld of them.
 	held, sharedHeld int
 	// retracted says that the document is wholly retracted, so that its sentences include the clause at fault.
@@ -164,12 +167,12 @@ func (o overlap) isPart() bool {
 
 // hasHalf doesn't take one clause for half of a document just because the rest of that is retracted.
 func (o overlap) hasHalf() bool {
-	return 2*o.shared >= o.old && (o.shared >= severalSentences || 2*(o.shared+o.sharedHeld) >= o.old+o.held)
+	return 2*o.shared >= o.old && (o.shared-o.twice >= severalSentences || 2*(o.shared+o.sharedHeld) >= o.old+o.held)
 }
 
 // isCopy asks for more than isPart, since the document still has the text too.
 func (o overlap) isCopy() bool {
-	return o.isTelling() && 3*o.shared >= 2*o.old && (o.shared >= severalSentences || 3*o.shared >= o.new)
+	return o.isTelling() && 3*o.shared >= 2*o.old && (o.shared-o.twice >= severalSentences || 3*o.shared >= o.new)
 }
 
 // isExcerpt reports whether the arrival is a part of a document that still has the text. A wholly
@@ -178,15 +181,15 @@ func (o overlap) isExcerpt() bool {
 	if o.retracted {
 		return o.isPart() && (2*o.shared > o.new || o.hasHalf())
 	}
-	return o.isPart() && (o.shared >= severalSentences || 3*o.shared >= o.new || o.sharedHeld > 0)
+	return o.isPart() && (o.shared-o.twice >= severalSentences || 3*o.shared >= o.new || o.sharedHeld > 0)
 }
 
 // isTelling reports whether the two have more in common than one clause.
 func (o overlap) isTelling() bool {
 	if o.retracted {
-		return o.shared >= severalSentences || 2*o.shared > o.new
+		return o.shared-o.twice >= severalSentences || 2*o.shared > o.new
 	}
-	return o.shared >= 2 || 2*o.shared >= o.new
+	return o.shared-o.twice >= 2 || 2*o.shared >= o.new
 }
 
 // hasLost reports whether most of some sentences have left a document's file.

@@ -38,7 +38,9 @@ func (t *Tree) rewordedIn(doc *picketv1.StoredDocument) fingerprint.Passages {
 	file, _ := t.readOutside(doc.GetId())
 	var apart fingerprint.Passages
 	for chunk := range slices.Chunk(file.GetChunks(), 1) {
-		if _, has := fingerprint.Outline(chunk); then.Count(has) == 0 {
+		_, has := fingerprint.Outline(chunk)
+		_, numbered := fingerprint.Phrases(chunk)
+		if isRelabelled := len(has.Among(added).Without(numbered)) == 0; isRelabelled || then.Count(has) == 0 {
 			apart = apart.Union(has.Among(added))
 		}
 	}
