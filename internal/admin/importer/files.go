@@ -136,8 +136,8 @@ func (s *session) openTexts(ctx context.Context, in *input, options Options) (er
 func (in *input) addFolders() error {
 	for _, file := range in.tree.Files {
 		at := textfile.Position{File: file.Path}
-		if err := validate.ID("id", file.ID); err != nil {
-			return at.Wrap(err)
+		if validate.ID("id", file.ID) != nil {
+			continue // it is named with the files that can't be read
 		}
 		object := "doc:" + file.ID
 		for folder := in.tree.Parent(file.ID); folder != ""; object, folder = "folder:"+folder, in.tree.Parent(folder) {

@@ -109,6 +109,11 @@ func (l *loader) load(ctx context.Context) error {
 	if err := l.leaveOldPlaces(ctx); err != nil {
 		return err
 	}
+	if len(l.refused) > 0 && l.unread == nil {
+		if err := l.withdraw(ctx, l.input.tree.Deletions()); err != nil {
+			return err
+		}
+	}
 	if err := l.retractOutside(ctx); err != nil {
 		return err
 	}
@@ -136,6 +141,9 @@ func (l *loader) load(ctx context.Context) error {
 	if err := l.carryRestrictions(ctx, true); err != nil {
 		return err
 	}
+	if err := l.saveRegister(ctx); err != nil {
+		return err
+	}
 	if err := l.putDocuments(ctx, "documents", allButSuccessors); err != nil {
 		return err
 	}
@@ -155,7 +163,7 @@ func (l *loader) planPermissions(ctx context.Context) (plan rules.Plan, replacin
 		plan, err = l.planRows(ctx, wanted, l.input.ids, replacing)
 	}
 	if err == nil && len(l.refused) > 0 {
-		err = &age.Error{Stale: l.refused, Outcome: "No document was loaded or withdrawn."}
+		err = &age.Error{Stale: l.refused, Outcome: "No document was loaded, and only those of plainly deleted files were withdrawn."}
 	}
 	return plan, replacing, err
 }

@@ -67,19 +67,19 @@ func (t *Tree) BesideDamaged() (ids []string) {
 	return ids
 }
 
-// aboveDamaged returns the pairs of folders that would have moved, if a new, damaged file were a served one of its name
+// aboveUnreadable returns the pairs of folders that would have moved, if a new file without text were a served one of its name
 // that has gone. It may never be mended, and no later import would see that move.
-func (m *matcher) aboveDamaged() (pairs []Move) {
+func (x *textlessMatcher) aboveUnreadable() (pairs []Move) {
 	byName := map[string][]string{}
-	for id := range m.damaged {
-		if m.Has(id) {
+	for id := range x.marks {
+		if x.isNew(id) {
 			byName[path.Base(id)] = append(byName[path.Base(id)], id)
 		}
 	}
-	for from := range m.gone {
-		if isServed(m.stored[from]) && m.movedTo[from] == "" {
+	for from := range x.gone {
+		if isServed(x.stored[from]) && x.movedTo[from] == "" {
 			for _, to := range byName[path.Base(from)] {
-				pairs = append(pairs, m.above(Move{from, to})...)
+				pairs = append(pairs, x.above(Move{from, to})...)
 			}
 		}
 	}

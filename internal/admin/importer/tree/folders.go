@@ -69,33 +69,52 @@ func (m *matcher) takeCensus(plan *Plan) folderCensus {
 }
 
 // folderMoves pairs each folder with those that have taken over from it.
-func (m *matcher) folderMoves(plan *Plan) (moves []Carry) {
-	if len(plan.Moves)+len(m.damaged) == 0 {
+func (m *matcher) folderMoves(plan *Plan, textless *textlessMatcher) []Carry {
+	if len(plan.Moves)+len(textless.marks)+len(textless.carries) == 0 {
 		return nil
 	}
 	c, sources := m.takeCensus(plan), map[string]int{}
-	for _, pair := range m.aboveDamaged() {
+	for _, pair := range textless.aboveUnreadable() {
 		if c.moved[pair] == 0 && c.before[pair.To] == 0 && m.isOffDisk(pair.From) {
 			c.moved[pair] = 1
 		}
 	}
-	for pair, moved := range c.moved {
-		vacated := c.after[pair.From] == 0 || m.isOffDisk(pair.From)
-		isNew, tookMost := c.before[pair.To] == 0, 2*moved > c.before[pair.From]
-		switch {
-		case isWithin(pair.From, pair.To), !vacated && isWithin(pair.To, pair.From):
-		case isNew && (vacated || tookMost), tookMost && m.isMadeOf(pair, moved, c.after[pair.To]):
-			moves = append(moves, Carry{Move: pair, Vacated: vacated, Exact: isNew && tookMost && c.exact[pair]})
-			sources[pair.To]++
+	moves, paired := m.pairFolders(c), map[Move]bool{}
+	for _, carry := range moves {
+		paired[carry.Move] = true
+	}
+	// Unrelated folders share logos and blank forms, so files without text pair two only if most files move.
+	all := textless.census(c)
+	for _, carry := range m.pairFolders(all) {
+		if !paired[carry.Move] && 2*all.moved[carry.Move] > all.before[carry.From] {
+			carry.Empty = c.after[carry.To] == 0
+			moves = append(moves, carry)
 		}
+	}
+	for _, carry := range moves {
+		sources[carry.To]++
 	}
 	for i := range moves {
 		moves[i].Exact = moves[i].Exact && sources[moves[i].To] == 1
 	}
 	moves = append(moves, m.subfolderMoves(moves, c)...)
+	moves = slices.DeleteFunc(moves, func(carry Carry) bool { return !isValidID(carry.From) || !isValidID(carry.To) })
 	slices.SortFunc(moves, func(a, b Carry) int {
 		return cmp.Or(cmp.Compare(len(a.To), len(b.To)), cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From))
 	})
+	return moves
+}
+
+func (t *Tree) pairFolders(c folderCensus) (moves []Carry) {
+	for pair, moved := range c.moved {
+		vacated := c.after[pair.From] == 0 || t.isOffDisk(pair.From)
+		isNew, tookMost := c.before[pair.To] == 0, 2*moved > c.before[pair.From]
+		switch {
+		case isWithin(pair.From, pair.To), !vacated && isWithin(pair.To, pair.From):
+		case isNew && (vacated || tookMost), tookMost && t.isMadeOf(pair, moved, c.after[pair.To]):
+			moves = append(moves, Carry{Move: pair, Vacated: vacated, Exact: isNew && tookMost && c.exact[pair]})
+		}
+	}
 	return moves
 }
 

@@ -264,16 +264,23 @@ func (m *matcher) matchExactly(doc *picketv1.StoredDocument, gone bool) {
 		m.move(from, to)
 	case len(same) == 0 || m.hasText(from) && !replaced:
 	case gone, replaced, doc.GetWithdrawn(), m.isOffDisk(from):
-		nearest := slices.MaxFunc(
-			same,
-			func(a, b string) int { return cmp.Compare(commonEnd(a, from), commonEnd(b, from)) },
-		)
-		for _, id := range same {
-			if commonEnd(id, from) == commonEnd(nearest, from) {
-				m.move(from, id)
-			}
+		for _, id := range nearestTo(from, same) {
+			m.move(from, id)
 		}
 	}
+}
+
+// nearestTo returns those of some ids that end most like another.
+func nearestTo(from string, ids []string) (nearest []string) {
+	most := 0
+	for _, id := range ids {
+		if n := commonEnd(id, from); n > most {
+			nearest, most = []string{id}, n
+		} else if n == most {
+			nearest = append(nearest, id)
+		}
+	}
+	return nearest
 }
 
 // matchCopies links a document to its exact copies, unless it is one of many, such as a blank form.

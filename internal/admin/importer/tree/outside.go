@@ -102,6 +102,9 @@ func (m *matcher) retractOutside(plan *Plan) {
 		if giver.GetRetracted() && !giver.GetWithdrawn() {
 			retracted = m.had(l.From).all
 		}
+		if !l.is(derives) { // the two may share a footer besides what has moved
+			retracted = retracted.Among(l.passages)
+		}
 		if served := retracted.Among(m.had(l.To).kept); len(served) > 0 {
 			owed[l.To] = owed[l.To].Union(served)
 		}

@@ -46,6 +46,9 @@ type Plan struct {
 	Templated []string
 	// Forgetful is the files that have lost so much text that the store forgets the earliest.
 	Forgetful []string
+
+	// Register is the changes to the register of files without text. A nil deletes an entry.
+	Register map[string]*Textless
 }
 
 // A Move is the old and the new id of a file or folder.
@@ -83,6 +86,10 @@ func (t *Tree) Plan(ctx context.Context) (plan *Plan, err error) {
 	if err := m.findLinks(ctx, plan); err != nil {
 		return nil, err
 	}
+	textless, err := m.matchTextless(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if err := m.derive(plan); err != nil {
 		return nil, err
 	}
@@ -90,7 +97,9 @@ func (t *Tree) Plan(ctx context.Context) (plan *Plan, err error) {
 	if err := t.withdrawDuplicates(ctx, m.gone, plan); err != nil {
 		return nil, err
 	}
-	plan.FolderMoves = m.folderMoves(plan)
+	plan.FolderMoves = m.folderMoves(plan, textless)
+	textless.followFolders(plan.FolderMoves)
+	textless.finish(plan)
 	leftBehind := m.findLeftBehind(plan.FolderMoves)
 	for _, id := range slices.Sorted(maps.Keys(t.stored)) {
 		if doc := t.stored[id]; (m.gone[id] || leftBehind[id] != "") && isServed(doc) && m.movedTo[id] == "" {
@@ -99,7 +108,8 @@ func (t *Tree) Plan(ctx context.Context) (plan *Plan, err error) {
 				&picketv1.WithdrawFilesRequest_File{DocumentId: id, Version: doc.GetVersion()})
 		}
 	}
-	t.findReused(plan, m.isNewcomer)
+	t.findReused(plan, m.isNewcomer, textless.before)
+	m.findDeletions(plan)
 	return plan, t.guard(plan, leftBehind)
 }
 
@@ -136,8 +146,13 @@ func (t *Tree) gone() map[string]bool {
 }
 
 // findReused fills in the plan's Reused, Replaced, Unrelated and ReusedFolders.
-func (t *Tree) findReused(plan *Plan, isNewcomer func(id string) bool) {
+func (t *Tree) findReused(plan *Plan, isNewcomer func(id string) bool, register map[string]Textless) {
 	vacated := map[string]bool{}
+	for id, entry := range register {
+		if entry.Moved {
+			t.addFoldersOf(id, vacated)
+		}
+	}
 	for id, doc := range t.stored {
 		if doc.GetMovedTo() != "" {
 			t.addFoldersOf(id, vacated)
@@ -147,6 +162,11 @@ func (t *Tree) findReused(plan *Plan, isNewcomer func(id string) bool) {
 		inUse := map[string]bool{}
 		for id, doc := range t.stored {
 			if isServed(doc) {
+				t.addFoldersOf(id, inUse)
+			}
+		}
+		for id, entry := range register {
+			if !entry.Gone {
 				t.addFoldersOf(id, inUse)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/fingerprint"
 )
@@ -103,18 +104,70 @@ func (t *Tree) Doubts(ctx context.Context, plan *Plan, stale []string) (map[stri
 	}
 	doubts := map[string]string{}
 	for id, passages := range gained {
+		// A file that is back as it left has stood beside the others before, and the plan has what took its text since.
+		isBack := t.stored[id].GetMovedTo() == "" && sketchOf(t.stored[id]) == t.files[id].sketch
 		for _, hash := range passages {
-			others := slices.DeleteFunc(slices.Clone(holders[hash]), func(holder string) bool { return holder == id })
+			others := slices.DeleteFunc(slices.Clone(holders[hash]), func(holder string) bool {
+				return holder == id || isBack && !hasRetracted(t.stored[holder], hash)
+			})
 			if len(others) > 0 && !t.isBoilerplate(holders[hash], id) {
 				doubts[id] = fmt.Sprintf("it brings back text that is in %q, which may be restricted", others[0])
+				for _, other := range others {
+					delete(t.deletions, other) // the next import must find all of its sentences too
+				}
 			}
 		}
 		i := slices.IndexFunc(unread, func(other string) bool { return other != id && !slices.Contains(sources[id], other) })
-		if i >= 0 && len(passages) > 0 && doubts[id] == "" {
+		if i >= 0 && len(passages) > 0 && !isBack && doubts[id] == "" {
 			doubts[id] = fmt.Sprintf("it brings back text that may be in %q, whose shard didn't answer", unread[i])
 		}
 	}
 	return doubts, nil
+}
+
+// hasRetracted takes a sentence that the document has.
+func hasRetracted(doc *picketv1.StoredDocument, hash uint32) bool {
+	return doc.GetRetracted() && !doc.GetWithdrawn() || fingerprint.RetractedPassages(doc.GetSketch()).Has(hash) ||
+		doc.GetHasRetractions() && fingerprint.RetractedPassages(doc.GetRetractedSketch()).Has(hash)
+}
+
+// A deletion withdraws a document whose file has gone, and has left nothing for another to inherit.
+type deletion struct {
+	file *picketv1.WithdrawFilesRequest_File
+	cut  *picketv1.Transfer
+}
+
+// findDeletions passes over a root that is in a new place, and the files of a folder that may be.
+func (m *matcher) findDeletions(plan *Plan) {
+	m.deletions = map[string]deletion{}
+	if len(plan.Roots) > 0 {
+		return
+	}
+	for _, file := range plan.Withdrawals {
+		id := file.GetDocumentId()
+		_, isRemoved := slices.BinarySearch(plan.Removed, id)
+		if isRemoved && len(m.linksFrom[id]) == 0 && !m.unread[id] &&
+			!slices.ContainsFunc(plan.FolderMoves, func(folder Carry) bool { return isWithin(id, folder.From) }) {
+			m.deletions[id] = deletion{file: file}
+		}
+	}
+	for _, cut := range plan.Transfers {
+		if d, ok := m.deletions[cut.GetFrom()]; ok {
+			m.deletions[cut.GetFrom()] = deletion{d.file, cut}
+		}
+	}
+}
+
+// Deletions returns the part of the plan that is safe even if Doubts refuses the rest.
+func (t *Tree) Deletions() *Plan {
+	plan := &Plan{}
+	for _, id := range slices.Sorted(maps.Keys(t.deletions)) {
+		d := t.deletions[id]
+		if plan.Withdrawals = append(plan.Withdrawals, d.file); d.cut != nil {
+			plan.Transfers = append(plan.Transfers, d.cut)
+		}
+	}
+	return plan
 }
 
 // readAllPassages returns the sentences of the documents of every root, retracted ones included. It leaves out the old

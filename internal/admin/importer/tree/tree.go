@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -16,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/source"
@@ -32,6 +34,8 @@ type Catalog interface {
 	WholeSketches(ctx context.Context, ids []string) ([]*picketv1.StoredDocument, error)
 	// List returns the documents whose ids begin with a prefix.
 	List(ctx context.Context, prefix string) ([]*picketv1.StoredDocument, error)
+	// Register returns what earlier imports have recorded of files without text, by id.
+	Register(ctx context.Context) (map[string]Textless, error)
 }
 
 // Options answer the questions that the files can't.
@@ -56,6 +60,10 @@ type Tree struct {
 	roots   *roots
 	scopes  []scope
 	files   map[string]*file
+	// unsupported has, by id, the paths of those among Others that could be turned into documents.
+	unsupported map[string]string
+	// deletions is what Deletions needs of the plan.
+	deletions map[string]deletion
 	// damaged has the ids of the files that can't be decoded. Those with a document are not among files.
 	damaged map[string]bool
 	// stored has the records that have been read, of documents that are or may be files.
@@ -94,7 +102,7 @@ func Open(
 ) (*Tree, error) {
 	t := &Tree{
 		catalog: catalog, options: options, roots: newRoots(known),
-		files: map[string]*file{}, stored: map[string]*picketv1.StoredDocument{},
+		files: map[string]*file{}, unsupported: map[string]string{}, stored: map[string]*picketv1.StoredDocument{},
 	}
 	places := make([]place, len(paths))
 	for i, typed := range paths {
@@ -119,12 +127,13 @@ func (t *Tree) add(ctx context.Context, p place) error {
 		return err
 	}
 	files := []source.TextFile{{Path: p.given, Size: p.size, Modified: p.modified}}
+	var others []string
 	if !p.isFile {
-		found, others, err := source.Walk(p.given)
-		if err != nil {
+		var err error
+		if files, others, err = source.Walk(p.given); err != nil {
 			return err
 		}
-		files, t.Others = found, append(t.Others, others...)
+		t.Others = append(t.Others, others...)
 	}
 	covered := []scope{{path: p.real, isFile: p.isFile}}
 	for _, r := range t.roots.inside(p) {
@@ -142,6 +151,11 @@ func (t *Tree) add(ctx context.Context, p place) error {
 		}
 		if f.ID = t.idOf(filepath.Join(p.real, below)); t.files[f.ID] == nil {
 			t.files[f.ID], t.Files = &file{path: f.Path}, append(t.Files, f)
+		}
+	}
+	for _, name := range others {
+		if below, err := filepath.Rel(p.given, name); err == nil && isConvertible(name) {
+			t.unsupported[t.idOf(filepath.Join(p.real, below))] = name
 		}
 	}
 	if len(files) == 0 && !t.holdsAny(t.idOf(p.real)) {
@@ -322,14 +336,20 @@ func (t *Tree) bestLikeness(sketch fingerprint.Sketch) (best float64) {
 // hasText reports whether the import has a document for the id.
 func (t *Tree) hasText(id string) bool { return t.files[id] != nil && t.files[id].chunks > 0 }
 
-// isOffDisk reports whether a document's file is known to be gone from this machine.
+// isOffDisk reports whether a document's file is known to be gone from this machine. So it is if a link stands for it,
+// or for a folder of its root, since a walk follows none. The root may be a link, unless that leads into another.
 func (t *Tree) isOffDisk(id string) bool {
 	name, isLocal := t.pathOf(id)
 	if !isLocal {
 		return false
 	}
-	_, err := os.Lstat(name)
-	return os.IsNotExist(err)
+	real, err := filepath.EvalSymlinks(name)
+	if err != nil || real == name {
+		return os.IsNotExist(err) || errors.Is(err, syscall.ENOTDIR)
+	}
+	root, below, _ := strings.Cut(id, "/")
+	top, err := filepath.EvalSymlinks(t.roots.named(root).path)
+	return err == nil && real != filepath.Join(top, below) || t.roots.holding(real) != nil
 }
 
 // WasImported reports whether the cluster has documents from the paths, even if their files now hold no text.

@@ -1,0 +1,100 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/tree"
+)
+
+// The register of files without text is stored in numbered pages, beside the sources' histories.
+const (
+	// registerFormat begins each page. It makes that no JSON, so that a catch-up doesn't merge it as a history.
+	registerFormat = "textless 1\n"
+	// registerPage is the size at which a page takes no more ids. Its entries then still have room to grow.
+	registerPage = 128 << 10
+)
+
+func registerPageName(page int) string { return fmt.Sprint("textless/", page) }
+
+// readRegisterPage returns no bytes for a page past the last.
+func (s *session) readRegisterPage(ctx context.Context, page int) (entries map[string]tree.Textless, stored []byte, err error) {
+	resp, err := patiently(ctx, s.cluster.ListRoots, &picketv1.ListRootsRequest{Source: registerPageName(page)})
+	if entries, stored = map[string]tree.Textless{}, resp.GetHistory(); err != nil || len(stored) == 0 {
+		return entries, nil, err
+	}
+	body, ok := bytes.CutPrefix(stored, []byte(registerFormat))
+	if !ok || json.Unmarshal(body, &entries) != nil {
+		return nil, nil, fmt.Errorf("the source %q is in a format that this release doesn't know", registerPageName(page))
+	}
+	return entries, stored, nil
+}
+
+func (c catalog) Register(ctx context.Context) (map[string]tree.Textless, error) {
+	all := map[string]tree.Textless{}
+	for page := 0; ; page++ {
+		entries, stored, err := c.readRegisterPage(ctx, page)
+		if maps.Copy(all, entries); err != nil || len(stored) == 0 {
+			return all, err
+		}
+	}
+}
+
+// saveRegister must come after the restrictions are carried, since no later run sees the moves that it records.
+func (l *loader) saveRegister(ctx context.Context) error {
+	changes := l.plannedMoves.Register
+	if len(changes) == 0 || l.unmovable != nil {
+		return nil
+	}
+	known, err := catalog{l.session}.Register(ctx)
+	if err != nil {
+		return err
+	}
+	unplaced := slices.DeleteFunc(slices.Sorted(maps.Keys(changes)), func(id string) bool {
+		_, isKnown := known[id]
+		return isKnown || changes[id] == nil
+	})
+	for page := 0; ; {
+		entries, stored, err := l.readRegisterPage(ctx, page)
+		if err != nil || len(stored) == 0 && len(unplaced) == 0 {
+			return err
+		}
+		encoded, placed := changeRegisterPage(entries, changes, unplaced)
+		if !bytes.Equal(encoded, stored) {
+			saved := &picketv1.SourceHistory{Source: registerPageName(page), History: encoded, Expected: stored}
+			_, err = patiently(ctx, l.cluster.SaveRoots, &picketv1.SaveRootsRequest{History: saved, RequestId: rand.Text()})
+		}
+		if err == nil {
+			page, unplaced = page+1, unplaced[placed:]
+		} else if !isConflict(err) { // or else another import has changed the page, which is read again
+			return err
+		}
+	}
+}
+
+// changeRegisterPage changes the entries that a page has, and adds as many of the unplaced ones as fit.
+func changeRegisterPage(entries map[string]tree.Textless, changes map[string]*tree.Textless, unplaced []string) (_ []byte, placed int) {
+	encode := func(value any) []byte {
+		encoded, _ := json.Marshal(value) // these types always encode
+		return encoded
+	}
+	for id := range entries {
+		if entry, isChanged := changes[id]; entry != nil {
+			entries[id] = *entry
+		} else if isChanged {
+			delete(entries, id)
+		}
+	}
+	for size := len(encode(entries)); size < registerPage && placed < len(unplaced); placed++ {
+		id := unplaced[placed]
+		entries[id] = *changes[id]
+		size += len(encode(id)) + len(encode(entries[id]))
+	}
+	return append([]byte(registerFormat), encode(entries)...), placed
+}

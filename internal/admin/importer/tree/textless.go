@@ -1,0 +1,328 @@
+package tree
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"larkmoor.example/picket/internal/admin/importer/source"
+	"larkmoor.example/picket/internal/validate"
+)
+
+// A scan, or a locked, empty or unsupported file, has no document, but its id can have restrictions. So imports keep a
+// register of such files, and follow them by their bytes and names as they follow others by their text.
+
+// A Textless is what the register has of one id.
+type Textless struct {
+	// Mark stands for the file's bytes. It is empty if they couldn't be read.
+	Mark string `json:"mark,omitempty"`
+	// Version is that of the id's document, if it had one. Any later version makes the entry void.
+	Version uint64 `json:"version,omitempty"`
+	// Origins is the documents that the file was while it had text.
+	Origins []string `json:"origins,omitempty"`
+	// Copy says that another file had the mark when this one came.
+	Copy bool `json:"copy,omitempty"`
+	// Gone says that the file has left the id, and Moved that it was found elsewhere.
+	Gone  bool `json:"gone,omitempty"`
+	Moved bool `json:"moved,omitempty"`
+}
+
+// markSize is how much of each end of a file its mark covers.
+const markSize = 64 << 10
+
+// markOf goes by the date of a file that has no bytes.
+func markOf(name string) (mark string, isEmpty bool) {
+	file, err := os.Open(name)
+	if err != nil {
+		return "", false
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return "", false
+	}
+	size, hash := info.Size(), xxh3.New()
+	if size == 0 {
+		return fmt.Sprintf("0:%x", info.ModTime().UnixNano()), true
+	}
+	ends := io.MultiReader(io.NewSectionReader(file, 0, markSize), io.NewSectionReader(file, max(markSize, size-markSize), markSize))
+	if _, err := io.Copy(hash, ends); err != nil {
+		return "", false
+	}
+	return fmt.Sprintf("%x:%x", size, hash.Sum64()), false
+}
+
+// isConvertible reports whether a file that no import reads is a document or a picture, and not a link.
+func isConvertible(name string) bool {
+	documents, _ := source.NameUnread([]string{name})
+	if len(documents) == 0 && !slices.Contains([]string{".tif", ".tiff", ".jpg", ".jpeg", ".png", ".xls", ".xlsx"}, loose(path.Ext(name))) {
+		return false
+	}
+	info, err := os.Lstat(name)
+	return err == nil && info.Mode().IsRegular()
+}
+
+func isValidID(id string) bool { return validate.ID("id", id) == nil }
+
+// A textlessMatcher pairs the register's entries with files.
+type textlessMatcher struct {
+	*matcher
+	// before is the register without its void entries, and changes what the import makes of it. A nil deletes an entry.
+	before  map[string]Textless
+	changes map[string]*Textless
+	// marks has the import's files without text, and empty those without bytes.
+	marks map[string]string
+	empty map[string]bool
+	// carries is the moves that are found. givers has them by their new ids, and hasMoved has their old ones.
+	carries  []Carry
+	givers   map[string][]string
+	hasMoved map[string]bool
+	// linkedTo is the files that have taken over from a stored document.
+	linkedTo map[string]bool
+	scopeOf  func(id string) (scope, bool)
+}
+
+// matchTextless must come after findLinks.
+func (m *matcher) matchTextless(ctx context.Context) (_ *textlessMatcher, err error) {
+	var register map[string]Textless
+	if len(m.scopes) > 0 { // a key for permissions alone may not ask
+		if register, err = m.catalog.Register(ctx); err != nil {
+			return nil, err
+		}
+	}
+	x := &textlessMatcher{
+		matcher: m, before: register, changes: map[string]*Textless{}, marks: map[string]string{}, empty: map[string]bool{},
+		givers: map[string][]string{}, hasMoved: map[string]bool{}, linkedTo: map[string]bool{}, scopeOf: m.covering(),
+	}
+	for id, entry := range register {
+		if m.stored[id].GetVersion() > entry.Version {
+			delete(x.before, id)
+			x.changes[id] = nil
+		}
+	}
+	paths := maps.Clone(m.unsupported)
+	for id, f := range m.files {
+		if !m.hasText(id) {
+			paths[id] = f.path
+		}
+	}
+	for id, name := range paths {
+		if isValidID(id) {
+			x.marks[id], x.empty[id] = markOf(name)
+		}
+	}
+	for _, l := range m.links {
+		x.linkedTo[l.To] = x.linkedTo[l.To] || l.is(succeeds)
+	}
+	left := x.findLeft()
+	x.matchByMark(left)
+	x.matchByName(left)
+	for _, id := range left {
+		if entry := x.before[id]; !x.isHere(id) && (!entry.Gone || x.hasMoved[id]) && (x.hasMoved[id] || x.covers(id)) {
+			entry.Gone, entry.Moved = true, x.hasMoved[id]
+			x.changes[id] = &entry
+		}
+	}
+	x.linkOrigins()
+	return x, nil
+}
+
+func (x *textlessMatcher) covers(id string) bool {
+	_, covered := x.scopeOf(id)
+	return covered
+}
+
+func (x *textlessMatcher) isHere(id string) bool {
+	_, isTextless := x.marks[id]
+	return isTextless || x.hasText(id)
+}
+
+// wasHere reports whether the last import found a file without text at an id.
+func (x *textlessMatcher) wasHere(id string) bool {
+	entry, ok := x.before[id]
+	return ok && !entry.Gone
+}
+
+// isNew reports whether the last import found no file at an id, and nothing is known to have moved there.
+func (x *textlessMatcher) isNew(id string) bool {
+	return !x.wasHere(id) && isVacant(x.stored[id]) && !x.linkedTo[id] && x.givers[id] == nil
+}
+
+// findLeft returns the entries whose bytes are no longer at their ids, and haven't been found at another.
+func (x *textlessMatcher) findLeft() (ids []string) {
+	for id, entry := range x.before {
+		if !entry.Moved && (x.isHere(id) && x.marks[id] != entry.Mark || !x.isHere(id) && x.isOffDisk(id)) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (x *textlessMatcher) carry(from, to string, exact bool) {
+	x.carries = append(x.carries, Carry{Move: Move{from, to}, Exact: exact, Vacated: !x.isHere(from)})
+	x.givers[to], x.hasMoved[from] = append(x.givers[to], from), true
+}
+
+// matchByMark finds the files that are only renamed, or were copied before an earlier import.
+func (x *textlessMatcher) matchByMark(left []string) {
+	arrivals, copies := map[string][]string{}, map[string][]string{}
+	for _, id := range slices.Sorted(maps.Keys(x.marks)) {
+		switch mark := x.marks[id]; {
+		case mark == "":
+		case !x.wasHere(id) || x.before[id].Mark != mark:
+			arrivals[mark] = append(arrivals[mark], id)
+		case x.before[id].Copy:
+			copies[mark] = append(copies[mark], id)
+		}
+	}
+	for _, from := range left {
+		entry := x.before[from]
+		for _, to := range nearestTo(from, arrivals[entry.Mark]) {
+			x.carry(from, to, !x.empty[to] && !x.wasHere(to) && isVacant(x.stored[to]))
+		}
+		if !x.hasMoved[from] && !entry.Gone && !entry.Copy && !x.isHere(from) && len(copies[entry.Mark]) < manyFiles {
+			for _, to := range copies[entry.Mark] {
+				x.carry(from, to, false)
+			}
+		}
+	}
+}
+
+// matchByName finds the files that were changed as they moved, such as by OCR. The name must tell as in score.
+func (x *textlessMatcher) matchByName(left []string) {
+	left = slices.DeleteFunc(slices.Clone(left), func(id string) bool { return x.hasMoved[id] || x.before[id].Gone || x.isHere(id) })
+	if len(left) == 0 {
+		return
+	}
+	arrivals, namesakes := map[string][]string{}, map[string]int{}
+	for _, id := range x.newFiles() {
+		arrivals[stem(id)] = append(arrivals[stem(id)], id)
+	}
+	for id := range x.before {
+		if x.wasHere(id) {
+			namesakes[stem(id)]++
+		}
+	}
+	for _, from := range left {
+		for _, to := range nearestTo(from, arrivals[stem(from)]) {
+			if namesakes[stem(from)]+x.namesakes[stem(from)] == 1 || commonEnd(from, to) > 1 {
+				x.carry(from, to, false)
+			}
+		}
+	}
+}
+
+func (x *textlessMatcher) newFiles() []string {
+	ids := slices.AppendSeq(x.arrivals(), maps.Keys(x.marks))
+	slices.Sort(ids)
+	return slices.DeleteFunc(ids, func(id string) bool { return !x.isNew(id) })
+}
+
+// originsOf returns the documents that a file has been, as far as the register tells.
+func (x *textlessMatcher) originsOf(id string) (origins []string) {
+	for _, place := range append([]string{id}, x.givers[id]...) {
+		if entry := x.before[place]; !entry.Moved && (place != id || !x.hasMoved[id]) {
+			origins = append(origins, entry.Origins...)
+		}
+		if doc := x.stored[place]; doc != nil && doc.GetMovedTo() == "" && x.movedTo[place] == "" {
+			origins = append(origins, place)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(origins)))
+}
+
+// linkOrigins gives a file that has text again the holds, retractions and expiry of what it was under earlier ids.
+func (x *textlessMatcher) linkOrigins() {
+	for _, id := range x.arrivals() {
+		for _, from := range x.originsOf(id) {
+			if doc := x.stored[from]; from != id && doc != nil && doc.GetMovedTo() == "" && !isServed(doc) && !x.hasText(from) {
+				x.link(from, id, derives)
+			}
+		}
+	}
+}
+
+// followFolders takes a new file in a moved folder for the one that had its name there. That needs no entry, which a
+// file lacks if no import of this release has seen it.
+func (x *textlessMatcher) followFolders(folderMoves []Carry) {
+	if len(folderMoves) == 0 {
+		return
+	}
+	into := map[string][]Carry{}
+	for _, carry := range folderMoves {
+		into[carry.To] = append(into[carry.To], carry)
+	}
+	for _, id := range x.newFiles() {
+		for _, folder := range into[path.Dir(id)] {
+			from := folder.From + "/" + path.Base(id)
+			doc := x.stored[from]
+			isElsewhere := x.hasMoved[from] || x.before[from].Moved || x.movedTo[from] != "" || doc.GetMovedTo() != ""
+			if isValidID(from) && !isElsewhere && (doc == nil || !x.hasText(id)) && x.isOffDisk(from) {
+				x.carry(from, id, folder.Exact)
+				x.changes[from] = &Textless{Version: doc.GetVersion(), Gone: true, Moved: true}
+			}
+		}
+	}
+}
+
+// finish adds the moves to a plan, and what the register must learn.
+func (x *textlessMatcher) finish(plan *Plan) {
+	for _, carry := range x.carries {
+		carry.Exact = carry.Exact && len(x.givers[carry.To]) == 1
+		if plan.Moves = append(plan.Moves, carry); !carry.Exact {
+			plan.Guesses = append(plan.Guesses, Guess{Move: carry.Move})
+		}
+		if x.hasText(carry.To) { // it may fail to be put
+			x.changes[carry.To] = &Textless{Version: x.stored[carry.To].GetVersion(), Origins: x.originsOf(carry.To)}
+		}
+	}
+	known := map[string]bool{}
+	for id, entry := range x.before {
+		known[entry.Mark] = known[entry.Mark] || !entry.Gone && !x.hasMoved[id]
+		if entry.Moved && x.isHere(id) {
+			plan.Reused = append(plan.Reused, id)
+			x.changes[id] = cmp.Or(x.changes[id], &Textless{Version: x.stored[id].GetVersion()})
+		}
+	}
+	for id, mark := range x.marks {
+		old, next := x.before[id], Textless{Mark: mark, Version: x.stored[id].GetVersion(), Origins: x.originsOf(id)}
+		isSame := x.wasHere(id) && old.Mark == mark
+		if next.Copy = x.givers[id] == nil && (isSame && old.Copy || !isSame && known[mark]); !isSame || x.givers[id] != nil {
+			x.changes[id] = &next
+		}
+	}
+	plan.Register = x.changes
+}
+
+// census adds the files without text to the others'. One that an earlier import found gone speaks only for a folder of the same name.
+func (x *textlessMatcher) census(texts folderCensus) folderCensus {
+	c := folderCensus{before: maps.Clone(texts.before), after: maps.Clone(texts.after), moved: maps.Clone(texts.moved), exact: maps.Clone(texts.exact)}
+	for id, entry := range x.before {
+		if !entry.Gone || x.hasMoved[id] {
+			x.count(id, c.before)
+		}
+		if !entry.Gone && !x.Has(id) && !x.hasMoved[id] && !x.covers(id) {
+			x.count(id, c.after)
+		}
+	}
+	for id := range x.unsupported {
+		x.count(id, c.after)
+	}
+	for _, carry := range x.carries {
+		for _, pair := range x.above(carry.Move) {
+			if !x.before[carry.From].Gone || stem(pair.From) == stem(pair.To) {
+				c.moved[pair]++
+				c.exact[pair] = c.exact[pair] || carry.Exact
+			}
+		}
+	}
+	return c
+}
