@@ -17,6 +17,7 @@ import (
 func TestOnlyACrashLeavesAnUncertainRange(t *testing.T) {
 	c, s := start(t, smallest)
 	s.share("ana", doc("memo", "flood"))
+	s.permit("doc:memo viewer user:bo")
 	requireExit := func(want int, flags ...string) {
 		t.Helper()
 		s.get("ana", "memo")

@@ -96,7 +96,8 @@ func auditWhoCommand() *cobra.Command {
 		Use:   "who --dir DIR (--doc DOC | --user USER)",
 		Short: "Show who was shown a document, or what a person was shown",
 		Long: `Lists the responses that held a document, newest first. It exits with 1, and names
-the time, if part of the range is or may be missing, or is older than history_keep.
+the time, if part of the range is or may be missing, or is older than history_keep,
+and also if nothing has ever had the id.
 Otherwise it exits with 3 if a gateway crashed in the range, which leaves a window uncertain.`,
 		Example: "  picket audit who --dir DIR --doc claim-17 --from 2027-01-05",
 		Args:    cobra.NoArgs,
@@ -135,6 +136,12 @@ Otherwise it exits with 3 if a gateway crashed in the range, which leaves a wind
 		}
 		if err == nil && len(found.Problems) > 0 {
 			err = errors.New("the list may be incomplete")
+		}
+		if err == nil && len(found.Showings) == 0 {
+			names := slices.DeleteFunc([]string{"doc:" + req.DocumentId, "user:" + req.User}, func(name string) bool {
+				return name == "doc:" || name == "user:"
+			})
+			err = refuseUnknown(cmd, c, names...)
 		}
 		if err == nil && len(found.Uncertain) > 0 {
 			err = uncertain(strict)

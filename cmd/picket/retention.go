@@ -43,7 +43,9 @@ func holdCommand() *cobra.Command {
 		if *release {
 			req := &picketv1.ReleaseHoldRequest{DocumentId: args[0], Reason: *reason, RequestId: rand.Text()}
 			saved, err := service.ReleaseHold(cmd.Context(), req)
-			if err == nil {
+			if saved.GetHadNone() {
+				fmt.Fprintln(cmd.OutOrStdout(), "Nothing changed: it had no hold. Token:", saved.Token)
+			} else if err == nil {
 				fmt.Fprintln(cmd.OutOrStdout(), "Released. Token:", saved.Token)
 			}
 			return err

@@ -90,6 +90,11 @@ func (s *Service) snapshotOf(ctx context.Context, req *picketv1.ExplainRequest) 
 			"that is a write's token, which names one store only: give the snapshot of a response",
 		)
 	}
+	if err == nil && at.Pair[token.Permissions].History == 0 { // an export's
+		then, err := s.snapshotAt(ctx, time.UnixMicro(at.Time))
+		at.Pair[token.Permissions] = then.Pair[token.Permissions]
+		return at, err
+	}
 	return at, err
 }
 

@@ -132,11 +132,19 @@ func (p *pass) run(ctx context.Context) error {
 		if c.Foreign || c.Expired(p.anchors.Position.KeptAfter) {
 			continue
 		}
-		if c.Written != nil {
+		switch {
+		case c.Written != nil:
 			p.confirmAnchor(c)
-		} else if failed := p.end(ctx, c); failed != nil {
-			err = errors.Join(err, failed)
-			continue // mending would hide that the gateway's disk had lost something
+		case p.survey.Gateway != p.Node.Name && !p.Cluster.Config().IsRetired(p.survey.Gateway):
+			// It may have been added since this host's cluster.json, so nothing is known of how its chains end.
+			if !c.Ended() {
+				continue
+			}
+		default:
+			if failed := p.end(ctx, c); failed != nil {
+				err = errors.Join(err, failed)
+				continue // mending would hide that the gateway's disk had lost something
+			}
 		}
 		err = errors.Join(err, p.mend(ctx, c))
 	}

@@ -252,6 +252,8 @@ func (s *Service) addShowing(resp *picketv1.WhoSawResponse, c *trail.Chain, f tr
 	if req.User != "" && entry.User != req.User {
 		return nil
 	}
+	snapshot := trail.Token(entry.Snapshot)
+	snapshot.Time = cmp.Or(snapshot.Time, f.Start) // an export has none, nor a point of the permission store
 	byDocument := map[string]*picketv1.Showing{}
 	for _, shown := range entry.Shown {
 		if req.DocumentId != "" && shown.Document != req.DocumentId {
@@ -268,7 +270,7 @@ func (s *Service) addShowing(resp *picketv1.WhoSawResponse, c *trail.Chain, f tr
 				Application: entry.Application,
 				User:        entry.User,
 				Time:        timestamppb.New(time.UnixMicro(f.Start)),
-				Snapshot:    s.Tokens.Encode(trail.Token(entry.Snapshot)),
+				Snapshot:    s.Tokens.Encode(snapshot),
 				Version:     shown.Version,
 			}
 			resp.Showings, byDocument[shown.Document] = append(resp.Showings, showing), showing

@@ -13,11 +13,23 @@ import (
 // Move gives a node new ports on a host and new certificates, revokes its old ones,
 // and returns it. Its name, and so its place in its store or shard, stays.
 func (c *Config) Move(name, host string) (Node, error) {
+	moved, err := c.Moved(name, host)
+	if err != nil {
+		return Node{}, err
+	}
 	at := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
-	if at < 0 {
+	old := c.Nodes[at]
+	c.Nodes[at] = moved
+	c.vacate(old)
+	return moved, c.saveWithNewKeys(moved)
+}
+
+// Moved returns what Move would make of a node, and changes nothing.
+func (c *Config) Moved(name, host string) (Node, error) {
+	old, ok := c.Node(name)
+	if !ok {
 		return Node{}, fmt.Errorf("the cluster has no node %q", name)
 	}
-	old := c.Nodes[at]
 	if isLoopback(host) != isLoopback(old.Host()) {
 		return Node{}, errors.New("a node can't move between loopback and the network, " +
 			"since the others couldn't reach it")
@@ -33,12 +45,7 @@ func (c *Config) Move(name, host string) (Node, error) {
 		}
 	}
 	moved.Addr, moved.MetricsAddr = ports.take(host), ports.take(host)
-	if err := ports.check(); err != nil {
-		return Node{}, err
-	}
-	c.Nodes[at] = moved
-	c.vacate(old)
-	return moved, c.saveWithNewKeys(moved)
+	return moved, ports.check()
 }
 
 // saveWithNewKeys also revokes whatever certificates the nodes' names have had.

@@ -38,8 +38,13 @@ func (g *gateway) ReleaseHold(ctx context.Context, req *picketv1.ReleaseHoldRequ
 		return nil, err
 	}
 	release := &wire.VersionCommand_Retention{Id: req.DocumentId, Reason: req.Reason, Minute: minute}
-	saved, err := g.writeVersions(ctx, req, &wire.VersionCommand{Retention: release})
-	return &picketv1.ReleaseHoldResponse{Token: saved}, err
+	w, err := g.newWrite(ctx, token.Versions, req)
+	if err != nil {
+		return nil, err
+	}
+	var result wire.VersionResult
+	saved, err := w.commit(ctx, &wire.VersionCommand{Retention: release}, &result)
+	return &picketv1.ReleaseHoldResponse{Token: saved, HadNone: result.HadNoHold}, err
 }
 
 // readRetention returns records of the version store, and the token of their revision.

@@ -1297,6 +1297,8 @@ type VersionResult struct {
 	Outcomes []byte `protobuf:"bytes,2,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Of a hold: some or all of the present version had been erased already.
 	PartlyErased bool `protobuf:"varint,3,opt,name=partly_erased,json=partlyErased,proto3" json:"partly_erased,omitempty"`
+	// Of a release: there was no hold.
+	HadNoHold bool `protobuf:"varint,5,opt,name=had_no_hold,json=hadNoHold,proto3" json:"had_no_hold,omitempty"`
 	// Of a purge.
 	Purge *PurgeRecord `protobuf:"bytes,4,opt,name=purge,proto3" json:"purge,omitempty"`
 	// As in picket.v1.RetractDocumentsResponse.
@@ -1359,6 +1361,13 @@ func (x *VersionResult) GetOutcomes() []byte {
 func (x *VersionResult) GetPartlyErased() bool {
 	if x != nil {
 		return x.PartlyErased
+	}
+	return false
+}
+
+func (x *VersionResult) GetHadNoHold() bool {
+	if x != nil {
+		return x.HadNoHold
 	}
 	return false
 }
@@ -3020,12 +3029,13 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\aexpires\x18\x02 \x01(\x03H\x00R\aexpires\x88\x01\x01B\n" +
 	"\n" +
 	"\b_expiresB\b\n" +
-	"\x06_epoch\"\xea\x01\n" +
+	"\x06_epoch\"\x8a\x02\n" +
 	"\rVersionResult\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x12#\n" +
 	"\rfirst_content\x18\x0f \x01(\x06R\ffirstContent\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x01(\fR\boutcomes\x12#\n" +
-	"\rpartly_erased\x18\x03 \x01(\bR\fpartlyErased\x12.\n" +
+	"\rpartly_erased\x18\x03 \x01(\bR\fpartlyErased\x12\x1e\n" +
+	"\vhad_no_hold\x18\x05 \x01(\bR\thadNoHold\x12.\n" +
 	"\x05purge\x18\x04 \x01(\v2\x18.picket.wire.PurgeRecordR\x05purge\x12'\n" +
 	"\x0fother_documents\x18F \x03(\tR\x0eotherDocuments\"\x7f\n" +
 	"\tKeyRecord\x12\x12\n" +

@@ -2117,6 +2117,16 @@ func (m *VersionResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.HadNoHold {
+		i--
+		if m.HadNoHold {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Purge != nil {
 		size, err := m.Purge.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3449,6 +3459,9 @@ func (m *VersionResult) SizeVT() (n int) {
 	if m.Purge != nil {
 		l = m.Purge.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HadNoHold {
+		n += 2
 	}
 	if m.FirstContent != 0 {
 		n += 9
@@ -9266,6 +9279,26 @@ func (m *VersionResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HadNoHold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HadNoHold = bool(v != 0)
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstContent", wireType)

@@ -200,8 +200,10 @@ func (x *ReleaseHoldRequest) GetReason() string {
 }
 
 type ReleaseHoldResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The document had no hold, so nothing changed.
+	HadNone       bool `protobuf:"varint,2,opt,name=had_none,json=hadNone,proto3" json:"had_none,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *ReleaseHoldResponse) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *ReleaseHoldResponse) GetHadNone() bool {
+	if x != nil {
+		return x.HadNone
+	}
+	return false
 }
 
 type ListKeptRequest struct {
@@ -808,9 +817,10 @@ const file_picket_v1_retention_proto_rawDesc = "" +
 	"documentId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"+\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"F\n" +
 	"\x13ReleaseHoldResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"2\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x19\n" +
+	"\bhad_none\x18\x02 \x01(\bR\ahadNone\"2\n" +
 	"\x0fListKeptRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\"p\n" +

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -34,13 +35,13 @@ func AddCopies(ctx context.Context, s *operator.Session, shard int, hosts []stri
 		}
 		isCopy := func(node cluster.Node) bool { return node.Copy && slices.Contains(shards, node.Shard) }
 		describe := func(planned *cluster.Config, host string) cluster.Node { return planned.NewCopy(shards, host) }
-		names, err = addOrFind(ctx, s, config, hosts, isCopy, describe)
+		names, err = addOrFind(s, config, hosts, isCopy, describe)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err := awaitReady(ctx, s, names); err != nil {
+	if err := finishAdding(ctx, s, names); err != nil {
 		return err
 	}
 	s.Say("%s caught up. Each gateway sends searches there once it has the new cluster.json.",
@@ -65,9 +66,9 @@ func lastingShards(config *cluster.Config, p *wire.Placement) []int {
 }
 
 // addOrFind returns the name of a node of some kind on each host, and adds those that cluster.json lacks. On a
-// cluster of one machine it adds another each time, unless there is one that has never been started.
+// cluster of one machine it adds another each time, unless an earlier command has not finished adding one.
 func addOrFind(
-	ctx context.Context, s *operator.Session, config *cluster.Config, hosts []string,
+	s *operator.Session, config *cluster.Config, hosts []string,
 	isKind func(cluster.Node) bool, describe func(planned *cluster.Config, host string) cluster.Node,
 ) (names []string, err error) {
 	onlyHost, oneMachine := config.OnlyHost()
@@ -81,7 +82,7 @@ func addOrFind(
 	for _, host := range hosts {
 		candidates := config.OnHost(host)
 		at := slices.IndexFunc(candidates, func(node cluster.Node) bool {
-			return isKind(node) && !slices.Contains(names, node.Name) && (!oneMachine || neverStarted(ctx, s, node))
+			return isKind(node) && !slices.Contains(names, node.Name) && (!oneMachine || isBeingAdded(config, node.Name))
 		})
 		if at >= 0 {
 			s.Say("%s is already in cluster.json, so this finishes adding it.", candidates[at].Name)
@@ -89,6 +90,9 @@ func addOrFind(
 			continue
 		}
 		node := describe(planned, host)
+		if err := os.WriteFile(addingFile(config, node.Name), nil, 0o600); err != nil {
+			return nil, err
+		}
 		planned.Nodes, names = append(planned.Nodes, node), append(names, node.Name)
 	}
 	if len(planned.Nodes) == len(config.Nodes) {
@@ -103,13 +107,24 @@ func addOrFind(
 	return names, nil
 }
 
-// neverStarted asks the node too, since it may run from a bundle and have its data there.
-func neverStarted(ctx context.Context, s *operator.Session, node cluster.Node) bool {
-	if _, err := os.Stat(node.DataDir); err == nil {
-		return false
+// addingFile is there from before a node is in cluster.json until a command has seen it ready.
+func addingFile(config *cluster.Config, name string) string {
+	return filepath.Join(config.Dir, name+".adding")
+}
+
+func isBeingAdded(config *cluster.Config, name string) bool {
+	_, err := os.Stat(addingFile(config, name))
+	return err == nil
+}
+
+func finishAdding(ctx context.Context, s *operator.Session, names []string) error {
+	err := awaitReady(ctx, s, names)
+	for _, name := range names {
+		if err == nil {
+			err = os.RemoveAll(addingFile(s.Cluster.Config(), name))
+		}
 	}
-	_, err := askStatus(ctx, s, node.Name)
-	return err != nil
+	return err
 }
 
 // RemoveCopy retires a serving copy. Searches that it was answering go to the shard's other replicas.
@@ -130,6 +145,9 @@ func RemoveCopy(ctx context.Context, s *operator.Session, name string) error {
 		}
 		return fmt.Sprintf("a voter of shard %d to be ready", node.Shard), nil
 	}); err != nil {
+		return err
+	}
+	if err := spareTrails(ctx, s, node); err != nil {
 		return err
 	}
 	if err := s.Edit(ctx, func(config *cluster.Config) error { return retireNodes(ctx, config, node) }); err != nil {

@@ -8,10 +8,7 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/admin/operator"
-	"larkmoor.example/picket/internal/audit/copies"
-	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -24,13 +21,13 @@ func AddGateways(ctx context.Context, s *operator.Session, hosts []string) error
 	var names []string
 	err := s.Edit(ctx, func(config *cluster.Config) (err error) {
 		isGateway := func(node cluster.Node) bool { return node.Role == cluster.Gateway }
-		names, err = addOrFind(ctx, s, config, hosts, isGateway, (*cluster.Config).NewGateway)
+		names, err = addOrFind(s, config, hosts, isGateway, (*cluster.Config).NewGateway)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err := awaitReady(ctx, s, names); err != nil {
+	if err := finishAdding(ctx, s, names); err != nil {
 		return err
 	}
 	for _, name := range names {
@@ -56,7 +53,7 @@ func RemoveGateway(ctx context.Context, s *operator.Session, name string, lost b
 		return err
 	}
 	if !lost {
-		if err := awaitTrailsElsewhere(ctx, s, name); err != nil {
+		if err := spareTrails(ctx, s, node); err != nil {
 			return err
 		}
 	}
@@ -96,35 +93,27 @@ func drainGateway(ctx context.Context, s *operator.Session, config *cluster.Conf
 	case lost:
 		return fmt.Errorf("%s answers, so it can close its audit trail: leave out --lost", name)
 	}
+	return askToDrain(ctx, s, name)
+}
+
+// DrainToMove lets a running gateway close its audit trail, which it can't once its certificate is revoked.
+func DrainToMove(ctx context.Context, s *operator.Session, name, host string) error {
+	config := s.Cluster.Config()
+	node, err := config.Moved(name, host)
+	if err != nil || node.Role != cluster.Gateway {
+		return err
+	}
+	if _, err := config.Authority(); err != nil { // the move needs it
+		return err
+	}
+	if _, silent := askStatus(ctx, s, name); silent == nil && askToDrain(ctx, s, name) != nil {
+		s.Say("%s did not close its audit trail in time, so picket audit verify may report a gap.", name)
+	}
+	return ctx.Err()
+}
+
+func askToDrain(ctx context.Context, s *operator.Session, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	return s.Peer(name).Call(ctx, wire.MethodDrain, &wire.Empty{}, &wire.Empty{})
-}
-
-// awaitTrailsElsewhere waits for the gateways to copy whatever only one node has of the audit trails.
-func awaitTrailsElsewhere(ctx context.Context, s *operator.Session, name string) error {
-	nodes := copies.Nodes{
-		Config: s.Cluster.Config,
-		To:     func(name string) copies.Node { return copies.Remote(s.Peer(name)) },
-	}
-	return s.Await(ctx, func() (string, error) {
-		if s.Cluster.Config().IsRetired(name) {
-			return "", nil // by another command
-		}
-		anchors, err := trail.ReadAnchors(ctx, s.Stores[token.Versions])
-		if err != nil {
-			return "the version store (" + refusal.Message(err) + ")", nil
-		}
-		for _, gateway := range anchors.Gateways(cluster.Names(s.Cluster.Config().ByRole(cluster.Gateway))) {
-			if nodes.Survey(ctx, gateway).CanSpare(ctx, name) {
-				continue
-			}
-			if gateway == name {
-				return fmt.Sprintf("another node to have all of %s's audit trail; if every node is up, "+
-					"restart that gateway, and run this again once picket status passes", name), nil
-			}
-			return fmt.Sprintf("another node to have the part of %s's audit trail that %s keeps", gateway, name), nil
-		}
-		return "", nil
-	})
 }

@@ -152,6 +152,10 @@ func retire(ctx context.Context, s *operator.Session, shards []int) error {
 	if err := awaitFingerprints(ctx, s); err != nil {
 		return err
 	}
+	leaving := slices.DeleteFunc(s.Cluster.Config().ByRole(cluster.Index), func(n cluster.Node) bool { return !slices.Contains(shards, n.Shard) })
+	if err := spareTrails(ctx, s, leaving...); err != nil {
+		return err
+	}
 	retired, err := remove(ctx, s, placed, shards)
 	if err != nil {
 		return err
@@ -194,10 +198,25 @@ func Balance(ctx context.Context, s *operator.Session) error {
 }
 
 // move shares the partitions among the shards, and replaces any move that is under way.
-func move(
-	ctx context.Context, s *operator.Session, placed operator.Placed, shards []int,
-) (_ operator.Placed, err error) {
-	present, next := placed.Placement.Owner, balance(placed.Placement.Owner, shards)
+// It goes on after another command's step of the same move, which may be the last write of one that was interrupted.
+func move(ctx context.Context, s *operator.Session, placed operator.Placed, shards []int) (operator.Placed, error) {
+	next := balance(placed.Placement.Owner, shards)
+	for {
+		moved, err := moveTo(ctx, s, placed, next)
+		if !errors.Is(err, errRaced) {
+			return moved, err
+		}
+		if placed, err = s.ReadPlacement(ctx); err != nil {
+			return placed, err
+		}
+		if p := placed.Placement; !slices.Equal(p.Next, next) && (len(p.Next) > 0 || !slices.Equal(p.Owner, next)) {
+			return placed, errRaced
+		}
+	}
+}
+
+func moveTo(ctx context.Context, s *operator.Session, placed operator.Placed, next []uint32) (_ operator.Placed, err error) {
+	present := placed.Placement.Owner
 	moving := map[int][]keys.Bucket{}
 	count := 0
 	for partition, shard := range next {

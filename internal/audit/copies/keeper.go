@@ -59,11 +59,12 @@ func (k *Keeper) Dir(gateway string) trail.Dir {
 }
 
 // Serve lets gateways and the operator read the files. Only a trail's own gateway may write to it, unless the
-// cluster no longer has that gateway.
+// cluster no longer has that gateway. The operator may write copies, to take them off a node that is leaving.
 func (k *Keeper) Serve(server *transport.Server, live *cluster.Live) {
 	write := func(ctx context.Context, req *wire.WriteTrailRequest) (*wire.WriteTrailResponse, error) {
 		_, current := live.Config().Node(req.Gateway)
-		if current && transport.Caller(ctx).Name != req.Gateway {
+		caller := transport.Caller(ctx)
+		if current && caller.Name != req.Gateway && (caller.Role != cluster.Admin || k.Name == req.Gateway) {
 			return nil, refusal.New(
 				connect.CodePermissionDenied,
 				refusal.NoRight,

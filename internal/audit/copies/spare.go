@@ -2,32 +2,44 @@ package copies
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/cluster"
 )
 
-// CanSpare reports whether a node answered, and all that it has of the trail is on some other node too.
-func (s *Survey) CanSpare(ctx context.Context, node string) bool {
-	if s.Silent[node] != nil {
-		return false
-	}
+// Spare gives a node that stays whatever only some leaving ones have of the trail. It knows nothing of silent ones.
+func (s *Survey) Spare(ctx context.Context, leaving []string) error {
 	for segment, all := range s.copies {
-		var here, elsewhere int64
+		var longest Copy
+		var elsewhere int64
 		for _, c := range all {
-			if c.Node == node {
-				here = c.Size
-			} else {
+			if !slices.Contains(leaving, c.Node) {
 				elsewhere = max(elsewhere, c.Size)
+			} else if c.Size > longest.Size {
+				longest = c
 			}
 		}
-		if here <= elsewhere {
+		// A gateway has all of the chain that it is writing, whatever the listings caught.
+		if longest.Size <= elsewhere || segment.Chain == s.listings[s.Gateway].GetChain() && !slices.Contains(leaving, s.Gateway) {
 			continue
 		}
-		// A crash may have left half an entry at the end, which is never copied.
-		data, err := s.readFrom(ctx, node, segment)
-		if err != nil || int64(trail.ShapeOf(data).End) > elsewhere {
-			return false
+		if err := s.copyOff(ctx, segment, longest.Node, leaving); err != nil {
+			return err
 		}
 	}
-	return true
+	return nil
+}
+
+func (s *Survey) copyOff(ctx context.Context, of trail.Segment, from string, leaving []string) error {
+	others := rank(s.nodes.Config(), from)
+	at := slices.IndexFunc(others, func(n cluster.Node) bool {
+		// The trail's own gateway must find for itself that its disk has lost something.
+		return s.Silent[n.Name] == nil && n.Name != s.Gateway && !slices.Contains(leaving, n.Name)
+	})
+	if at < 0 {
+		return fmt.Errorf("no node that stays can take it from %s", from)
+	}
+	return s.Mend(ctx, of, []string{others[at].Name})
 }

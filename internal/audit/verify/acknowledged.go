@@ -23,12 +23,21 @@ const (
 type acknowledgments struct {
 	tokens []token.Token
 	newest int64
+	// floors has, for each chain by its beginning, how far the anchors before its first had got. Only clocks that were
+	// set back can date its acknowledgments earlier.
+	floors map[int64]int64
 }
 
 // add takes in an anchor. They come in the order of their writing.
 func (a *acknowledgments) add(anchor *wire.Anchor) {
+	if a.floors == nil {
+		a.floors = map[int64]int64{}
+	}
+	if _, known := a.floors[anchor.Began]; !known {
+		a.floors[anchor.Began] = a.newest
+	}
 	for _, moment := range anchor.Acknowledged {
-		if moment.Time >= a.newest-anchorDelay.Microseconds() {
+		if moment.Time >= max(a.newest-anchorDelay.Microseconds(), a.floors[anchor.Began]) {
 			a.tokens = append(a.tokens, trail.Token(moment))
 		}
 		a.newest = max(a.newest, moment.Time)

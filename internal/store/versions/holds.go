@@ -150,3 +150,8 @@ func (w *writer) release(r *wire.VersionCommand_Retention) {
 		w.save(r.Id, v)
 	}
 }
+
+// releasesNothing reports whether a command is the release of a document that has no hold.
+func (w *writer) releasesNothing(r *wire.VersionCommand_Retention) bool {
+	return r.GetId() != "" && r.Hold == nil && r.Purge == nil && len(w.holds(r.Id)) == 0
+}

@@ -63,6 +63,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	w.markProvisional(&cmd, result.Versions)
 	w.retractAll(cmd.Retracts)
 	w.noteAll(cmd.Notes)
+	result.HadNoHold = !w.protocol3 && w.releasesNothing(cmd.Retention)
 	if w.retain(cmd.Retention); !w.protocol3 {
 		result.Purge, result.PartlyErased = cmd.Retention.GetPurge(), w.isPartlyErased(cmd.Retention)
 	}

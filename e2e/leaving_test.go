@@ -1,0 +1,133 @@
+package e2e
+
+import (
+	"encoding/json"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/client"
+	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/lab/watch"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// startShown starts a cluster whose first gateway has shown ana a memo.
+func startShown(t *testing.T, shards, gateways int) (*rig.Cluster, func(args ...string) string) {
+	c, s := start(t, rig.Options{Options: cluster.Options{Shards: shards, Replicas: 1, StoreReplicas: 1, Gateways: gateways}})
+	require.Len(t, open(t, c, 0).texts("ana", s.share("ana", doc("memo", "the reserve"))...), 1)
+	return c, func(args ...string) string { return mustRun(t, append(args, "--dir", c.Dir)...) }
+}
+
+// keeperOfTrail returns the node that has the copy of the first gateway's trail.
+func keeperOfTrail(t *testing.T, c *rig.Cluster) cluster.Node {
+	for _, node := range c.Nodes {
+		if files, _ := filepath.Glob(filepath.Join(node.DataDir, "trail-copies", "gateway-0", "*")); len(files) > 0 {
+			return node
+		}
+	}
+	require.FailNow(t, "no node has a copy")
+	return cluster.Node{}
+}
+
+func TestARetiringShardHandsOnTheOnlyCopyOfATrail(t *testing.T) {
+	c, run := startShown(t, 2, 1)
+	c.Stop("gateway-0")
+	c.Wipe("gateway-0")
+	keeper := keeperOfTrail(t, c)
+	run("shard", "retire", strings.Split(keeper.Name, "-")[1])
+	c.Kill(keeper.Name)
+	c.Wipe(keeper.Name)
+	c.Reload()
+	c.Start("gateway-0")
+	c.WaitReady()
+	require.Contains(t, run("audit", "who", "--doc", "memo"), "ana")
+}
+
+func TestADrainedGatewayCanLeaveAfterTheKeeperOfItsTrail(t *testing.T) {
+	c, run := startShown(t, 1, 3)
+	session, err := operator.Open(t.Context(), c.Dir, io.Discard)
+	require.NoError(t, err)
+	defer session.Close()
+	require.NoError(t, session.Peer("gateway-0").Call(t.Context(), wire.MethodDrain, &wire.Empty{}, &wire.Empty{}))
+	for _, name := range []string{keeperOfTrail(t, c).Name, "gateway-0"} {
+		run("gateway", "remove", name)
+		c.Kill(name)
+		c.Wipe(name)
+		c.Reload()
+	}
+	require.Contains(t, run("audit", "who", "--doc", "memo"), "ana")
+}
+
+func TestAnAddThatWasInterruptedAfterItsNodeStartedAddsNoOther(t *testing.T) {
+	c, run := startShown(t, 1, 1)
+	killOnce(t, c, itSays("Added index-0-1"), "copy", "add")
+	c.Start("index-0-1")
+	c.WaitReady()
+	require.Contains(t, run("copy", "add"), "finishes adding it")
+	killOnce(t, c, itSays("Added index-0-2"), "copy", "add")
+}
+
+func TestReportsOfNothingAreTrue(t *testing.T) {
+	c, run := startShown(t, 1, 1)
+	for _, asked := range [][]string{{"--doc", "Memo"}, {"--doc", "doc:memo"}, {"--user", "user:ana"}} {
+		_, err := rig.Run(t, append([]string{"audit", "who", "--dir", c.Dir}, asked...)...)
+		require.ErrorContains(t, err, "nothing has ever named")
+	}
+	s := open(t, c)
+	_, err := s.PutDocuments(s.ctx(), docs(doc("unread", "a draft")))
+	require.NoError(t, err)
+	run("audit", "who", "--doc", "unread")
+
+	run("hold", "memo", "--reason", "matter 4")
+	require.Contains(t, run("hold", "memo", "--release"), "Released")
+	require.Contains(t, run("hold", "memo", "--release"), "it had no hold")
+}
+
+func TestExplainTakesTheSnapshotOfAnExport(t *testing.T) {
+	c, run := startShown(t, 1, 1)
+	s := open(t, c)
+	_, err := client.Service(s.Client, picketv1connect.NewExportServiceClient).FetchDocuments(s.ctx(), &pb.FetchDocumentsRequest{DocumentIds: []string{"memo"}})
+	require.NoError(t, err)
+	var found struct {
+		Showings []struct{ Call, Snapshot string }
+	}
+	require.NoError(t, json.Unmarshal([]byte(run("audit", "who", "--doc", "memo", "--json")), &found))
+	require.Equal(t, "FetchDocuments", found.Showings[0].Call)
+	require.Contains(t, run("explain", "--user", "ana", "--doc", "memo", "--at", found.Showings[0].Snapshot), "ana")
+}
+
+// The other's write stands for the last one of an interrupted command, which lands after its repeat has begun.
+func TestAMoveGoesOnAfterAnothersStepOfIt(t *testing.T) {
+	c, run := startShown(t, 1, 1)
+	waiting := inBackground(t, "/", "shard", "add", "--dir", c.Dir)
+	waiting.await("Waiting for index-1-0")
+	require.NoError(t, waiting.Process.Signal(syscall.SIGSTOP))
+	c.Reload()
+	c.Start("index-1-0")
+	run("shard", "add")
+	require.NoError(t, waiting.Process.Signal(syscall.SIGCONT))
+	require.NoError(t, waiting.Wait(), waiting.output())
+}
+
+func TestAGatewayEndsNoChainOfOneThatItHasNotHeardOf(t *testing.T) {
+	c, s := start(t, rig.Options{Links: true, Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 2}})
+	require.Len(t, open(t, c, 1).texts("ana", s.share("ana", doc("memo", "the reserve"))...), 1)
+	c.Stop("gateway-0")
+	view, err := cluster.Load(filepath.Join(c.Dir, "views", "gateway-0"))
+	require.NoError(t, err)
+	view.Nodes = slices.DeleteFunc(view.Nodes, func(node cluster.Node) bool { return node.Name == "gateway-1" })
+	require.NoError(t, view.Save())
+	c.Start("gateway-0")
+	watch.Never(t, func() bool { return strings.Contains(c.Log("gateway-0"), "may have been lost") }, 8*time.Second, 100*time.Millisecond)
+}
