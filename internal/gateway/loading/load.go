@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -208,7 +209,9 @@ func (l *load) unchanged(ctx context.Context) (bool, error) {
 	}
 	// No load wrote the latest version, so it has no digest.
 	old, err := l.Backend.Content(ctx, l.doc.GetId(), latest)
-	if err != nil {
+	if errors.Is(err, ErrErased) {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	_, served := partition(latest, old.GetChunks())
