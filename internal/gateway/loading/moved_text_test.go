@@ -133,3 +133,15 @@ func TestAnEditTakesFromAnOldIDOnlyWhatIsNew(t *testing.T) {
 	f.load(renamed("old", document("new", fire, theft)))
 	require.Equal(t, 2020, f.year("new"), "the old id has given more text")
 }
+
+func TestAnExpiryOfAnOldIDThatChangesNothingOvertakesALatePostponement(t *testing.T) {
+	f, past := newFeed(t), new(inYear(2020).AsTime().UnixMicro())
+	f.load(document("old", flood))
+	f.load(renamed("old", document("new", flood)))
+	require.NoError(t, f.SetExpiry("old", past))
+	basis, _ := f.now()
+	require.NoError(t, f.SetExpiry("old", past))
+	f.Basis = basis
+	require.Error(t, f.SetExpiry("new", nil))
+	require.Equal(t, 2020, f.year("new"))
+}
