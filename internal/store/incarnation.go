@@ -38,6 +38,7 @@ func (s *server) live(ctx context.Context) (err error) {
 	if err := disk.CheckWhole(s.fs, s.dataDir()); err != nil {
 		return err
 	}
+	s.fs.ForgetJournals()
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
 	var witnesses replica.Witnesses

@@ -47,7 +47,7 @@ func (l *incarnation) startScrubbing() (stop func()) {
 func (l *incarnation) watchForDeletion(ctx context.Context) {
 	s := l.server
 	for clock.Sleep(ctx, deletionCheckEvery) {
-		if err := s.fs.CheckDeleted(); err != nil {
+		if err := l.mendClosedLog(s.fs.CheckDeleted()); err != nil {
 			s.noteDamage(err)
 			if len(s.cfg.Voters) > 1 {
 				l.fault(err)
@@ -105,7 +105,16 @@ func (l *incarnation) scrub(ctx context.Context) error {
 			return err
 		}
 	}
-	return scrubber.CheckJournals()
+	return l.mendClosedLog(scrubber.CheckJournals())
+}
+
+// mendClosedLog returns the result of a check, unless that is damage which the replica can mend from its memory.
+func (l *incarnation) mendClosedLog(found error) error {
+	if !errors.Is(found, disk.ErrClosedLog) {
+		return found
+	}
+	l.server.cfg.Log.Warn("saving the log's entries again, from memory", "cause", found)
+	return l.replica.FlushLog()
 }
 
 // checkDropped returns nil if a table is gone because the database no longer needs it.

@@ -5,13 +5,13 @@ import (
 	"io/fs"
 )
 
-// CheckDeleted finds a write-ahead log or manifest that was deleted while it is open, and so takes writes in vain.
+// CheckDeleted finds a write-ahead log or manifest that was deleted behind its database's back. An open one takes
+// writes in vain, which is damage. For a closed one the error is ErrClosedLog.
 func (w *WatchedFS) CheckDeleted() error {
-	for name, j := range w.journals.Range {
-		_, err := w.Stat(name.(string))
-		if current, _ := w.journals.Load(name); errors.Is(err, fs.ErrNotExist) && current == j {
+	return w.checkJournals(func(name string, _ *journal) error {
+		if _, err := w.Stat(name); errors.Is(err, fs.ErrNotExist) {
 			return Damaged("%s was deleted while in use", name)
 		}
-	}
-	return nil
+		return nil
+	})
 }

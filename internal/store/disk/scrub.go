@@ -31,7 +31,14 @@ func Tables(db *pebble.DB, name string) ([]string, error) {
 // A journal is the length and checksum of what has been appended to a file. Pebble
 // reads its write-ahead logs and manifests only at a start, and can't tell there
 // whether a bad last record is damage or an interrupted write.
-type journal struct{ written atomic.Pointer[prefix] }
+type journal struct {
+	written atomic.Pointer[prefix]
+	closed  atomic.Bool
+}
+
+// ErrClosedLog marks damage to a write-ahead log that has been closed. It is either a spare, or its records are
+// still in memory. So it needs no repair, but the database must be flushed before a start tries to read it.
+var ErrClosedLog = errors.New("a closed write-ahead log is damaged or gone")
 
 type prefix struct {
 	size int64
@@ -40,8 +47,10 @@ type prefix struct {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+func isLog(name string) bool { return strings.HasSuffix(name, ".log") }
+
 func isJournal(name string) bool {
-	return strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "MANIFEST-")
+	return isLog(name) || strings.HasPrefix(name, "MANIFEST-")
 }
 
 func (j *journal) prefix() prefix {
@@ -96,17 +105,36 @@ func (s Scrubber) CheckTable(ctx context.Context, name string) error {
 	return nil
 }
 
-// CheckJournals checks the write-ahead logs and manifests that are being written.
+// CheckJournals checks the write-ahead logs, and the manifests that are being written.
 func (s Scrubber) CheckJournals() error {
-	for name, j := range s.FS.journals.Range {
-		err := s.checkJournal(name.(string), j.(*journal).prefix())
-		// One that has been closed meanwhile may have been deleted or used again.
-		if current, _ := s.FS.journals.Load(name); err != nil && current == j {
+	return s.FS.checkJournals(func(name string, j *journal) error { return s.checkJournal(name, j.prefix()) })
+}
+
+// checkJournals returns the first failure of a check. Damage to closed logs comes last, and is reported only once.
+func (w *WatchedFS) checkJournals(check func(name string, j *journal) error) error {
+	var closed []string
+	for key, value := range w.journals.Range {
+		name, j := key.(string), value.(*journal)
+		err := check(name, j)
+		if current, _ := w.journals.Load(name); err == nil || current != j { // it may have been removed or used again
+			continue
+		}
+		if !IsDamage(err) || !j.closed.Load() {
 			return err
 		}
+		closed = append(closed, name)
 	}
-	return nil
+	if len(closed) == 0 {
+		return nil
+	}
+	for _, name := range closed {
+		w.journals.Delete(name)
+	}
+	return fmt.Errorf("%w: %s", ErrClosedLog, strings.Join(closed, ", "))
 }
+
+// ForgetJournals is for when the databases have been closed, and their files may be moved.
+func (w *WatchedFS) ForgetJournals() { w.journals.Clear() }
 
 func (s Scrubber) checkJournal(name string, want prefix) error {
 	file, err := s.open(name)

@@ -40,7 +40,7 @@ type WatchedFS struct {
 	waiting  atomic.Int32
 	cause    atomic.Pointer[error] // of the latest wait
 	syncLost chan error
-	// journals holds a *journal for each write-ahead log and manifest that is open for writing.
+	// journals holds a *journal for each manifest until it is closed, and each write-ahead log until it is removed or reused.
 	journals sync.Map
 }
 
@@ -186,9 +186,17 @@ func (w *WatchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return w.create(name, func() (vfs.File, error) { return w.FS.Create(name, category) })
 }
 
-// ReuseForWrite implements vfs.FS. It is two steps, and each is tried by itself.
+// ReuseForWrite implements vfs.FS. It is two steps, and each is tried by itself. A spare file holds
+// nothing that is needed, so if it has been deleted, the second step makes a new one.
 func (w *WatchedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := w.Rename(from, to); err != nil {
+	w.journals.Delete(from)
+	err := w.write(func() error {
+		if err := w.FS.Rename(from, to); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	return w.create(to, func() (vfs.File, error) { return w.OpenReadWrite(to, category) })
@@ -216,6 +224,12 @@ func (w *WatchedFS) OpenDir(name string) (vfs.File, error) {
 // Rename implements vfs.FS.
 func (w *WatchedFS) Rename(from, to string) error {
 	return w.write(func() error { return w.FS.Rename(from, to) })
+}
+
+// Remove implements vfs.FS.
+func (w *WatchedFS) Remove(name string) error {
+	w.journals.Delete(name)
+	return w.FS.Remove(name)
 }
 
 // MkdirAll implements vfs.FS.
@@ -268,7 +282,9 @@ func (f *watchedFile) SyncTo(length int64) (fullSync bool, err error) {
 }
 
 func (f *watchedFile) Close() error {
-	if f.journal != nil {
+	if f.journal != nil && isLog(f.name) {
+		f.journal.closed.Store(true)
+	} else if f.journal != nil {
 		f.fs.journals.CompareAndDelete(f.name, f.journal)
 	}
 	return f.File.Close()

@@ -4,9 +4,11 @@
 package raftlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,9 +24,10 @@ import (
 
 // format numbers the layout of the log and of the state beside it. Format 2
 // has the layout of format 1, and commands and records that format 1's release would misread.
-const format = 2
+// Format 3 adds the sum of the entries' places, which earlier releases would not keep up to date.
+const format = 3
 
-var headerKey = []byte("h")
+var headerKey, sumKey = []byte("h"), []byte("s")
 
 func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("e"), index) }
 
@@ -35,6 +38,9 @@ type Log struct {
 	voters *raftpb.ConfState
 	header wire.LogHeader
 	bytes  int // of all entries' data
+	// sum adds up placeSum of all entries, and is stored with each write. If a file is lost that had
+	// only overwritten entries, there is no gap, and nothing else shows that the old ones are back.
+	sum uint64
 }
 
 // Open loads the log of a group whose Raft ids are 1 to voters. With 0 it
@@ -76,7 +82,7 @@ func (l *Log) load() (err error) {
 		if proto.Unmarshal(iter.Value(), entry) != nil || entry.GetIndex() != l.Last().Index+1 {
 			return disk.Damaged("the log breaks off after entry %d", l.Last().Index)
 		}
-		l.bytes += len(entry.Data)
+		l.count(entry)
 		if err := l.Append([]*raftpb.Entry{entry}); err != nil {
 			return err
 		}
@@ -84,7 +90,41 @@ func (l *Log) load() (err error) {
 	if l.header.Commit > l.Last().Index {
 		return disk.Damaged("the log ends at %d, before its commit position %d", l.Last().Index, l.header.Commit)
 	}
-	return nil
+	if err := l.checkSum(); err != nil {
+		return err
+	}
+	return l.migrate()
+}
+
+// checkSum passes a log of an earlier format, which has no sum.
+func (l *Log) checkSum() error {
+	value, closer, err := l.db.Get(sumKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if !bytes.Equal(value, l.encodedSum()) {
+		err = disk.Damaged("the log's entries are not those that were last written")
+	}
+	return errors.Join(err, closer.Close())
+}
+
+func (l *Log) encodedSum() []byte { return binary.BigEndian.AppendUint64(nil, l.sum) }
+
+// placeSum is a checksum of an entry's term and index, which name it.
+func placeSum(entry *raftpb.Entry) uint64 {
+	return uint64(crc32.ChecksumIEEE(binary.BigEndian.AppendUint64(entryKey(entry.GetIndex()), entry.GetTerm())))
+}
+
+// migrate brings a log that is opened for writing to the present format.
+func (l *Log) migrate() error {
+	voters := uint32(len(l.voters.Voters))
+	if voters == 0 || l.header.Format == format && l.header.Voters != 0 {
+		return nil
+	}
+	l.header.Format, l.header.Voters = format, voters
+	return l.write(true, nil)
 }
 
 func (l *Log) loadHeader() error {
@@ -103,16 +143,9 @@ func (l *Log) loadHeader() error {
 		return fmt.Errorf("the data has format %d, and this release reads up to %d: run a newer release",
 			l.header.Format, format)
 	}
-	if voters == 0 {
-		return nil
-	}
-	if l.header.Voters != 0 && l.header.Voters != voters {
+	if voters != 0 && l.header.Voters != 0 && l.header.Voters != voters {
 		return fmt.Errorf("the data is of a store with %d replicas, and cluster.json lists %d: "+
 			"the number can't be changed, except by restoring a backup into a new cluster", l.header.Voters, voters)
-	}
-	if l.header.Format < format || l.header.Voters == 0 {
-		l.header.Format, l.header.Voters = format, voters
-		return l.write(true, nil)
 	}
 	return nil
 }
@@ -130,6 +163,12 @@ func (l *Log) Close() error { return l.db.Close() }
 
 // Tables lists the files that hold the database's older records. Any goroutine may call it, until Close.
 func (l *Log) Tables() ([]string, error) { return disk.Tables(l.db, disk.LogName) }
+
+// BeginFlush begins to move all records into tables. Any goroutine may call it, until Close.
+func (l *Log) BeginFlush() error {
+	_, err := l.db.AsyncFlush()
+	return err
+}
 
 // InitialState implements raft.Storage.
 func (l *Log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -180,13 +219,19 @@ func (l *Log) span(from, through uint64) []*raftpb.Entry {
 	return entries
 }
 
+func (l *Log) count(entry *raftpb.Entry) {
+	l.bytes += len(entry.Data)
+	l.sum += placeSum(entry)
+}
+
 func (l *Log) forget(from, through uint64) {
 	for _, entry := range l.span(from, through) {
 		l.bytes -= len(entry.Data)
+		l.sum -= placeSum(entry)
 	}
 }
 
-// write commits the header together with whatever fill adds.
+// write commits the header and the sum together with whatever fill adds.
 func (l *Log) write(sync bool, fill func(*pebble.Batch) error) error {
 	header, err := l.header.MarshalVT()
 	if err != nil {
@@ -195,6 +240,9 @@ func (l *Log) write(sync bool, fill func(*pebble.Batch) error) error {
 	batch := l.db.NewBatch()
 	if err = batch.Set(headerKey, header, nil); err == nil && fill != nil {
 		err = fill(batch)
+	}
+	if err == nil {
+		err = batch.Set(sumKey, l.encodedSum(), nil)
 	}
 	if err == nil {
 		err = batch.Commit(&pebble.WriteOptions{Sync: sync})
@@ -226,7 +274,7 @@ func (l *Log) Save(hard *raftpb.HardState, entries []*raftpb.Entry) error {
 			err = batch.DeleteRange(entryKey(first), entryKey(last+1), nil)
 		}
 		for _, entry := range entries {
-			l.bytes += len(entry.Data)
+			l.count(entry)
 			value, marshalErr := proto.Marshal(entry)
 			err = errors.Join(err, marshalErr, batch.Set(entryKey(entry.GetIndex()), value, nil))
 		}
@@ -242,6 +290,7 @@ func (l *Log) Save(hard *raftpb.HardState, entries []*raftpb.Entry) error {
 func (l *Log) Restart(hard *raftpb.HardState, at *wire.EntryID, generation uint64) error {
 	l.note(hard)
 	l.header.Base, l.header.Generation, l.header.Commit = at, generation, at.Index
+	l.sum = 0
 	err := l.write(true, func(batch *pebble.Batch) error {
 		return batch.DeleteRange(entryKey(0), entryKey(math.MaxUint64), nil)
 	})
