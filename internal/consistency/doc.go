@@ -287,6 +287,7 @@
 //
 // The other files under consistency/ are these.
 //
+//	consistency/quorum/refusal.go           says why a store gave no majority
 //	consistency/fence/ranking.go            chooses the majority that is polled first
 //	consistency/mirror/warm.go              loads memory ahead of its use
 //	consistency/mirror/scratch.go           lends memory while changes are applied

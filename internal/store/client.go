@@ -66,8 +66,21 @@ func (c *Client) Poll(replica int, req *wire.PollRequest, timeout time.Duration,
 	c.queuePoll(replica, req, timeout, done).Flush()
 }
 
-// queuePoll is Poll, except that the poll need not leave until its Flush.
+// queuePoll is Poll, except that the poll need not leave until its Flush. A poll that loses its connection is
+// made once more, since replicas hang up on a node that has stood still for long.
 func (c *Client) queuePoll(
+	replica int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error),
+) transport.Call {
+	return c.queueOnePoll(replica, req, timeout, func(resp *wire.PollResponse, err error) {
+		if transport.LostConnection(err) {
+			c.queueOnePoll(replica, req, timeout, done).Flush()
+		} else {
+			done(resp, err)
+		}
+	})
+}
+
+func (c *Client) queueOnePoll(
 	replica int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error),
 ) transport.Call {
 	attested, witness := c.witness.Attest(req)

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -101,7 +102,8 @@ func inDoubt(cause error) error {
 // transient tells the store's own troubles from a machine's rejection, which may be an unavailable too.
 func transient(err error) bool {
 	reason := refusal.ReasonOf(err)
-	return reason == refusal.NoMajority || reason == refusal.Unreachable || reason == refusal.CatchingUp
+	return reason == refusal.NoMajority || reason == refusal.Unreachable || reason == refusal.CatchingUp ||
+		reason == quorum.AwaitingWitnesses
 }
 
 // knownLeader returns the leader of the newest term heard of, which is 0 if there is none.

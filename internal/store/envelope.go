@@ -4,11 +4,12 @@ import (
 	"context"
 	"slices"
 
+	"larkmoor.example/picket/internal/store/replica"
 	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// Each replica sends its messages on a connection of its own. TCP acknowledges one that gets no reply with a
+// Each replica sends its messages on two connections of its own. TCP acknowledges one that gets no reply with a
 // packet of its own, so a message that Raft will answer goes as a call, and the answer as its reply.
 
 // A peerCall is such a message's call.
@@ -24,6 +25,9 @@ func (l *incarnation) Send(to int, m *wire.Envelope) {
 		return
 	}
 	peer := l.server.peers[to]
+	if replica.IsSignOfLife(m) {
+		peer = l.server.heartbeats[to]
+	}
 	call := slices.IndexFunc(l.calls, func(c peerCall) bool { return c.from == to })
 	switch {
 	case m.ExpectsAnswer:

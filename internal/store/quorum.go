@@ -56,7 +56,7 @@ func gather(p Poller, req *wire.PollRequest, atLeast *wire.Point, timeout time.D
 			err = refusal.Unavailable(refusal.NoMajority, "a replica is of another history")
 		}
 		if unanswered--; err != nil {
-			failed, cause = failed+1, err
+			failed, cause = failed+1, quorum.Weightier(cause, err)
 		} else {
 			replies[replica] = resp
 		}
@@ -65,8 +65,7 @@ func gather(p Poller, req *wire.PollRequest, atLeast *wire.Point, timeout time.D
 			done(replies.Highest(members), nil)
 		} else if unanswered == 0 || len(replies)-failed < replies.Size() {
 			ended = true
-			done(nil, refusal.Unavailable(refusal.NoMajority,
-				"no majority of the store answered: %s", refusal.Message(cause)))
+			done(nil, quorum.Refusal("store", cause))
 		}
 	}
 	for replica := range replies {

@@ -51,6 +51,7 @@ type server struct {
 	self        int
 	fs          *disk.WatchedFS
 	peers       []*transport.Peer
+	heartbeats  []*transport.Peer // a second connection to each peer, for signs of life
 	witnesses   *transport.Peers
 	incarnation atomic.Pointer[incarnation] // nil while the files are being opened
 	budgets     struct{ small, bulk, envelopes budget }
@@ -125,9 +126,10 @@ func (s *server) run(ctx context.Context) error {
 	}
 	defer lock.Close()
 	for _, name := range s.cfg.Voters {
-		peer := s.cfg.Dial(name)
+		peer, second := s.cfg.Dial(name), s.cfg.Dial(name)
 		defer peer.Close()
-		s.peers = append(s.peers, peer)
+		defer second.Close()
+		s.peers, s.heartbeats = append(s.peers, peer), append(s.heartbeats, second)
 	}
 	s.witnesses = transport.NewPeers(s.cfg.Dial)
 	defer s.witnesses.Close()

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -17,6 +18,9 @@ const (
 	redialPause = 50 * time.Millisecond
 	// drainLinger lets the last one-way messages leave a link that has been replaced.
 	drainLinger = 100 * time.Millisecond
+	// expiryStep is how often calls with deadlines are looked at, at least. A stall of this process that
+	// outlasts it shows as a late timer.
+	expiryStep = 100 * time.Millisecond
 )
 
 // A Peer is one connection to another node, dialled on first use and again after it fails.
@@ -130,7 +134,7 @@ func (p *Peer) Call(ctx context.Context, m Method, req, resp Message) error {
 
 // Go sends req without waiting. done runs exactly once, perhaps before Go
 // returns and usually on the connection's reader, so it must not block. A
-// timeout of 0 is none.
+// timeout of 0 is none. Time in which this process stands still doesn't count toward it.
 func (p *Peer) Go(m Method, req []byte, timeout time.Duration, done func(resp []byte, err error)) {
 	p.queue(m, req, timeout, done).Flush()
 }
@@ -162,8 +166,9 @@ func (p *Peer) queue(m Method, req []byte, timeout time.Duration, done func([]by
 	c := &call{peer: p, id: id, link: l, done: done, timeout: timeout}
 	l.pending++
 	if timeout > 0 {
-		c.deadline = time.Now().Add(timeout)
-		p.expireBy(c.deadline)
+		now := time.Now()
+		c.deadline = now.Add(timeout)
+		p.expireBy(c.deadline, now)
 	}
 	p.calls[id] = c
 	p.mu.Unlock()
@@ -188,7 +193,10 @@ func (p *Peer) finish(id uint64, resp []byte, err error) {
 }
 
 // expireBy needs p.mu.
-func (p *Peer) expireBy(deadline time.Time) {
+func (p *Peer) expireBy(deadline, now time.Time) {
+	if deadline.Sub(now) > expiryStep {
+		deadline = now.Add(expiryStep)
+	}
 	if !p.expiresAt.IsZero() && !deadline.Before(p.expiresAt) {
 		return
 	}
@@ -200,18 +208,24 @@ func (p *Peer) expireBy(deadline time.Time) {
 	}
 }
 
-// expire fails the calls that are past their deadlines.
+// expire fails the calls that are past their deadlines. It first puts those off by as long as it is late itself,
+// since their replies may have been waiting for this process all that time.
 func (p *Peer) expire() {
 	var late []*call
-	now := time.Now()
+	var stall time.Duration
 	p.mu.Lock()
+	now := time.Now()
+	if !p.expiresAt.IsZero() {
+		stall = max(0, now.Sub(p.expiresAt))
+	}
 	p.expiresAt = time.Time{}
 	for _, c := range p.calls {
-		switch {
-		case c.timeout <= 0:
-		case c.deadline.After(now):
-			p.expireBy(c.deadline)
-		default:
+		if c.timeout <= 0 {
+			continue
+		}
+		if c.deadline = c.deadline.Add(stall); c.deadline.After(now) {
+			p.expireBy(c.deadline, now)
+		} else {
 			late = append(late, c)
 		}
 	}
@@ -284,8 +298,8 @@ func (p *Peer) dial(ctx context.Context, l *dialled) (*socket, *tls.Conn, error)
 func (p *Peer) run(ctx context.Context, l *dialled) {
 	defer l.hangUp(nil)
 	under, conn, err := p.dial(ctx, l)
-	pause := redialPause
-	if err == nil {
+	pause, connected := redialPause, err == nil
+	if connected {
 		context.AfterFunc(ctx, func() { _ = under.Close() })
 		life := &callerLiveness{awaitsReply: func() bool { return p.awaitsReply(l) }}
 		err, pause = l.run(under, conn, life, func(f frame) { p.receive(l, f) }), 0
@@ -294,6 +308,9 @@ func (p *Peer) run(ctx context.Context, l *dialled) {
 		err = cause
 	}
 	err = refusal.Unavailable(refusal.Unreachable, "can't reach %s: %v", p.name, err)
+	if connected {
+		err = lostConnection{err}
+	}
 	var failed []*call
 	p.mu.Lock()
 	for id, c := range p.calls {
@@ -310,6 +327,15 @@ func (p *Peer) run(ctx context.Context, l *dialled) {
 		c.done(nil, err)
 	}
 }
+
+// A lostConnection is the refusal of a call whose connection had been made, and ended.
+type lostConnection struct{ error }
+
+func (l lostConnection) Unwrap() error { return l.error }
+
+// LostConnection reports whether a call failed because its connection ended. The other node may be well,
+// and have hung up because this one was silent for long.
+func LostConnection(err error) bool { return errors.As(err, &lostConnection{}) }
 
 func (p *Peer) awaitsReply(l *dialled) bool {
 	p.mu.Lock()

@@ -59,9 +59,7 @@ func (r *round) count(p poll, reply *wire.PollResponse, err error, now time.Dura
 	r.unanswered = slices.DeleteFunc(r.unanswered, func(replica int) bool { return replica == p.replica })
 	r.final, r.partial = len(r.unanswered) == 0, len(r.unasked) > 0
 	if err != nil {
-		if refusal.ReasonOf(r.cause) != refusal.Held {
-			r.cause = err
-		}
+		r.cause = quorum.Weightier(r.cause, err)
 		return
 	}
 	r.replies[p.replica] = reply
@@ -99,6 +97,5 @@ func (r *round) refusal(store token.Store) error {
 	if refusal.ReasonOf(r.cause) == refusal.Held {
 		return refusal.Unavailable(refusal.Held, "the %s says: %s", store, refusal.Message(r.cause))
 	}
-	return refusal.Unavailable(refusal.NoMajority, "no majority of the %s answered: %s",
-		store, refusal.Message(r.cause))
+	return quorum.Refusal(store.String(), r.cause)
 }

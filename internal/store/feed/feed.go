@@ -41,7 +41,8 @@ type Feed struct {
 
 	mu      sync.Mutex
 	serving bool
-	inDoubt bool
+	// whyNot is the answer to polls while the replica isn't serving. nil stands for ErrNotServing.
+	whyNot  error
 	lineage *wire.Lineage // replaced, never changed
 	roster  *wire.Roster  // likewise
 	self    uint32        // this replica's place in it
@@ -164,11 +165,8 @@ func (f *Feed) Poll(req *wire.PollRequest, ticks int, reply func(*wire.PollRespo
 func (f *Feed) poll(req *wire.PollRequest) (*wire.PollResponse, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.serving && f.inDoubt {
-		return nil, ErrWentBack
-	}
 	if !f.serving {
-		return nil, ErrNotServing
+		return nil, cmp.Or(f.whyNot, ErrNotServing)
 	}
 	verdict := f.judge(req.Witnessed)
 	if verdict == Lost {

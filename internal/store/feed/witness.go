@@ -79,5 +79,5 @@ func (f *Feed) SetRoster(roster *wire.Roster, self int) {
 	f.update(func() { f.roster, f.self = roster, uint32(self) })
 }
 
-// SetInDoubt says whether the reason for not serving is that writes may have been lost.
-func (f *Feed) SetInDoubt(inDoubt bool) { f.update(func() { f.inDoubt = inDoubt }) }
+// SetWhyNotServing sets the answer to polls while the replica isn't serving. nil says that it is only catching up.
+func (f *Feed) SetWhyNotServing(cause error) { f.update(func() { f.whyNot = cause }) }

@@ -102,7 +102,7 @@ func (r *Replica) onRaft(from *peer, encoded []byte) {
 			return
 		}
 	case raftpb.MsgAppResp:
-		from.unanswered, from.stored = false, m.GetIndex()
+		from.unanswered, from.stored, from.large = false, m.GetIndex(), appendPlace{}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= r.node.BasicStatus().GetTerm() {
 			r.leaderSeen = r.ticks

@@ -155,14 +155,28 @@ func (h *hearing) missing(list WitnessList) (missing []string) {
 	return missing
 }
 
+// unheard says whom this replica's own hearing waits for, if it holds one.
+func (r *Replica) unheard() []string {
+	if r.hearing == nil || r.hearing.term != r.leading {
+		return nil
+	}
+	return r.hearing.missing(r.listWitnesses())
+}
+
+// hearingProgress says how far the leader is with a hearing that is due. A follower has that from its greetings.
+func (r *Replica) hearingProgress() string {
+	unheard := r.unheard()
+	if leader := r.peer(r.leader); leader != nil {
+		unheard = leader.answer.GetUnheard()
+	}
+	if len(unheard) > 0 {
+		return "waiting to hear from " + strings.Join(unheard, ", and from ")
+	}
+	return "waiting for " + r.cfg.Voters[r.leader-1] + " to hear the witnesses"
+}
+
 // hearingProblem is the status of a replica whose hearing is due.
 func (r *Replica) hearingProblem() string {
-	const why = "a majority started together, so the store serves nothing until it knows that it has not gone back: "
-	if r.hearing == nil || r.hearing.term != r.leading {
-		return why + "waiting for " + r.cfg.Voters[r.leader-1] + " to hear the witnesses"
-	}
-	if missing := r.hearing.missing(r.listWitnesses()); len(missing) > 0 {
-		return why + "waiting to hear from " + strings.Join(missing, ", and from ")
-	}
-	return why + "hearing the witnesses"
+	return "a majority started together, so the store serves nothing until it knows that it has not gone back: " +
+		r.hearingProgress()
 }

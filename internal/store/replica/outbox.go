@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"larkmoor.example/picket/internal/wire"
 )
 
 // For each batch, Raft sends every follower the entries and then their commit, and the follower acknowledges both.
@@ -45,7 +48,12 @@ type appends struct {
 	// unanswered says that entries have been sent since the follower last answered any, with stored as its last index.
 	unanswered bool
 	stored     uint64
+	// large is the last large append, until the follower next answers any.
+	large appendPlace
 }
+
+// An appendPlace is the term in which an append was sent, and the index that its entries follow.
+type appendPlace struct{ term, after uint64 }
 
 // dispatch sends one of Raft's messages, unless it can do without. An append waits for sendAppends, since the
 // leader may be about to make another.
@@ -78,10 +86,23 @@ func (r *Replica) queueAppend(to *peer, m *raftpb.Message) {
 
 func (r *Replica) sendAppend(to *peer) {
 	if m := to.unsent; m != nil {
+		if to.unsentBytes >= mostJoinedBytes {
+			to.sendOnce(m)
+		}
 		to.unsent, to.unsentBytes = nil, 0
 		to.unanswered = to.unanswered || len(m.Entries) > 0
 		r.sendRaft(m)
 	}
+}
+
+// sendOnce takes the entries out of a large append that may still be on its way. While Raft probes a follower it repeats
+// the append after each heartbeat, which would choke a slow link. The empty one gets an answer if the first was lost.
+func (a *appends) sendOnce(m *raftpb.Message) {
+	place := appendPlace{term: m.GetTerm(), after: m.GetIndex()}
+	if a.large == place {
+		m.Entries = nil
+	}
+	a.large = place
 }
 
 // sendAppends sends the appends that wait, but for a resting follower's.
@@ -134,4 +155,17 @@ func (r *Replica) repeatsAcknowledgment(m *raftpb.Message) bool {
 	last := r.acknowledged
 	r.acknowledged = acknowledgment{term: m.GetTerm(), index: m.GetIndex(), tick: r.ticks}
 	return r.acknowledged == last
+}
+
+// mostHeartbeatBytes saves decoding the messages that are too large to be heartbeats.
+const mostHeartbeatBytes = 128
+
+// IsSignOfLife reports whether a message is a heartbeat or a greeting. A host must not keep those waiting behind others,
+// or one long message on a slow link would depose the leader.
+func IsSignOfLife(m *wire.Envelope) bool {
+	if !m.ExpectsAnswer || len(m.Raft) > mostHeartbeatBytes {
+		return m.Greeting != nil
+	}
+	var inner raftpb.Message
+	return proto.Unmarshal(m.Raft, &inner) == nil && inner.GetType() == raftpb.MsgHeartbeat
 }

@@ -270,7 +270,7 @@ func (r *Replica) Tick() {
 	}
 	r.ticks++
 	r.feed.Tick()
-	r.feed.SetInDoubt(r.starting && r.emptyMajority())
+	r.feed.SetWhyNotServing(r.whyNotServing())
 	r.greetAll()
 	r.tickOutbox()
 	r.tickConsensus()

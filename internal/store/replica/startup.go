@@ -91,7 +91,7 @@ func (r *Replica) greeting(p *peer, echo uint64) *wire.Greeting {
 	greeting := &wire.Greeting{
 		Challenge: p.challenge, Echo: echo, Starting: r.starting, Behind: !r.serving && !r.founder,
 		CleanStopProof: p.honoured, Term: r.log.Header().Term, Last: r.log.Last(), Committed: r.lastCommitted(),
-		History: r.history, Copied: r.copied(), Doubt: r.pendingDoubt(),
+		History: r.history, Copied: r.copied(), Doubt: r.pendingDoubt(), Unheard: r.unheard(),
 	}
 	if p.barrier != nil && r.committed >= p.barrier.Index && r.log.Holds(p.barrier) && r.leading == p.barrier.Term {
 		greeting.Rejoin = p.barrier
@@ -158,13 +158,30 @@ func (r *Replica) onAnswer(p *peer, answer *wire.Greeting) {
 	// Any answer to this incarnation is as good a reading as the first. An empty disk
 	// keeps its minimum log, since it may be half of an empty majority.
 	leaderless := r.ticks-r.leaderSeen > minLogTimeout
-	if leaderless && (r.log.Last().Index > 0 || r.noHistoryHeard()) && compareLogs(answer.Last, p.minLog) < 0 {
+	mayLower := leaderless && (r.log.Last().Index > 0 || r.noHistoryHeard())
+	if mayLower && compareLogs(answer.Last, p.minLog) < 0 {
 		p.minLog = answer.Last
 		if !r.serving && answer.Behind { // both disks may have lost a write that only they held
 			r.requireHearing(r.log.Header().Term + 1)
 		}
 	}
-	p.answer = answer
+	if p.answer = answer; mayLower {
+		r.giveUpRejoining()
+	}
+}
+
+// giveUpRejoining drops the entry that the replica rejoined at, if no log has it any more. That entry stood in for
+// the voters that had not answered. All have now, so their logs take its place, as in an ordinary start.
+func (r *Replica) giveUpRejoining() {
+	lacks := func(last *wire.EntryID) bool { return compareLogs(last, r.rejoined) < 0 }
+	if !lacks(r.log.Last()) || r.countAnswers(func(a *wire.Greeting) bool { return lacks(a.Last) }) < len(r.peers) {
+		return
+	}
+	r.rejoined = nil
+	for _, p := range r.peers {
+		p.minLog = p.answer.Last
+	}
+	r.requireHearing(r.log.Header().Term + 1) // the entry was committed, so the store has gone back
 }
 
 func (r *Replica) countAnswers(test func(*wire.Greeting) bool) int {

@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"larkmoor.example/picket/internal/consistency/quorum"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/store/feed"
 )
 
 // maxLag is how many committed entries a replica may have yet to apply, and
@@ -73,6 +77,17 @@ func (r *Replica) problem() string {
 		return fmt.Sprintf("catching up with %s: at revision %d of %d", r.cfg.Voters[r.leader-1], r.applied, max(r.committed, r.readIndex, r.applied))
 	}
 	return r.historyProblem()
+}
+
+// whyNotServing is what polls are told of a replica that isn't serving, or nil if it only has to catch up.
+func (r *Replica) whyNotServing() error {
+	switch {
+	case r.starting && r.emptyMajority():
+		return feed.ErrWentBack
+	case !r.serving && r.leader != raft.None && r.hearingDue():
+		return refusal.Unavailable(quorum.AwaitingWitnesses, "%s", r.hearingProgress())
+	}
+	return nil
 }
 
 func (r *Replica) startupProblem() string {
