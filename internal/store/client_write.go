@@ -61,6 +61,7 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 		}
 		if outcome != nil {
 			if err = c.awaitApplied(ctx, replicas, riders, outcome); err == nil {
+				c.witness.awaitSync() // this node may be the only one outside the store that has seen the write
 				return outcome, nil
 			}
 		}

@@ -15,6 +15,10 @@ type Witness struct {
 	seen *wire.Point // replaced, never changed
 	// changed, if not nil, holds a signal when seen has been replaced.
 	changed chan struct{}
+	// changes counts those replacements.
+	changes uint64
+	// keeper is nil while no file is kept.
+	keeper *keeper
 	// testified counts the calls of Testify.
 	testified int
 	// advanced says that a read has raised seen since the last turn to poll, and skipped counts the turns passed up.
@@ -121,8 +125,13 @@ func (w *Witness) pollIsDue() bool {
 // see needs w.mu.
 func (w *Witness) see(point *wire.Point) {
 	w.seen = point
+	w.changes++
+	signal(w.changed)
+}
+
+func signal(c chan<- struct{}) {
 	select {
-	case w.changed <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }

@@ -26,13 +26,16 @@ const (
 	witnessSize   = 1 + 3*8 + crc32.Size
 	// witnessInterval is how often a witness polls, unless its node's reads show that the store is advancing.
 	witnessInterval = 250 * time.Millisecond
+	// syncTimeout bounds an acknowledgment's wait for the file, since a disk that hangs must not stop revocations.
+	syncTimeout = time.Second
 )
 
 // RecallWitness gives the client what a file says that its store has shown. Call it before any other method.
 // Until its context ends, keep then polls the store even when idle, and keeps the file up to date.
 //
-// No acknowledgment waits for the file. A change is written at once, and synced at once unless
-// the last sync was within syncInterval. Damage or a failed write is only logged: there are other witnesses.
+// A change is written at once. It is synced at once if a write's acknowledgment waits for that, or else
+// unless the last sync was within syncInterval. Damage or a failed write is only logged:
+// there are other witnesses.
 func (c *Client) RecallWitness(
 	path string, syncInterval time.Duration, log *slog.Logger,
 ) (keep func(context.Context), _ error) {
@@ -75,20 +78,36 @@ type witnessFile interface {
 	Sync() error
 }
 
+// A keeper says which of a witness's changes are in its file. Its fields need the witness's mu.
+type keeper struct {
+	written, synced uint64
+	// syncEnded is closed and replaced after each sync.
+	syncEnded chan struct{}
+	// awaited holds a signal when an acknowledgment waits for a sync.
+	awaited chan struct{}
+}
+
 // keepIn writes each change to a file until ctx ends, and leaves the last one synced.
 func (w *Witness) keepIn(ctx context.Context, file witnessFile, syncInterval time.Duration, complain func(error)) {
-	write := func() {
-		if seen := w.Seen(); seen != nil {
-			_, err := file.WriteAt(encodeWitness(seen), 0)
-			complain(err)
-		}
-	}
+	k := &keeper{syncEnded: make(chan struct{}), awaited: make(chan struct{}, 1)}
+	w.locked(func() { w.keeper = k })
+	defer w.locked(func() { w.keeper = nil })
 	written := make(chan struct{}, 1)
 	var syncing sync.WaitGroup
 	syncing.Go(func() { // apart from the writes, so that a slow sync delays none
 		for range written {
+			var through uint64
+			w.locked(func() { through = k.written })
 			complain(file.Sync())
-			clock.Sleep(ctx, syncInterval)
+			w.locked(func() {
+				close(k.syncEnded)
+				k.synced, k.syncEnded = through, make(chan struct{})
+			})
+			select {
+			case <-time.After(syncInterval):
+			case <-k.awaited:
+			case <-ctx.Done():
+			}
 		}
 	})
 	defer syncing.Wait()
@@ -99,12 +118,43 @@ func (w *Witness) keepIn(ctx context.Context, file witnessFile, syncInterval tim
 		case <-ctx.Done():
 			last = true
 		}
-		write()
+		var seen *wire.Point
+		var through uint64
+		if w.locked(func() { seen, through = w.seen, w.changes }); seen != nil {
+			_, err := file.WriteAt(encodeWitness(seen), 0)
+			complain(err)
+		}
+		w.locked(func() { k.written = through })
+		signal(written)
+	}
+}
+
+// awaitSync returns once all that has been seen would outlast a power cut, or after syncTimeout.
+func (w *Witness) awaitSync() {
+	var k *keeper
+	var through uint64
+	if w.locked(func() { k, through = w.keeper, w.changes }); k == nil {
+		return
+	}
+	for timeout := time.After(syncTimeout); ; {
+		var synced uint64
+		var ended chan struct{}
+		if w.locked(func() { synced, ended = k.synced, k.syncEnded }); synced >= through {
+			return
+		}
+		signal(k.awaited)
 		select {
-		case written <- struct{}{}:
-		default:
+		case <-ended:
+		case <-timeout:
+			return
 		}
 	}
+}
+
+func (w *Witness) locked(do func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	do()
 }
 
 func encodeWitness(seen *wire.Point) []byte {
