@@ -27,23 +27,35 @@ that those are off. If they woke together, cut off from the rest, they would ser
 has been revoked since. Without a terminal, affirm it with --hosts-off.`,
 		Args: cobra.NoArgs,
 	}
-	cmd.Flags().StringSliceVar(&hostsOff, "hosts-off", nil,
-		"affirm that the old processes on these `HOSTS` are off, and will stay off")
+	hostsOffFlag(cmd, &hostsOff)
 	return withSession(cmd, func(ctx context.Context, s *operator.Session, _ []string) error {
 		return backup.AcceptLoss(ctx, s, func(old backup.OldSide) error {
 			s.Say("The store goes on without these processes. If they woke together, cut off from the rest, "+
 				"they would serve what has been revoked since.\n%s", old)
-			missing := slices.DeleteFunc(old.Hosts(), func(host string) bool { return slices.Contains(hostsOff, host) })
-			switch {
-			case len(missing) == 0:
-				return nil
-			case len(hostsOff) == 0 && isTerminal(cmd.InOrStdin()):
-				return askIfOff(ctx, cmd.InOrStdin(), cmd.OutOrStdout())
+			if err := affirmOff(ctx, cmd, old.Hosts(), hostsOff); err != nil {
+				return fmt.Errorf("the loss is not accepted: %w", err)
 			}
-			return fmt.Errorf("the loss is not accepted: see that the old processes on %s are off for good, "+
-				"and then affirm it with --hosts-off %s", strings.Join(missing, ", "), strings.Join(old.Hosts(), ","))
+			return nil
 		})
 	})
+}
+
+func hostsOffFlag(cmd *cobra.Command, hostsOff *[]string) {
+	cmd.Flags().StringSliceVar(hostsOff, "hosts-off", nil,
+		"affirm that the old processes on these `HOSTS` are off, and will stay off")
+}
+
+// affirmOff returns nil if the operator affirms that the hosts are off, by --hosts-off or at a terminal.
+func affirmOff(ctx context.Context, cmd *cobra.Command, hosts, hostsOff []string) error {
+	missing := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return slices.Contains(hostsOff, host) })
+	switch {
+	case len(missing) == 0:
+		return nil
+	case len(hostsOff) == 0 && isTerminal(cmd.InOrStdin()):
+		return askIfOff(ctx, cmd.InOrStdin(), cmd.OutOrStdout())
+	}
+	return fmt.Errorf("see that the old processes on %s are off for good, and then affirm it with --hosts-off %s",
+		strings.Join(missing, ", "), strings.Join(hosts, ","))
 }
 
 func isTerminal(in io.Reader) bool {
@@ -62,7 +74,7 @@ func askIfOff(ctx context.Context, in io.Reader, out io.Writer) error {
 	select {
 	case answer := <-typed:
 		if answer != "yes" {
-			return errors.New("the loss is not accepted: turn them off, and run this again")
+			return errors.New("turn them off, and run this again")
 		}
 		return nil
 	case <-ctx.Done():

@@ -6,12 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larkmoor.example/picket/internal/admin/backup"
 	"larkmoor.example/picket/internal/admin/display"
 	"larkmoor.example/picket/internal/cluster"
 )
 
 func moveCommand() *cobra.Command {
 	var dir, name, host string
+	var hostsOff []string
 	cmd := &cobra.Command{
 		Use:   "move --dir DIR --name NAME --host HOST",
 		Short: "Give a node a new address, to replace its machine",
@@ -21,8 +23,15 @@ func moveCommand() *cobra.Command {
 			var node cluster.Node
 			if err := cluster.Edit(cmd.Context(), dir, cmd.OutOrStdout(), func(latest *cluster.Config) (err error) {
 				config = latest
-				node, err = config.Move(name, host)
-				return err
+				old := config.OldMajority(cmd.Context(), name)
+				if err := affirmOldMajority(cmd, old, hostsOff); err != nil {
+					return fmt.Errorf("%s is not moved: %w", name, err)
+				}
+				if node, err = config.Move(name, host); err != nil || len(old) == 0 {
+					return err
+				}
+				config.AffirmOff(old)
+				return config.Save()
 			}); err != nil {
 				return err
 			}
@@ -46,6 +55,21 @@ func moveCommand() *cobra.Command {
 	dirFlag(cmd, &dir)
 	cmd.Flags().StringVar(&name, "name", "", "the node (required)")
 	cmd.Flags().StringVar(&host, "host", "", "its new host (required)")
+	hostsOffFlag(cmd, &hostsOff)
 	requireFlags(cmd, "name", "host")
 	return cmd
+}
+
+// affirmOldMajority returns nil if there are no such places, or the operator affirms that they are off.
+func affirmOldMajority(cmd *cobra.Command, places []cluster.Place, hostsOff []string) error {
+	if len(places) == 0 {
+		return nil
+	}
+	old := backup.OldSide{}
+	for _, place := range places {
+		old[place.Host()] = append(old[place.Host()], place.Name+" at "+place.Addr)
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "With this move, most of the store's replicas have left their places, and these may "+
+		"still be running. Cut off from the rest, they would acknowledge revocations that the cluster never has.\n%s\n", old)
+	return affirmOff(cmd.Context(), cmd, old.Hosts(), hostsOff)
 }

@@ -28,3 +28,8 @@ func (c *Config) vacate(nodes ...Node) {
 func (c *Config) HasMoved(name string) bool {
 	return slices.ContainsFunc(c.Vacated, func(place Place) bool { return place.Name == name })
 }
+
+// AffirmOff takes places off the record, since the operator has affirmed that they are off.
+func (c *Config) AffirmOff(places []Place) {
+	c.Vacated = slices.DeleteFunc(c.Vacated, func(place Place) bool { return slices.Contains(places, place) })
+}

@@ -223,9 +223,9 @@
 // hearing is due, so no leader that needs such a replica's vote can miss it. A witness answers from its
 // own file, so the stores don't wait for each other to serve.
 //
-// No acknowledgment waits for that file. So a loss goes unseen only if every witness that is heard
-// has lost it too, or never saw it.
-// Nothing stops a replaced majority of both stores that wakes cut off, so the operator affirms that it is off.
+// A gateway syncs that file before it acknowledges a write, unless its disk takes over a second. So a loss goes
+// unseen only if that gateway's disk fails or goes back too, and no other witness that is heard has seen the write.
+// Nothing stops a replaced majority that runs on cut off, or wakes so with all its witnesses, so the operator affirms that it is off.
 //
 //	store/witness.go, store/witness_file.go   the witness
 //	store/feed/witness.go                     a replica's verdict on what a witness names
@@ -242,6 +242,7 @@
 //	admin/backup/restore.go                   setting it
 //	admin/backup/loss.go                      releasing a store that went back
 //	admin/backup/old_side.go                  what the operator must affirm to be off
+//	cluster/old_majority.go                   the same, before a move
 //
 // # Kept text
 //

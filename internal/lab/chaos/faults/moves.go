@@ -52,7 +52,8 @@ func (t *turn) move(n *node) plan {
 			return err == nil && config.IsRetired(n.Name)
 		}
 		// A move that is killed or repeated may leave more than one former node.
-		t.must(t.picket.Insist(t.Rig.ctx, t.r, removed, "move", "--name", n.Name, "--host", "127.0.0.1"))
+		t.must(t.picket.Insist(t.Rig.ctx, t.r, removed, "move", "--name", n.Name, "--host", "127.0.0.1",
+			"--hosts-off", "127.0.0.1"))
 		t.must(t.follow())
 		former := slices.DeleteFunc(t.formerNodes(), func(old *node) bool { return old.Name != n.Name })
 		t.hold(t.between(2*time.Second, 5*time.Second))
@@ -78,7 +79,8 @@ func (t *turn) moveTwo() plan {
 				n.kill()
 				before, _ := t.currentConfig().Node(n.Name)
 				for t.Rig.ctx.Err() == nil {
-					if _, err := t.picket.Run(t.Rig.ctx, "move", "--name", n.Name, "--host", "127.0.0.1"); err == nil {
+					_, err := t.picket.Run(t.Rig.ctx, "move", "--name", n.Name, "--host", "127.0.0.1", "--hosts-off", "127.0.0.1")
+					if err == nil {
 						break
 					}
 					time.Sleep(restartDelay)
