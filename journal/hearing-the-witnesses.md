@@ -41,7 +41,7 @@ I chose half first, to keep searches `partial` in that case. An independent chec
 
 None of these is a proof, since no write waits for an index node. An old cluster that is started only for its trail now needs its index nodes, empty.
 A host that is cut off and keeps running, while its nodes are moved with copies of their disks, still acknowledges writes until it reaches any
-other node: it holds no hearing.
+other node: it holds no hearing. So `move` now [asks for an affirmation](bugs/cut-off-running-host-acknowledges.md) in that case.
 
 ## Who holds the hearing
 
@@ -63,7 +63,7 @@ had answered. The simulation assumes that no call outlasts a store's restart; th
 
 Syncing it before each acknowledgment would add a sync to every revocation, so I didn't. A gateway syncs at once, and then at most every
 100 ms; it was a timer of 1 s. Every node syncs as it stops, which it didn't. What a power cut takes from that file matters only if the
-store also loses writes that it had synced. I didn't measure the added syncs.
+store also loses writes that it had synced. I didn't measure the added syncs. An acknowledgment [now waits](leads-of-the-stores.md) for that sync after all.
 
 ## The old side
 

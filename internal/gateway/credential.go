@@ -13,6 +13,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/gateway/credential"
@@ -55,11 +56,12 @@ func (g *gateway) confirmCaller(ctx context.Context, procedure string) error {
 
 // withoutNodes leaves a failed fence's nodes out of its refusal, since the caller's credential may have been revoked.
 func withoutNodes(who *credential.Caller, err error) error {
-	if who.Name == credential.Admin || refusal.ReasonOf(err) != refusal.NoMajority {
+	reason := refusal.ReasonOf(err)
+	if who.Name == credential.Admin || reason != refusal.NoMajority && reason != quorum.AwaitingWitnesses {
 		return err
 	}
 	cause, _, _ := strings.Cut(refusal.Message(err), ": ")
-	return refusal.Unavailable(refusal.NoMajority, "%s", cause)
+	return refusal.Unavailable(reason, "%s", cause)
 }
 
 // authenticate says who is calling. Until that is known, a refusal tells nothing of the cluster: its cause is logged.
