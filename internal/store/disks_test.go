@@ -169,7 +169,11 @@ func TestAnUnreadableTableIsRepairedFromPeers(t *testing.T) {
 			g.write(set("a", "kept"))
 			g.read(0, g.write(), "a")
 			require.NoError(t, g.stop(0))
-			table := g.files(0, "replica/state-0/*.sst")[0]
+			tables := g.files(0, "replica/state-0/*.sst")
+			table := tables[0] // the history, which no write reads
+			if name == "a write" {
+				table = tables[1]
+			}
 			unreadable := g.breakable(0, syscall.EIO, func(op errorfs.Op) bool {
 				return op.Kind == errorfs.OpFileReadAt && op.Path == table && g.files(0, "damaged-*") == nil
 			})
