@@ -112,11 +112,11 @@ func TestAMoveGoesOnAfterAnothersStepOfIt(t *testing.T) {
 	c, run := startShown(t, 1, 1)
 	waiting := inBackground(t, "/", "shard", "add", "--dir", c.Dir)
 	waiting.await("Waiting for index-1-0")
-	require.NoError(t, waiting.Process.Signal(syscall.SIGSTOP))
+	require.NoError(t, waiting.Signal(syscall.SIGSTOP))
 	c.Reload()
 	c.Start("index-1-0")
 	run("shard", "add")
-	require.NoError(t, waiting.Process.Signal(syscall.SIGCONT))
+	require.NoError(t, waiting.Signal(syscall.SIGCONT))
 	require.NoError(t, waiting.Wait(), waiting.output())
 }
 
