@@ -1734,7 +1734,11 @@ type MoveRecord struct {
 	// A feed named the old id, which had other text: it may have been given to another document by then.
 	Doubted bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	// Of a feed's move: the text_digest of the version that arrived, and of the one that left once that is replaced.
-	TextDigests   [][]byte `protobuf:"bytes,10,rep,name=text_digests,json=textDigests,proto3" json:"text_digests,omitempty"`
+	TextDigests [][]byte `protobuf:"bytes,10,rep,name=text_digests,json=textDigests,proto3" json:"text_digests,omitempty"`
+	// Of a transfer: the lowest hashes of the sentences that went over this link.
+	Passages []uint32 `protobuf:"fixed32,11,rep,packed,name=passages,proto3" json:"passages,omitempty"`
+	// Release 0.1.2 kept one record for two ids, so this may also stand for moves of the old id's earlier files.
+	MayRepeat     bool `protobuf:"varint,12,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1809,6 +1813,20 @@ func (x *MoveRecord) GetTextDigests() [][]byte {
 		return x.TextDigests
 	}
 	return nil
+}
+
+func (x *MoveRecord) GetPassages() []uint32 {
+	if x != nil {
+		return x.Passages
+	}
+	return nil
+}
+
+func (x *MoveRecord) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
+	}
+	return false
 }
 
 type BackupRecord struct {
@@ -3062,7 +3080,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01\x12\x16\n" +
 	"\x06others\x18\a \x03(\tR\x06others\x12\x16\n" +
 	"\x06spared\x18\b \x03(\x04R\x06sparedB\x10\n" +
-	"\x0e_first_written\"\xbe\x02\n" +
+	"\x0e_first_written\"\xf9\x02\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
@@ -3071,7 +3089,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\aawaited\x18\x04 \x01(\bR\aawaited\x12\x18\n" +
 	"\adoubted\x18\x05 \x01(\bR\adoubted\x12!\n" +
 	"\ftext_digests\x18\n" +
-	" \x03(\fR\vtextDigests\"}\n" +
+	" \x03(\fR\vtextDigests\x12\x1a\n" +
+	"\bpassages\x18\v \x03(\aR\bpassages\x12\x1d\n" +
+	"\n" +
+	"may_repeat\x18\f \x01(\bR\tmayRepeat\"}\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +
