@@ -8,6 +8,8 @@ import (
 
 	"larkmoor.example/picket/internal/admin/backup"
 	"larkmoor.example/picket/internal/admin/display"
+	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/admin/reshard"
 	"larkmoor.example/picket/internal/cluster"
 )
 
@@ -19,6 +21,14 @@ func moveCommand() *cobra.Command {
 		Short: "Give a node a new address, to replace its machine",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			s, err := operator.Open(cmd.Context(), dir, cmd.OutOrStdout())
+			if err != nil {
+				return err
+			}
+			defer s.Close()
+			if err := reshard.DrainToMove(cmd.Context(), s, name, host); err != nil {
+				return err
+			}
 			var config *cluster.Config
 			var node cluster.Node
 			if err := cluster.Edit(cmd.Context(), dir, cmd.OutOrStdout(), func(latest *cluster.Config) (err error) {
