@@ -19,10 +19,11 @@ var decorations = []struct {
 	mayMatch func(text string) bool
 	pattern  *regexp.Regexp
 }{
-	// Markdown's pictures, the targets of its links, and its tags.
+	// Markdown's pictures, the targets of its links, its raised numbers and its tags.
 	{has("]"), regexp.MustCompile(`!\[[^\]\n]*\]\([^)\n]*\)|\]\((?:[^()\n]|\([^()\n]*\))*\)|\]\[[^\]\n]*\]`)},
-	{has("<"), regexp.MustCompile(`</?[a-zA-Z]+(?:\s[^<>]*)?/?>`)},
+	{has("<"), regexp.MustCompile(`(?i:<sup>\s*(?:<a [^<>]*>)?[\[(]?\d{1,3}(?:, ?\d{1,3})*[\])]?(?:</a>)?\s*</sup>)|</?[a-zA-Z]+(?:\s[^<>]*)?/?>`)},
 	// The marks of footnotes.
+	{has("^"), regexp.MustCompile(`\^\d{1,3}(?:,\d{1,3})*\^`)},
 	{mayHaveFootnotes, regexp.MustCompile(`\[\^[^\]\s]+\]|\[\d{1,3}\]|[⁰¹²³⁴-⁹]+`)},
 	// The numbers and letters of clauses: within a sentence, after one, and at the start of a line.
 	{has(")"), regexp.MustCompile(`([:;,] (?:and |or )?)\(?(?:[a-z]|[ivx]{1,5}|\d{1,2})\)\s`)},

@@ -51,14 +51,14 @@ func (p Passages) with(sentence []byte) Passages {
 	return append(p, max(uint32(xxh3.Hash(sentence)), separator+1))
 }
 
-// passages has a numbered sentence twice. Release 0.1.2 stored it only with its number.
-func (f *folded) passages() Passages {
-	all := make(Passages, 0, len(f.sentenceEnds))
-	f.eachSentence(func(whole, bare []byte) {
-		if all = all.with(whole); len(bare) < len(whole) {
-			all = all.with(bare)
-		}
-	})
+// passages has each sentence as it stands, which is all that release 0.1.2 stored, and as its core. f is of the chunks.
+func (f *folded) passages(chunks []*picketv1.Chunk) Passages {
+	all := make(Passages, 0, 2*len(f.sentenceEnds))
+	start := 0
+	for _, end := range f.sentenceEnds {
+		all, start = all.with(f.text[start:end]), end
+	}
+	eachCore(chunks, func(core []byte) { all = all.with(core) })
 	slices.Sort(all)
 	return slices.Compact(all)
 }
@@ -66,21 +66,27 @@ func (f *folded) passages() Passages {
 // Outline returns a text's sketch, and all of its passages.
 func Outline(chunks []*picketv1.Chunk) (Sketch, Passages) {
 	f := foldChunks(chunks)
-	return f.sketch(), f.passages()
+	return f.sketch(), f.passages(chunks)
 }
 
 // Phrases returns the passages of a text that are as short as a heading or a stock phrase,
-// and those that are a sentence with its number.
+// and those that are a sentence with more than its core, such as a number. The text has those as their cores too.
 func Phrases(chunks []*picketv1.Chunk) (phrases, numbered Passages) {
+	var cores Passages
+	eachCore(chunks, func(core []byte) {
+		if cores = cores.with(core); len(core) < phraseSize {
+			phrases = phrases.with(core)
+		}
+	})
 	foldChunks(chunks).eachSentence(func(whole, bare []byte) {
 		if len(bare) < phraseSize {
-			phrases = phrases.with(whole).with(bare)
+			phrases = phrases.with(whole)
 		}
-		if len(bare) < len(whole) && len(bare) >= shortSentence {
+		if len(bare) >= shortSentence {
 			numbered = numbered.with(whole)
 		}
 	})
-	return phrases.Union(nil), numbered.Union(nil)
+	return phrases.Union(nil), numbered.Union(nil).Without(cores.Union(nil))
 }
 
 // Record returns what is stored of a file from which nothing is retracted.
@@ -98,8 +104,8 @@ func WholeRecord(chunks []*picketv1.Chunk) []byte {
 // RecordWith returns what is stored of a file with retracted text. The retracted passages follow a
 // separator, since another file is no relative just for having those. earlier is the file's last record.
 func (s Sketch) RecordWith(kept, retracted []*picketv1.Chunk, earlier []byte) []byte {
-	record := foldChunks(kept).passages().appendTo(s.Bytes(), math.MaxInt)
-	others := append(foldChunks(retracted).passages(), RetractedPassages(earlier)...)
+	record := foldChunks(kept).passages(kept).appendTo(s.Bytes(), math.MaxInt)
+	others := append(foldChunks(retracted).passages(retracted), RetractedPassages(earlier)...)
 	others = append(others, separator)
 	slices.Sort(others)
 	return slices.Compact(others).appendTo(record, math.MaxInt)

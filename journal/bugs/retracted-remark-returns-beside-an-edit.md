@@ -9,4 +9,4 @@ a capital after up to four words, if six follow. A cell needs three words. Test:
 Marking every suffix was not built, since no sentence could be corrected except at its end. Marking what precedes a colon held back a corrected amount.
 
 It costs a few more marks, and a sentence that is corrected only before an early capital is held back.
-Still missed: a remark that only a single space parts from a longer label, or from what follows it, and a cell of two words.
+For longer labels and cells of two words, see [the next bug](remark-beside-long-label-returns.md).

@@ -8,5 +8,8 @@ withheld and erased if a retracted chunk has it, and neither the id nor a served
 Judging values as titles are was not built, since any one word of the chunk, such as a category, would go. It costs a search of the document
 at each retraction, and a long name that only the retracted chunk had goes too.
 
-Open. An excerpt is known only in a version that has the chunk. A key is still served: erasing keys too [took innocent fields](retraction-erases-field-by-its-name.md),
-and [broke old seals](upgrade-erasure-breaks-seal.md), and was undone.
+An excerpt stays withheld in later versions, until a served chunk has it. Test: `TestAnExcerptStaysWithheldAfterItsChunkHasGone`.
+
+Erasing keys [took innocent fields](retraction-erases-field-by-its-name.md) and [broke old seals](upgrade-erasure-breaks-seal.md), and was undone. Now a key
+that is as long as a sentence, and has marked text, is withheld with its value, and stays on disk. Test: `TestAKeyThatIsRetractedTextIsWithheldButNotErased`.
+Keys of a version that was checked before the upgrade are served until its next version.

@@ -9,4 +9,4 @@ sentences are held back and listed. Test: `TestWhatOldMarksMightMissIsHeldBackUn
 Holding back all new text was not built: no such document could be corrected without an operator. The cost is a new kind of mark, and that
 innocent new rows of those documents wait for `--reinstate`, unless the unchanged source is imported first.
 
-Open. The old text is still missed if it returns as a plain sentence, by a plain put, or after a version that held nothing back.
+That missed a plain sentence, a plain put, and text that came after a version which held nothing back. [A doubt for each mark](../doubt-about-earlier-marks.md) has replaced it.

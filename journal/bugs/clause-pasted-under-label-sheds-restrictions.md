@@ -1,0 +1,8 @@
+# A clause pasted under a label shed its restrictions
+
+- **Found by:** An independent check of the connectors, which a model ran.
+- **It showed:** A clause that was pasted after a label, into a cell or under a heading left its wall and its retraction behind.
+- **Cause.** Its neighbour's words joined its hash, so nothing linked the files.
+- **Fix.** That of [the clause with a footnote](moved-clause-with-footnote-sheds-restrictions.md).
+- **Test.** `TestAClauseIsKnownInAnyFormThatAnotherFileGivesIt`.
+- **Cost.** Still missed: a clause of under 24 letters, one beside a cell with more words, and one after a label of over 64 bytes.
