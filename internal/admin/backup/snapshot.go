@@ -45,7 +45,7 @@ func takeSnapshot(ctx context.Context, s *operator.Session, dir string) (*snapsh
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return snap, snap.close(ctx, s)
+	return snap, snap.close(ctx, s, 0)
 }
 
 func (c *scan) run(ctx context.Context, s *operator.Session, of token.Store, atLeast *wire.Point) error {
@@ -68,8 +68,11 @@ func (c *scan) run(ctx context.Context, s *operator.Session, of token.Store, atL
 	return err
 }
 
-// close follows both logs from the scans to the first closed pair that it meets.
-func (snap *snapshot) close(ctx context.Context, s *operator.Session) error {
+// close follows both logs from the scans to the first closed pair that it meets with a revision of the version store.
+func (snap *snapshot) close(ctx context.Context, s *operator.Session, versionsAtLeast uint64) error {
+	for _, of := range token.Stores {
+		clear(snap.scans[of].later)
+	}
 	pairing := fence.NewPairing([2]*wire.Position{snap.scans[0].position, snap.scans[1].position})
 	for {
 		for _, of := range token.Stores {
@@ -89,7 +92,7 @@ func (snap *snapshot) close(ctx context.Context, s *operator.Session) error {
 			}
 		}
 		var closed bool
-		if snap.pair, closed = pairing.Pair(); closed {
+		if snap.pair, closed = pairing.Pair(); closed && snap.pair[token.Versions].Revision >= versionsAtLeast {
 			return nil
 		}
 	}

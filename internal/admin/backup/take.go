@@ -125,6 +125,9 @@ func snapshotBetweenCatchUps(ctx context.Context, s *operator.Session, dir strin
 		return nil, errCatchingUp
 	}
 	snap, err := takeSnapshot(ctx, s, dir)
+	if err == nil {
+		err = snap.payDebts(ctx, s)
+	}
 	if err != nil {
 		return nil, err
 	}
