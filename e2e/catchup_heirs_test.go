@@ -93,6 +93,7 @@ func TestALateCatchUpFollowsSplitsCopiesAndMerges(t *testing.T) {
 			if serveAgain(t, c); importsFirst {
 				loadTexts(t, c, shelf, present)
 			}
+			s.permit("folder:shelf viewer user:zed") // after any write, both leave the newer versions to the import
 			if said, err := rig.Run(t, "catch-up", "--dir", c.Dir, old); err != nil {
 				require.ErrorContains(t, err, "were put in this cluster", said)
 				complaint = err.Error()
@@ -186,7 +187,9 @@ func TestALateCatchUpFollowsRenamedLeaversAndKeepsPlacements(t *testing.T) {
 		p.patch("/Users/"+id, `{"op": "Replace", "path": "userName", "value": %q}`, name+".b")
 	}
 	s.permit("doc:claim parent folder:legal")
-	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	for range 2 {
+		picketFails(t, `grant nothing: "doc:claim parent folder:legal"`, "catch-up", "--dir", c.Dir, old)
+	}
 	for name := range users {
 		require.Equal(t, name == "ned", len(p.reads(name+".b", "payroll")) > 0, name)
 	}
@@ -194,4 +197,7 @@ func TestALateCatchUpFollowsRenamedLeaversAndKeepsPlacements(t *testing.T) {
 	require.NotEmpty(t, p.reads("ana", "claim"))
 	s.permit("folder:legal blocked user:ana")
 	require.Empty(t, p.reads("ana", "claim"), "the claim has left the folder that a person put it in")
+	s.permit("doc:claim parent folder:legal")
+	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	require.NotEmpty(t, p.reads("bo", "claim"))
 }

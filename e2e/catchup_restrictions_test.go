@@ -190,7 +190,7 @@ func TestCatchUpRepeatsHoldsReleasesAndPurges(t *testing.T) {
 				return len(again.GetErased()) == len(c.Role(cluster.Index))
 			})
 		}
-		require.Equal(t, []string{"first freed", "first swapped"}, s.texts("ana"))
+		require.Equal(t, []string{"first freed", "first swapped", "second edited", "second reborn"}, s.texts("ana"))
 		c.WaitReady()
 	})
 

@@ -11,14 +11,15 @@ import (
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
-// No gateway is up to mark the retractions before the backup leaves their text out. The restored cluster is then
+// No gateway is up to mark the retractions before a catch-up leaves their text out. The restored cluster is then
 // in the state that an earlier release left behind when it erased a chunk.
-func TestABackupThatCatchesADebtOpensNothingAndLosesNoTitle(t *testing.T) {
+func TestACatchUpThatMeetsADebtOpensNothingAndLosesNoTitle(t *testing.T) {
 	t.Parallel()
-	backup := filepath.Join(t.TempDir(), "backup")
+	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	require.True(t, t.Run("the old cluster", func(t *testing.T) {
 		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
 		s := open(t, c)
+		mustRun(t, "backup", "--dir", c.Dir, backup)
 		s.texts("ana", s.share("ana", titled("innocent", "Motor wording", wrongClause, steadyClause),
 			titled("struck", struckTitle, struckTitle, steadyClause), doc("whole", wrongClause))...)
 		index := c.Role(cluster.Index)
@@ -27,11 +28,11 @@ func TestABackupThatCatchesADebtOpensNothingAndLosesNoTitle(t *testing.T) {
 		s.strike("struck", 0)
 		s.retract("whole")
 		c.Kill(c.Role(cluster.Gateway)...)
-		c.Start(index...)
-		mustRun(t, "backup", "--dir", c.Dir, backup)
+		c.Kill(append(c.Role(cluster.Permissions), c.Role(cluster.Versions)...)...)
+		require.NoError(t, os.CopyFS(old, os.DirFS(filepath.Join(c.Dir, "data"))))
 	}))
-	require.False(t, occursUnder(backup, wrongClause))
 	c, s := restoredFrom(t, backup)
+	mustRun(t, "catch-up", "--dir", c.Dir, old)
 	serveAgain(t, c)
 	s.put(correction("whole", rightClause))
 	s.needsReinstate("whole", wrongClause)

@@ -30,3 +30,17 @@ the manual promises that, and the next import mends both. Everything else gives 
 
 Pinning every placement that changes nothing was tried, and failed two of the permission store's twins: the pin kept `folders` out after the feed had left,
 and didn't follow a rename. It is now done only where a move can have been lost, in a store that was restored or is on hold for a loss.
+
+## Disks that come one store at a time
+
+Storing the pairs of giver and taker would not have helped where the version store never turns up, so they are derived from our own links. The first try traced
+through the links that an earlier run had brought in, and took a cut for a copy, since the whole file seemed to have moved on. Those are now hidden.
+
+## Newer versions
+
+They are recovered only into a cluster that no client has written to. Screening them against what was retracted or walled here is an import's work.
+A recovered file is served, so a later copy of it is a plain copy, as in the old cluster. If the import comes first, it can't tell the file from its copy, and walls both.
+
+## Suspensions under other names
+
+Catch-up writes a feed's suspension as a person's, which the store repeats under every name, so the claims need no merging. A whole copy of the store has them.

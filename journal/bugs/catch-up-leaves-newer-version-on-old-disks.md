@@ -1,6 +1,8 @@
 # catch-up-leaves-newer-version-on-old-disks
 
-Open. Catch-up lists a version that is newer than the backup, and doesn't read it from the old index disks. Found by the journal's own list, which a model wrote.
-
-No fix was run. Such a version may be served only once every revocation before it is known, must be embedded again after a change of model, and would
-put a withdrawn record back in service under the same number. The document is now named on every run until it is put again, and a held one is saved.
+- **Found by** the journal's own list, which a model wrote.
+- **It showed** as a listed document that nobody could put again, though the old disks had it.
+- **Cause.** Only held text was read from them.
+- **Fix.** Newer versions are recovered under their numbers, if both stores are whole, the embedding is the same, and no client has written here (`catchup_newer.go`). Otherwise they are listed as before: only a put can compare them with what was closed here.
+- **Test.** `TestACatchUpFromPartOfTheDisksKeepsWallsAndRecoversTheRestLater`.
+- **Cost.** Catch-up reads the index disks.

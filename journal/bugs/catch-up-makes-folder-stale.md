@@ -1,6 +1,8 @@
 # catch-up-makes-folder-stale
 
-Open. After a catch-up, an unchanged folder can be refused as stale until `--as-of now`. Found by the check of recovery, which a model ran.
-
-No fix was run. Counting a withdrawn record with the same sketch as kept would also let a stale copy bring back a deleted file. The record needs a field
-that says who withdrew it.
+- **Found by** the check of recovery, which a model ran.
+- **It showed** as an unchanged folder that was refused as stale after a catch-up.
+- **Cause.** The import takes a record that catch-up withdrew for vacant.
+- **Fix.** Partly: [recovered versions](catch-up-leaves-newer-version-on-old-disks.md) are not withdrawn. Where they can't be recovered the refusal remains, until `--as-of now`. Counting a withdrawn record with the same sketch as kept would let a stale copy bring back a deleted file.
+- **Test.** `TestACatchUpFromPartOfTheDisksKeepsWallsAndRecoversTheRestLater`, for the recovery.
+- **Cost.** None.

@@ -6,3 +6,4 @@ Open.
 - **It showed** as a refusal without `--keep-superseded`, though the backup's cluster never had that setting.
 - **Cause.** That release didn't record the setting, so any copy without a hold is taken for proof of it.
 - **Tried.** Letting copies of the last ten minutes pass, with a warning. That [lost versions](old-backup-loses-recent-kept-versions.md), and was undone. The refusal says how to go on.
+- **Why it stays.** A cluster with the setting leaves the same records after a release, and must keep them. Nothing in the backup tells the two apart.

@@ -19,7 +19,7 @@ import (
 // A catchUp brings a restored cluster up to date from replicas of the old cluster's stores.
 //
 // Documents only lose: what was retracted is retracted, and what was superseded is withdrawn,
-// since its new text is not in the backup. Permissions become exactly the survivor's if that is
+// unless its new text can be recovered (catchup_newer.go). Permissions become exactly the survivor's if that is
 // safe (see beginCopy). Otherwise they only lose too, so that nobody sees what either the restored
 // cluster or the survivor hides from them.
 //
@@ -124,6 +124,7 @@ func (c *catchUp) close() {
 }
 
 func (c *catchUp) apply(ctx context.Context) error {
+	mayChange := c.origin.CatchingUp || slices.ContainsFunc(slices.Concat(c.best[:]...), c.isNews)
 	if err := c.origin.update(ctx, c.Session, func() { c.origin.CatchingUp = true }); err != nil {
 		return err
 	}
@@ -142,11 +143,22 @@ func (c *catchUp) apply(ctx context.Context) error {
 			return err
 		}
 	}
+	if mayChange {
+		if err := c.repeatLostCopies(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.recoverNewer(ctx); err != nil {
+		return err
+	}
 	lacking, err := c.readUnkept(ctx)
 	if err != nil {
 		return err
 	}
 	c.sayUnkept(lacking)
+	if err := c.sayUnkeptPermissions(ctx); err != nil {
+		return err
+	}
 	return c.origin.update(ctx, c.Session, func() { c.origin.CatchingUp = false })
 }
 
@@ -228,8 +240,9 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 		case old.isMajority():
 			c.Say("The %s is known to its end: %s.", of, until)
 		case old.voters == 0:
-			c.Say("The %s is known until %s. Unless %d is a majority of its replicas, repeat any %s made after that.",
-				of, until, old.counted(), lost)
+			problems = errors.Join(problems, fmt.Errorf(
+				"nothing says how many replicas the %s had: unless %d is a majority, repeat any %s made after %s",
+				of, old.counted(), lost, until))
 		default:
 			problems = errors.Join(problems, fmt.Errorf(
 				"only %d of the %d replicas of the %s were read: repeat any %s made after %s",

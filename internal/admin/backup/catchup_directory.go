@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -22,7 +21,8 @@ import (
 // an id is unknown takes its user for gone, so it could never suspend one that was provisioned after the backup.
 func (c *catchUp) directory(ctx context.Context, old *survivor, edited *edits) error {
 	out, deletedHere := c.writer(ctx, token.Permissions), map[string]bool{}
-	var renamed, closed []string
+	var closed []string
+	var renamed []unkeptPermission
 	lost := batcher[restriction]{send: func(batch []restriction) error { return c.restrict(ctx, batch) }}
 	err := compare(ctx, c.Session, old, keys.NewSet(keys.Directory), func(p pair) error {
 		if id, ok := bytes.CutPrefix(p.key, keys.DirectoryLeaverKey("")); ok && p.ours != nil { // these come before the records
@@ -48,7 +48,9 @@ func (c *catchUp) directory(ctx context.Context, old *survivor, edited *edits) e
 			return out.add(entry)
 		case ours != nil && theirs != nil && theirs.Modified.After(c.origin.Backup.Taken) &&
 			len(except(theirs.Names, slices.Concat(ours.Names, was.Names))) > 0:
-			renamed = append(renamed, strconv.Quote(theirs.Names[len(theirs.Names)-1]))
+			renamed = append(renamed, unkeptPermission{
+				Kind: renamedInBoth, Name: strconv.Quote(theirs.Names[len(theirs.Names)-1]), Key: bytes.Clone(p.key), Modified: ours.Modified,
+			})
 		}
 		return nil
 	})
@@ -59,11 +61,7 @@ func (c *catchUp) directory(ctx context.Context, old *survivor, edited *edits) e
 		c.Say("These were renamed here, and the old cluster's directory has deactivated them or taken them out of groups. "+
 			"That is repeated, as if by hand: %s.", wholeList(closed))
 	}
-	if len(renamed) > 0 {
-		c.problems = append(c.problems, fmt.Errorf("SCIM has changed these in both clusters, and this one doesn't know them by "+
-			"these names: %s; have the directory provision them again", wholeList(renamed)))
-	}
-	return out.flush()
+	return cmp.Or(c.listUnkept(ctx, renamed), out.flush())
 }
 
 // A resource is part of SCIM's record of a user or group.

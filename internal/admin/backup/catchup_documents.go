@@ -34,9 +34,11 @@ func (c *catchUp) versions(ctx context.Context, old *survivor) error {
 	steps := []func(context.Context) error{
 		holds.add,
 		holds.keepVersions,
+		holds.confirmCopies,
 		func(ctx context.Context) error { return c.histories(ctx, old, ours) },
 		records.begin,
 		func(ctx context.Context) error { return records.restrictOurPlaces(ctx, holds.moves) },
+		func(ctx context.Context) error { return c.listTheirMoves(ctx, old) },
 		func(ctx context.Context) error { return c.carryOthers(ctx, old, ours) },
 		records.mergeAll,
 		holds.release,

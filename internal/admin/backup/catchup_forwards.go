@@ -15,6 +15,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/store/permissions"
+	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -83,14 +84,8 @@ func (c *catchUp) readRenames(ctx context.Context, old *survivor, edited *edits)
 
 // carryRenames gives what has been renamed here all that the old cluster has closed, under whichever name that knew
 // it by. It then brings in the old cluster's renames, and repeats under those names what was closed here.
-func (c *catchUp) carryRenames(ctx context.Context, r *renames, edited *edits, isNews func(name string) bool) error {
-	copies := batcher[*picketv1.PermissionChange]{send: func(changes []*picketv1.PermissionChange) error {
-		req, err := (&picketv1.WritePermissionsRequest{Changes: changes, AllowUnknown: true, KeepWalls: true}).MarshalVT()
-		if err == nil {
-			_, err = send(ctx, c.Session, token.Permissions, operator.Write{Bulk: true}, &wire.PermissionCommand{Request: req, MayLift: true})
-		}
-		return err
-	}, size: func(*picketv1.PermissionChange) int { return batchBytes / copiesAWrite }}
+func (c *catchUp) carryRenames(ctx context.Context, old *survivor, r *renames, edited *edits, isNews func(name string) bool) error {
+	copies := c.copier(ctx)
 	copied := map[[2]string]bool{}
 	add := func(from, to string, vacated bool) error {
 		if copied[[2]string{from, to}] {
@@ -131,7 +126,40 @@ func (c *catchUp) carryRenames(ctx context.Context, r *renames, edited *edits, i
 			return err
 		}
 	}
-	return c.repeatUnderNewNames(ctx, edited, func(name string) bool { return len(r.theirs[name]) > 0 })
+	if err := c.repeatUnderNewNames(ctx, old, edited, func(name string) bool { return len(r.theirs[name]) > 0 }); err != nil {
+		return err
+	}
+	return c.forwardToTakers(ctx)
+}
+
+// forwardToTakers makes what is closed later, under an id that only the old cluster gave a file, reach that file's text here.
+func (c *catchUp) forwardToTakers(ctx context.Context) (err error) {
+	out := c.writer(ctx, token.Permissions)
+	for _, m := range c.moves {
+		for _, from := range m.theirsAlone {
+			if m.staysHere { // an id that is in use starts no link
+				err = cmp.Or(err, out.add(&wire.RawWrite_Entry{Key: permissions.Forward{From: "doc:" + m.from, To: "doc:" + from.ID}.Key(), Delete: true}))
+			}
+			for _, to := range m.takers {
+				if to.getsWalls && to.ID != from.ID && from.Record.MovedTo == "" {
+					key := permissions.Forward{From: "doc:" + from.ID, To: "doc:" + to.ID}.Key()
+					err = cmp.Or(err, out.add(&wire.RawWrite_Entry{Key: key, Value: permissions.Merged()}))
+				}
+			}
+		}
+	}
+	return cmp.Or(err, out.flush())
+}
+
+// copier returns a batcher of the changes that copyOf makes.
+func (c *catchUp) copier(ctx context.Context) *batcher[*picketv1.PermissionChange] {
+	return &batcher[*picketv1.PermissionChange]{send: func(changes []*picketv1.PermissionChange) error {
+		req, err := (&picketv1.WritePermissionsRequest{Changes: changes, AllowUnknown: true, KeepWalls: true}).MarshalVT()
+		if err == nil {
+			_, err = send(ctx, c.Session, token.Permissions, operator.Write{Bulk: true}, &wire.PermissionCommand{Request: req, MayLift: true})
+		}
+		return err
+	}, size: func(*picketv1.PermissionChange) int { return batchBytes / copiesAWrite }}
 }
 
 // wallsToCarry yields the old cluster's name for a file, with each of ours that its text has left for. Only the version
@@ -154,6 +182,59 @@ func (c *catchUp) wallsToCarry(isNews func(name string) bool) iter.Seq2[string, 
 	}
 }
 
+// guessMoves stands in for readMoves where no replica of the version store is at hand. It knows a file's places in
+// the old cluster only by the permission store's forwards, and so takes an id that was used again for the same file's.
+func (c *catchUp) guessMoves(ctx context.Context, theirs forwards) (moves []move, _ error) {
+	edited, err := c.readEdits(ctx, token.Versions)
+	if err != nil {
+		return nil, err
+	}
+	at, err := c.Fence(ctx, token.Versions)
+	if err != nil {
+		return nil, err
+	}
+	links, err := c.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.AllLinksPrefix}})
+	givers, departures := map[string]bool{}, map[string][]string{}
+	for key := range links.Values {
+		if from, _, _ := keys.ParseLinkKey([]byte(key)); edited.mayHaveChanged([]byte(key)) {
+			givers[from] = true
+		}
+	}
+	for start := range theirs {
+		departures[permissions.DepartedID(start)] = append(departures[permissions.DepartedID(start)], start)
+	}
+	ours := c.ourTracer(ctx, at, edited)
+	for _, from := range slices.Sorted(maps.Keys(givers)) {
+		m := move{from: from, giver: ours.Record(from)}
+		for _, l := range ours.Links(from) {
+			if edited.before == nil || edited.linked[[2]string{from, l.To}] > 0 {
+				m.addTakers(l, ours, edited)
+			}
+		}
+		names := theirs.present("doc:" + from)
+		for _, start := range departures["doc:"+from] {
+			names = append(names, theirs.present(start)...)
+		}
+		m.theirs = placesNamed(names)
+		m.theirsAlone = c.unusedHere(placesNamed(theirs.present("doc:"+from)), from, ours)
+		m.takers = slices.DeleteFunc(m.takers, func(t taker) bool { return t.IsPending() || isAmong(t.ID, m.theirs) })
+		moves = append(moves, m)
+	}
+	for _, from := range slices.Sorted(maps.Keys(edited.replaced)) {
+		if len(theirs["doc:"+from]) > 0 {
+			moves = append(moves, c.stay(from, edited.replaced[from][0].Number, placesNamed(theirs.present("doc:"+from)), ours)...)
+		}
+	}
+	return moves, cmp.Or(err, ours.Err())
+}
+
+func placesNamed(names []string) (places []versions.Place) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		places = append(places, versions.Place{ID: strings.TrimPrefix(name, "doc:"), Record: &wire.Version{}})
+	}
+	return places
+}
+
 // copiesAWrite keeps the walls that one write's copies must keep within the store's bound.
 const copiesAWrite = 100
 
@@ -173,11 +254,24 @@ func except(names, others []string) []string {
 }
 
 // repeatUnderNewNames writes again what was closed here under a name that is now forwarded, and so forwards it.
-func (c *catchUp) repeatUnderNewNames(ctx context.Context, edited *edits, isForwarded func(name string) bool) error {
+func (c *catchUp) repeatUnderNewNames(ctx context.Context, old *survivor, edited *edits, isForwarded func(name string) bool) error {
 	out := batcher[restriction]{send: func(batch []restriction) error { return c.restrict(ctx, batch) }}
 	changed := map[string]bool{}
 	for key := range edited.before {
 		changed[strings.TrimPrefix(key, string(keys.PinKey(nil)))] = true // a revocation may leave nothing but a pin
+	}
+	if edited.before == nil { // whatever the survivor lacks may have been closed here
+		buckets := keys.Through(keys.Principals)
+		buckets.Add(keys.Pinned)
+		err := compare(ctx, c.Session, old, buckets, func(p pair) error {
+			if p.differs() {
+				changed[strings.TrimPrefix(string(p.key), string(keys.PinKey(nil)))] = true
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(changed)) {
 		fact, err := keys.ParseFact([]byte(key), nil)

@@ -42,6 +42,8 @@ type heldDocument struct {
 	untouched bool
 	// settled says that theirs have nothing to add: only this cluster has changed them, or an earlier run has added them.
 	settled bool
+	// placedHere says that a client may have placed one of ours since the restore, whatever its reason.
+	placedHere bool
 	// inherits says that ours have been given those of another document.
 	inherits bool
 }
@@ -57,10 +59,10 @@ func (c *catchUp) readHolds(ctx context.Context, old *survivor, edited *edits) (
 			return nil
 		}
 		ours, theirs, err := parsePair[wire.HoldRecords](p)
+		placedHere := edited.mayHaveChanged(p.key) || edited.mayHaveChanged(keys.HeldHereKey(string(doc)))
 		h.of[string(doc)] = &heldDocument{
 			ours: ours.Holds, theirs: theirs.Holds, stored: bytes.Clone(p.ours.GetValue()),
-			untouched: c.followsOurs(old) && !edited.mayHaveChanged(p.key) && !edited.mayHaveChanged(keys.HeldHereKey(string(doc))),
-			settled:   edited.areOursAlone(p),
+			placedHere: placedHere && p.ours != nil, untouched: c.followsOurs(old) && !placedHere, settled: edited.areOursAlone(p),
 		}
 		return err
 	})

@@ -57,6 +57,23 @@ func (h *legalHolds) keepVersions(ctx context.Context) error {
 	return cmp.Or(err, out.flush())
 }
 
+// confirmCopies ends the provisional state of the copies that the survivor keeps for good. A retraction would drop them.
+func (h *legalHolds) confirmCopies(ctx context.Context) error {
+	out := h.writer(ctx, token.Versions)
+	err := compare(ctx, h.Session, h.old, keys.NewSet(keys.Derived), func(p pair) error {
+		kept, isProvisional := bytes.CutPrefix(p.key, keys.ProvisionalPrefix)
+		if !isProvisional || p.theirs != nil {
+			return nil
+		}
+		theirs, err := h.old.Get([][]byte{kept}, nil)
+		if len(theirs) == 0 {
+			return err
+		}
+		return out.add(&wire.RawWrite_Entry{Key: bytes.Clone(p.key), Delete: true})
+	})
+	return cmp.Or(err, out.flush())
+}
+
 // theirCopies returns, by key, the survivor's kept versions that we lack.
 func (h *legalHolds) theirCopies(ctx context.Context) (map[string]*wantedCopy, error) {
 	wanted := map[string]*wantedCopy{}
@@ -110,21 +127,26 @@ func (h *legalHolds) salvage(ctx context.Context, x *index, wanted map[string]*w
 			bySlot[blobstore.SlotOf(w.theirs)] = w
 		}
 	}
-	isWanted := func(slot blobstore.Slot) bool { return bySlot[slot] != nil }
-	for i := 0; i < len(h.contentDirs) && len(bySlot) > 0; i++ {
+	return salvage(h.catchUp, bySlot, func(w *wantedCopy, blob content.Blob) error { return h.saveCopy(ctx, x, w, blob) })
+}
+
+// salvage gives save, once each, the wanted content that the old index nodes' disks have, and removes it from the map.
+func salvage[T any](c *catchUp, wanted map[blobstore.Slot]T, save func(T, content.Blob) error) error {
+	isWanted := func(slot blobstore.Slot) bool { _, ok := wanted[slot]; return ok }
+	for i := 0; i < len(c.contentDirs) && len(wanted) > 0; i++ {
 		var saving error
-		err := blobstore.Salvage(h.contentDirs[i], isWanted, func(blob content.Blob) error {
+		err := blobstore.Salvage(c.contentDirs[i], isWanted, func(blob content.Blob) error {
 			slot := blobstore.SlotOf(blob.Key())
-			if w := bySlot[slot]; w != nil {
-				delete(bySlot, slot)
-				saving = h.saveCopy(ctx, x, w, blob)
+			if w, ok := wanted[slot]; ok {
+				delete(wanted, slot)
+				saving = save(w, blob)
 			}
 			return saving
 		})
 		if saving != nil {
 			return saving
 		} else if err != nil {
-			h.Say("Not all of %s could be read: %v.", h.contentDirs[i], err)
+			c.Say("Not all of %s could be read: %v.", c.contentDirs[i], err)
 		}
 	}
 	return nil

@@ -29,10 +29,14 @@ type move struct {
 	kind wire.MoveRecord_Kind
 	// theirs and ours are the file's places. Any that both clusters have is merged by its id, and only in shared.
 	theirs, ours, shared []versions.Place
+	// theirsAlone are those of theirs whose ids this cluster doesn't use. What is closed there later must reach our text.
+	theirsAlone []versions.Place
 	// heirs have the file or some of its text, and so its holds.
 	heirs []versions.Place
 	// takers are the heirs that an import here has given less than it would have, had it known of the old cluster's restrictions.
 	takers []taker
+	// staysHere says that the old cluster has renamed the file, and this one has since loaded it under its first id.
+	staysHere bool
 }
 
 // A taker is a place of a file, a copy of it, or a document with some of its text. All get the marks of its retracted text.
@@ -42,15 +46,18 @@ type taker struct {
 	isMade bool
 	// The expiry goes to what is made from the file, and with text that has left it. Walls and level go only with the latter.
 	getsExpiry, getsWalls bool
+	// since is the revision at which the text left its giver, or 0 if that is unknown.
+	since uint64
 }
 
 // addTakers adds those that a link leads to.
-func (m *move) addTakers(l versions.Link, ours *versions.Tracer) {
+func (m *move) addTakers(l versions.Link, ours *versions.Tracer, edited *edits) {
+	since := edited.linked[[2]string{l.From, l.To}]
 	made := ours.HeirsOver(l, func(l versions.Link) bool { return l.Kind != wire.MoveRecord_KIND_PART })
 	left := ours.HeirsOver(l, ours.HasLeft)
 	expiring := ours.HeirsOver(l, func(l versions.Link) bool { return l.Kind != wire.MoveRecord_KIND_PART || ours.HasLeft(l) })
 	for _, p := range ours.Heirs(l) {
-		m.takers = append(m.takers, taker{p, isAmong(p.ID, made) && !p.IsHost, isAmong(p.ID, expiring), isAmong(p.ID, left)})
+		m.takers = append(m.takers, taker{p, isAmong(p.ID, made) && !p.IsHost, isAmong(p.ID, expiring), isAmong(p.ID, left), since})
 	}
 }
 
@@ -69,31 +76,77 @@ func (c *catchUp) getter(ctx context.Context, of token.Store, at *wire.Point) ve
 	}
 }
 
+// ourTracer follows our files without the links that an earlier run has brought in, beside which a cut would pass for a copy.
+func (c *catchUp) ourTracer(ctx context.Context, at *wire.Point, edited *edits) *versions.Tracer {
+	get := c.getter(ctx, token.Versions, at)
+	return versions.NewTracer(func(keys, prefixes [][]byte) ([]*wire.Op, error) {
+		found, err := get(keys, prefixes)
+		return slices.DeleteFunc(found, func(op *wire.Op) bool { return edited.brought[string(op.Key)] && !edited.mayHaveChanged(op.Key) }), err
+	})
+}
+
 // readMoves returns the moves, merges, splits and copies of the old cluster's versions that were made here.
 func (c *catchUp) readMoves(ctx context.Context, old *survivor, edited *edits) (moves []move, _ error) {
 	at, err := c.Fence(ctx, token.Versions)
 	if err != nil {
 		return nil, err
 	}
-	givers := map[string]bool{}
+	givers, leftThere := map[string]bool{}, map[string]bool{}
 	err = compare(ctx, c.Session, old, keys.NewSet(keys.Retention), func(p pair) error {
-		if p.ours != nil && bytes.HasPrefix(p.key, keys.AllMovesPrefix) && p.theirs == nil {
+		switch linksFiles := bytes.HasPrefix(p.key, keys.AllLinksPrefix); {
+		case p.theirs == nil && bytes.HasPrefix(p.key, keys.AllMovesPrefix):
 			from, _ := keys.ParseMoveKey(p.key)
 			givers[from] = true
-		} else if p.ours != nil && bytes.HasPrefix(p.key, keys.AllLinksPrefix) && (p.theirs == nil || edited.mayHaveChanged(p.key)) {
+		case linksFiles && p.ours != nil && (p.theirs == nil || edited.mayHaveChanged(p.key)):
 			from, _, _ := keys.ParseLinkKey(p.key)
 			givers[from] = true
+		case linksFiles && (p.ours == nil || edited.brought[string(p.key)]):
+			from, _, _ := keys.ParseLinkKey(p.key)
+			leftThere[from] = edited.before == nil || len(edited.replaced[from]) > 0
 		}
 		return nil
 	})
-	ours := versions.NewTracer(c.getter(ctx, token.Versions, at))
+	ours := c.ourTracer(ctx, at, edited)
 	for _, from := range slices.Sorted(maps.Keys(givers)) {
-		moves = append(moves, c.movesFrom(from, old, ours)...)
+		moves = append(moves, c.movesFrom(from, old, ours, edited)...)
+	}
+	for _, from := range slices.Sorted(maps.Keys(leftThere)) {
+		if theirs := old.files.Record(from); leftThere[from] && theirs.MovedTo != "" {
+			moves = append(moves, c.stay(from, theirs.Number, old.files.Places(from, theirs.Number), ours)...)
+		}
 	}
 	return moves, cmp.Or(err, ours.Err(), old.files.Err())
 }
 
-func (c *catchUp) movesFrom(from string, old *survivor, ours *versions.Tracer) (moves []move) {
+// stay returns a move back to a file's first id, if this cluster has edited it there. The old cluster has moved one of
+// its versions to some places.
+func (c *catchUp) stay(from string, last uint64, there []versions.Place, ours *versions.Tracer) []move {
+	giver, here := ours.Record(from), ours.Places(from, last)
+	i := slices.IndexFunc(here, func(p versions.Place) bool { return p.ID == from })
+	if there = c.unusedHere(there, from, ours); i < 0 || len(there) == 0 || !c.isInUse(giver) {
+		return nil
+	}
+	return []move{{
+		from: from, giver: giver, last: last, theirs: there, theirsAlone: there, heirs: here[i : i+1], staysHere: true,
+		takers: []taker{{Place: here[i], isMade: true, getsExpiry: true, getsWalls: true}},
+	}}
+}
+
+// isInUse reports whether one of our records is of a file that was put here, and is still at its id.
+func (c *catchUp) isInUse(v *wire.Version) bool {
+	return v.Number > c.origin.VersionsUsed && !v.Withdrawn && v.MovedTo == ""
+}
+
+// unusedHere returns those of the old cluster's later places of a file at whose ids this one has put and serves nothing.
+func (c *catchUp) unusedHere(places []versions.Place, from string, ours *versions.Tracer) []versions.Place {
+	return slices.DeleteFunc(slices.Clone(places), func(p versions.Place) bool {
+		v := ours.Record(p.ID)
+		isServed := v.Number > 0 && !v.Retracted && v.Number >= p.Record.Number
+		return p.ID == from || p.IsPending() || v.Number > c.origin.VersionsUsed || isServed
+	})
+}
+
+func (c *catchUp) movesFrom(from string, old *survivor, ours *versions.Tracer, edited *edits) (moves []move) {
 	theirGiver, theirLinks := old.files.Record(from), old.files.Links(from)
 	byVersion := map[uint64][]versions.Link{}
 	for _, l := range ours.Links(from) {
@@ -123,7 +176,7 @@ func (c *catchUp) movesFrom(from string, old *survivor, ours *versions.Tracer) (
 				return their.To == l.To && !l.IsMove() && old.files.HasLeft(their) && isSameLoad(ours.Record(l.To), old.files.Record(l.To))
 			}
 			if (ours.HasLeft(l) || !slices.ContainsFunc(theirLinks, isShared)) && !slices.ContainsFunc(theirLinks, isCutOutAlike) {
-				m.addTakers(l, ours)
+				m.addTakers(l, ours, edited)
 			}
 			if l.Kind != wire.MoveRecord_KIND_NAMED {
 				m.kind = wire.MoveRecord_KIND_GUESSED
@@ -138,6 +191,7 @@ func (c *catchUp) movesFrom(from string, old *survivor, ours *versions.Tracer) (
 		}
 		m.ours = slices.DeleteFunc(m.ours, func(p versions.Place) bool { return p.IsPending() || isAmong(p.ID, m.shared) })
 		m.takers = slices.DeleteFunc(m.takers, func(t taker) bool { return t.IsPending() || isAmong(t.ID, m.shared) })
+		m.theirsAlone = c.unusedHere(m.theirs, from, ours)
 		moves = append(moves, m)
 	}
 	return moves
@@ -153,12 +207,15 @@ func (m *merger) restrictOurPlaces(ctx context.Context, moves []move) error {
 	for _, moved := range moves {
 		for _, ours := range moved.ours {
 			for _, theirs := range moved.theirs {
-				if err := m.join(moved, theirs, ours); err != nil {
+				if err := m.join(moved, moved.kind, theirs, ours); err != nil {
 					return err
 				}
 			}
 		}
 		for _, to := range moved.takers {
+			if err := m.joinTaker(moved, to); err != nil {
+				return err
+			}
 			for _, theirs := range moved.givers() {
 				if err := m.restrictPlace(ctx, moved, theirs, to); err != nil {
 					return err
@@ -169,10 +226,27 @@ func (m *merger) restrictOurPlaces(ctx context.Context, moves []move) error {
 	return m.flush()
 }
 
+// joinTaker is join for text that has left its file here, or has stayed where the old cluster's file has left.
+func (m *merger) joinTaker(moved move, to taker) (err error) {
+	if !to.getsWalls || isAmong(to.ID, moved.ours) {
+		return nil
+	}
+	kind := wire.MoveRecord_KIND_PART
+	if to.isMade {
+		kind = wire.MoveRecord_KIND_DERIVED
+	}
+	for _, theirs := range moved.theirsAlone {
+		if theirs.ID != to.ID {
+			err = cmp.Or(err, m.join(moved, kind, theirs, to.Place))
+		}
+	}
+	return err
+}
+
 // join links the old cluster's place of a file to ours, for what will be closed later. Our own link may not do: it is
 // from an earlier version, or its numbers fall among those of another file that the old cluster had at the new id.
-func (m *merger) join(moved move, theirs, ours versions.Place) error {
-	link := &wire.MoveRecord{Kind: moved.kind, Last: theirs.Record.Number, First: ours.First}
+func (m *merger) join(moved move, kind wire.MoveRecord_Kind, theirs, ours versions.Place) error {
+	link := &wire.MoveRecord{Kind: kind, Last: theirs.Record.Number, First: ours.First}
 	if theirs.ID == moved.from && link.Last <= moved.last && m.old.files.Record(ours.ID).Number < ours.First {
 		return nil
 	}
@@ -186,8 +260,8 @@ func (m *merger) join(moved move, theirs, ours versions.Place) error {
 
 func (m *merger) restrictPlace(ctx context.Context, moved move, from versions.Place, to taker) error {
 	doc := to.ID
-	theirs, known := proto.CloneOf(from.Record), slices.Concat(m.edited.replaced[doc], m.edited.replaced[moved.from])
-	retracts := m.retractsAnew(theirs, append(known, moved.giver))
+	theirs := proto.CloneOf(from.Record)
+	retracts := m.retractsAnew(theirs, m.knownTo(to, moved))
 	expires := to.getsExpiry && theirs.Expires != nil &&
 		(theirs.ExpiryWritten > m.origin.has(token.Versions, m.old.history()) || keys.Postpones(theirs.Expires, moved.giver.Expires))
 	if !m.isLater(m.old, theirs) || !retracts && !expires {
@@ -210,6 +284,17 @@ func (m *merger) restrictPlace(ctx context.Context, moved move, from versions.Pl
 	}
 	// A file that is retracted under one id is meant to be so under all, and has not been lost.
 	return m.save(stored, ours, merged, !ours.Retracted && merged.Withdrawn)
+}
+
+// knownTo returns our records whose retractions a taker has had: its own, and those of its giver that came before
+// the text left, or followed it. One that was repeated at the giver afterwards has not reached it.
+func (m *merger) knownTo(to taker, moved move) []*wire.Version {
+	own := m.edited.replaced[to.ID]
+	givers := slices.DeleteFunc(append(slices.Clone(m.edited.replaced[moved.from]), moved.giver), func(v *wire.Version) bool {
+		hasFollowed := slices.ContainsFunc(own, func(o *wire.Version) bool { return keys.WhollyRetracted(o) && o.RetractedAt == v.RetractedAt })
+		return v.RetractedAt > max(to.since, restoredAt) && !hasFollowed
+	})
+	return slices.Concat(own, givers)
 }
 
 // addRetractionsOf takes out of a record what may be retracted from another document, and gives it that one's marks.

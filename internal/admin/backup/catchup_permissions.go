@@ -66,6 +66,9 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 // followChangesHere extends the survivor's restrictions to what has been moved or renamed in this cluster.
 func (c *catchUp) followChangesHere(ctx context.Context, old *survivor) error {
 	edited, err := c.readEdits(ctx, token.Permissions)
+	if err == nil {
+		err = edited.noteRepeats(old)
+	}
 	if err != nil {
 		return err
 	}
@@ -89,7 +92,12 @@ func (c *catchUp) followChangesHere(ctx context.Context, old *survivor) error {
 		c.Say("What has left a folder or group here has been given its later walls and levels, as if by hand: %s.",
 			wholeList(slices.Collect(maps.Keys(left.given))))
 	}
-	err = c.carryRenames(ctx, renamed, edited, left.mayHaveNews)
+	if len(c.best[token.Versions]) == 0 {
+		if c.moves, err = c.guessMoves(ctx, renamed.theirs); err != nil {
+			return err
+		}
+	}
+	err = c.carryRenames(ctx, old, renamed, edited, left.mayHaveNews)
 	return cmp.Or(err, left.theirs.err)
 }
 
@@ -196,7 +204,13 @@ func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *
 		return 0, err
 	}
 	plan := &restrictor{edited: ours, theirsAreLater: c.followsOurs(old), hasLaterHistory: c.hasLaterHistory(old)}
-	plan.out.send = func(batch []restriction) error { return c.restrict(ctx, batch) }
+	plan.out.send = func(batch []restriction) error {
+		if err := c.listUnkept(ctx, plan.unkept); err != nil { // first, in case this is interrupted
+			return err
+		}
+		plan.unkept = nil
+		return c.restrict(ctx, batch)
+	}
 	plan.eachFact = func(take func(pair) error) error {
 		return compare(ctx, c.Session, old, keys.Through(keys.Principals), func(p pair) error {
 			if ours.areOursAlone(p) && pins[string(keys.PinKey(p.key))] == nil {
@@ -209,17 +223,27 @@ func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *
 	if err == nil {
 		err = c.copyPins(ctx, old, ours)
 	}
-	if err == nil && len(plan.byHand) > 0 {
-		c.Say("%d memberships and placements that were made by hand or by a directory bring their walls and levels, "+
-			"and grant nothing until you repeat them: %s.", len(plan.byHand), wholeList(slices.Collect(maps.Keys(plan.byHand))))
-	}
 	return count, err
 }
 
-// restrict writes a batch, in parts if the store can't keep all of its walls at once.
-func (c *catchUp) restrict(ctx context.Context, batch []restriction) (err error) {
+// restrict writes a batch. Its stand-ins need a command of their own.
+func (c *catchUp) restrict(ctx context.Context, batch []restriction) error {
+	for _, standIns := range []bool{false, true} {
+		part := slices.DeleteFunc(slices.Clone(batch), func(r restriction) bool { return r.standsIn != standIns })
+		if err := c.restrictAlike(ctx, part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restrictAlike writes a batch in parts if the store can't keep all of its walls at once.
+func (c *catchUp) restrictAlike(ctx context.Context, batch []restriction) (err error) {
+	if len(batch) == 0 {
+		return nil
+	}
 	req := &picketv1.WritePermissionsRequest{AllowUnknown: true, KeepWalls: true}
-	command := &wire.PermissionCommand{Raw: &wire.RawWrite{}}
+	command := &wire.PermissionCommand{Raw: &wire.RawWrite{}, StandIns: batch[0].standsIn}
 	for _, r := range batch {
 		if r.change != nil {
 			req.Changes = append(req.Changes, r.change)
@@ -234,10 +258,10 @@ func (c *catchUp) restrict(ctx context.Context, batch []restriction) (err error)
 		return err
 	}
 	half := len(batch) / 2
-	if err := c.restrict(ctx, batch[:half]); err != nil {
+	if err := c.restrictAlike(ctx, batch[:half]); err != nil {
 		return err
 	}
-	return c.restrict(ctx, batch[half:])
+	return c.restrictAlike(ctx, batch[half:])
 }
 
 // laterPins returns the survivor's pins of revocations that this cluster lacks, with what it has in their place.

@@ -119,6 +119,13 @@ func (h *legalHolds) purge(ctx context.Context) error {
 	return out.flush()
 }
 
+// outweighsPurge reports whether a version is held against the survivor's purge. It is not only if the version is the
+// old cluster's, and every hold on it is one that the old cluster placed after its purge.
+func (h *legalHolds) outweighsPurge(doc string, number uint64) bool {
+	d := h.of[doc]
+	return h.isHeld(doc) && (number > h.origin.VersionsUsed || d.placedHere || len(d.oursAlone()) > 0)
+}
+
 func (h *legalHolds) dropPurged(ctx context.Context) error {
 	out := batcher[[]*wire.RawWrite_Entry]{send: func(drops [][]*wire.RawWrite_Entry) error {
 		return h.writer(ctx, token.Versions).send(slices.Concat(drops...))
@@ -138,7 +145,7 @@ func (h *legalHolds) dropPurged(ctx context.Context) error {
 		if err != nil || keys.KeptNumber(p.key) > h.origin.VersionsUsed && theirs.Number > 0 && !theirs.Retracted {
 			return err
 		}
-		if d := h.of[doc]; d != nil && len(d.oursAlone()) > 0 {
+		if h.outweighsPurge(doc, keys.KeptNumber(p.key)) {
 			covering.blocked = true
 			return nil
 		}

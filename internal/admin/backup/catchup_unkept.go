@@ -25,6 +25,9 @@ var (
 	unkeptHeldPrefix = keys.Under(unkeptPrefix, "held/")
 )
 
+// unkeptBatch is how many listed items are looked up at once.
+const unkeptBatch = 200
+
 func unkeptText(doc string, v *wire.Version) *wire.RawWrite_Entry {
 	value, _ := (&wire.Version{Number: v.Number, Withdrawn: v.Withdrawn, RetractedAt: v.RetractedAt}).MarshalVT() // numbers always encode
 	return &wire.RawWrite_Entry{Key: keys.Under(unkeptTextPrefix, doc), Value: value}
@@ -35,13 +38,12 @@ type unkept struct{ newer, putHere, retracted, held []string }
 
 // readUnkept returns what is still lacking, and takes the rest off the lists.
 func (c *catchUp) readUnkept(ctx context.Context) (u unkept, _ error) {
-	listed, err := c.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{unkeptPrefix}})
+	listed, err := c.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{unkeptHeldPrefix, unkeptTextPrefix}})
 	if err != nil {
 		return u, err
 	}
 	out := c.writer(ctx, token.Versions)
-	const batch = 200
-	for names := range slices.Chunk(slices.Sorted(maps.Keys(listed.Values)), batch) {
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(listed.Values)), unkeptBatch) {
 		req := &wire.GetRequest{}
 		for _, name := range names {
 			req.Keys = append(req.Keys, evidenceFor([]byte(name))...)
@@ -101,15 +103,17 @@ func (c *catchUp) sayUnkept(u unkept) {
 		c.Say("%d documents have text that is newer than the backup, and are not served until they are put again: %s.",
 			len(u.newer), wholeList(u.newer))
 	}
-	report := func(format string, items []string) {
-		if len(items) > 0 {
-			c.problems = append(c.problems, fmt.Errorf(format, wholeList(items)))
-		}
-	}
-	report("these were put in this cluster, may have text that the old one retracted, and are not served until they are "+
+	c.report("these were put in this cluster, may have text that the old one retracted, and are not served until they are "+
 		"put or imported again: %s", u.putHere)
-	report("these were retracted in one cluster and put in the other, and are not served until they are put again "+
+	c.report("these were retracted in one cluster and put in the other, and are not served until they are put again "+
 		"with reinstate: %s; retract any that should stay so", u.retracted)
-	report("legal holds cover text that is newer than the backup, or was purged here: %s; run this again with the version "+
+	c.report("legal holds cover text that is newer than the backup, or was purged here: %s; run this again with the version "+
 		"store's and the data directories of the old index nodes too, and don't erase those", u.held)
+}
+
+// report makes the catch-up fail if there are any items.
+func (c *catchUp) report(format string, items []string) {
+	if len(items) > 0 {
+		c.problems = append(c.problems, fmt.Errorf(format, wholeList(items)))
+	}
 }

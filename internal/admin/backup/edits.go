@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -16,17 +17,23 @@ import (
 type edits struct {
 	// some is true in doubt.
 	some bool
+	// data says that one of them has changed more than the cluster's own settings.
+	data bool
 	// before has what each key held before the first of them, or nil if it was absent.
 	// It is nil itself if the store's history no longer tells.
 	before map[string]*wire.Op
 	// restored is the same for the permission store's keys that anyone has written, a catch-up included.
 	restored map[string]*wire.Op
-	// caughtUp has the names in the facts and pins that a catch-up has written.
+	// caughtUp has the names in the facts and pins that a catch-up has written, or would have but for noteRepeats.
 	caughtUp map[string]bool
 	// pinned has the keys of the facts whose pins they have closed, which a person does even by repeating a placement.
 	pinned map[string]bool
 	// replaced has, by document, the records that puts have replaced: the one that was restored, and any with a retraction.
 	replaced map[string][]*wire.Version
+	// linked has, by giver and taker, the revision at which they first wrote a link between two documents.
+	linked map[[2]string]uint64
+	// brought has the keys that a catch-up has added to the version store's bucket keys.Retention. It is nil until the restore ends.
+	brought map[string]bool
 }
 
 // readEdits leaves documents out of before, since their records say for themselves when they were written.
@@ -54,23 +61,30 @@ func (c *catchUp) readEdits(ctx context.Context, of token.Store) (*edits, error)
 			return &edits{some: true}, err
 		}
 		for _, change := range batch.Changes {
-			e.add(of, change, change.Author != author && !slices.Contains(nodes, change.Author), c.origin.VersionsUsed)
+			e.add(of, change, isClients(change, nodes), c.origin.VersionsUsed)
 		}
 		after.Revision = batch.Through
 	}
 	return e, nil
 }
 
+// isClients is false of a gateway's announcement of the other store's new leader, which has no author.
+func isClients(change *wire.Change, nodes []string) bool {
+	isAnnouncement := change.Author == "" && len(change.Ops) == 0
+	return !isAnnouncement && change.Author != author && !slices.Contains(nodes, change.Author)
+}
+
 func newEdits() *edits {
 	return &edits{
 		before: map[string]*wire.Op{}, restored: map[string]*wire.Op{}, caughtUp: map[string]bool{}, replaced: map[string][]*wire.Version{},
-		pinned: map[string]bool{},
+		pinned: map[string]bool{}, linked: map[[2]string]uint64{},
 	}
 }
 
 func (e *edits) add(of token.Store, change *wire.Change, isClients bool, versionsUsed uint64) {
 	e.some = e.some || isClients
 	for _, op := range change.Ops {
+		e.data = e.data || isClients && keys.BucketOf(op.Key) != keys.Control
 		if of == token.Permissions {
 			noteFirst(e.restored, op)
 		}
@@ -80,8 +94,13 @@ func (e *edits) add(of token.Store, change *wire.Change, isClients bool, version
 		case isClients:
 			noteFirst(e.before, op)
 			e.notePin(op)
+			e.noteLink(op, change.Revision)
 		case of == token.Permissions:
 			e.noteCaughtUp(op.Key)
+		case e.brought == nil && bytes.Equal(op.Key, keys.RestoredKey) && !op.Deleted:
+			e.brought = map[string]bool{}
+		case e.brought != nil && keys.BucketOf(op.Key) == keys.Retention && !op.Existed:
+			e.brought[string(op.Key)] = true
 		}
 	}
 }
@@ -100,6 +119,13 @@ func (e *edits) notePin(op *wire.Op) {
 	var was, is wire.PermissionPin
 	if keys.BucketOf(op.Key) == keys.Pinned && was.UnmarshalVT(op.Old) == nil && is.UnmarshalVT(op.Value) == nil && was.Closed != is.Closed {
 		e.pinned[string(keys.Name(op.Key))] = is.Closed
+	}
+}
+
+func (e *edits) noteLink(op *wire.Op, revision uint64) {
+	if bytes.HasPrefix(op.Key, keys.AllLinksPrefix) {
+		from, to, _ := keys.ParseLinkKey(op.Key)
+		e.linked[[2]string{from, to}] = cmp.Or(e.linked[[2]string{from, to}], revision)
 	}
 }
 
@@ -143,6 +169,23 @@ func (e *edits) noteCaughtUp(key []byte) {
 	if fact, err := keys.ParseFact(key, nil); err == nil {
 		e.caughtUp[fact.Name()], e.caughtUp[string(fact.Target)] = true, true
 	}
+}
+
+// noteRepeats counts as caught up with the survivor's new walls, levels and links that a client has written here too.
+// That leaves a catch-up nothing to write, but text that had left before then still lacks them.
+func (e *edits) noteRepeats(theirs *survivor) error {
+	if e.before == nil {
+		return nil
+	}
+	return theirs.eachFact(func(op *wire.Op) {
+		before, isEdited := e.before[string(op.Key)]
+		if !isEdited || isAsBefore(pair{key: op.Key, theirs: op}, before) {
+			return
+		}
+		if f, err := keys.ParseFact(op.Key, op.Value); err == nil && (f.Restricts() || isLink(f)) {
+			e.noteCaughtUp(op.Key)
+		}
+	})
 }
 
 func isAsBefore(p pair, before *wire.Op) bool {

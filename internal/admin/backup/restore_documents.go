@@ -31,10 +31,13 @@ type document struct {
 	content *picketv1.Document
 }
 
+// restoredAt dates the retractions that come from the old cluster. 0 would say that there have been none.
+const restoredAt = 1
+
 // forgetRevisions clears what a record says of the old cluster's history and secret, which mean nothing in the new one.
 func forgetRevisions(version *wire.Version) {
 	version.Written, version.ExpiryWritten, version.FirstWritten = 0, 0, 0
-	version.RetractedAt = min(version.RetractedAt, 1) // it also says that there has been a retraction
+	version.RetractedAt = min(version.RetractedAt, restoredAt)
 	version.LabelErasure = nil
 	if check := version.TitleCheck; check != nil {
 		check.Written = 0

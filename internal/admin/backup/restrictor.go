@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"hash/maphash"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +18,8 @@ type restriction struct {
 	unless *wire.Op
 	// claims, in place of a change, is a value for that record that differs only in its sources.
 	claims []byte
+	// standsIn says that the change is a walls-only membership in place of one that grants, and so closes nothing elsewhere.
+	standsIn bool
 }
 
 // entries returns what must be written as it is, in the same step as the change.
@@ -44,30 +47,37 @@ type restrictor struct {
 	theirsAreLater bool
 	// hasLaterHistory says that what earlier catch-ups have written is from a store that outlasted the survivor's.
 	hasLaterHistory bool
-	// byHand has the walls-only links that it has made of a person's or a directory's, which no load will make whole.
-	byHand map[string]bool
+	// unkept has the walls-only links that it has made of a person's or a directory's, which no load will make whole.
+	unkept []unkeptPermission
+	// ourFacts is a hash of those that the last pass began with.
+	ourFacts maphash.Hash
 }
-
-// linkPasses is how often the survivor's links are gone through. A parent that can't be had gives the walls that are
-// above it at the time. So one pass makes the links, one gives those walls, and one passes them on to others of that kind.
-const linkPasses = 3
 
 // run returns the number of restrictions.
 func (r *restrictor) run() (int, error) {
-	r.byHand = map[string]bool{}
 	err := r.pass(r.narrow) // first, or two parents that have changed places would make a cycle
+	narrowed := r.out.count
+	if err == nil {
+		err = r.pass(r.link)
+	}
 	count := r.out.count
-	for i, before := 0, -1; i < linkPasses && r.out.count > before && err == nil; i++ {
-		before = r.out.count
-		if err = r.pass(r.link); i == 0 {
-			count = r.out.count
+	// A parent that can't be had gives the walls that are above it at the time, which another of its kind may add to.
+	// So passes go on until one changes nothing. That takes at most one for each link, whatever clients write meanwhile.
+	for i := 0; i < count-narrowed && err == nil; i++ {
+		before := r.ourFacts.Sum64()
+		if err = r.pass(r.link); r.ourFacts.Sum64() == before {
+			break
 		}
 	}
 	return count, err
 }
 
 func (r *restrictor) pass(decide func(p pair, ours, theirs keys.Fact) error) error {
+	r.ourFacts.Reset()
 	err := r.eachFact(func(p pair) error {
+		if p.ours != nil {
+			_, _ = r.ourFacts.Write(slices.Concat(p.key, p.ours.Value)) // it never fails
+		}
 		ours, err := keys.ParseFact(p.key, p.ours.GetValue())
 		if err != nil {
 			return err
@@ -109,9 +119,15 @@ func (r *restrictor) narrow(p pair, ours, theirs keys.Fact) error {
 		return r.out.add(restriction{change: ours.Change(false)})
 	case !same && r.edited.pinned[string(p.key)] && !isByHand(ours):
 		// The first ends the grant, and the second makes the link a person's, which the survivor's feed can't replace.
-		return r.addWallsOnly(ours, []string{keys.ByHand, keys.ByHand})
+		r.noteUnkept(p.key, ours, madeHere)
+		return r.addWallsOnly(ours, []string{keys.ByHand, keys.ByHand}, false)
 	case !ours.WallsOnly:
-		return r.addWallsOnly(ours, []string{keys.ByHand})
+		if _, isEdited := r.edited.before[string(p.key)]; isEdited && isByHand(ours) {
+			r.noteUnkept(p.key, ours, madeHere)
+		} else if needsRepeating(ours) {
+			r.noteUnkept(p.key, ours, madeThere)
+		}
+		return r.addWallsOnly(ours, []string{keys.ByHand}, false)
 	}
 	return nil
 }
@@ -144,18 +160,28 @@ func (r *restrictor) link(p pair, ours, theirs keys.Fact) error {
 	if p.theirs == nil || !isLink(theirs) || haveOneTarget(p, ours, theirs) {
 		return nil
 	}
-	return r.addWallsOnly(theirs, sourcesOf(theirs))
+	if needsRepeating(theirs) {
+		r.noteUnkept(p.key, theirs, madeThere)
+	}
+	return r.addWallsOnly(theirs, sourcesOf(theirs), theirs.Relation == keys.MemberOf && !theirs.WallsOnly)
 }
 
-func (r *restrictor) addWallsOnly(f keys.Fact, sources []string) error {
-	if row := f.Relationship(); !f.WallsOnly && (isByHand(f) || f.Sources() == keys.DirectorySource) {
-		r.byHand[strconv.Quote(row.Object+" "+row.Relation+" "+row.Subject)] = true
+// needsRepeating reports whether a link grants, and no load will send it again.
+func needsRepeating(f keys.Fact) bool { return isByHand(f) || f.Sources() == keys.DirectorySource }
+
+func (r *restrictor) noteUnkept(key []byte, f keys.Fact, kind unkeptKind) {
+	if row := f.Relationship(); !f.WallsOnly {
+		name := strconv.Quote(row.Object + " " + row.Relation + " " + row.Subject)
+		r.unkept = append(r.unkept, unkeptPermission{Kind: kind, Name: name, Key: bytes.Clone(key)})
 	}
+}
+
+func (r *restrictor) addWallsOnly(f keys.Fact, sources []string, standsIn bool) error {
 	f.WallsOnly = true
 	for _, source := range sources {
 		change := f.Change(true)
 		change.Source = source
-		if err := r.out.add(restriction{change: change}); err != nil {
+		if err := r.out.add(restriction{change: change, standsIn: standsIn}); err != nil {
 			return err
 		}
 	}

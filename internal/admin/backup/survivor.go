@@ -308,7 +308,7 @@ func (s *survivor) replay(log *raftlog.Log) error {
 
 // copyLinkingTables copies a replica's directory. Tables are large and never change, so it links to them.
 func copyLinkingTables(from, to string) error {
-	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+	return fs.WalkDir(withoutLostAndFound{os.DirFS(from)}, ".", func(name string, entry fs.DirEntry, err error) error {
 		source, target := filepath.Join(from, name), filepath.Join(to, name)
 		switch {
 		case err != nil:

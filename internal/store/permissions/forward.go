@@ -41,7 +41,7 @@ func (w *writer) forwardChange(change *picketv1.PermissionChange, before, after 
 	case e.missing:
 	case relation == keys.Suspended && !e.byHand():
 		return w.forwardSuspension(owner, e) || changed
-	case relation == keys.MemberOf && e.wallsOnly:
+	case relation == keys.MemberOf && e.wallsOnly && !w.standIns:
 		return w.endGrantsEverywhere(change, after) || changed
 	case relation == keys.Level && isUser(owner):
 		return e.byHand() && w.forwardClearance(owner, e.strength(), after.closedToAll()) || changed

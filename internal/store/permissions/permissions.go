@@ -42,7 +42,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	w := &writer{
 		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun,
 		protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4,
-		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken,
+		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken, standIns: cmd.StandIns,
 	}
 	result, err := w.write()
 	if cmd.DocumentsUnchecked && refusal.ReasonOf(err) == refusal.Unknown && slices.ContainsFunc(w.unknown, isDocument) {
@@ -64,6 +64,8 @@ type writer struct {
 	protocol3 bool
 	// overtaken says that a later load of the request's source runs beside it.
 	overtaken bool
+	// standIns says that the request's walls-only memberships are a catch-up's stand-ins for ones that granted.
+	standIns bool
 	// carrying is set while a carried slot is saved. That lifts nothing, whoever the caller is.
 	carrying bool
 

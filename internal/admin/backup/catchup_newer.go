@@ -1,0 +1,112 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+
+	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/index/blobstore"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A newerVersion is a survivor's that this cluster has withdrawn for want of its text.
+type newerVersion struct {
+	stored       pair
+	ours, theirs *wire.Version
+}
+
+// recoverNewer serves the versions that are newer than the backup, as far as the old index nodes' disks have them.
+func (c *catchUp) recoverNewer(ctx context.Context) error {
+	if may, err := c.mayServeNewer(ctx); err != nil || !may {
+		return err
+	}
+	wanted := map[blobstore.Slot]newerVersion{}
+	err := compare(ctx, c.Session, c.best[token.Versions][0], keys.Through(keys.Partitions-1), func(p pair) error {
+		ours, theirs, err := parsePair[wire.Version](p)
+		if ours.Withdrawn && !theirs.Retracted && ours.Number == theirs.Number && isSameText(ours, theirs) {
+			key := content.Key{Doc: string(keys.Name(p.key)), ID: theirs.Content}
+			wanted[blobstore.SlotOf(key)] = newerVersion{p.clone(), ours, theirs}
+		}
+		return err
+	})
+	if err != nil || len(wanted) == 0 {
+		return err
+	}
+	return withIndex(ctx, c.Session, int64(len(wanted)), func(x *index) error {
+		found := batcher[*document]{size: func(d *document) int { return d.content.SizeVT() }}
+		expected := map[string]pair{}
+		var recovered []string
+		found.send = func(docs []*document) error { return c.saveNewer(ctx, x, docs, expected) }
+		err := salvage(c, wanted, func(v newerVersion, blob content.Blob) error {
+			expected[string(v.stored.key)], recovered = v.stored, append(recovered, strconv.Quote(blob.Key().Doc))
+			text := blob.Erased(v.theirs.LabelErasure).Blank(v.ours.RetractedChunks).Document()
+			return found.add(&document{key: v.stored.key, version: v.served(), content: text})
+		})
+		if err == nil {
+			err = found.flush()
+		}
+		if err == nil && len(recovered) > 0 {
+			c.Say("Recovered %d documents that are newer than the backup: %s.", len(recovered), wholeList(recovered))
+		}
+		return err
+	})
+}
+
+// mayServeNewer reports whether every restriction that such a version can depend on is known, and its vectors are of use.
+// What a client has closed here may be in its text, which only a put or an import can tell.
+func (c *catchUp) mayServeNewer(ctx context.Context) (bool, error) {
+	isSameEmbedding := c.origin.Backup.Embedding.WithDefaults() == c.Cluster.Config().Settings.Embedding.Space
+	if len(c.contentDirs) == 0 || !isSameEmbedding || !c.hasOneHistory() {
+		return false, nil
+	}
+	for _, of := range token.Stores {
+		if !slices.ContainsFunc(c.best[of], c.isWhole) {
+			return false, nil
+		}
+		edited, err := c.readEdits(ctx, of)
+		if err != nil || edited.before == nil || edited.data {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// isWhole reports whether a survivor has every write that its store acknowledged.
+func (c *catchUp) isWhole(old *survivor) bool {
+	wentPast := slices.ContainsFunc(c.best[old.of.Other()], func(other *survivor) bool { return c.wentPast(old, other) })
+	return old.isMajority() && old.loss == "" && !wentPast && c.followsOurs(old)
+}
+
+// served returns our record, without what merging gave it for want of the text.
+func (v newerVersion) served() *wire.Version {
+	served := proto.CloneOf(v.ours)
+	served.Retracted, served.Withdrawn, served.SourceVersion = false, false, v.theirs.SourceVersion
+	served.Marked, served.Forgotten = v.theirs.Marked, v.theirs.Forgotten
+	if served.TitleCheck.GetRetracted() && !v.theirs.LabelErasure.GetTitle() {
+		served.TitleCheck = nil // the title is withheld, and a gateway's own check lets the index erase it
+	}
+	return served
+}
+
+func (c *catchUp) saveNewer(ctx context.Context, x *index, docs []*document, expected map[string]pair) error {
+	after, err := c.Fence(ctx, token.Permissions)
+	if err != nil {
+		return err
+	}
+	defer x.done.Add(int64(len(docs)))
+	return x.save(ctx, docs, func(epoch uint64) error {
+		w := operator.Write{After: after, Epoch: &epoch, Bulk: true}
+		for _, d := range docs {
+			value, _ := d.version.MarshalVT() // a parsed record always encodes
+			w.Entries = append(w.Entries, expected[string(d.key)].set(value))
+		}
+		_, err := write(ctx, c.Session, token.Versions, w)
+		return err
+	})
+}

@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// unkeptPermissionsPrefix and a name hold an unkeptPermission, in the version store.
+var unkeptPermissionsPrefix = keys.Under(unkeptPrefix, "permission/")
+
+// An unkeptPermission is a write to the permission store that a catch-up couldn't keep, and no load will repeat.
+type unkeptPermission struct {
+	Kind unkeptKind `json:"kind"`
+	Name string     `json:"name"`
+	// Key is that of the record which tells whether it is still lacking.
+	Key []byte `json:"key"`
+	// Modified is when SCIM had last written that record.
+	Modified time.Time `json:"modified,omitzero"`
+}
+
+type unkeptKind string
+
+const (
+	// madeThere and madeHere are for a membership or placement that is now walls-only.
+	madeThere, madeHere unkeptKind = "there", "here"
+	renamedInBoth       unkeptKind = "renamed"
+)
+
+func (c *catchUp) listUnkept(ctx context.Context, items []unkeptPermission) error {
+	out := c.writer(ctx, token.Versions)
+	for _, item := range items {
+		value, _ := json.Marshal(item) // strings and a parsed time always encode
+		if err := out.add(&wire.RawWrite_Entry{Key: keys.Under(unkeptPermissionsPrefix, item.Name), Value: value}); err != nil {
+			return err
+		}
+	}
+	return out.flush()
+}
+
+// isLacking is given the record as it is now. A link that has been repeated or removed is no longer lacking.
+func (u unkeptPermission) isLacking(value []byte) bool {
+	if u.Kind == renamedInBoth {
+		r := parseResource(u.Key, &wire.Op{Value: value})
+		return r != nil && r.Modified.Equal(u.Modified)
+	}
+	f, err := keys.ParseFact(u.Key, value)
+	return err == nil && f.WallsOnly
+}
+
+// sayUnkeptPermissions names what is still lacking, and takes the rest off the list.
+func (c *catchUp) sayUnkeptPermissions(ctx context.Context) error {
+	listed, err := c.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{unkeptPermissionsPrefix}})
+	if err != nil {
+		return err
+	}
+	out, lacking := c.writer(ctx, token.Versions), map[unkeptKind][]string{}
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(listed.Values)), unkeptBatch) {
+		items, req := make([]unkeptPermission, len(names)), &wire.GetRequest{}
+		for i, name := range names {
+			err = cmp.Or(err, json.Unmarshal(listed.Values[name], &items[i]))
+			req.Keys = append(req.Keys, items[i].Key)
+		}
+		if err != nil {
+			return err
+		}
+		now, err := c.Read(ctx, token.Permissions, req)
+		if err != nil {
+			return err
+		}
+		for i, item := range items {
+			if item.isLacking(now.Values[string(item.Key)]) {
+				lacking[item.Kind] = append(lacking[item.Kind], item.Name)
+			} else if err := out.add(&wire.RawWrite_Entry{Key: []byte(names[i]), Delete: true}); err != nil {
+				return err
+			}
+		}
+	}
+	if links := lacking[madeThere]; len(links) > 0 {
+		c.Say("%d memberships and placements that were made by hand or by a directory bring their walls and levels, "+
+			"and grant nothing until you repeat them: %s.", len(links), wholeList(links))
+	}
+	c.report("the old cluster has changed these memberships and placements too, which were made by hand in this one, so "+
+		"they grant nothing: %s; repeat or revoke them", lacking[madeHere])
+	c.report("SCIM has changed these in both clusters, and this one doesn't know them by these names: %s; have the "+
+		"directory provision them again, and check their access, which may be closed under every name", lacking[renamedInBoth])
+	return out.flush()
+}
