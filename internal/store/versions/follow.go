@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -57,11 +58,7 @@ type taker interface {
 func (w *writer) recordLinks(cmd *wire.VersionCommand) {
 	for _, n := range cmd.Notes {
 		if n.Transfer.GetTo() != "" {
-			for _, last := range lastToHave(w.load(n.Id), n.Transfer.Passages) {
-				if l, ok := w.announce(n.Id, n.Transfer.To, part, last); ok {
-					w.holdOver(l, w.holds(n.Id))
-				}
-			}
+			w.linkTransfer(n.Id, n.Transfer)
 		}
 		if namesGivers(n) {
 			if v := w.load(n.Id); v.Number > 0 {
@@ -75,6 +72,26 @@ func (w *writer) recordLinks(cmd *wire.VersionCommand) {
 	for _, p := range cmd.Puts {
 		if p.Version != nil && namesGivers(p) {
 			w.receiveAll(p, w.load(p.Id).Number+1, p.Version)
+		}
+	}
+}
+
+// linkSample is more sentences than the sample in a document's record, which those of a link are compared with.
+const linkSample = 32
+
+// linkTransfer gives each link its own sentences, since the giver's record joins all that ever went to an id.
+func (w *writer) linkTransfer(from string, transfer *wire.Transfer) {
+	giver, given := w.load(from), fingerprint.Passages(transfer.Passages)
+	lasts := lastToHave(giver, given)
+	if len(lasts) > 1 && sentences(giver).Count(given) == len(given) { // an earlier file with the id gave none of them
+		start := w.history(from).startOf(giver.Number)
+		lasts = slices.DeleteFunc(lasts, func(last uint64) bool { return last < start })
+	}
+	for _, last := range lasts {
+		if l, ok := w.announce(from, transfer.To, part, last); ok {
+			all := given.Union(l.Passages)
+			w.changeLink(l, func() { l.Passages = all[:min(len(all), linkSample)] })
+			w.holdOver(l, w.holds(from))
 		}
 	}
 }

@@ -207,6 +207,11 @@ func (k *walk) addGivers(p place) {
 		if retractedInPlace := l.Last == giver.Number && giver.Retracted && !isVacant(giver.Version); retractedInPlace || !k.isCopy(l, giver) {
 			k.add(step{id: l.from, number: l.Last, sure: p.sure && k.isSure(l)})
 		}
+		for _, end := range giver.ends {
+			if l.MayRepeat && end < l.Last {
+				k.add(step{id: l.from, number: end})
+			}
+		}
 	}
 }
 

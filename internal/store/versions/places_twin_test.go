@@ -347,8 +347,16 @@ func (f *folder) checkDoubts(d *draft, doubted []string, all map[*draft]bool) {
 	}
 }
 
+// seeds returns the first n, and some rare ones.
+func seeds(n uint64, rare ...uint64) []uint64 {
+	for seed := range n {
+		rare = append(rare, seed)
+	}
+	return rare
+}
+
 func TestAnActOnAnyIDReachesThePlacesOfItsFileAndNoOthers(t *testing.T) {
-	for seed := range uint64(60) {
+	for _, seed := range seeds(60, 291, 479, 491) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFolder(t, seed)
@@ -364,7 +372,7 @@ func TestAnActOnAnyIDReachesThePlacesOfItsFileAndNoOthers(t *testing.T) {
 }
 
 func TestAnActReachesThePlacesThatAnEarlierReleaseRecorded(t *testing.T) {
-	for seed := range uint64(30) {
+	for _, seed := range seeds(30, 46, 329) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFolder(t, seed)

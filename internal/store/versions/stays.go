@@ -180,6 +180,9 @@ func (w *writer) whatFollows(p *wire.VersionCommand_Put, h *history) (_ wire.Mov
 // keepsText reports whether a file has kept most of the text that it gave over a link.
 func (w *writer) keepsText(l link, before, after *wire.Version) bool {
 	transfer := transferOver(l, before)
+	if len(l.Passages) > 0 {
+		transfer = &wire.Transfer{Passages: l.Passages, Left: transfer.GetLeft()}
+	}
 	if !fingerprint.ParsePassages(before.Sketch).MayBeSample() && sentences(before).Count(transfer.GetPassages()) == 0 {
 		transfer = nil // it is from an earlier file with this id
 	}

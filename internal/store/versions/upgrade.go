@@ -103,7 +103,9 @@ func (w *writer) convertMoves(id string) {
 	for _, to := range recorded {
 		key := keys.Under(keys.MovesPrefix(to), id)
 		value, _ := w.get(key)
-		converted = w.convert(converted, link{id, to, w.parseMove(value)}, v)
+		move := w.parseMove(value)
+		move.MayRepeat = mayRepeat(move, v, w.load(to))
+		converted = w.convert(converted, link{id, to, move}, v)
 		w.delete(key)
 	}
 	for _, to := range nextPlaces(v) {
@@ -114,6 +116,16 @@ func (w *writer) convertMoves(id string) {
 	}
 }
 
+// mayRepeat reports whether a record of release 0.1.2 could have been written over that of an earlier move.
+func mayRepeat(move *wire.MoveRecord, giver, taker *wire.Version) bool {
+	return move.Last > 1 && taker.Number > max(move.First, 1) && (!isTimed(move, giver, taker) || taker.FirstWritten < giver.Written)
+}
+
+// isTimed reports whether the first move between two ids made the new one, and both that and the last have known revisions.
+func isTimed(move *wire.MoveRecord, giver, taker *wire.Version) bool {
+	return move.First == 0 && giver.Number == move.Last && taker.FirstWritten > 0
+}
+
 // convert stores a link for a move that has none, and appends the move. The link is exact only if both ids still have
 // the same text.
 func (w *writer) convert(converted []link, move link, giver *wire.Version) []link {
@@ -122,7 +134,7 @@ func (w *writer) convert(converted []link, move link, giver *wire.Version) []lin
 		return converted
 	}
 	taker := w.load(move.to)
-	l := link{move.from, move.to, &wire.MoveRecord{Kind: guessed, Last: move.Last, First: max(move.First, 1)}}
+	l := link{move.from, move.to, &wire.MoveRecord{Kind: guessed, Last: move.Last, First: max(move.First, 1), MayRepeat: move.MayRepeat}}
 	if giver.Number == l.Last && isSameText(giver, taker) {
 		l.Kind = exact
 	}
@@ -142,7 +154,7 @@ func (w *writer) linkOtherStays(move link, giver *wire.Version) {
 			firsts = append(firsts, end+1)
 		}
 	}
-	if len(firsts) > 1 {
+	if len(firsts) > 1 || move.MayRepeat && isTimed(move.MoveRecord, giver, taker.Version) {
 		lasts = append(lasts, slices.DeleteFunc(w.history(move.from).ends, func(end uint64) bool { return end >= move.Last })...)
 	}
 	for i, last := range lasts {
