@@ -23,7 +23,7 @@ type object map[string]jsontext.Value
 func Unmarshal(data []byte, m proto.Message) error {
 	err := protojson.Unmarshal(data, m)
 	var members object
-	if err == nil || json.Unmarshal(data, &members) != nil {
+	if err == nil && !hasBareNumbers(m) || json.Unmarshal(data, &members) != nil {
 		return err
 	}
 	var own error
@@ -33,6 +33,9 @@ func Unmarshal(data []byte, m proto.Message) error {
 	case *picketv1.Document:
 		own = respellDocument(members)
 	case *picketv1.SearchRequest:
+		if err == nil {
+			return refuseRounded(members["where"])
+		}
 		return explainWhere(members, err)
 	default:
 		return err
@@ -73,6 +76,11 @@ func respellDocument(doc object) error {
 	}
 	if values != nil {
 		doc["metadata"] = encode(values)
+	}
+	for _, name := range []string{"metadata_lists", "metadataLists"} {
+		if values, own, err := splitMetadata(doc[name]); err == nil && len(values) == 0 && len(own) > 0 {
+			doc[name] = encode(own)
+		}
 	}
 	if len(lists) > 0 {
 		if doc["metadata_lists"] != nil || doc["metadataLists"] != nil {

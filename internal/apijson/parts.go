@@ -11,7 +11,7 @@ import (
 )
 
 // Count counts the values that are costly to decode, up to any damage: objects, the strings in lists, and all that is
-// inside a map. The other values take several bytes each, and decode to few.
+// inside a map's values. The other values take several bytes each, and decode to few.
 func Count(data []byte, of protoreflect.MessageDescriptor) validate.Census {
 	c := newCounter(data)
 	c.values(of, nil)
@@ -88,6 +88,10 @@ func (c *counter) values(of protoreflect.MessageDescriptor, field protoreflect.F
 func (c *counter) field(f protoreflect.FieldDescriptor) {
 	switch {
 	case !c.ok():
+	case f != nil && f.IsMap() && c.PeekKind() == '{':
+		for c.next(); c.more(); c.all() {
+			c.next() // an entry is one part, as in binary
+		}
 	case f == nil || f.IsMap(): // Unmarshal may take an unknown field apart before it refuses it
 		c.all()
 	case f.Message() != nil || f.IsList() && f.Kind() == protoreflect.StringKind:

@@ -63,12 +63,17 @@ func Text(v *structpb.Value) (string, error) {
 func Operand(text string) *structpb.Value {
 	if x, err := strconv.ParseFloat(text, 64); err == nil && plainDecimal.MatchString(text) {
 		number := structpb.NewNumberValue(x)
-		back, err := Text(number)
-		if err == nil && anySpelling(ValueOf([]byte(back))) == anySpelling(ValueOf([]byte(text))) {
+		if _, err := Text(number); err == nil && IsExactly(x, text) {
 			return number
 		}
 	}
 	return structpb.NewStringValue(text)
+}
+
+// IsExactly reports whether a float is matched as the number that a text spells.
+func IsExactly(x float64, text string) bool {
+	back, _ := FormatFloat(x, 64)
+	return anySpelling(ValueOf([]byte(back))) == anySpelling(ValueOf([]byte(text)))
 }
 
 var plainDecimal = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?$`)

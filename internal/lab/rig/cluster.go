@@ -7,9 +7,11 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"path"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,14 +28,27 @@ import (
 // measure speed.
 const Patience = 90 * time.Second
 
-// slots bounds how many clusters one test process runs at once.
-var slots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/3))
+// slots bounds how many tests with clusters one process runs at once. holders has their names.
+var (
+	slots   = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/3))
+	holders sync.Map
+)
 
-// Reserve waits for room to run one cluster until the test ends. Start calls it.
+// Reserve waits for room to run clusters until the test ends. Start calls it. A test that has room, or whose
+// parent has, waits for no more: all the room might be held by tests that wait so.
 // The subtests of a test that holds room must not be parallel.
 func Reserve(t testing.TB) {
+	for name := t.Name(); name != "."; name = path.Dir(name) {
+		if _, holds := holders.Load(name); holds {
+			return
+		}
+	}
 	slots <- struct{}{}
-	t.Cleanup(func() { <-slots })
+	holders.Store(t.Name(), true)
+	t.Cleanup(func() {
+		holders.Delete(t.Name())
+		<-slots
+	})
 }
 
 // Options shape a test's cluster. Its ports are always free ones.
