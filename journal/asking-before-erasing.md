@@ -17,6 +17,17 @@ It knows what each version's document became. A purge must name exactly the othe
 nothing of any that is spared. It caught two mistakes in the first attempt: a feed's old id hid the second document that had come of it, and a
 file that was certainly the same vouched for the deleted one that had had its id.
 
-Run once on 1,200 seeds, 3 histories had a link that reached one version of a giver too many, which the purge asked about. Of 400 that
-begin under 0.1.2, 2 missed a kept version, in each case where that release had rotated names in one night. It also misses a file that came by such a rotation under 0.1.2,
-was deleted, and had its name reused; the twin excuses those. These are faults of the links, which the earlier twin never saw behind its refusals. They are not mended.
+On more seeds than the suite runs, it found these. The suite now has those that are mended.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 291, 491 | A giver's record joins all the sentences that ever went to an id, so an earlier file's made a new link look like a copy | A link has a sample of its own sentences |
+| 479 | A sentence that an earlier file had cut under the id was taken for the present file's | Such a cut doesn't count if the present file has the sentences |
+| 1421 | A part that no put had confirmed was taken to arrive with the next file of that name | It ends when its file is deleted |
+| 46, 329, under 0.1.2 | One record stood for two moves between the same ids | If it may, a purge asks about the old id's earlier files. If revisions prove it, every act follows |
+| 1364, 2952 | A name goes to a file that shares one sentence with a long one, outside its sample. The two count as unrelated | Not mended. A purge names the old id for the new, or drops that deleted file's version of the purged id unasked |
+
+Following every record that may repeat was rejected: it would close each year's archive for a retraction of another's. So a retraction or a hold
+through a still older id can miss an overwritten move that no revision proves. A file that came by a rotation under 0.1.2, was deleted, and had its
+name reused is missed too. The twin excuses that last case. The other seeds up to 3,000, and up to 1,500 under 0.1.2, passed; after the fix for 1421,
+1,200 and 400 were run again.

@@ -41,7 +41,11 @@ type link struct {
 func (l link) isMove() bool { return l.Kind != derived && l.Kind != part }
 
 // isPending reports whether the next put of the new id, which has the record, may be what brings the text.
-func (l link) isPending(to *wire.Version) bool { return l.Awaited && l.First >= to.Number }
+// A part that no put has confirmed ends with the file that it went to.
+func (l link) isPending(to *wire.Version) bool {
+	hasEnded := l.Kind == part && l.First == to.Number && to.Withdrawn && to.MovedTo == ""
+	return l.Awaited && l.First >= to.Number && !hasEnded
+}
 
 func (l link) strengthen(kind wire.MoveRecord_Kind) {
 	if slices.Index(byStrength, kind) > slices.Index(byStrength, l.Kind) {

@@ -356,7 +356,7 @@ func seeds(n uint64, rare ...uint64) []uint64 {
 }
 
 func TestAnActOnAnyIDReachesThePlacesOfItsFileAndNoOthers(t *testing.T) {
-	for _, seed := range seeds(60, 291, 479, 491) {
+	for _, seed := range seeds(60, 291, 479, 491, 1421) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFolder(t, seed)

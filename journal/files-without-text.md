@@ -1,0 +1,24 @@
+# Files without text
+
+A scan has no document, yet its id can have walls, and an emptied file's has holds too. They must follow it.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How an import knows them | A register in pages beside the sources' histories, with a hash of each file's size and ends | The rows of `--folders`. They are optional, outlast their files, and can't show that one scan was renamed. Records without versions, which every reader of the version store would have to pass over |
+| A file that no import has registered | In a folder that moves, it takes the restrictions of its name in the old one | |
+| Folders | Such files pair two only if most files move, and are counted apart from the others | One count. A logo would pair unrelated folders, and a leftover picture would keep a folder from moving |
+| Holds, expiry and retractions | The entry names the documents that the file was, and its first text is linked to them | Withdrawing to an id without text, which would hide the old text if that turned up elsewhere |
+| When it is saved | After the restrictions are carried, so an interrupted run repeats the move | |
+
+Nothing relates a file that gets other bytes and another name at once, or other bytes in another root after the old root's import. A folder of only
+such files that is renamed before this release first imports it is not followed either.
+
+## Leads that changed nothing
+
+Each was tried on a running cluster.
+
+- Text that is cut from a held, walled file and pasted into a new one a night later brings both the wall and the hold.
+- With the shards paused, an old id and all of its host are retracted in one request. Naming only some chunks of the host isn't enough, going by the code:
+  nothing tells that those have the part.
+- A copy of a host that was made before the retraction goes on serving the part. So does any earlier copy of a retracted file, since it is a document of
+  its own. A copy that is made afterwards is held back.
