@@ -56,8 +56,12 @@ func (t *Tree) areSeveral(id string, passages fingerprint.Passages) bool {
 
 // countedTwice returns how many of some passages are the same sentence as another: a file has it as it stands, and as its core.
 func (t *Tree) countedTwice(id string, passages fingerprint.Passages) int {
-	numbered := t.files[id].numbered.Count(passages)
-	return min(numbered, len(passages)-numbered)
+	return countTwice(t.files[id].numbered, passages)
+}
+
+func countTwice(numbered, passages fingerprint.Passages) int {
+	n := numbered.Count(passages)
+	return min(n, len(passages)-n)
 }
 
 // giversOf returns the documents that a sentence has left for a file. That is in this import, or else in an earlier

@@ -101,14 +101,23 @@ func (m *matcher) keepers(from string, lost fingerprint.Passages, holders map[ui
 		if !m.hasText(id) {
 			o.old = sample.InRangeOf(has)
 		}
-		// The two may always have stood side by side, so one clause counts only in a file that began as little else.
-		beganAsClause := m.isAsFirstLoaded(id) && 2*o.shared > o.new && (o.shared > 1 || len(has) == 1)
-		isMadeFrom := o.isCopy() || o.isExcerpt() && o.shared >= severalSentences || beganAsClause
-		if id != from && isMadeFrom && 2*lost.Count(shared[id]) > o.shared {
+		if id == from || 2*lost.Count(shared[id]) <= o.shared || !m.isMadeFrom(id, o) {
+			continue
+		}
+		doc, _ := m.readOutside(id) // an unchanged file's numbered sentences aren't noted
+		_, numbered := fingerprint.Phrases(doc.GetChunks())
+		if o.twice = countTwice(numbered, shared[id]); m.isMadeFrom(id, o) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+// isMadeFrom is for two files that may always have stood side by side. One clause counts only in a file that began as little else.
+func (m *matcher) isMadeFrom(id string, o overlap) bool {
+	shared, has := o.shared-o.twice, len(m.passagesOf(id))-o.twice
+	beganAsClause := m.isAsFirstLoaded(id) && 2*o.shared > o.new && (shared > 1 || has == 1)
+	return o.isCopy() || o.isExcerpt() && shared >= severalSentences || beganAsClause
 }
 
 // isAsFirstLoaded reports whether a document has had one version, and its file hasn't changed since.

@@ -95,13 +95,7 @@ func (t *Tree) Doubts(ctx context.Context, plan *Plan, stale []string) (map[stri
 			holders[hash] = nil
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(stored)) {
-		for _, hash := range stored[id] {
-			if known, sought := holders[hash]; sought && len(known) < manyFiles {
-				holders[hash] = append(known, id)
-			}
-		}
-	}
+	fillHolders(holders, stored)
 	doubts := map[string]string{}
 	for id, passages := range gained {
 		// A file that is back as it left has stood beside the others before, and the plan has what took its text since.
@@ -123,6 +117,17 @@ func (t *Tree) Doubts(ctx context.Context, plan *Plan, stale []string) (map[stri
 		}
 	}
 	return doubts, nil
+}
+
+// fillHolders names a few of the documents that have each sentence in holders.
+func fillHolders(holders map[uint32][]string, stored map[string]fingerprint.Passages) {
+	for _, id := range slices.Sorted(maps.Keys(stored)) {
+		for _, hash := range stored[id] {
+			if known, sought := holders[hash]; sought && len(known) < manyFiles {
+				holders[hash] = append(known, id)
+			}
+		}
+	}
 }
 
 // hasRetracted takes a sentence that the document has.
