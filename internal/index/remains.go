@@ -25,6 +25,8 @@ type purgeWait struct {
 	sweep int64
 	// erasure is the count of the shard's erasures that ends the wait, or 0 while there is content.
 	erasure int64
+	// downloads is how many segments had been copied from peers when that count was taken.
+	downloads int64
 }
 
 type purge struct {
@@ -49,7 +51,7 @@ func (n *node) remains(_ context.Context, req *wire.RemainsRequest) (*wire.Remai
 			resp.Content = resp.Content || hashes[held.Slot.Doc]
 		}
 	})
-	n.purges.answer(purge{v.replica, strings.Join(req.Documents, "\x00"), req.Revision}, resp)
+	n.purges.answer(purge{v.replica, strings.Join(req.Documents, "\x00"), req.Revision}, n.exchange.Load().Downloads(), resp)
 	if failure := n.eraseFailure.Load(); failure != nil && *failure != nil {
 		resp.Erased = false
 	}
@@ -61,7 +63,7 @@ func (n *node) remains(_ context.Context, req *wire.RemainsRequest) (*wire.Remai
 
 // answer completes a response that says whether the documents themselves have content. It counts on each sweep
 // beginning with an erasure, so the sweep that overwrote the content has ended too.
-func (p *purges) answer(asked purge, resp *wire.RemainsResponse) {
+func (p *purges) answer(asked purge, downloads int64, resp *wire.RemainsResponse) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.waiting == nil || len(p.waiting) > mostPurges {
@@ -76,8 +78,8 @@ func (p *purges) answer(asked purge, resp *wire.RemainsResponse) {
 		wait.erasure = 0
 		return
 	}
-	if wait.erasure == 0 {
-		wait.erasure = r.shard.Hurry()
+	if wait.erasure == 0 || wait.downloads != downloads {
+		wait.erasure, wait.downloads = r.shard.Hurry(), downloads
 	}
 	resp.Erased = r.shard.Erasures() >= wait.erasure
 }

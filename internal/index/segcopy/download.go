@@ -52,6 +52,7 @@ func (d download) run(ctx context.Context) (err error) {
 	if _, err := d.read(ctx, d.offer.Files[0].Suffix, d.offer.Files[0].Size); err != nil {
 		return err
 	}
+	d.downloads.Add(1)
 	defer d.finish(ctx)
 	defer func() {
 		if err != nil {

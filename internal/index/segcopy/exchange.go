@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larkmoor.example/picket/internal/wire"
@@ -40,7 +41,7 @@ type Config struct {
 	Log  *slog.Logger
 }
 
-// An Exchange is one replica's end of the copying. List and Read answer peers, and are safe for concurrent use. The
+// An Exchange is one replica's end of the copying. List, Read and Downloads are safe for concurrent use. The
 // other methods belong to the one worker that changes the directory.
 type Exchange struct {
 	Config
@@ -49,6 +50,8 @@ type Exchange struct {
 	attempts map[string]int
 	// nextAsk paces the questions to peers, and waitingSince is when a merge was first left to one of them.
 	nextAsk, waitingSince time.Time
+
+	downloads atomic.Int64
 
 	mu      sync.Mutex
 	merging bool
@@ -67,6 +70,9 @@ func New(config Config) *Exchange {
 		offers: map[string]*wire.SegmentOffer{}, readers: map[string]time.Time{},
 	}
 }
+
+// Downloads counts the copies that have begun. Each may bring rows that this replica had erased, and the peer has not.
+func (e *Exchange) Downloads() int64 { return e.downloads.Load() }
 
 // An answer is what one peer has.
 type answer struct {

@@ -1,0 +1,32 @@
+package index
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/embed"
+	"larkmoor.example/picket/internal/index/shard"
+	"larkmoor.example/picket/internal/wire"
+)
+
+func TestACopiedSegmentReopensAPurge(t *testing.T) {
+	r := &replica{shard: shard.Open(t.TempDir(), embed.Space{Dimensions: 8}, nil, slog.New(slog.DiscardHandler))}
+	defer r.shard.Close()
+	r.shard.Settle()
+	r.unnamed.cleared.Store(1)
+	var asked purges
+	isErased := func(downloads int64) bool {
+		resp := &wire.RemainsResponse{}
+		asked.answer(purge{replica: r}, downloads, resp)
+		return resp.Erased
+	}
+	awaitErased := func(downloads int64) {
+		require.Eventually(t, func() bool { r.shard.Erase(); return isErased(downloads) }, time.Minute, 10*time.Millisecond)
+	}
+	awaitErased(0)
+	require.False(t, isErased(1), "the peer may not have erased the rows yet")
+	awaitErased(1)
+}
