@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -49,6 +50,10 @@ func auditChangesCommand() *cobra.Command {
 			}
 			if page.GetKeptSince() != nil {
 				incomplete = fmt.Errorf("the history before %s is no longer kept", display.Time(page.KeptSince))
+			}
+			for _, lost := range page.GetLost() {
+				incomplete = errors.Join(incomplete, fmt.Errorf("the %s went back, and lost any changes made between %s and %s",
+					lost.Store, display.Time(lost.From), display.Time(lost.To)))
 			}
 			return page, err
 		})

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -46,6 +47,20 @@ func (s *Service) ListChanges(ctx context.Context, req *picketv1.ListChangesRequ
 			after: at.After[of], last: trail.Token(at.End).Pair[of].Revision, until: to,
 		}
 	}
+	for _, of := range token.Stores {
+		if req.PageToken != "" || feeds[of].buckets == nil {
+			continue
+		}
+		gaps, err := s.gapsWithin(ctx, of, trail.Token(at.End), from, to)
+		if err != nil {
+			return nil, err
+		}
+		for _, gap := range gaps {
+			resp.Lost = append(resp.Lost, &picketv1.LostTime{
+				Store: of.String(), From: timestamppb.New(time.UnixMicro(gap.From)), To: timestamppb.New(time.UnixMicro(gap.To)),
+			})
+		}
+	}
 	resp.Snapshot = s.Tokens.Encode(trail.Token(at.End))
 	for began := time.Now(); len(resp.Changes) < changesAPage && time.Since(began) < changesTimeout; {
 		of, change, ended, err := earlierOf(ctx, feeds)
@@ -71,6 +86,17 @@ func (s *Service) ListChanges(ctx context.Context, req *picketv1.ListChangesRequ
 
 func (s *Service) logOf(of token.Store, at token.Token) past.Log {
 	return past.Log{Client: s.Stores[of], History: at.Pair[of].History, Retry: past.Once}
+}
+
+// gapsWithin returns the times in a range whose changes a store has lost.
+func (s *Service) gapsWithin(ctx context.Context, of token.Store, at token.Token, from, to int64) (gaps []keys.Gap, _ error) {
+	found, err := s.Stores[of].Get(ctx, &wire.GetRequest{Prefixes: [][]byte{keys.GapsPrefix}, AtLeast: at.Pair[of].Revision})
+	for _, op := range found.GetOps() {
+		if gap := keys.ParseGap(op.Key); from < gap.To && gap.From < to {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps, err
 }
 
 // changesCursor reads a page token, or else begins at a time. It notes if the history before that is gone.
@@ -140,6 +166,11 @@ func (s *Service) snapshotAt(ctx context.Context, when time.Time) (token.Token, 
 		after, keptSince, err := s.revisionBefore(ctx, of, at, micros)
 		if err != nil || micros < keptSince {
 			return at, cmp.Or(err, past.ErrGone)
+		}
+		if gaps, err := s.gapsWithin(ctx, of, at, micros, micros); err != nil {
+			return at, err
+		} else if len(gaps) > 0 {
+			return at, refusal.New(connect.CodeFailedPrecondition, refusal.HistoryGone, "the %s went back, and lost the changes made %s", of, gaps[0])
 		}
 		feed := &changeFeed{log: s.logOf(of, at), buckets: past.RuleBuckets(of), after: after, last: at.Pair[of].Revision, until: micros}
 		for err == nil && !feed.ended() {

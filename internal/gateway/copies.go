@@ -72,12 +72,7 @@ func (g *gateway) contentToRepeat(ctx context.Context, put *stagedPut, numbers [
 	}
 	sealAll := func() (blobs []content.Blob) {
 		for i, doc := range docs {
-			version := live.Puts[i].Version
-			if keys.Unmarked(version) { // its fingerprints may be taken from this copy, which is blanked afterwards
-				version = proto.CloneOf(version)
-				version.RetractedChunks = nil
-			}
-			blobs = append(blobs, g.seal(version, doc))
+			blobs = append(blobs, g.sealAgain(live.Puts[i].Version, doc))
 		}
 		return blobs
 	}
@@ -89,6 +84,15 @@ func (g *gateway) contentToRepeat(ctx context.Context, put *stagedPut, numbers [
 		return nil, nil, err
 	}
 	return sealAll(), shards, nil
+}
+
+// sealAgain makes a committed version's content.
+func (g *gateway) sealAgain(version *wire.Version, doc *picketv1.Document) content.Blob {
+	if keys.Unmarked(version) { // its fingerprints may be taken from this copy, which is blanked afterwards
+		version = proto.CloneOf(version)
+		version.RetractedChunks = nil
+	}
+	return g.seal(version, doc)
 }
 
 // stillLive returns the record of each put's document if its live version has the given number, and otherwise nil.

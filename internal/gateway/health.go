@@ -63,6 +63,7 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	g.reportKept(status)
 	g.reportMarking(status)
 	g.reportSweep(status)
+	g.reportLoss(ctx, status)
 	if m, err := g.follower.Mirror(); err == nil {
 		at := m.Progress().Closed
 		status.Permissions, status.Versions = at[token.Permissions].Revision, at[token.Versions].Revision

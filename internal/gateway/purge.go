@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ func (g *gateway) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*picke
 	}
 	id := req.DocumentId
 	if req.ReceiptOnly {
-		return g.receipt(ctx, id, nil)
+		return g.receipt(ctx, id, nil, req.AllowPutSince)
 	}
 	record := &wire.PurgeRecord{Author: credential.Of(ctx).Name, Time: g.Clock.Now().UnixMicro()}
 	brief, cancel := context.WithTimeout(ctx, erasedPatience)
@@ -54,12 +55,12 @@ func (g *gateway) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*picke
 	if _, err := w.commit(ctx, cmd, &result); err != nil {
 		return nil, err
 	}
-	return g.receipt(ctx, id, result.Purge)
+	return g.receipt(ctx, id, result.Purge, result.Purge != nil)
 }
 
 // receipt speaks of the purge that a request has made, whatever has been put since. Without one it speaks of the
-// document, and refuses if that has had text since its last purge.
-func (g *gateway) receipt(ctx context.Context, id string, made *wire.PurgeRecord) (*picketv1.PurgeReceipt, error) {
+// document's last purge, and refuses if there has been text since, unless that is allowed.
+func (g *gateway) receipt(ctx context.Context, id string, made *wire.PurgeRecord, allowPutSince bool) (*picketv1.PurgeReceipt, error) {
 	found, err := loadBackend{g}.Read(ctx, &wire.GetRequest{
 		Keys:     [][]byte{keys.VersionKey(id), keys.Under(keys.PurgesPrefix, id), keys.Under(keys.PurgedPrefix, id)},
 		Prefixes: [][]byte{keys.BackupsPrefix, keys.KeptPrefix(id)},
@@ -85,7 +86,7 @@ func (g *gateway) receipt(ctx context.Context, id string, made *wire.PurgeRecord
 		}
 	}
 	putAgain := !version.Retracted || through != 0 && through != version.Number
-	if purge = cmp.Or(made, purge); err != nil || purge.Time == 0 || putAgain && made == nil {
+	if purge = cmp.Or(made, purge); err != nil || purge.Time == 0 || putAgain && !allowPutSince {
 		return nil, cmp.Or(err, refusal.New(connect.CodeNotFound, refusal.Unknown,
 			"%q has not been purged, or has been put again since", id))
 	}
@@ -98,6 +99,12 @@ func (g *gateway) receipt(ctx context.Context, id string, made *wire.PurgeRecord
 		version.FirstWritten = *purge.FirstWritten
 	}
 	receipt := &picketv1.PurgeReceipt{DocumentId: id, Author: purge.Author, Time: timestamp(purge.Time), OtherDocuments: purge.Others}
+	if receipt.Caveats, err = g.caveatsAfterLosses(ctx); err != nil {
+		return nil, err
+	}
+	if putAgain {
+		receipt.Caveats = append(receipt.Caveats, "The document has been put again since, and that version is not purged.")
+	}
 	slices.SortFunc(backups, func(a, b *wire.BackupRecord) int { return cmp.Compare(a.Time, b.Time) })
 	for _, b := range backups {
 		// One of another history, or that never ended, may have anything.
@@ -111,6 +118,24 @@ func (g *gateway) receipt(ctx context.Context, id string, made *wire.PurgeRecord
 	}
 	g.askWhatRemains(ctx, &wire.RemainsRequest{Documents: asked, Revision: purge.Revision}, receipt)
 	return receipt, ctx.Err()
+}
+
+// caveatsAfterLosses names the copies that a version store which went back can't account for.
+func (g *gateway) caveatsAfterLosses(ctx context.Context) (caveats []string, _ error) {
+	recovered := keys.KeptPrefix(keys.RecoveredID)
+	ops, err := g.getLatest(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{keys.LossKey}, Prefixes: [][]byte{keys.GapsPrefix, recovered}})
+	for _, op := range ops {
+		switch {
+		case bytes.HasPrefix(op.Key, keys.GapsPrefix):
+			caveats = append(caveats, fmt.Sprintf("The version store has lost its record of any backups taken %s. "+
+				"Those may have it too.", keys.ParseGap(op.Key)))
+		case bytes.HasPrefix(op.Key, recovered):
+			caveats = append(caveats, fmt.Sprintf("The kept versions of %q may have it, since nobody can tell whose they are.", keys.RecoveredID))
+		default:
+			caveats = append(caveats, "The version store has lost its latest writes, and with them its record of any backups taken then.")
+		}
+	}
+	return slices.Compact(caveats), err
 }
 
 func (g *gateway) askWhatRemains(ctx context.Context, req *wire.RemainsRequest, receipt *picketv1.PurgeReceipt) {

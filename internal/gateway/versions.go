@@ -88,6 +88,9 @@ func (g *gateway) tryPut(
 	if err != nil {
 		return nil, err
 	}
+	if err := g.storeLostAgain(ctx, req.Documents, result.Versions); err != nil {
+		return nil, err
+	}
 	return plan.Response(saved, result)
 }
 

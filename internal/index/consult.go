@@ -16,7 +16,7 @@ const consultSize = 32
 type reading struct {
 	// now is the store's history and staging epoch.
 	now blobstore.Tag
-	// wentBack says that the store has lost writes and is on hold, so its records condemn nothing.
+	// wentBack says that the store has lost writes that picket release has yet to look into, so its records condemn nothing.
 	wentBack bool
 	// pins are the keys of the unexpired pins: the backups that are running.
 	pins     []string
@@ -26,7 +26,7 @@ type reading struct {
 // consult reads the records of some documents, at a revision no older than the replica's.
 func (r *replica) consult(docs []string) (*reading, error) {
 	req := &wire.GetRequest{
-		Keys: [][]byte{keys.EpochKey, keys.LossKey}, Prefixes: [][]byte{keys.PinPrefix},
+		Keys: [][]byte{keys.EpochKey, keys.LossKey, keys.UncheckedLossKey}, Prefixes: [][]byte{keys.PinPrefix},
 		AtLeast: r.view.Load().applied.GetRevision(),
 	}
 	for _, doc := range docs {
@@ -42,7 +42,7 @@ func (r *replica) consult(docs []string) (*reading, error) {
 		switch {
 		case bytes.Equal(op.Key, keys.EpochKey):
 			read.now.Epoch = keys.ParseEpoch(op.Value)
-		case bytes.Equal(op.Key, keys.LossKey):
+		case bytes.Equal(op.Key, keys.LossKey), bytes.Equal(op.Key, keys.UncheckedLossKey):
 			read.wentBack = true
 		case bytes.HasPrefix(op.Key, keys.PinPrefix):
 			if time.Now().Before(keys.ParsePin(op.Value)) {

@@ -122,10 +122,13 @@ func (r *replica) committed(peer string, slots []*wire.Slot) (live []*wire.Slot,
 // list tells a peer which blobs of some partitions are here.
 func (n *node) list(_ context.Context, req *wire.ListRequest) (*wire.ListResponse, error) {
 	var slots []blobstore.Slot
+	var histories []uint64
 	n.blobs.Each(req.Partitions, func(page []blobstore.Held) {
 		for _, held := range page {
-			slots = append(slots, held.Slot)
+			if slots = append(slots, held.Slot); req.Histories {
+				histories = append(histories, held.Tag.History)
+			}
 		}
 	})
-	return &wire.ListResponse{Slots: toWire(slots)}, nil
+	return &wire.ListResponse{Slots: toWire(slots), Histories: histories}, nil
 }

@@ -85,7 +85,8 @@ func (r *replica) problem(uncovered int) string {
 		return "waiting for a gateway to write the first placement"
 	case r.missing.lost > 0:
 		return fmt.Sprintf("%d partitions are incomplete, for no index node that answers has all the content of %d documents: "+
-			"bring back the index nodes that are down, or put those documents again", uncovered, len(r.missing.all))
+			"bring back the index nodes that are down; if their disks are gone for good, run picket release, which lists "+
+			"the documents and gives up any kept versions that are lost, and put those documents again", uncovered, len(r.missing.all))
 	case r.missing.gapCount > 0:
 		return fmt.Sprintf("copying the content of %d documents from other index nodes", r.missing.gapCount)
 	case uncovered > 0 || !r.serving:

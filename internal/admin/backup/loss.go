@@ -9,6 +9,7 @@ import (
 
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/admin/rotate"
+	"larkmoor.example/picket/internal/admin/setback"
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster/status"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -58,7 +59,7 @@ func AcceptLoss(ctx context.Context, s *operator.Session, affirm Affirm) error {
 			return err
 		}
 	}
-	s.Say("Reads are on hold. Repeat the latest revocations and retractions, then run picket release.")
+	s.Say("Reads are on hold. Repeat the latest %s, then run picket release.", keys.ToRepeat)
 	return nil
 }
 
@@ -134,6 +135,9 @@ func releaseLosses(ctx context.Context, s *operator.Session) (released bool, err
 	}
 	if err == nil { // also without a hold, for an index node that was down when the last one was lifted
 		err = retractErased(ctx, s)
+	}
+	if err == nil {
+		err = setback.Mend(ctx, s, losses)
 	}
 	for _, of := range token.Stores {
 		if err == nil && losses[of] != "" {

@@ -27,6 +27,12 @@ func Receipt(out io.Writer, r *picketv1.PurgeReceipt) error {
 	for _, b := range r.Backups {
 		fmt.Fprintf(&text, "  %s  %s:%s\n", Time(b.Taken), Safe(b.Host), Safe(b.Path))
 	}
+	for _, caveat := range r.Caveats {
+		fmt.Fprintln(&text, Safe(caveat))
+	}
+	if len(r.Absent) > 0 {
+		fmt.Fprintln(&text, "Confirm that with picket purge --receipt. Without that flag, the command also erases whatever has been put since.")
+	}
 	_, err := io.WriteString(out, text.String())
 	return err
 }

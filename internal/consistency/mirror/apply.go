@@ -30,7 +30,7 @@ func (s *state) apply(store token.Store, ops []*wire.Op) error {
 			s.loss[store] = ""
 			if !op.Deleted {
 				s.loss[store] = fmt.Sprintf("reads are on hold: the %s has lost acknowledged writes (%s); "+
-					"repeat the latest revocations and retractions, then run picket release", store, op.Value)
+					"repeat the latest %s, then run picket release", store, op.Value, keys.ToRepeat)
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package state
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -107,10 +106,8 @@ func (s *State) moveTo(
 func (s *State) fork(machine Machine, batch *pebble.Batch, entry *wire.LogEntry) (*wire.Change, error) {
 	fork, point, now := entry.Fork, s.header.Position.Point, time.UnixMicro(entry.Time).UTC()
 	point.History = fork.To
-	tx := newTxn(s.db, &guard{})
-	// The revision makes each value new, so that a release can't lift a later hold than it read.
-	found := fmt.Appendf(nil, "found at %s, revision %d: %s", now.Format(time.RFC3339), point.Revision, fork.Evidence)
-	err := tx.Set(keys.LossKey, found)
+	tx := newTxn(s.db, &guard{protocol: entry.Protocol})
+	err := tx.Set(keys.LossKey, keys.LossValue(now, point.Revision, fork.Evidence))
 	if forker, ok := machine.(Forker); ok && err == nil {
 		err = forker.Fork(tx, now)
 	}

@@ -11,12 +11,16 @@ import (
 // Fork implements state.Forker. The lost writes gave out version numbers and
 // opened staging epochs, and neither may be used again.
 func (Machine) Fork(tx store.Txn, now time.Time) error {
+	jump := keys.JumpPast
+	if tx.Protocol() < 4 {
+		jump = keys.JumpPastAsProtocol3
+	}
 	for _, key := range [][]byte{keys.VersionsUsedKey, keys.EpochKey} {
 		known, err := readNumber(tx, key)
 		if err != nil {
 			return err
 		}
-		if err := tx.Set(key, binary.AppendUvarint(nil, keys.JumpPast(known, now))); err != nil {
+		if err := tx.Set(key, binary.AppendUvarint(nil, jump(known, now))); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,203 @@
+package setback
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
+)
+
+const retractionsAWrite = 256
+
+// A check compares the index with a version store that has gone back. Index nodes have erased nothing since then.
+type check struct {
+	*survey
+	history history
+	// found is the revision that found the loss. The history has been read through reached.
+	found, reached uint64
+	// before has the records as the loss left them, for the documents that have been written since.
+	before map[string]*wire.Version
+	// retracted has the documents that have been wholly retracted since. Whoever put one after that said reinstate.
+	retracted map[string]bool
+	// named has the content that recent records have named, and that may be waiting to be erased.
+	named map[slot]bool
+
+	// Of the served versions whose content is gone, the lost writes had replaced some, and may have purged the erased.
+	replaced, erased []string
+	lostCopies       []string
+	// superseded has the hashes of the ids that the lost writes had put.
+	superseded map[uint64]bool
+	orphans    []orphan
+}
+
+// checkIndex ends keys.UncheckedLossKey, unless too few index nodes answer.
+func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
+	c := &check{
+		survey: newSurvey(ctx, s), found: found, before: map[string]*wire.Version{},
+		retracted: map[string]bool{}, named: map[slot]bool{}, superseded: map[uint64]bool{},
+	}
+	l, err := readLoss(ctx, s, token.Versions, found)
+	if err == nil {
+		c.history, err = openHistory(ctx, s, token.Versions)
+	}
+	if err == nil {
+		c.reached, err = c.history.shortlyBefore(ctx, l.From)
+	}
+	if err == nil && c.hasMajorities() {
+		err = c.eachStep(ctx, func(partitions keys.Set, records map[string]*wire.Version, at *wire.Point) error {
+			return cmp.Or(c.readHistory(ctx, at.Revision), c.compare(ctx, records, c.list(ctx, partitions)))
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("comparing the index with the version store: %w", err)
+	}
+	if !c.hasMajorities() {
+		s.Say("Without %s, nobody can tell what the lost writes had purged or held. Run picket release again once they "+
+			"are back or replaced. Until then no text is erased.", strings.Join(cluster.Names(c.silent), ", "))
+		return nil
+	}
+	if err := c.holdOrphans(ctx); err != nil {
+		return err
+	}
+	if err := c.retractErased(ctx); err != nil {
+		return err
+	}
+	if err := giveUpCopies(ctx, s, c.lostCopies); err != nil {
+		return err
+	}
+	sayAll(s, "The lost writes had replaced these documents, so their content is gone. Put their latest versions again", quoted(c.replaced))
+	_, err = s.Write(ctx, token.Versions, operator.Swap(keys.UncheckedLossKey, binary.AppendUvarint(nil, found), nil))
+	return err
+}
+
+func (c *check) readHistory(ctx context.Context, through uint64) error {
+	after := c.reached
+	c.reached = max(after, through)
+	return c.history.each(ctx, after, through, keys.Through(keys.Partitions-1), func(change *wire.Change) error {
+		for _, op := range change.Ops {
+			id, was, is := string(keys.Name(op.Key)), &wire.Version{}, &wire.Version{}
+			if err := cmp.Or(was.UnmarshalVT(op.Old), is.UnmarshalVT(op.Value)); err != nil {
+				return err
+			}
+			if c.named[slotOf(id, was)] = true; change.Revision < c.found {
+				continue
+			}
+			if c.before[id] == nil {
+				c.before[id] = &wire.Version{Number: was.Number, Content: was.Content, Retracted: was.Retracted}
+			}
+			if keys.WhollyRetracted(is) {
+				c.retracted[id] = true
+			}
+		}
+		return nil
+	})
+}
+
+// compare sorts the differences in some partitions.
+func (c *check) compare(ctx context.Context, records map[string]*wire.Version, held map[slot]holder) error {
+	if !c.hasMajorities() {
+		return nil
+	}
+	var gone []string
+	for id, v := range records {
+		was := cmp.Or(c.before[id], v) // a feed may have put purged text again during the hold
+		if _, exists := held[slotOf(id, was)]; !exists && was.Number > 0 && !was.Retracted && !c.retracted[id] {
+			gone = append(gone, id)
+		}
+	}
+	for id, v := range records {
+		delete(held, slotOf(id, v))
+	}
+	later := map[uint64][]slot{} // what the lost writes had stored, by the hash of its document's id
+	for at, from := range held {
+		if now := c.history.History; c.named[at] || from.history == now || !token.SameOrigin(from.history, now) {
+			continue
+		}
+		later[at.doc], c.superseded[at.doc] = append(later[at.doc], at), true
+		if err := c.noteOrphan(ctx, at, from, records); err != nil {
+			return err
+		}
+	}
+	for _, id := range gone {
+		replaced, err := c.areWhole(ctx, later[keys.Hash(id)], held)
+		switch {
+		case err != nil:
+			return err
+		case keys.IsCopy(id):
+			c.lostCopies = append(c.lostCopies, id)
+		case !replaced:
+			c.erased = append(c.erased, id)
+		case c.before[id] == nil || c.before[id].Number == records[id].Number:
+			c.replaced = append(c.replaced, id)
+		}
+	}
+	return nil
+}
+
+// areWhole reports whether there are some blobs, and none has a blank chunk, which only a retraction leaves.
+func (c *check) areWhole(ctx context.Context, blobs []slot, held map[slot]holder) (bool, error) {
+	for _, at := range blobs {
+		if blob, err := c.read(ctx, at, held[at]); blob == nil || len(blob.Blanks()) > 0 {
+			return false, err
+		}
+	}
+	return len(blobs) > 0, nil
+}
+
+func (c *check) retractErased(ctx context.Context) error {
+	for ids := range slices.Chunk(c.erased, retractionsAWrite) {
+		command := &wire.VersionCommand{}
+		for _, id := range ids {
+			command.Retracts = append(command.Retracts, &wire.VersionCommand_Retract{Id: id})
+		}
+		if _, err := c.Send(ctx, token.Versions, operator.Write{}, command); err != nil {
+			return fmt.Errorf("retracting the documents whose content was erased: %w", err)
+		}
+		sayAll(c.Session, "The content of these documents was erased, so the lost writes may have purged or retracted them. They are "+
+			"retracted. Repeat any purge; put any other with reinstate, or import it with --reinstate-unknown", quoted(ids))
+	}
+	return nil
+}
+
+// accountForLostContent lists the content that the index has lost though no store went back, and gives up the kept
+// versions among it. It waits until every node answers.
+func accountForLostContent(ctx context.Context, s *operator.Session) error {
+	v := newSurvey(ctx, s)
+	if !v.missing {
+		return nil
+	}
+	var documents, copies []string
+	err := v.eachStep(ctx, func(partitions keys.Set, records map[string]*wire.Version, _ *wire.Point) error {
+		// Content that is handed from one shard to another could slip through a single list.
+		held, heldLater := v.list(ctx, partitions), v.list(ctx, partitions)
+		for id, record := range records {
+			_, exists := held[slotOf(id, record)]
+			switch _, existsLater := heldLater[slotOf(id, record)]; {
+			case exists || existsLater || record.Retracted:
+			case keys.IsCopy(id):
+				copies = append(copies, id)
+			default:
+				documents = append(documents, id)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	sayAll(s, "No index node that answers has the content of these documents. Put them again, or retract them", quoted(documents))
+	if len(v.silent) > 0 && len(copies) > 0 {
+		s.Say("%d kept versions are missing too, and %s may have them. Run picket release again once they are back or replaced.",
+			len(copies), strings.Join(cluster.Names(v.silent), ", "))
+		return nil
+	}
+	return giveUpCopies(ctx, s, copies)
+}

@@ -1,0 +1,190 @@
+package setback
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/store/versions"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// recoveredReason is that of the holds which stand in for lost ones.
+const recoveredReason = "kept when the version store went back"
+
+// An orphan is a kept version's copy whose record was lost.
+type orphan struct {
+	id     string
+	record *wire.Version
+	// of is nil if nobody can tell which version it is.
+	of *wire.VersionCommand_CopyOf
+}
+
+// noteOrphan takes content that the lost writes had stored. It adds an orphan to the records, so that each is noted once.
+func (c *check) noteOrphan(ctx context.Context, at slot, from holder, records map[string]*wire.Version) error {
+	id, err := c.name(ctx, at, from)
+	if !keys.IsCopy(id) || records[id] != nil {
+		return err
+	}
+	blob, err := c.read(ctx, at, from)
+	if blob != nil {
+		records[id] = &wire.Version{
+			Content: at.content, Shard: uint32(from.Shard), Chunks: uint32(blob.Chunks()), RetractedChunks: blob.Blanks(),
+		}
+		c.orphans = append(c.orphans, orphan{id: id, record: records[id]})
+	}
+	return err
+}
+
+// identifyOrphans finds the copies of the versions that the store has. Those of later versions say nothing of their documents.
+func (c *check) identifyOrphans(ctx context.Context) error {
+	byID := map[string]*orphan{}
+	for i := range c.orphans {
+		byID[c.orphans[i].id] = &c.orphans[i]
+	}
+	return c.eachStep(ctx, func(_ keys.Set, records map[string]*wire.Version, _ *wire.Point) error {
+		for id, v := range records {
+			number := cmp.Or(c.before[id], v).Number
+			if o := byID[keys.CopyID(id, number)]; o != nil {
+				o.of = &wire.VersionCommand_CopyOf{Id: id, Number: number}
+			}
+		}
+		return nil
+	})
+}
+
+// holdOrphans keeps each orphan until the operator releases it, unless keep_superseded explains it.
+func (c *check) holdOrphans(ctx context.Context) error {
+	if len(c.orphans) == 0 {
+		return nil
+	}
+	if err := c.identifyOrphans(ctx); err != nil {
+		return err
+	}
+	recovered, err := c.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.KeptPrefix(keys.RecoveredID)}})
+	if err != nil {
+		return err
+	}
+	var last uint64
+	for key := range recovered.Values {
+		last = max(last, keys.KeptNumber([]byte(key)))
+	}
+	var held []string
+	defer func() {
+		sayAll(c.Session, fmt.Sprintf("The lost writes had kept these versions, as a legal hold does. They are on hold for the reason %q: "+
+			"place the real holds again, and release that one once it isn't needed", recoveredReason), held)
+	}()
+	for _, o := range c.orphans {
+		if o.of == nil {
+			last++
+			o.of = &wire.VersionCommand_CopyOf{Id: keys.RecoveredID, Number: last}
+		}
+		if c.superseded[keys.Hash(o.of.Id)] && c.Cluster.Config().Settings.KeepSuperseded > 0 {
+			o.of.Since = keys.Minute(time.Now())
+		}
+		if err := c.adopt(ctx, o); err != nil {
+			return fmt.Errorf("keeping %s: %w", describe(o.of.Id, o.of.Number), err)
+		}
+		if o.of.Since == 0 {
+			held = append(held, describe(o.of.Id, o.of.Number))
+		}
+	}
+	return nil
+}
+
+// adopt gives an orphan a record and, unless it is kept for a time, a hold. Gateways make the copies that the hold
+// lacks of a later version, which is why it is written as a raw record.
+func (c *check) adopt(ctx context.Context, o orphan) error {
+	command := &wire.VersionCommand{Puts: []*wire.VersionCommand_Put{{Id: o.id, Version: o.record, CopyOf: o.of}}}
+	return operator.Retry(ctx, func() (err error) {
+		if o.of.Since == 0 {
+			if command.Raw, err = c.holdOn(ctx, o.of.Id); err != nil {
+				return err
+			}
+		}
+		if _, err = c.Send(ctx, token.Versions, operator.Write{}, command); operator.Changed(err) {
+			return refusal.Unavailable(versions.Replan, "other writes got in first")
+		}
+		return err
+	})
+}
+
+// holdOn returns a write that puts a document on hold, unless it is.
+func (c *check) holdOn(ctx context.Context, id string) (*wire.RawWrite, error) {
+	holdsKey, versionKey := keys.Under(keys.HoldsPrefix, id), keys.VersionKey(id)
+	found, err := c.Read(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{holdsKey, versionKey}})
+	write := &wire.RawWrite{}
+	if err != nil || found.Values[string(holdsKey)] != nil {
+		return write, err
+	}
+	hold := &wire.HoldRecord{Reason: recoveredReason, Author: cluster.Admin, Time: time.Now().UnixMicro()}
+	holds, err := (&wire.HoldRecords{Holds: []*wire.HoldRecord{hold}}).MarshalVT()
+	write.Entries = operator.Swap(holdsKey, nil, holds).Entries
+	if stored := found.Values[string(versionKey)]; stored != nil && err == nil {
+		var entries []*wire.RawWrite_Entry
+		entries, err = edit(id, stored, func(v *wire.Version) { v.Held = true })
+		write.Entries = append(write.Entries, entries...)
+	}
+	return write, err
+}
+
+// edit returns the entries that change a document's record, unless another write does first.
+func edit(id string, stored []byte, change func(*wire.Version)) ([]*wire.RawWrite_Entry, error) {
+	v := &wire.Version{}
+	if err := v.UnmarshalVT(stored); err != nil {
+		return nil, err
+	}
+	change(v)
+	value, err := v.MarshalVT()
+	return operator.Swap(keys.VersionKey(id), stored, value).Entries, err
+}
+
+// giveUpCopies lists as lost the kept versions whose copies have no content. Searches and backups then cease to wait for
+// them, and picket status names each for as long as it should be kept.
+func giveUpCopies(ctx context.Context, s *operator.Session, copies []string) error {
+	if len(copies) == 0 {
+		return nil
+	}
+	isLost := map[string]bool{}
+	for _, id := range copies {
+		isLost[id] = true
+	}
+	req := &wire.GetRequest{Prefixes: [][]byte{keys.AllKeptPrefix}}
+	for _, id := range copies {
+		req.Keys = append(req.Keys, keys.VersionKey(id))
+	}
+	found, err := s.Read(ctx, token.Versions, req)
+	if err != nil {
+		return err
+	}
+	var lost []string
+	defer func() { sayAll(s, "These kept versions are lost, and only an earlier backup may have them", lost) }()
+	for key, value := range found.Values {
+		var kept wire.KeptVersion
+		if !strings.HasPrefix(key, string(keys.AllKeptPrefix)) || kept.UnmarshalVT(value) != nil || !isLost[kept.Copy] {
+			continue
+		}
+		entries, err := edit(kept.Copy, found.Values[string(keys.VersionKey(kept.Copy))], func(v *wire.Version) {
+			v.Retracted = true
+			v.Marked = keys.RetractedExtent(v)
+		})
+		if err != nil {
+			return err
+		}
+		entries = append(entries, &wire.RawWrite_Entry{Key: keys.Under(keys.LostPrefix, key)})
+		if _, err := s.Write(ctx, token.Versions, operator.Write{Entries: entries}); err != nil {
+			return err
+		}
+		lost = append(lost, describe(keys.KeptDocument([]byte(key)), keys.KeptNumber([]byte(key))))
+	}
+	return nil
+}
+
+func describe(doc string, number uint64) string { return fmt.Sprintf("version %d of %q", number, doc) }

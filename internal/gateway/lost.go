@@ -1,0 +1,166 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/gateway/loading"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// lostPatience is how long index nodes have to say what they hold.
+const lostPatience = time.Second
+
+// storeLostAgain follows a put's commit. A document that made no version, since it is the stored one, brings that
+// version's content back if no index node has it. The record stays as it is, with all that it restricts.
+func (g *gateway) storeLostAgain(ctx context.Context, docs []*picketv1.Document, numbers []uint64) error {
+	skipped, req := map[string]*picketv1.Document{}, &wire.GetRequest{Keys: [][]byte{keys.LossKey, keys.UncheckedLossKey}}
+	for i, doc := range docs {
+		if numbers[i] == 0 {
+			skipped[doc.Id], req.Keys = doc, append(req.Keys, keys.VersionKey(doc.Id))
+		}
+	}
+	if len(skipped) == 0 {
+		return nil
+	}
+	found, err := loadBackend{g}.Read(ctx, req)
+	live := map[string]*wire.Version{}
+	for _, op := range found.GetOps() {
+		if keys.BucketOf(op.Key) == keys.Control {
+			return nil // a lost purge may have erased the content, and picket release has yet to find out
+		}
+		v := &wire.Version{}
+		if err = cmp.Or(err, v.UnmarshalVT(op.Value)); !v.Retracted {
+			live[string(keys.Name(op.Key))] = v
+		}
+	}
+	if err != nil {
+		return err
+	}
+	lost := g.lostAmong(ctx, live)
+	maps.DeleteFunc(lost, func(id string, v *wire.Version) bool { return !loading.IsVersion(skipped[id], v) })
+	if len(lost) == 0 {
+		return nil
+	}
+	if err := g.storeAgain(ctx, found.Position.Point.History, lost, skipped); err != nil {
+		return refusal.Unavailable(refusal.NoMajority, "no index node has the content of %s, and it can't be stored again: %s",
+			refusal.List(slices.Sorted(maps.Keys(lost))), refusal.Message(err))
+	}
+	return nil
+}
+
+// lostAmong returns the versions whose content no voter has, if most of each shard's have answered.
+func (g *gateway) lostAmong(ctx context.Context, versions map[string]*wire.Version) map[string]*wire.Version {
+	ids, req := slices.Collect(maps.Keys(versions)), &wire.HoldsRequest{}
+	for _, id := range ids {
+		req.Slots = append(req.Slots, &wire.Slot{Document: keys.Hash(id), Content: versions[id].Content})
+	}
+	type answer struct {
+		shard int
+		held  []bool
+	}
+	ctx, cancel := context.WithTimeout(ctx, lostPatience)
+	defer cancel()
+	voters := slices.DeleteFunc(g.Cluster.Config().ByRole(cluster.Index), func(node cluster.Node) bool { return node.Copy })
+	answers := make(chan answer, len(voters))
+	for _, node := range voters {
+		go func() {
+			var resp wire.HoldsResponse
+			_ = g.peers.To(node.Name).Call(ctx, wire.MethodHolds, req, &resp) // a failure leaves it empty
+			answers <- answer{node.Shard, resp.Held}
+		}()
+	}
+	lost, lead := maps.Clone(versions), map[int]int{} // by shard, the voters that answer less those that don't
+	for owed := len(voters); owed > 0 && len(lost) > 0; owed-- {
+		a := <-answers
+		if lead[a.shard]++; len(a.held) != len(ids) {
+			lead[a.shard] -= 2
+			continue
+		}
+		for i, held := range a.held {
+			if held {
+				delete(lost, ids[i])
+			}
+		}
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(lead)), func(n int) bool { return n <= 0 }) {
+		return nil
+	}
+	return lost
+}
+
+// storeAgain stages committed versions, and the copies that holds have kept of them if those are lost too.
+func (g *gateway) storeAgain(
+	ctx context.Context, history uint64, lost map[string]*wire.Version, sent map[string]*picketv1.Document,
+) error {
+	live := &wire.VersionCommand{}
+	var docs []*picketv1.Document
+	for id, v := range lost {
+		live.Puts, docs = append(live.Puts, &wire.VersionCommand_Put{Version: v}), append(docs, sent[id])
+	}
+	docs, err := (&putEmbedder{g, map[string][]float32{}}).withVectors(ctx, live, docs)
+	if err != nil {
+		return err
+	}
+	blobs, err := g.sealLostCopies(ctx, lost, sent)
+	if err != nil {
+		return err
+	}
+	for i, doc := range docs {
+		blobs = append(blobs, g.sealAgain(live.Puts[i].Version, doc))
+	}
+	layout, err := g.currentLayout(ctx)
+	if err == nil {
+		_, err = g.index.Stage(ctx, layout, history, 0, blobs) // committed content needs no open epoch
+	}
+	return err
+}
+
+func (g *gateway) sealLostCopies(
+	ctx context.Context, lost map[string]*wire.Version, sent map[string]*picketv1.Document,
+) (blobs []content.Blob, _ error) {
+	req, originals := &wire.GetRequest{}, map[string]string{}
+	for id, v := range lost {
+		req.Keys = append(req.Keys, keys.KeptKey(id, v.Number))
+	}
+	listed, err := g.getLatest(ctx, token.Versions, req)
+	for _, op := range listed {
+		var kept wire.KeptVersion
+		err = cmp.Or(err, kept.UnmarshalVT(op.Value))
+		originals[kept.Copy] = keys.KeptDocument(op.Key)
+	}
+	copies, failure := g.readVersions(ctx, slices.Collect(maps.Keys(originals))...)
+	maps.DeleteFunc(copies, func(_ string, v *wire.Version) bool { return v.Retracted })
+	for id, v := range g.lostAmong(ctx, copies) {
+		doc := copyOf(sent[originals[id]], nil, nil).doc
+		doc.Id = id
+		blobs = append(blobs, g.seal(v, doc))
+	}
+	return blobs, cmp.Or(err, failure)
+}
+
+// reportLoss names what a version store that went back has left for picket release to do.
+func (g *gateway) reportLoss(ctx context.Context, status *wire.NodeStatus) {
+	m, err := g.follower.Mirror()
+	if err != nil {
+		return
+	}
+	if m.Control(token.Versions, keys.UncheckedLossKey) != nil {
+		status.Faults = append(status.Faults, "the index has yet to be compared with the version store that went back, so no "+
+			"text is erased, and a purge may have been lost: put nothing again, and run picket release once the index nodes are up")
+	}
+	layout, err := g.currentLayout(ctx)
+	isRetired := func(shard uint32) bool { return g.Cluster.Config().IsShardRetired(int(shard)) }
+	if err == nil && !layout.Whole() && slices.ContainsFunc(layout.Placement.Owner, isRetired) {
+		status.Faults = append(status.Faults, "the placement names a retired shard, whose documents are not searched: run picket release")
+	}
+}

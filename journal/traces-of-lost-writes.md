@@ -1,0 +1,30 @@
+# Traces of lost writes
+
+A store that goes back forgets purges, holds and copies of restrictions. `picket release` now compares it with the index and the
+other store, takes each difference to mean the strictest thing that it can, and lists it. `internal/admin/setback` has the table.
+
+The options were weighed on paper. Only the last of each table was built.
+
+| for erased content | against |
+| --- | --- |
+| Only name purges in the advice | A feed's next put serves the text |
+| Index nodes keep a list of what they erased, and why | It would tell a purge from a deletion, but is a new format that each node must keep for ever |
+| Retract whatever lacks content | Every document that a lost put replaced would need `reinstate` |
+| **Retract it unless the lost writes left whole later content** | Deleted and renamed files are retracted too |
+
+| with a shard down | against |
+| --- | --- |
+| Refuse to release | One shard would keep the whole cluster from serving |
+| **Release, erase nothing, and fail `status` until a second release** | A plain put can serve purged text meanwhile, until that release retracts it |
+
+| for content that the index has lost | against |
+| --- | --- |
+| Make a new version | It changes the store's rule for `source_version`, and leaves a held version lost |
+| **Stage it again under its content id** | The request must be that very version. It must not happen before a loss is checked, or it would hide the trace |
+
+The gap is recorded by `release`, not by the fork. The fork would have to read the history for the last surviving change, and
+a replica that is still copying its history would answer otherwise.
+
+**Not done.** If a store takes writes after it has gone back and before any witness tells it so, the gap is taken to begin after
+those, and earlier moves are not copied again. If every staged copy is lost before a put commits and its gateway then dies, the
+document has no content until the put is repeated. That takes more than the one lost disk that the contract allows, and `status` reports it.
