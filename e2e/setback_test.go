@@ -230,3 +230,17 @@ func TestContentThatEveryReplicaHasLostCanBePutAgain(t *testing.T) {
 	require.Equal(t, "held", s.kept("held", 1))
 	picket(t, "backup", "--dir", c.Dir, filepath.Join(t.TempDir(), "backup"))
 }
+
+func TestConfirmingAPurgeSparesTheReplacement(t *testing.T) {
+	c, s := start(t, quickToErase())
+	s.share("ana", doc("d", "original"))
+	c.Stop("index-0-0")
+	require.Contains(t, picket(t, "purge", "--dir", c.Dir, "d"), "picket purge --receipt")
+	c.Start("index-0-0")
+	c.WaitReady()
+	saved := s.put(&pb.Document{Id: "d", Chunks: doc("d", "redacted").Chunks, Reinstate: true})
+	receipt := picket(t, "purge", "--dir", c.Dir, "--receipt", "d")
+	require.Contains(t, receipt, "Erased from: index-0-0")
+	require.Contains(t, receipt, "put again since")
+	require.Equal(t, []string{"redacted"}, s.texts("ana", saved))
+}

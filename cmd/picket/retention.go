@@ -102,18 +102,25 @@ func purgeCommand() *cobra.Command {
 		Use:   "purge --dir DIR DOCUMENT",
 		Short: "Erase every version of a document from every node, and print a receipt",
 		Long: `Erase every version of a document from every node, and print a receipt. It refuses a document
-that is on hold. A node that is away erases it on its return: run the command again to confirm that.`,
+that is on hold. A node that is away erases it on its return: confirm that with --receipt. Without
+that flag each run is a new purge, which also erases whatever has been put since the last.`,
 		Args: cobra.ExactArgs(1),
 	}
 	wait := cmd.Flags().Duration("wait", 15*time.Minute, "how long the nodes that are up get")
 	also := cmd.Flags().StringArray("also", nil, "a `document` that a refusal has named, whose linked versions go too; may be repeated")
 	spare := cmd.Flags().StringArray("spare", nil, "a `document` that a refusal has named, which loses nothing by a guess; may be repeated")
 	asJSON := cmd.Flags().Bool("json", false, "print the receipt as JSON")
+	receiptOnly := cmd.Flags().Bool("receipt", false, "purge nothing, and only report on the document's last purge")
 	return withRetention(cmd, func(service retention, args []string) error {
 		ctx, deadline := cmd.Context(), time.Now().Add(*wait)
-		receipt, err := service.Purge(ctx, &picketv1.PurgeRequest{DocumentId: args[0], RequestId: rand.Text(), Also: *also, Spare: *spare})
+		confirm := &picketv1.PurgeRequest{DocumentId: args[0], ReceiptOnly: true, AllowPutSince: true}
+		first := &picketv1.PurgeRequest{DocumentId: args[0], RequestId: rand.Text(), Also: *also, Spare: *spare}
+		if *receiptOnly {
+			first = confirm
+		}
+		receipt, err := service.Purge(ctx, first)
 		for err == nil && len(receipt.Erasing) > 0 && time.Now().Before(deadline) && clock.Sleep(ctx, time.Second) {
-			receipt, err = service.Purge(ctx, &picketv1.PurgeRequest{DocumentId: args[0], ReceiptOnly: true})
+			receipt, err = service.Purge(ctx, confirm)
 		}
 		switch {
 		case err != nil:
@@ -124,7 +131,7 @@ that is on hold. A node that is away erases it on its return: run the command ag
 			err = display.Receipt(cmd.OutOrStdout(), receipt)
 		}
 		if err == nil && len(receipt.Erasing) > 0 {
-			err = errors.New("some nodes have not finished, as during a backup; run the command again")
+			err = errors.New("some nodes have not finished, as during a backup; run the command again with --receipt")
 		}
 		return err
 	})
