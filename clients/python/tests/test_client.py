@@ -55,8 +55,10 @@ def test_concurrent_calls_and_repeats(cluster: Cluster) -> None:
 
 @pytest.mark.filterwarnings("ignore:.*fork")
 def test_a_forked_process_can_use_the_client(client: picket.Client) -> None:
-    child = multiprocessing.get_context("fork").Process(target=lambda: client.search("flood", user="ana"))
-    child.start()
+    fork = multiprocessing.get_context("fork")
+    child = fork.Process(target=lambda: client.search("flood", user="ana"), daemon=True)
+    with client._lock:  # as another thread's call may
+        child.start()
     child.join(90)
     assert child.exitcode == 0
 

@@ -141,7 +141,7 @@ class Client:
 
     def __init__(self, urls: str | Sequence[str], key: str, **options: Unpack[Options]) -> None:
         self._connect = functools.partial(AsyncClient, urls, key, **options)
-        self._lock = threading.Lock()
+        self._locks: dict[int, threading.Lock] = {}
         self._closed = False
         self._start()
 
@@ -149,6 +149,11 @@ class Client:
         self._client, self._loop, self._process = self._connect(), asyncio.new_event_loop(), os.getpid()
         self._thread = threading.Thread(target=self._loop.run_forever, name="picket", daemon=True)
         self._thread.start()
+
+    @property
+    def _lock(self) -> threading.Lock:
+        """Each process has its own, since a fork may copy one that another thread holds."""
+        return self._locks.setdefault(os.getpid(), threading.Lock())
 
     @property
     def _calls(self) -> AsyncClient:

@@ -2,6 +2,7 @@ package extract
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -14,6 +15,7 @@ func TestWordLeavesOutWhatAnyPictureInFrontMayCover(t *testing.T) {
 	}
 	const (
 		old   = `<w:r><w:pict><shape filled="f" style="position:absolute;margin-left:0;margin-top:0;width:200pt;height:15pt"><imagedata/></shape></w:pict></w:r>`
+		blank = `<wsp><spPr><solidFill><srgbClr val="000000"/></solidFill></spPr></wsp>`
 		right = `<w:pPr><w:jc w:val="right"/></w:pPr>`
 	)
 	rest := para("Two") + para("Three") + para("Four")
@@ -23,6 +25,9 @@ func TestWordLeavesOutWhatAnyPictureInFrontMayCover(t *testing.T) {
 		reading{file: para(picture("page", 0, 60, 30), "One") + rest, want: "Three ¶ Four", doubt: doubt},
 		reading{file: para(old, "One") + rest, want: "Three ¶ Four", doubt: doubt},
 		reading{file: para(right, picture("paragraph", 300, 0, 40), "One") + rest, want: "Two ¶ Three ¶ Four", doubt: doubt},
+		reading{file: para("Head") + para(picture("paragraph", 300, 0, 7), `<w:r><w:rPr><w:sz w:val="96"/></w:rPr><w:t>SECRET</w:t></w:r>`), want: "Head", doubt: doubt},
+		reading{file: para("Head") + para(picture("paragraph", 300, 0, 7), "One") + `<w:sectPr><w:cols w:num="2"/></w:sectPr>`, want: "Head", doubt: doubt},
+		reading{file: para("Head") + para(strings.Replace(picture("paragraph", 300, 0, 7), "<pic/>", blank, 1), "One"), want: "Head", doubt: doubt},
 		reading{file: para(picture("paragraph", 300, 0, 90), "One") + rest, want: "One ¶ Two ¶ Three ¶ Four"},
 		reading{file: para(picture("page", 0, 10, 50), "One") + rest, want: "One ¶ Two ¶ Three ¶ Four"},
 	)

@@ -16,11 +16,15 @@ type reach struct {
 }
 
 // margins are the narrowest that any section has, and the size of the largest page, in points.
-type margins struct{ top, bottom, left, right, width, height float64 }
+type margins struct {
+	top, bottom, left, right, width, height float64
+	hasColumns                              bool
+}
 
 func marginsOf(body *element) margins {
 	const usual, unitsPerPoint = 72, 20
 	var all []margins
+	hasColumns := false
 	var visit func(e *element)
 	visit = func(e *element) {
 		if e.name() != "sectPr" {
@@ -33,19 +37,20 @@ func marginsOf(body *element) margins {
 			n, _ := strconv.ParseFloat(e.child(child).attribute(name), 64) // no margin is a narrow one
 			return n / unitsPerPoint
 		}
+		hasColumns = hasColumns || !slices.Contains([]string{"", "1"}, e.child("cols").attribute("num"))
 		if e.child("pgMar") != nil {
 			all = append(all, margins{
 				points("pgMar", "top"), points("pgMar", "bottom"), points("pgMar", "left"), points("pgMar", "right"),
-				cmp.Or(points("pgSz", "w"), wholePage.below), cmp.Or(points("pgSz", "h"), wholePage.below),
+				cmp.Or(points("pgSz", "w"), wholePage.below), cmp.Or(points("pgSz", "h"), wholePage.below), false,
 			})
 		}
 	}
 	if visit(body); all == nil {
-		return margins{usual, usual, usual, usual, 612, 842}
+		return margins{usual, usual, usual, usual, 612, 842, hasColumns}
 	}
 	m := all[0]
 	for _, o := range all {
-		m = margins{min(m.top, o.top), min(m.bottom, o.bottom), min(m.left, o.left), min(m.right, o.right), max(m.width, o.width), max(m.height, o.height)}
+		m = margins{min(m.top, o.top), min(m.bottom, o.bottom), min(m.left, o.left), min(m.right, o.right), max(m.width, o.width), max(m.height, o.height), hasColumns}
 	}
 	return m
 }
@@ -84,9 +89,11 @@ type laidParagraph struct {
 
 // coveredParagraphs finds those that an opaque shape in front of the text may cover.
 // Nothing is laid out, so it takes every paragraph to be as short as it could be.
-func coveredParagraphs(body *element) map[*element]bool {
-	all, covered := layOut(body, true, false, nil), map[*element]bool{}
+// defaults are the styles of a paragraph that names none.
+func coveredParagraphs(body *element, defaults ...*element) map[*element]bool {
 	page := marginsOf(body)
+	isMoved := page.hasColumns || slices.ContainsFunc(defaults, func(style *element) bool { _, moves := ownText(style); return moves })
+	all, covered := layOut(body, true, isMoved, nil), map[*element]bool{}
 	for i, p := range all {
 		for _, r := range page.coversIn(p.element, nil) {
 			cover := func(p laidParagraph) { covered[p.element] = covered[p.element] || r.left <= p.width }
@@ -108,16 +115,16 @@ func breaksPage(p *element, hasShape bool) bool {
 	return !hasShape && (p.find("lastRenderedPageBreak") != nil || p.find("br").attribute("type") == "page")
 }
 
-func layOut(parent *element, addsHeight, inCell bool, all []laidParagraph) []laidParagraph {
+func layOut(parent *element, addsHeight, allMoved bool, all []laidParagraph) []laidParagraph {
 	const lowestLine, mostOnALine, widestLetter = 10, 150, 8 // points, bytes and points
 	for _, e := range parent.children() {
 		if isCell := e.name() == "tc"; e.name() != "p" {
-			all = layOut(e, addsHeight && (!isCell || e == parent.child("tc")), inCell || isCell, all)
+			all = layOut(e, addsHeight && (!isCell || e == parent.child("tc")), allMoved || isCell, all)
 			continue
 		}
 		size, isMoved := ownText(e)
 		p := laidParagraph{element: e, width: float64(widestLetter * size)}
-		if isMoved || inCell {
+		if isMoved || allMoved {
 			p.width = math.Inf(1)
 		}
 		if addsHeight {
@@ -128,14 +135,17 @@ func layOut(parent *element, addsHeight, inCell bool, all []laidParagraph) []lai
 	return all
 }
 
-// ownText returns the bytes of a paragraph's own text, and whether anything may move that from the left margin.
+// ownText returns the bytes of a paragraph's own text, and whether anything may move that from the left margin, or widen it.
 func ownText(parent *element) (size int, isMoved bool) {
 	for _, e := range parent.children() {
 		switch e.name() {
 		case "t":
 			size += len(e.Text)
-		case "jc", "ind", "tab", "ptab", "pStyle", "numPr", "bidi", "framePr":
+		case "jc", "ind", "tab", "ptab", "pStyle", "rStyle", "numPr", "bidi", "framePr", "w":
 			isMoved = true
+		case "sz":
+			const largestUsual = 24 // half points
+			isMoved = isMoved || e.number(0) > largestUsual
 		case "drawing", "pict", "AlternateContent":
 			isMoved = isMoved || e.find("inline") != nil
 		default:
@@ -153,14 +163,22 @@ func (m margins) coversIn(parent *element, all []reach) []reach {
 		case name == "AlternateContent":
 			all = m.coversIn(alternative(e), all)
 		case name == "anchor":
-			all = append(all, m.reachOfDrawing(e)...)
+			all = append(all, anywhereIfBlank(e, m.reachOfDrawing(e))...)
 		case slices.Contains([]string{"rect", "roundrect", "oval", "shape", "group"}, name):
-			all = append(all, m.reachOfOldShape(e)...)
+			all = append(all, anywhereIfBlank(e, m.reachOfOldShape(e))...)
 		default:
 			all = m.coversIn(e, all)
 		}
 	}
 	return all
+}
+
+// anywhereIfBlank spares no short paragraph beside a shape that has neither a picture nor text, and so is no logo.
+func anywhereIfBlank(shape *element, reaches []reach) []reach {
+	if len(reaches) > 0 && shape.find("pic") == nil && shape.find("imagedata") == nil && shape.find("t") == nil {
+		reaches[0].left = 0
+	}
+	return reaches
 }
 
 // reachOf is for any opaque shape in front of the text. A logo or a signature can't be told from a cover.
