@@ -192,10 +192,13 @@ func TestACatchUpFromPartOfTheDisksKeepsWallsAndRecoversTheRestLater(t *testing.
 	backup, old, r := filepath.Join(t.TempDir(), "backup"), t.TempDir(), rand.New(rand.NewPCG(13, 14))
 	clause, rest, host := randomParagraph(r)+"\n\n", randomParagraph(r)+"\n\n", randomParagraph(r)+"\n\n"+randomParagraph(r)+"\n\n"
 	moved := map[string]string{"memo.md": rest, "open.md": host + clause, "new.md": randomParagraph(r)}
+	moved["filed.md"], moved["refiled.md"] = randomParagraph(r)+"\n\n"+randomParagraph(r)+"\n\n", randomParagraph(r)
+	filed := moved["filed.md"] + moved["refiled.md"]
 	require.True(t, t.Run("the old cluster", func(t *testing.T) {
 		c, shelf := rig.Start(t, smallClusterWith(cluster.Embedding{})), filepath.Join(t.TempDir(), "shelf")
 		s := open(t, c)
-		loadTexts(t, c, shelf, map[string]string{"memo.md": clause + rest, "open.md": host})
+		loadTexts(t, c, shelf, map[string]string{"memo.md": clause + rest, "open.md": host, "filed.md": filed})
+		s.permit("folder:legal viewer user:ana", "doc:shelf/filed.md parent folder:legal")
 		s.permit("folder:shelf viewer user:ana", "folder:shelf viewer user:ben", "doc:shelf/memo.md blocked user:ben")
 		mustRun(t, "backup", "--dir", c.Dir, backup)
 		loadTexts(t, c, shelf, moved)
@@ -211,16 +214,39 @@ func TestACatchUpFromPartOfTheDisksKeepsWallsAndRecoversTheRestLater(t *testing.
 		loadTexts(t, c, filepath.Join(t.TempDir(), "shelf"), moved)
 		require.NotNil(t, s.get("ana", "shelf/open.md"))
 		require.Nil(t, s.get("ben", "shelf/open.md"))
+		require.Nil(t, s.get("ben", "shelf/refiled.md"))
 		require.NotNil(t, s.get("ben", "shelf/new.md"))
 	})
 	t.Run("with every disk in the end", func(t *testing.T) {
 		c, s := restoredFrom(t, backup)
 		picketFails(t, "no replica of the permission store", catchUpWith(t, c, old, "v*")...)
-		require.Contains(t, mustRun(t, "catch-up", "--dir", c.Dir, old), "Recovered 3 documents")
+		require.Contains(t, mustRun(t, "catch-up", "--dir", c.Dir, old), "Recovered 5 documents")
 		serveAgain(t, c)
 		require.Contains(t, strings.Join(s.texts("ana"), " "), strings.TrimSpace(clause))
 		require.Equal(t, []string{moved["new.md"]}, s.texts("ben"))
 	})
+}
+
+func TestARetractionUnderTheOldClustersNameReachesAPastedSection(t *testing.T) {
+	t.Parallel()
+	backup, old, r := filepath.Join(t.TempDir(), "backup"), t.TempDir(), rand.New(rand.NewPCG(15, 16))
+	section := func() string { return "# Part\n\n" + randomParagraph(r) + "\n\n" }
+	pasted, rest, host := section(), section()+section(), section()+section()+section()+section()
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		c, shelf := rig.Start(t, smallClusterWith(cluster.Embedding{})), filepath.Join(t.TempDir(), "shelf")
+		loadTexts(t, c, shelf, map[string]string{"first.md": pasted + rest, "host.md": host})
+		open(t, c).permit("folder:shelf viewer user:ana")
+		mustRun(t, "backup", "--dir", c.Dir, backup)
+		loadTexts(t, c, shelf, map[string]string{"final.md": pasted + rest, "host.md": host})
+		c.WaitReady()
+		retire(t, c, old)
+	}))
+	c, s := restoredFrom(t, backup)
+	serveAgain(t, c)
+	loadTexts(t, c, filepath.Join(t.TempDir(), "shelf"), map[string]string{"third.md": rest, "host.md": host + pasted})
+	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	served := strings.Join(s.texts("ana", s.retract("shelf/final.md")), " ")
+	require.Equal(t, strings.Count(host, "."), strings.Count(served, "."), served)
 }
 
 func TestABackupMarksRetractedTextItself(t *testing.T) {

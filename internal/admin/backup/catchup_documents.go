@@ -41,6 +41,7 @@ func (c *catchUp) versions(ctx context.Context, old *survivor) error {
 		func(ctx context.Context) error { return c.listTheirMoves(ctx, old) },
 		func(ctx context.Context) error { return c.carryOthers(ctx, old, ours) },
 		records.mergeAll,
+		func(ctx context.Context) error { return records.shareTransfers(ctx, holds.moves) },
 		holds.release,
 		holds.purge,
 		func(ctx context.Context) error { return c.noteCaughtUp(ctx, old) },

@@ -105,10 +105,17 @@ func (c *catchUp) repeatLostCopies(ctx context.Context) error {
 func (c *catchUp) repeatCopy(ctx context.Context, lost lostCopy, copies *batcher[*picketv1.PermissionChange]) error {
 	giver, giverErr := c.readVersion(ctx, lost.From)
 	taker, takerErr := c.readVersion(ctx, lost.To)
-	if err := cmp.Or(giverErr, takerErr); err != nil {
+	from, to := "doc:"+lost.From, "doc:"+cmp.Or(taker.MovedTo, lost.To)
+	parent, err := readRecord(ctx, c.Session, token.Permissions, keys.FactKey(to, keys.Parent, ""))
+	if err = cmp.Or(giverErr, takerErr, err); err != nil {
 		return err
 	}
 	// An id that has been loaded again here is in use, and may start no link.
 	vacated := lost.Vacated && giver.Number <= c.origin.VersionsUsed
-	return copies.add(copyOf("doc:"+lost.From, "doc:"+cmp.Or(taker.MovedTo, lost.To), vacated))
+	if parent == "" { // as an import does for a new id, which then gets no default folder if the old one was filed elsewhere
+		unplaced := copyOf(from, to, vacated)
+		unplaced.GetCopyRestrictions().Placed = false
+		err = copies.add(unplaced)
+	}
+	return cmp.Or(err, copies.add(copyOf(from, to, vacated)))
 }

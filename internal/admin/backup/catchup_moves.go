@@ -243,6 +243,29 @@ func (m *merger) joinTaker(moved move, to taker) (err error) {
 	return err
 }
 
+// shareTransfers tells the old cluster's places which sentences have left for which hosts, so that a later retraction finds them.
+func (m *merger) shareTransfers(ctx context.Context, moves []move) error {
+	for _, moved := range moves {
+		for _, theirs := range moved.theirsAlone {
+			stored, err := m.reread(ctx, theirs.ID)
+			ours := &wire.Version{}
+			if err = cmp.Or(err, ours.UnmarshalVT(stored.ours.GetValue())); err != nil {
+				return err
+			}
+			merged := proto.CloneOf(ours)
+			for _, transfer := range moved.giver.Transfers {
+				if slices.ContainsFunc(moved.takers, func(t taker) bool { return t.ID == transfer.To && t.getsWalls }) {
+					keys.AddTransfer(merged, transfer)
+				}
+			}
+			if err := m.save(stored, ours, merged, false); err != nil {
+				return err
+			}
+		}
+	}
+	return m.flush()
+}
+
 // join links the old cluster's place of a file to ours, for what will be closed later. Our own link may not do: it is
 // from an earlier version, or its numbers fall among those of another file that the old cluster had at the new id.
 func (m *merger) join(moved move, kind wire.MoveRecord_Kind, theirs, ours versions.Place) error {

@@ -184,8 +184,18 @@ func (w *writer) carryPlacement(original, s *slot, r restrictions) {
 			w.setDerived(namedPrefix, s.fact.Name(), folder, nil)
 		}
 	case !isThere:
-		w.withhold(s, original.target, w.entitled(s, original, placers))
+		w.withhold(s, w.guessedFolder(s, original.target), w.entitled(s, original, placers))
 	}
+}
+
+// guessedFolder returns the folder that a new id is withheld for, once it has text from another. Its own directory
+// replaces no earlier guess, since releaseToFolders would then put it there with the other folder's text.
+func (w *writer) guessedFolder(s *slot, folder []byte) []byte {
+	_, id, _ := strings.Cut(s.fact.Name(), ":")
+	if earlier := s.guess().GetTarget(); len(earlier) > 0 && !s.present && !w.links.reused[s.fact.Name()] && string(folder) == path.Dir(id) {
+		return earlier
+	}
+	return folder
 }
 
 // isPlacedSince reports whether a document's folder may have been chosen in answer to the same link, when it last came.
