@@ -40,7 +40,7 @@ func (w *earlierWordReader) read(parent *element, at place) {
 		case name == "r":
 			w.readRun(e, at)
 		case name == "tbl":
-			inside.table = e
+			inside = inside.within(e)
 			w.read(e, inside)
 		case name == "tr":
 			w.endParagraph()

@@ -51,7 +51,7 @@ func TestHTMLGivesOnlyWhatIsShown(t *testing.T) {
 	require.ErrorContains(t, err, "too many")
 }
 
-func wordFileOf(t *testing.T, body string, styles ...string) []byte {
+func wordFileOf(t testing.TB, body string, styles ...string) []byte {
 	const ns = ` xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main"`
 	var file bytes.Buffer
 	archive := zip.NewWriter(&file)

@@ -207,7 +207,7 @@ func (w *wordReader) partsOf(parent *element, name string) (parts []*element) {
 
 func (w *wordReader) readTable(table *element, at place) {
 	w.endParagraph()
-	at.table = table
+	at = at.within(table)
 	rows := slices.DeleteFunc(w.partsOf(table, "tr"), isRowHidden)
 	var above []cell
 	for _, at.row = range rows {

@@ -21,7 +21,9 @@ type wordStyles struct {
 type place struct {
 	paragraphStyle string
 	table, row     *element
-	inCell         bool
+	// tableProperties spares each cell a search of all the rows, in a table that has none.
+	tableProperties *element
+	inCell          bool
 	// isUnsure says that a shape may cover the text, that its row has no room for it, or that it is out of date.
 	isUnsure bool
 	// paper is the colour behind the text.
@@ -80,7 +82,12 @@ func defaultParagraphStyle(styles *element) string {
 
 func isTrue(attribute string) bool { return slices.Contains([]string{"1", "true", "on"}, attribute) }
 
-func (at place) tableStyle() string { return at.table.child("tblPr", "tblStyle").value() }
+func (at place) within(table *element) place {
+	at.table, at.tableProperties = table, table.child("tblPr")
+	return at
+}
+
+func (at place) tableStyle() string { return at.tableProperties.child("tblStyle").value() }
 
 // inherited returns what a run's styles say of a property, the nearest first.
 func (w *wordStyles) inherited(run *element, at place, name string) []*element {
@@ -150,12 +157,12 @@ func (w *wordStyles) cellShade(cell *element, at place) *colour {
 		case "lastCol":
 			kind, applies = "lastColumn", cell == at.row.lastChild("tc")
 		}
-		look := at.table.child("tblPr", "tblLook").attribute(kind)
+		look := at.tableProperties.child("tblLook").attribute(kind)
 		if applies && (isTrue(look) || look == "" && strings.HasPrefix(kind, "first")) {
 			byStyle = cmp.Or(part.child("tcPr", "shd"), byStyle)
 		}
 	}
-	return shade(cmp.Or(cell.child("tcPr", "shd"), at.table.child("tblPr", "shd"), byStyle))
+	return shade(cmp.Or(cell.child("tcPr", "shd"), at.tableProperties.child("shd"), byStyle))
 }
 
 // shapeShade returns the colour inside an element that may be a shape. That of a theme isn't known, unless it is white.

@@ -49,9 +49,12 @@ type shownMarkdown struct {
 	doubts []string
 }
 
+// inlinePicture captures the bytes of a picture that an editor has pasted in.
+var inlinePicture = regexp.MustCompile(`data:image/[\w.+-]+;base64,([\w+/=]+)`)
+
 // dropHidden returns nil if readers see all of a text.
 func dropHidden(markdown string) (*shownMarkdown, error) {
-	if !strings.ContainsAny(markdown, "<~") {
+	if !strings.ContainsAny(markdown, "<~") && !strings.Contains(markdown, ";base64,") {
 		return nil, nil
 	}
 	source := []byte(markdown)
@@ -61,6 +64,9 @@ func dropHidden(markdown string) (*shownMarkdown, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	for _, found := range inlinePicture.FindAllSubmatchIndex(source, -1) {
+		all.raise(span{found[2], found[3]}, hidden)
 	}
 	if !slices.ContainsFunc(all, func(s sight) bool { return s != shown }) {
 		return nil, nil
