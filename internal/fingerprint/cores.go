@@ -17,7 +17,8 @@ var label = regexp.MustCompile(`^[^\n]*?(?::[*_]*\s+| -{1,2} | ?— ?| – )|^(?
 // eachCore gives the folded core of each of some chunks' sentences.
 func eachCore(chunks []*picketv1.Chunk, visit func(core []byte)) {
 	for _, chunk := range chunks {
-		f := foldChunks([]*picketv1.Chunk{{Text: unaccented(undecorated(chunk.GetText()))}})
+		plain := withoutMarkup(withoutMarksWhere(chunk.GetText(), isLikelyMark))
+		f := foldChunks([]*picketv1.Chunk{{Text: unaccented(plain)}})
 		start := 0
 		for i, end := range f.sentenceEnds {
 			text, core := f.openings[i], f.text[start:end]

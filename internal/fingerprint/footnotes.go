@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -86,8 +87,24 @@ func withoutNoteLetters(text string) string {
 	}
 }
 
-// withoutPlainMarks gives the pattern, which is slow, only the words in which a digit could be a mark.
 func withoutPlainMarks(text string) string {
+	return withoutMarksWhere(text, func(_, _ string) bool { return true })
+}
+
+// likelyMark is a plain word with a number below 100, or with any after its punctuation. The group is that punctuation.
+var likelyMark = regexp.MustCompile(`^[^\pL\d]*[\pL'’–—-]+(?:["'”’)]*\d{1,2}(?:,\d{1,2})*[^\pL\d]*|([^\pL\d]+)\d+(?:,\d+)*)$`)
+
+// isLikelyMark tells a footnote's mark from the end of a reference, such as "claim470", "claims.leeds.17" or "ref.17 is".
+// Within a document any may be a mark. Between files, a reference is often all that tells two letters' sentences apart.
+func isLikelyMark(word, rest string) bool {
+	parts := likelyMark.FindStringSubmatch(word)
+	next, _ := utf8.DecodeRuneInString(strings.TrimSpace(rest))
+	return parts != nil && (!strings.ContainsAny(parts[1], ".:") || !unicode.IsLower(next))
+}
+
+// withoutMarksWhere leaves out the marks of the words that pass a test, which also gets the text after them.
+// It gives the patterns, which are slow, only the words in which a digit could be a mark.
+func withoutMarksWhere(text string, test func(word, rest string) bool) string {
 	const spaces = " \t\n\f\r"
 	var out strings.Builder
 	copied := 0
@@ -98,6 +115,9 @@ func withoutPlainMarks(text string) string {
 		start := max(copied, strings.LastIndexAny(text[:i], spaces)+1)
 		for i < len(text) && strings.IndexByte(spaces, text[i]) < 0 {
 			i++
+		}
+		if !test(text[start:i], text[i:]) {
+			continue
 		}
 		out.WriteString(text[copied:start])
 		out.WriteString(plainMark.ReplaceAllStringFunc(text[start:i], withoutPlainMark))

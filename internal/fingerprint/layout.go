@@ -66,8 +66,11 @@ func anyAfter(text, sign string, test func(rest string) bool) bool {
 	}
 }
 
-func undecorated(text string) string {
-	text = "\n" + withoutNoteLetters(withoutPlainMarks(text))
+func undecorated(text string) string { return withoutMarkup(withoutPlainMarks(text)) }
+
+// withoutMarkup leaves out all decorations but plain digits.
+func withoutMarkup(text string) string {
+	text = "\n" + withoutNoteLetters(text)
 	for _, d := range decorations {
 		if d.mayMatch(text) {
 			text = d.pattern.ReplaceAllString(text, "$1$2")
