@@ -58,7 +58,8 @@ func (m Marks) Settled() Marks {
 	return setOf(marks)
 }
 
-// Missing returns the marks that the set lacks of its own text, where some chunks have that.
+// Missing returns the marks that the set lacks of its text in doubt, where some chunks have that. What it lacks of
+// other text was left out because it was served.
 func (m Marks) Missing(chunks []*picketv1.Chunk, space Space) Marks {
 	var whole []*picketv1.Chunk
 	var missing []mark
@@ -72,7 +73,7 @@ func (m Marks) Missing(chunks []*picketv1.Chunk, space Space) Marks {
 			whole = append(whole, chunk)
 		}
 		for text := range sentencesOf(headingLine.ReplaceAllString(chunk.GetText(), "")) {
-			if own := markPassage(text, kindOf(text)); m.hasAs(own, own.kind(), earlierSentence) || m.hasAs(own, earlierAnywhere) {
+			if own := markPassage(text, kindOf(text)); doubted.hasAs(own, earlierSentence, earlierAnywhere) {
 				missing = append(append(missing, own), markParts(text)...)
 			}
 		}
