@@ -157,8 +157,10 @@ func (x *ledger) isCommon(hash uint32) bool {
 	if len(w.keepers)+len(w.losers)+len(w.cutters) < unrelatedFiles {
 		return false
 	}
-	// A move may be a paste and then a cut. A footer, though, also leaves other files or goes on spreading.
-	isMovingNow := len(w.losers) == 1 && w.givers[x.firstID(w.losers[0])] && w.takers == 0
+	// A move may be a paste and then a cut. A footer, though, is in many files, leaves others too, goes on
+	// spreading, or is deleted along with its letter.
+	isCut := len(w.losers) == 1 && w.givers[x.firstID(w.losers[0])] && !x.deleted[w.losers[0]]
+	isMovingNow := isCut && w.takers == 0 && len(w.keepers) < manyFiles
 	var unrelated []string
 	for _, id := range slices.Sorted(slices.Values(slices.Concat(w.keepers, w.losers, w.cutters))) {
 		isRelative := func(other string) bool { return x.firstID(other) == x.firstID(id) || x.isAlike(other, id) }
