@@ -15,7 +15,7 @@ The options were weighed on paper. Only the last of each table was built.
 | with a shard down | against |
 | --- | --- |
 | Refuse to release | One shard would keep the whole cluster from serving |
-| **Release, erase nothing, and fail `status` until a second release** | A plain put can serve purged text meanwhile, until that release retracts it |
+| **Release, erase nothing, refuse puts over content that can't be found, and fail `status` until a second release** | What was put during the hold is served until then |
 
 | for content that the index has lost | against |
 | --- | --- |

@@ -58,8 +58,35 @@ func (g *gateway) storeLostAgain(ctx context.Context, docs []*picketv1.Document,
 	return nil
 }
 
-// lostAmong returns the versions whose content no voter has, if most of each shard's have answered.
+// refuseOverUnchecked keeps puts off the documents that a lost write may have purged, if the cluster serves before
+// picket release could find out.
+func (g *gateway) refuseOverUnchecked(ctx context.Context, docs []*picketv1.Document) error {
+	m, _ := g.follower.Mirror()
+	if m == nil || m.Control(token.Versions, keys.UncheckedLossKey) == nil || m.Control(token.Versions, keys.LossKey) != nil {
+		return nil
+	}
+	ids := make([]string, len(docs))
+	for i, doc := range docs {
+		ids[i] = doc.Id
+	}
+	live, err := g.readVersions(ctx, ids...)
+	maps.DeleteFunc(live, func(_ string, v *wire.Version) bool { return v.Retracted })
+	if unseen, _ := g.unseenAmong(ctx, live); len(unseen) > 0 && err == nil {
+		return refusal.Unavailable(refusal.Held, "the version store went back, and may have lost a purge of %s: "+
+			"run picket release once the index nodes are up", refusal.List(slices.Sorted(maps.Keys(unseen))))
+	}
+	return err
+}
+
 func (g *gateway) lostAmong(ctx context.Context, versions map[string]*wire.Version) map[string]*wire.Version {
+	if unseen, areLost := g.unseenAmong(ctx, versions); areLost {
+		return unseen
+	}
+	return nil
+}
+
+// unseenAmong returns the versions whose content no voter says that it has. They are lost if most of each shard's have answered.
+func (g *gateway) unseenAmong(ctx context.Context, versions map[string]*wire.Version) (_ map[string]*wire.Version, areLost bool) {
 	ids, req := slices.Collect(maps.Keys(versions)), &wire.HoldsRequest{}
 	for _, id := range ids {
 		req.Slots = append(req.Slots, &wire.Slot{Document: keys.Hash(id), Content: versions[id].Content})
@@ -92,10 +119,7 @@ func (g *gateway) lostAmong(ctx context.Context, versions map[string]*wire.Versi
 			}
 		}
 	}
-	if slices.ContainsFunc(slices.Collect(maps.Values(lead)), func(n int) bool { return n <= 0 }) {
-		return nil
-	}
-	return lost
+	return lost, !slices.ContainsFunc(slices.Collect(maps.Values(lead)), func(n int) bool { return n <= 0 })
 }
 
 // storeAgain stages committed versions, and the copies that holds have kept of them if those are lost too.
@@ -156,7 +180,7 @@ func (g *gateway) reportLoss(ctx context.Context, status *wire.NodeStatus) {
 	}
 	if m.Control(token.Versions, keys.UncheckedLossKey) != nil {
 		status.Faults = append(status.Faults, "the index has yet to be compared with the version store that went back, so no "+
-			"text is erased, and a purge may have been lost: put nothing again, and run picket release once the index nodes are up")
+			"text is erased, and a purge may have been lost: run picket release once the index nodes are up")
 	}
 	layout, err := g.currentLayout(ctx)
 	isRetired := func(shard uint32) bool { return g.Cluster.Config().IsShardRetired(int(shard)) }

@@ -69,6 +69,9 @@ func restage[Resp any](ctx context.Context, g *gateway, try func(replanned bool)
 func (g *gateway) tryPut(
 	ctx context.Context, w *write, embedder *putEmbedder, req *picketv1.PutDocumentsRequest, replanned bool,
 ) (*picketv1.PutDocumentsResponse, error) {
+	if err := g.refuseOverUnchecked(ctx, req.Documents); err != nil {
+		return nil, err
+	}
 	planner := g.loadingSinceArrival()
 	if replanned {
 		planner = g.loading()

@@ -162,7 +162,8 @@ func (c *check) retractErased(ctx context.Context) error {
 			return fmt.Errorf("retracting the documents whose content was erased: %w", err)
 		}
 		sayAll(c.Session, "The content of these documents was erased, so the lost writes may have purged or retracted them. They are "+
-			"retracted. Repeat any purge; put any other with reinstate, or import it with --reinstate-unknown", quoted(ids))
+			"retracted. Repeat any purge, and put the others with reinstate. import --reinstate-unknown does that for every "+
+			"file that it is given, so first delete those that must stay out", quoted(ids))
 	}
 	return nil
 }
