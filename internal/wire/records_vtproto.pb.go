@@ -745,6 +745,16 @@ func (m *RawWrite_Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OpensNothing {
+		i--
+		if m.OpensNothing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Expected != nil {
 		i -= len(m.Expected)
 		copy(dAtA[i:], m.Expected)
@@ -2927,6 +2937,9 @@ func (m *RawWrite_Entry) SizeVT() (n int) {
 	if m.Expected != nil {
 		l = len(m.Expected)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OpensNothing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5720,6 +5733,26 @@ func (m *RawWrite_Entry) UnmarshalVT(dAtA []byte) error {
 				m.Expected = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpensNothing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OpensNothing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

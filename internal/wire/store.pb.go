@@ -171,7 +171,9 @@ type Command struct {
 	// Names the secret that signs the write's token, or is 0.
 	Signer uint64 `protobuf:"fixed64,60,opt,name=signer,proto3" json:"signer,omitempty"`
 	// The feed that it speaks for, or "hand", for the audit history.
-	Source        string `protobuf:"bytes,70,opt,name=source,proto3" json:"source,omitempty"`
+	Source string `protobuf:"bytes,70,opt,name=source,proto3" json:"source,omitempty"`
+	// The revisions of the same request's earlier steps, in order. It is not late for what those closed.
+	OwnRevisions  []uint64 `protobuf:"varint,71,rep,packed,name=own_revisions,json=ownRevisions,proto3" json:"own_revisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *Command) GetSource() string {
 		return x.Source
 	}
 	return ""
+}
+
+func (x *Command) GetOwnRevisions() []uint64 {
+	if x != nil {
+		return x.OwnRevisions
+	}
+	return nil
 }
 
 type Outcome struct {
@@ -1460,7 +1469,7 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"F\n" +
 	"\x06Roster\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x06R\fincarnations\x12\x18\n" +
-	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\xc3\x02\n" +
+	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\xe8\x02\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -1473,7 +1482,8 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\bbased_on\x18\b \x01(\bR\abasedOn\x12\x18\n" +
 	"\aupgrade\x18\t \x01(\bR\aupgrade\x12\x16\n" +
 	"\x06signer\x18< \x01(\x06R\x06signer\x12\x16\n" +
-	"\x06source\x18F \x01(\tR\x06source\"w\n" +
+	"\x06source\x18F \x01(\tR\x06source\x12#\n" +
+	"\rown_revisions\x18G \x03(\x04R\fownRevisions\"w\n" +
 	"\aOutcome\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
