@@ -1738,7 +1738,9 @@ type MoveRecord struct {
 	// Of a transfer: the lowest hashes of the sentences that went over this link.
 	Passages []uint32 `protobuf:"fixed32,11,rep,packed,name=passages,proto3" json:"passages,omitempty"`
 	// Release 0.1.2 kept one record for two ids, so this may also stand for moves of the old id's earlier files.
-	MayRepeat     bool `protobuf:"varint,12,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	MayRepeat bool `protobuf:"varint,12,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	// Of a feed's move: the last revision at which a load took the old id's restrictions over this link.
+	Inherited     uint64 `protobuf:"varint,13,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1827,6 +1829,13 @@ func (x *MoveRecord) GetMayRepeat() bool {
 		return x.MayRepeat
 	}
 	return false
+}
+
+func (x *MoveRecord) GetInherited() uint64 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
 }
 
 type BackupRecord struct {
@@ -3090,7 +3099,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01\x12\x16\n" +
 	"\x06others\x18\a \x03(\tR\x06others\x12\x16\n" +
 	"\x06spared\x18\b \x03(\x04R\x06sparedB\x10\n" +
-	"\x0e_first_written\"\xf9\x02\n" +
+	"\x0e_first_written\"\x97\x03\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
@@ -3102,7 +3111,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	" \x03(\fR\vtextDigests\x12\x1a\n" +
 	"\bpassages\x18\v \x03(\aR\bpassages\x12\x1d\n" +
 	"\n" +
-	"may_repeat\x18\f \x01(\bR\tmayRepeat\"}\n" +
+	"may_repeat\x18\f \x01(\bR\tmayRepeat\x12\x1c\n" +
+	"\tinherited\x18\r \x01(\x04R\tinherited\"}\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +

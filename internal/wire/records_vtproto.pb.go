@@ -2523,6 +2523,11 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Inherited != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inherited))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.MayRepeat {
 		i--
 		if m.MayRepeat {
@@ -3666,6 +3671,9 @@ func (m *MoveRecord) SizeVT() (n int) {
 	}
 	if m.MayRepeat {
 		n += 2
+	}
+	if m.Inherited != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Inherited))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10441,6 +10449,25 @@ func (m *MoveRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayRepeat = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			m.Inherited = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Inherited |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
