@@ -192,7 +192,7 @@ func field(resp *http.Response, name string) string {
 func (c *call) advance(ctx context.Context) (time.Duration, bool) {
 	silence := c.watch()
 	if silence < c.patience {
-		if now()-c.lastSent > c.overdue {
+		if c.isOverdue() {
 			c.overdue *= 2
 			c.transport.CloseIdleConnections() // whatever ended that one may have ended these
 			c.start(ctx, c.pick(func(int) bool { return true }))
@@ -211,6 +211,15 @@ func (c *call) advance(ctx context.Context) (time.Duration, bool) {
 	}
 	c.backoff = min(2*c.backoff, lastBackoff)
 	return c.backoff/2 + rand.N(c.backoff/2), true
+}
+
+// isOverdue gives a put that may be waiting for its vectors longer than a gateway does, since a copy would be embedded too.
+func (c *call) isOverdue() bool {
+	if c.req.URL.Path == picketv1connect.DocumentServicePutDocumentsProcedure &&
+		slices.ContainsFunc(c.gateways, func(g *gateway) bool { return g.embeds.Load() }) {
+		c.overdue = max(c.overdue, mostOverdue)
+	}
+	return now()-c.lastSent > c.overdue
 }
 
 func (c *call) start(ctx context.Context, gateway int) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/header"
 )
 
 const (
@@ -33,6 +34,8 @@ type gateway struct {
 	// Either lasts until it serves a call or a health check.
 	failing, silent atomic.Bool
 	probing         atomic.Bool
+	// embeds says that it has an embedding endpoint.
+	embeds atomic.Bool
 	// usual is a moving mean of the time that its searches take.
 	usual clock.Mean
 }
@@ -132,6 +135,7 @@ func (g *gateway) ready() bool {
 		return false
 	}
 	defer resp.Body.Close()
+	g.embeds.Store(resp.Header.Get(header.Embeds) != "")
 	_, err = io.Copy(io.Discard, resp.Body)
 	g.heard.Store(int64(now()))
 	return err == nil && resp.StatusCode == http.StatusOK

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/header"
 	"larkmoor.example/picket/internal/refusal"
 )
 
@@ -91,4 +93,20 @@ func TestARepeatsRefusalDoesNotSayThatNothingWasDone(t *testing.T) {
 			require.Equal(t, want, code)
 		})
 	}
+}
+
+func TestAPutThatMayBeEmbeddingIsNotCopied(t *testing.T) {
+	b := twoGateways(t)
+	isOverdue := func(procedure string) bool {
+		c := newCall(b, b.write, &http.Request{URL: &url.URL{Path: procedure}}, nil)
+		c.lastSent = now() - 4*time.Minute
+		return c.isOverdue()
+	}
+	require.True(t, isOverdue(picketv1connect.DocumentServicePutDocumentsProcedure))
+	b.gateways[1].probes = answerer(func(*http.Request) (*http.Response, error) {
+		return &http.Response{StatusCode: http.StatusOK, Header: http.Header{header.Embeds: {"1"}}, Body: http.NoBody}, nil
+	})
+	require.True(t, b.gateways[1].ready())
+	require.False(t, isOverdue(picketv1connect.DocumentServicePutDocumentsProcedure))
+	require.True(t, isOverdue(picketv1connect.DocumentServiceRetractDocumentsProcedure))
 }

@@ -51,6 +51,7 @@ func (s *Service) Faults(ctx context.Context) (faults []string) {
 }
 
 // anyRestarted reports whether any of the nodes has started again, perhaps with another disk.
+// One that has fallen silent may have too, at an address that this gateway has yet to learn.
 func (s *Service) anyRestarted(ctx context.Context, starts map[string]uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
@@ -58,9 +59,9 @@ func (s *Service) anyRestarted(ctx context.Context, starts map[string]uint64) bo
 	var calls sync.WaitGroup
 	for name, start := range starts {
 		calls.Go(func() {
-			now, err := s.nodes.To(name).List(ctx, &wire.ListTrailRequest{})
+			now, _ := s.nodes.To(name).List(ctx, &wire.ListTrailRequest{}) // a silent node's start is 0
 			_, current := s.Cluster.Config().Node(name)
-			if !current || err == nil && now.Start != start {
+			if !current || now.GetStart() != start {
 				restarted.Store(true)
 			}
 		})

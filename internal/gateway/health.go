@@ -10,6 +10,7 @@ import (
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/header"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -75,6 +76,9 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 }
 
 func (g *gateway) readyz(w http.ResponseWriter, _ *http.Request) {
+	if g.Endpoint != nil {
+		w.Header().Set(header.Embeds, "1")
+	}
 	if g.health.Load().Ready {
 		_, _ = w.Write([]byte("ready\n"))
 	} else { // it needs no credential, so it names no node

@@ -12,3 +12,6 @@ const NoBasis = "none"
 // SnapshotOnce asks a gateway, with any value, to leave the snapshot out of each
 // result of a search. It is the response's own, and a third of a short result.
 const SnapshotOnce = "Picket-Snapshot-Once"
+
+// Embeds is in the answer to a health check if the gateway has an embedding endpoint, for which a put may wait minutes.
+const Embeds = "Picket-Embeds"

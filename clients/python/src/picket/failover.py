@@ -31,6 +31,7 @@ class Gateway:
     in_flight: int = 0
     heard: float = 0.0
     avoided: bool = False
+    embeds: bool = False
     probing: asyncio.Task[None] | None = None
 
     async def send(self, via: httpx.AsyncClient, path: str, body: bytes, headers: dict[str, str]) -> httpx.Response:
@@ -50,8 +51,8 @@ class Gateway:
     async def _probe(self) -> None:
         ready = False
         with contextlib.suppress(httpx.TransportError):
-            ready = (await self.http.get(self.url + "/readyz", timeout=PROBE_TIMEOUT)).is_success
-            self.heard = monotonic()
+            answer = await self.http.get(self.url + "/readyz", timeout=PROBE_TIMEOUT)
+            ready, self.embeds, self.heard = answer.is_success, "Picket-Embeds" in answer.headers, monotonic()
         if self.avoided or not ready:
             await asyncio.sleep(PROBE_REST)
         self.avoided = self.avoided and not ready
@@ -144,8 +145,7 @@ class Call:
         """Starts an attempt if one is called for, and returns how long to wait before looking again."""
         silence = self._watch()
         if silence < self.policy.patience:
-            overdue = min(LEAST_OVERDUE + len(self.body) / BYTES_A_SECOND, MOST_OVERDUE) * 2**self.copies
-            if monotonic() - self.last_sent > overdue:
+            if monotonic() - self.last_sent > self._overdue() * 2**self.copies:
                 self.copies += 1
                 self._start(min(self.balancer.gateways, key=_burden), self.balancer.fresh)
             return self.policy.patience / 2
@@ -161,6 +161,12 @@ class Call:
         if self.failure is None or self.policy.is_write and self.running and not self.unsure:
             raise PicketError("unavailable", "no gateway answers")
         raise self.failure
+
+    def _overdue(self) -> float:
+        """A put that may be waiting for its vectors gets longer than a gateway gives it: a copy is embedded too."""
+        if self.path.endswith("/PutDocuments") and any(gateway.embeds for gateway in self.balancer.gateways):
+            return MOST_OVERDUE
+        return min(LEAST_OVERDUE + len(self.body) / BYTES_A_SECOND, MOST_OVERDUE)
 
     def _watch(self) -> float:
         """Checks on the gateways that hold an attempt, and returns the shortest of their silences."""
