@@ -87,9 +87,11 @@ type NodeStatus struct {
 	// It has found damage in its files that isn't repaired yet.
 	Damaged bool `protobuf:"varint,45,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// It is one of a majority of empty disks, and waits for picket accept-loss.
-	LostMajority bool   `protobuf:"varint,56,opt,name=lost_majority,json=lostMajority,proto3" json:"lost_majority,omitempty"`
-	Leader       bool   `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
-	History      uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
+	LostMajority bool `protobuf:"varint,56,opt,name=lost_majority,json=lostMajority,proto3" json:"lost_majority,omitempty"`
+	// Its permissions are yet to be brought up to date, so a restriction may miss a user's or group's other names.
+	Upgrading bool   `protobuf:"varint,71,opt,name=upgrading,proto3" json:"upgrading,omitempty"`
+	Leader    bool   `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
+	History   uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
 	// Index nodes. Replicas of a shard have equal digests at equal revisions.
 	Documents      uint64     `protobuf:"varint,8,opt,name=documents,proto3" json:"documents,omitempty"`
 	Chunks         uint64     `protobuf:"varint,9,opt,name=chunks,proto3" json:"chunks,omitempty"`
@@ -234,6 +236,13 @@ func (x *NodeStatus) GetDamaged() bool {
 func (x *NodeStatus) GetLostMajority() bool {
 	if x != nil {
 		return x.LostMajority
+	}
+	return false
+}
+
+func (x *NodeStatus) GetUpgrading() bool {
+	if x != nil {
+		return x.Upgrading
 	}
 	return false
 }
@@ -419,7 +428,7 @@ var File_picket_wire_status_proto protoreflect.FileDescriptor
 const file_picket_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18picket/wire/status.proto\x12\vpicket.wire\"\a\n" +
-	"\x05Empty\"\x83\a\n" +
+	"\x05Empty\"\xa1\a\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
@@ -435,7 +444,8 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\x0fold_connections\x18+ \x01(\rR\x0eoldConnections\x12\x19\n" +
 	"\bhas_data\x18, \x01(\bR\ahasData\x12\x18\n" +
 	"\adamaged\x18- \x01(\bR\adamaged\x12#\n" +
-	"\rlost_majority\x188 \x01(\bR\flostMajority\x12\x16\n" +
+	"\rlost_majority\x188 \x01(\bR\flostMajority\x12\x1c\n" +
+	"\tupgrading\x18G \x01(\bR\tupgrading\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\bR\x06leader\x12\x18\n" +
 	"\ahistory\x18\a \x01(\x06R\ahistory\x12\x1c\n" +
 	"\tdocuments\x18\b \x01(\x04R\tdocuments\x12\x16\n" +

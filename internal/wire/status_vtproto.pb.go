@@ -82,6 +82,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Upgrading {
+		i--
+		if m.Upgrading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.AdminKeyFile) > 0 {
 		i -= len(m.AdminKeyFile)
 		copy(dAtA[i:], m.AdminKeyFile)
@@ -500,6 +512,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.AdminKeyFile)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Upgrading {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1262,6 +1277,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				m.AdminKeyFile = []byte{}
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Upgrading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Upgrading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
