@@ -3,10 +3,13 @@ package keyword
 import (
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // An amount is one word however it is written: 1,250, 1,250.00, 1'250 and 1.250,00 all read as 1250. Any other fraction
-// is a second word of a chain, and keeps its zeros, since clause 4.10 is not clause 4.1.
+// is a second word of a chain, and keeps its zeros, since clause 4.10 is not clause 4.1. Where a text is plainly
+// a sum, its second reading has the other spelling.
 
 // thousandsMarks are the marks that may stand between the groups of an amount's digits.
 var thousandsMarks = []string{",", ".", "'", "’", "\u00a0", "\u2009", "\u202f"}
@@ -88,4 +91,57 @@ func continuesCode(text string, ws []word) bool {
 		}
 	}
 	return false
+}
+
+// otherFraction returns "5" if the last word is the 50 of $12.50 or 1,250.50, and the reverse. Otherwise it returns "".
+func otherFraction(text string, ws []word) string {
+	last := len(ws) - 1
+	if last < 1 || ws[last].joiner != '.' || ws[last].letters > 0 || ws[last-1].letters > 0 {
+		return ""
+	}
+	whole, w := &ws[last-1], &ws[last]
+	digits := text[w.start:w.end]
+	tenths := strings.TrimRight(digits, "0")
+	switch {
+	case len(tenths) != 1 || len(digits) > 2 || !endsNumber(text[w.end:]):
+		return ""
+	case !whole.amount && !isBesideCurrency(text, whole.start, w.end):
+		return ""
+	case digits == tenths:
+		return tenths + "0"
+	}
+	return tenths
+}
+
+func isBesideCurrency(text string, start, end int32) bool {
+	const spaces = " \u00a0\u202f"
+	before, _ := utf8.DecodeLastRuneInString(strings.TrimRight(text[:start], spaces))
+	rest := strings.TrimLeft(text[end:], spaces)
+	after, size := utf8.DecodeRuneInString(rest)
+	return unicode.Is(unicode.Sc, before) || unicode.Is(unicode.Sc, after) && leadingDigits(rest[size:]) == 0
+}
+
+// isList reports whether an amount may as well be a list, as in "pages 101,102": rising numbers of three digits.
+func isList(text string, w *word) bool {
+	if !w.amount || isBesideCurrency(text, w.start, w.end) || !endsNumber(text[w.end:]) {
+		return false
+	}
+	before := ""
+	for item := range strings.SplitSeq(text[w.start:w.end], ",") {
+		if len(item) != 3 || leadingDigits(item) != 3 || item <= before {
+			return false
+		}
+		before = item
+	}
+	return true
+}
+
+// appendItems appends the items of an amount that may be a list.
+func appendItems(ws []word, text string, list *word) []word {
+	for start, joiner := list.start, list.joiner; start < list.end; start, joiner = start+int32(len("101,")), 0 {
+		item := word{meaning: meaningOf(text[start:][:3], false), start: start, end: start + 3, joiner: joiner}
+		item.rejoined = true
+		ws = append(ws, item)
+	}
+	return ws
 }

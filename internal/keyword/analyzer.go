@@ -23,6 +23,8 @@ type word struct {
 	start, end int32 // in bytes
 	// joiner is the punctuation that alone stands between it and the word before, or 0.
 	joiner byte
+	// inDump says that it and the word before are in a dump.
+	inDump bool
 }
 
 // A meaning is what follows from a word's spelling.
@@ -34,6 +36,8 @@ type meaning struct {
 	stop, spaceless bool
 	// amount says that it was written with thousands or a fraction of zero, and rejoined that only a second reading has it.
 	amount, rejoined bool
+	// fraction says that it is another spelling of an amount's fraction, which is no term by itself.
+	fraction bool
 }
 
 // An occurrence is a term at one place in a text. It covers the words from first to last.
@@ -75,7 +79,7 @@ func (a *analyzer) analyze(text string, skimmer *Skimmer, into *analyzed) {
 	into.findOccurrences()
 	into.second = reading{into.second.words[:0], into.second.occurrences[:0]}
 	if a.ambiguous {
-		into.readAgain(text)
+		into.readAgain(text, true)
 	}
 }
 
@@ -145,8 +149,12 @@ func (a *analyzer) settleLast(text string, ws []word) (settled []word, end int) 
 		w.joiner = joinerOf(text, &ws[last-1], w)
 		a.ambiguous = a.ambiguous || text[w.start-1] <= ' ' && isBroken(text, &ws[last-1], w)
 	}
+	if w.joiner == '@' {
+		joinMailbox(text, ws[:last])
+	}
 	if w.letters == 0 {
 		extendAmount(text, ws)
+		a.ambiguous = a.ambiguous || otherFraction(text, ws) != "" || isList(text, w)
 	}
 	return ws, int(w.end)
 }

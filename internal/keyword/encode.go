@@ -19,7 +19,7 @@ const (
 	flagRequired = 1 << iota
 	flagLoose
 	flagStop
-	flagIdentifier
+	flagCode
 )
 
 var le = binary.LittleEndian
@@ -30,7 +30,7 @@ func (q *Query) Encode(weights Weights) []byte {
 	b := le.AppendUint16(append(make([]byte, 0, encodedHead+encodedTerm*len(kept.Terms)), weights[0]), uint16(len(kept.Terms)))
 	for i, t := range kept.Terms {
 		var flags byte
-		for bit, set := range [...]bool{t.Required, t.loose, t.stop, t.identifier} {
+		for bit, set := range [...]bool{t.Required, t.loose, t.stop, t.code} {
 			if set {
 				flags |= 1 << bit
 			}
@@ -64,7 +64,7 @@ func DecodeScorer(b []byte) *Scorer {
 		q.Terms[i] = QueryTerm{
 			Term: Term(le.Uint64(own)), lastStem: own[12], nextStem: own[13],
 			Required: flags&flagRequired != 0, loose: flags&flagLoose != 0,
-			stop: flags&flagStop != 0, identifier: flags&flagIdentifier != 0,
+			stop: flags&flagStop != 0, code: flags&flagCode != 0,
 		}
 		if 0 < follower && follower <= count {
 			q.Terms[i].follower = Term(le.Uint64(rest[(follower-1)*encodedTerm:]))

@@ -2,6 +2,7 @@ package keyword
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,6 +57,11 @@ func TestAnIdentifierIsFoundBesideOtherMarks(t *testing.T) {
 	for _, id := range []string{"CLM-2026-004417", "HP-123", "A1-77", "AB/12/345", "ana@larkmoor.example"} {
 		for _, before := range []string{"", "No.", "1.", "7,", "ref:", "12/", "#", "policy-", "¹", "Nº", "(", "洪"} {
 			for _, after := range []string{"", ".It", ".1", ".v2.gz", ",250", ",250.00", "/2", "_1", "(a)", "²", ".³", "—a", "'s", "*", "水"} {
+				longer := slices.Contains([]string{"No.", "1.", "policy-"}, before) || after == ".It" || after == ".v2.gz"
+				if strings.Contains(id, "@") && longer { // it is another address
+					requireMissed(t, [][2]string{{id, before + id + after}})
+					continue
+				}
 				requireFound(t, [][2]string{{id, before + "[" + id + "]" + after}})
 			}
 		}

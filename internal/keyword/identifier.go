@@ -16,6 +16,11 @@ const (
 	adjoining = ' '
 	// maxPiece bounds the words in a piece of a longer identifier.
 	maxPiece = 8
+	// leastDump is how many codes, with the same mark between each, make a dump such as 3f:a0:9c:... It is one
+	// identifier, as 1.4.2 is. Its pieces would be seven terms for every three bytes.
+	leastDump = 13
+	// These marks may stand within an address, before its @ and after it.
+	mailboxMarks, domainMarks = ".-_+'", ".-"
 )
 
 func joinerOf(text string, before, w *word) byte {
@@ -48,6 +53,64 @@ func joinerOf(text string, before, w *word) byte {
 	return 0
 }
 
+// joinMailbox joins the last words, which an @ follows, by the marks that join words only in an address.
+func joinMailbox(text string, ws []word) {
+	for i := len(ws) - 1; i > 0 && !ws[i-1].spaceless; i-- {
+		switch text[ws[i-1].end:ws[i].start] {
+		case "+":
+			ws[i].joiner = '+'
+		case "'", "’":
+			ws[i].joiner = '\''
+		}
+		if !ws[i].isJoinedBy(mailboxMarks) {
+			return
+		}
+	}
+}
+
+func (w *word) isJoinedBy(marks string) bool { return strings.IndexByte(marks, w.joiner) >= 0 }
+
+// cutsAddress reports whether the piece of a chain from one word to another has an @, and only part of its address.
+func cutsAddress(ws []word, from, to int) bool {
+	start, end := from+1, to
+	for start < to && ws[start].isJoinedBy(mailboxMarks) {
+		start++
+	}
+	for end > from+1 && ws[end].isJoinedBy(domainMarks) {
+		end--
+	}
+	return ws[start].joiner == '@' && ws[from].isJoinedBy(mailboxMarks) ||
+		ws[end].joiner == '@' && continuesDomain(ws[to+1:])
+}
+
+// continuesDomain reports whether the words after a domain belong to it. A last number is a footnote's mark.
+func continuesDomain(ws []word) bool {
+	if len(ws) == 0 || !ws[0].isJoinedBy(domainMarks) {
+		return false
+	}
+	return ws[0].letters > 0 || ws[0].joiner == '-' || len(ws) > 1 && ws[1].isJoinedBy(domainMarks)
+}
+
+// markDumps sets inDump in a chain's words.
+func markDumps(chain []word) {
+	for i := range chain {
+		chain[i].inDump = false
+	}
+	start := 0
+	for end := 1; end <= len(chain); end++ {
+		codes := end < len(chain) && !chain[end-1].isPlain() && !chain[end].isPlain()
+		if codes && chain[end].joiner == chain[start+1].joiner {
+			continue
+		}
+		for i := start + 1; i < end && end-start >= leastDump; i++ {
+			chain[i].inDump = true
+		}
+		if start = end; codes {
+			start-- // only the mark has changed
+		}
+	}
+}
+
 func isInvisible(r rune) bool {
 	return r > unicode.MaxASCII && unicode.In(r, unicode.Cf, unicode.Variation_Selector)
 }
@@ -74,14 +137,15 @@ func chainEnd(ws []word, i int) int {
 func (w *word) isPlain() bool { return w.digits == 0 && w.letters >= 3 }
 
 // runsOn reports whether the mark between two words makes a piece next to it part of something longer, as 4.2 is of
-// 1.4.2. Only a hyphen or a dot does, and only if the piece has the same mark in it.
+// 1.4.2. Only a hyphen, a dot or a dump's mark does, and only if the piece has the same mark in it.
 func runsOn(piece []word, before, after *word) bool {
-	switch after.joiner {
-	case '-':
+	switch {
+	case after.inDump:
+	case after.joiner == '-':
 		if after.isPlain() || before.isPlain() && after.letters > 0 && after == &piece[0] {
 			return false
 		}
-	case '.':
+	case after.joiner == '.':
 		if before.digits == 0 || after.digits == 0 {
 			return false
 		}
@@ -106,14 +170,15 @@ func appendIdentifiers(occurrences []occurrence, ws []word, first, last int) []o
 		return occurrences
 	}
 	occurrences = append(occurrences, compound(ws, first, last))
+	markDumps(ws[first : last+1])
 	for from := first; from < last; from++ {
 		for to := from + 1; to <= min(last, from+maxPiece-1); to++ {
 			piece := ws[from : to+1]
 			if from > first && runsOn(piece, &ws[from-1], &ws[from]) {
 				break
 			}
-			whole := from == first && to == last
-			if !whole && (to == last || !runsOn(piece, &ws[to], &ws[to+1])) && isIdentifier(piece) {
+			whole, ends := from == first && to == last, to == last || !runsOn(piece, &ws[to], &ws[to+1])
+			if !whole && ends && isIdentifier(piece) && !cutsAddress(ws, from, to) {
 				occurrences = append(occurrences, compound(ws, from, to))
 			}
 		}

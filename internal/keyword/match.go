@@ -2,6 +2,8 @@ package keyword
 
 import (
 	"cmp"
+	"iter"
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -24,18 +26,57 @@ func (q *Query) PhrasesIn(r *Reader) bool {
 }
 
 func (t *analyzed) hasPhrase(phrase []uint64) bool {
-	return indexOfPhrase(t.words, phrase, 0) >= 0 || indexOfPhrase(t.second.words, phrase, 0) >= 0
+	for range t.placesOf(phrase) {
+		return true
+	}
+	return false
 }
 
-// indexOfPhrase returns the first word, not before from, at which the phrase stands, or -1.
-func indexOfPhrase(ws []word, phrase []uint64, from int) int {
-	same := func(w word, exact uint64) bool { return w.exact == exact }
-	for at := from; at+len(phrase) <= len(ws); at++ {
-		if slices.EqualFunc(ws[at:at+len(phrase)], phrase, same) {
-			return at
+// A cursor is the words of each reading of a text, from some byte on.
+type cursor [2][]word
+
+// skipTo drops the words that start before a byte.
+func (c *cursor) skipTo(start int32) {
+	for i := range c {
+		for len(c[i]) > 0 && c[i][0].start < start {
+			c[i] = c[i][1:]
 		}
 	}
-	return -1
+}
+
+// startOf returns where the first of some words starts, which is past any text if there is none.
+func startOf(ws []word) int32 {
+	if len(ws) == 0 {
+		return math.MaxInt32
+	}
+	return ws[0].start
+}
+
+// lastOf returns the last word of a phrase that starts at a byte, or nil. It takes each word from either reading.
+func (c cursor) lastOf(phrase []uint64, start int32) (last *word) {
+	for _, exact := range phrase {
+		c.skipTo(start)
+		i := slices.IndexFunc(c[:], func(ws []word) bool { return len(ws) > 0 && ws[0].start == start && ws[0].exact == exact })
+		if i < 0 {
+			return nil
+		}
+		last, start = &c[i][0], startOf(c[i][1:])
+	}
+	return last
+}
+
+// placesOf yields the first byte and the last word of each place where a phrase stands, without overlaps.
+func (t *analyzed) placesOf(phrase []uint64) iter.Seq2[int32, *word] {
+	return func(yield func(int32, *word) bool) {
+		for c := (cursor{t.words, t.second.words}); len(c[0])+len(c[1]) > 0; {
+			start := min(startOf(c[0]), startOf(c[1]))
+			if last := c.lastOf(phrase, start); last == nil {
+				c.skipTo(start + 1)
+			} else if c.skipTo(last.end); !yield(start, last) {
+				return
+			}
+		}
+	}
 }
 
 // Matches returns where the query's words stand in the reader's chunk, in order and without overlaps.
@@ -43,32 +84,32 @@ func (q *Query) Matches(r *Reader) (inTitle, inText []Match) {
 	return q.matches(r.title, &r.ofTitle), q.matches(r.text, &r.ofText)
 }
 
-// appendPlaces appends the matches in one reading of a text, counted in bytes.
-func (q *Query) appendPlaces(found []Match, text string, a *reading) []Match {
-	add := func(first, last int) {
-		end := int(a.words[last].end)
-		if last > first && a.words[last].joiner == '(' && strings.HasPrefix(text[end:], ")") {
+// places returns the matches in a text, counted in bytes.
+func (q *Query) places(text string, a *analyzed) (found []Match) {
+	add := func(start int32, last *word) {
+		end := int(last.end)
+		if last.start > start && last.joiner == '(' && strings.HasPrefix(text[end:], ")") {
 			end++
 		}
-		found = append(found, Match{int(a.words[first].start), end})
+		found = append(found, Match{int(start), end})
 	}
-	for _, o := range a.occurrences {
-		if i := q.find(o.term); i >= 0 && q.Terms[i].loose {
-			add(int(o.first), int(o.last))
+	for _, r := range [...]*reading{&a.reading, &a.second} {
+		for _, o := range r.occurrences {
+			if i := q.find(o.term); i >= 0 && q.Terms[i].loose {
+				add(r.words[o.first].start, &r.words[o.last])
+			}
 		}
 	}
 	for _, p := range q.phrases {
-		phrase := p.exact
-		for at := indexOfPhrase(a.words, phrase, 0); at >= 0; at = indexOfPhrase(a.words, phrase, at+len(phrase)) {
-			add(at, at+len(phrase)-1)
+		for start, last := range a.placesOf(p.exact) {
+			add(start, last)
 		}
 	}
 	return found
 }
 
 func (q *Query) matches(text string, a *analyzed) []Match {
-	found := q.appendPlaces(nil, text, &a.reading)
-	found = joinOverlaps(q.appendPlaces(found, text, &a.second))
+	found := joinOverlaps(q.places(text, a))
 	found = found[:min(len(found), maxMatches)]
 	var bytes, points int
 	count := func(to int) int {

@@ -36,9 +36,10 @@ type QueryTerm struct {
 	// Required says that it is part of a phrase.
 	Required bool
 
-	loose      bool // it stands outside the phrases, so it matches anywhere
-	stop       bool
-	identifier bool
+	loose bool // it stands outside the phrases, so it matches anywhere
+	stop  bool
+	// An identifier is never cut from a query. One that is a code also weighs more.
+	identifier, code bool
 	// follower is the term after it, if there is one. They stand together where a wording has these two stems in turn.
 	follower           Term
 	lastStem, nextStem byte
@@ -54,7 +55,7 @@ func Parse(text string) *Query {
 	var terms []QueryTerm
 	for part, quoted := range splitQuotes(text) {
 		r.Read("", part)
-		ws := queryWords(&r.ofText)
+		ws := queryWords(part, &r.ofText)
 		terms = appendQueryTerms(terms, part, ws, quoted)
 		if quoted && len(ws) > 0 {
 			q.addPhrase(ws)
@@ -69,9 +70,9 @@ func Parse(text string) *Query {
 }
 
 // queryWords returns the words of a stretch of a query. A space there is meant, whatever the script.
-func queryWords(t *analyzed) []word {
+func queryWords(text string, t *analyzed) []word {
 	ws := t.words
-	if len(t.second.words) > 0 {
+	if t.readAgain(text, false); len(t.second.words) > 0 {
 		ws = t.second.words
 	}
 	for i := range ws {
@@ -171,7 +172,8 @@ func appendQueryTerms(terms []QueryTerm, text string, all []word, quoted bool) [
 	previous := -1 // the last term that is not a stop word
 	for _, o := range queryOccurrences(all) {
 		ws := all[o.first : o.last+1]
-		t := QueryTerm{Term: o.term, Required: quoted, loose: !quoted, identifier: isCode(ws)}
+		t := QueryTerm{Term: o.term, Required: quoted, loose: !quoted, code: isCode(ws)}
+		t.identifier = t.code || isIdentifier(ws) && !isSum(ws)
 		t.spelling = text[ws[0].start:ws[0].end]
 		t.stop = len(ws) == 1 && ws[0].stop && !written.namesSomething(int(o.first))
 		if !t.stop {
@@ -221,6 +223,11 @@ func queryOccurrences(ws []word) (list []occurrence) {
 func isMeasure(chain []word) bool {
 	return chain[0].letters == 0 && chain[0].digits <= 3 &&
 		!slices.ContainsFunc(chain[1:], func(w word) bool { return w.joiner != '-' || !w.isPlain() })
+}
+
+// isSum reports whether a chain is like 1,250.75.
+func isSum(chain []word) bool {
+	return len(chain) == 2 && chain[0].amount && chain[1].joiner == '.' && chain[1].letters == 0
 }
 
 // isCode reports whether a term names one thing, as a claim's number does, and a year or a sum doesn't.

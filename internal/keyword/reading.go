@@ -9,8 +9,9 @@ import (
 
 // Some text can be read in two ways. A hyphen at a line's end may join two words or break one, and a superscript may be
 // a footnote's mark or a power. The first reading takes the words apart and leaves superscripts out: "third party",
-// "subsidence". The second puts them together: "insurance", "m2". A chunk matches by either, and a query is read in
-// the second way.
+// "subsidence". The second puts them together: "insurance", "m2". A query is read in the second way.
+// In a chunk, the second reading also spells a sum's fraction the other way, and takes apart a number that may be a
+// list. A chunk matches by either reading, and a phrase may change between them at any word.
 
 // A reading is a text's words, and the terms in them.
 type reading struct {
@@ -29,10 +30,15 @@ func isSuperscript(r rune) bool { return unicode.Is(superscripts, r) }
 
 // readAgain makes the second reading of a text. It has no words if it would be the same as the first, and it has only
 // the occurrences that the first lacks.
-func (t *analyzed) readAgain(text string) {
+func (t *analyzed) readAgain(text string, ofChunk bool) {
 	ws, differs := t.second.words[:0], false
+	t.second.words = ws
 	for i := 0; i < len(t.words); i++ {
 		w := t.words[i]
+		if ofChunk && isList(text, &w) {
+			ws, differs = appendItems(ws, text, &w), true
+			continue
+		}
 		if i+1 < len(t.words) && isBroken(text, &w, &t.words[i+1]) {
 			i++
 			w.meaning = meaningOf(fold(text[w.start:w.end]+text[t.words[i].start:t.words[i].end]), false)
@@ -40,8 +46,11 @@ func (t *analyzed) readAgain(text string) {
 		} else if power := powerOf(text, &w); power != "" {
 			w.meaning = meaningOf(raise(fold(text[w.start:w.end]), fold(power)), false)
 			w.end, w.rejoined = w.end+int32(len(power)), true
+		} else if other := otherFraction(text, t.words[:i+1]); ofChunk && other != "" {
+			w.meaning = meaningOf(other, false)
+			w.rejoined, w.fraction = true, true
 		}
-		if len(ws) > 0 && ws[len(ws)-1].rejoined {
+		if len(ws) > 0 && ws[len(ws)-1].rejoined && w.joiner == 0 {
 			w.joiner = joinerOf(text, &ws[len(ws)-1], &w)
 		}
 		ws, differs = append(ws, w), differs || w.rejoined
@@ -52,7 +61,7 @@ func (t *analyzed) readAgain(text string) {
 	t.second.words = ws
 	t.second.findOccurrences()
 	t.second.occurrences = slices.DeleteFunc(t.second.occurrences, func(o occurrence) bool {
-		return !slices.ContainsFunc(ws[o.first:o.last+1], func(w word) bool { return w.rejoined })
+		return ws[o.first].fraction || !slices.ContainsFunc(ws[o.first:o.last+1], func(w word) bool { return w.rejoined })
 	})
 }
 

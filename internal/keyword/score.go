@@ -97,14 +97,14 @@ func (q *Query) cut(weights Weights) (kept *Query, keptWeights []byte) {
 }
 
 func (t *QueryTerm) boost() float32 {
-	if t.identifier {
+	if t.code {
 		return identifierBoost
 	}
 	return 1
 }
 
 func (t *QueryTerm) titleShare() float32 {
-	if t.identifier {
+	if t.code {
 		return 1 // the document that is named for it goes before any that cites it
 	}
 	return titleShare

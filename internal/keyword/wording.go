@@ -6,9 +6,11 @@ import (
 )
 
 // A Wording says which word stands at each position of a chunk: first the title's, then a zero, and then the text's.
-// A second reading of either follows, after another zero.
+// A second reading of either follows, after another zero, and so does each pair of words that only a change of
+// reading has.
 // A stop word takes one byte, which is below firstHashByte. Any other word takes two that are not: a hash of its stem,
-// and a hash of its exact form. So a wording has every phrase of its chunk, and very seldom one more.
+// and a hash of its exact form. So a wording has every phrase of a chunk with one reading, and very seldom one more.
+// Of a phrase in any other chunk, it has each two words in turn.
 type Wording []byte
 
 const firstHashByte = 96
@@ -26,9 +28,23 @@ func (r *Reader) AppendWording(to Wording) Wording {
 	to = appendCodes(to, r.ofTitle.words)
 	to = append(to, 0)
 	to = appendCodes(to, r.ofText.words)
-	for _, second := range [...][]word{r.ofTitle.second.words, r.ofText.second.words} {
-		if len(second) > 0 {
-			to = appendCodes(append(to, 0), second)
+	return r.ofText.appendSecond(r.ofTitle.appendSecond(to))
+}
+
+func (t *analyzed) appendSecond(to Wording) Wording {
+	second := t.second.words
+	if len(second) == 0 {
+		return to
+	}
+	to = appendCodes(append(to, 0), second)
+	for i := 1; i < len(second); i++ {
+		if !second[i-1].rejoined || !second[i].rejoined {
+			continue
+		}
+		at, both := slices.BinarySearchFunc(t.words, second[i].start, func(w word, start int32) int { return int(w.start - start) })
+		if both {
+			to = appendCodes(append(to, 0), []word{t.words[at-1], second[i]})
+			to = appendCodes(append(to, 0), []word{second[i-1], t.words[at]})
 		}
 	}
 	return to
@@ -47,11 +63,29 @@ func appendCodes(to Wording, ws []word) Wording {
 // MayHavePhrases reports false if a chunk with the wording lacks one of the query's phrases.
 func (q *Query) MayHavePhrases(w Wording) bool {
 	for _, p := range q.phrases {
-		if !bytes.Contains(w, p.wording) {
+		if !bytes.Contains(w, p.wording) && (bytes.Count(w, []byte{0}) < 2 || !w.hasEachPair(p.wording)) {
 			return false
 		}
 	}
 	return true
+}
+
+// hasEachPair reports whether the wording has each word of a phrase with the next.
+func (w Wording) hasEachPair(phrase Wording) bool {
+	for ; len(phrase) > 0; phrase = phrase[phrase.wordEnd(0):] {
+		if !bytes.Contains(w, phrase[:phrase.wordEnd(phrase.wordEnd(0))]) {
+			return false
+		}
+	}
+	return true
+}
+
+// wordEnd returns the end of the word that starts at a byte, if one does.
+func (w Wording) wordEnd(start int) int {
+	if start < len(w) && w[start] >= firstHashByte {
+		start++
+	}
+	return min(start+1, len(w))
 }
 
 // A PairHash stands for two words in turn, as a Wording has them. It is below PairHashes.
