@@ -45,9 +45,9 @@ type places struct {
 	inTitle, inText []keyword.Match
 }
 
-// maxReweighs bounds how often a search starts again because its samples have changed under it. After that, its weights
-// are those of a slightly earlier snapshot, which was fenced for it too.
-const maxReweighs = 2
+// maxReweighs bounds how often a search starts again because its samples have changed under it. After that, all
+// its terms weigh the same.
+const maxReweighs = 4
 
 // lacksSamples reports whether the weights are not those of all that the user may see, which makes an answer partial.
 func (k *keywords) lacksSamples() bool {
@@ -149,9 +149,7 @@ func (s *search) weighAndAsk(ctx context.Context) error {
 			s.useWeights(k.terms.Weigh(samples))
 			s.ask(ctx, time)
 		case round == maxRounds:
-			s.useWeights(k.terms.Weigh(nil))
-			k.unweighed = true
-			s.ask(ctx, time)
+			s.askUnweighed(ctx, time)
 		case !sameHints:
 			s.askForSamples(ctx, time)
 		default:
@@ -165,14 +163,26 @@ func (s *search) weighAndAsk(ctx context.Context) error {
 // weightsAreStale draws the samples again, at the snapshot that may be the answer's.
 func (s *search) weightsAreStale(snap *mirror.Snapshot, hints mirror.Hints) bool {
 	k := s.keywords
-	if k == nil || k.sampling == nil || k.unweighed || k.reweighed == maxReweighs {
+	if k == nil || k.sampling == nil || k.unweighed {
 		return false
 	}
 	samples, settled := k.sampling.Draw(sampleRechecker{k, snap})
 	return !settled || !hints.Equal(s.hints) || !bytes.Equal(k.terms.Weigh(samples), k.weights)
 }
 
-func (s *search) reweigh(ctx context.Context) error {
+// askUnweighed asks for candidates by weights that depend on no document, and so can't go stale.
+func (s *search) askUnweighed(ctx context.Context, time int64) {
+	s.useWeights(s.keywords.terms.Weigh(nil))
+	s.keywords.unweighed = true
+	s.ask(ctx, time)
+}
+
+func (s *search) reweigh(ctx context.Context, v *verdict, mayAsk bool) error {
+	if !mayAsk || s.keywords.reweighed == maxReweighs {
+		s.hints = v.hints
+		s.askUnweighed(ctx, v.snapshot.Time)
+		return nil
+	}
 	s.keywords.reweighed++
 	s.keywords.scorer = nil
 	return s.weighAndAsk(ctx)

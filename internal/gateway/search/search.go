@@ -137,8 +137,8 @@ func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again b
 	switch {
 	case mayAsk && s.awaitTitles(ctx):
 		return true, s.askAgain(ctx, v.snapshot.Time)
-	case mayAsk && v.reweigh:
-		return true, s.reweigh(ctx)
+	case v.reweigh: // even after the last round, since the scores depend on what the user may no longer see
+		return true, s.reweigh(ctx, v, mayAsk)
 	case mayAsk && !v.hints.Equal(s.hints): // the user's groups have changed
 		s.hints = v.hints
 		s.ask(ctx, v.snapshot.Time)
