@@ -156,7 +156,7 @@ func (p *pool) stop() {
 }
 
 var (
-	errAbandoned = connect.NewError(connect.CodeCanceled, context.Canceled)
+	errAbandoned = refusal.New(connect.CodeCanceled, "", "%v", context.Canceled) // reading a bare one's reason writes to it
 	errStopping  = refusal.Unavailable(refusal.Unreachable, "the index node is stopping")
 )
 

@@ -64,10 +64,14 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		if len(req.SampleTerms) > 0 {
 			search = func() { f.samples = s.Sample(&req) }
 		}
-		if req.Keywords != nil || len(req.SampleTerms) > 0 {
+		switch {
+		case byWordsAlone:
 			complete = s.WithWords(search)
-		} else {
-			search()
+		case req.Keywords != nil || len(req.SampleTerms) > 0:
+			hadWords := false
+			complete = s.WithVectors(func() { hadWords = s.WithWords(search) }) && hadWords
+		default:
+			complete = s.WithVectors(search)
 		}
 	})
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 )
 
 // format also stands for the terms, lots, postings and wordings of package keyword.
-const format = "postings 4"
+const format = "postings 5"
 
 // The arrays of a file.
 const (
@@ -144,7 +144,24 @@ func Map(path string) (*Index, error) {
 
 // Save writes the index to a new file, with no row marked as unwanted.
 func (x *Index) Save(path string) error {
-	return segfile.Save(path, format, append([][]byte{x.body}, x.laterArrays(x.directory)...)...)
+	w, err := segfile.Create(path, format)
+	if err != nil {
+		return err
+	}
+	defer w.Discard()
+	w.Add(append([][]byte{x.body}, x.laterArrays(x.directory)...)...)
+	if err := x.Check(context.Background().Err); err != nil { // new checksums must not vouch for damage
+		return err
+	}
+	return w.Commit()
+}
+
+// Check is segfile.File.Check, for an index that has a file.
+func (x *Index) Check(pause func() error) error {
+	if x.file == nil {
+		return nil
+	}
+	return x.file.Check(pause)
 }
 
 // SaveAndMap saves the index, and returns the one in the file.

@@ -74,7 +74,8 @@ func (m *Merge) wordings(yield func(uint32, keyword.Wording) bool) {
 }
 
 // Run returns the merged index. Unless path is empty, it is written there as it is made, and mapped. The merge then
-// needs about thirty bytes of memory a row, and two a term, however long the texts are.
+// needs about thirty bytes of memory a row, and two a term, however long the texts are. If an input's file is damaged, its
+// error wraps segfile.ErrDamaged.
 func (m *Merge) Run(ctx context.Context, path string) (*Index, error) {
 	if m.merged.Rows() > MaxRows {
 		return nil, fmt.Errorf("a segment of %d rows is too large for its postings: use more shards", m.merged.Rows())
@@ -182,6 +183,12 @@ func (m *merger) run(ctx context.Context, of *Merge) error {
 		m.addList(term, m.gathered)
 		m.pace.step(16 + len(m.gathered))
 		if err := m.failure(ctx); err != nil {
+			return err
+		}
+	}
+	// Only a check that follows the reading covers all that was read.
+	for _, in := range of.inputs {
+		if err := in.Check(ctx.Err); err != nil {
 			return err
 		}
 	}

@@ -92,9 +92,6 @@ func (b *Builder) saveAndMap(ctx context.Context, seg *Segment, path string) (er
 	return nil
 }
 
-// Check reads the whole of a saved segment. Its error may wrap segfile.ErrFormat or segfile.ErrDamaged.
-func Check(ctx context.Context, path string) error { return segfile.Check(ctx, path, format) }
-
 // Load reads a saved segment's sketches into memory, and maps its codes. The error for a segment of another format, or
 // of other dimensions, wraps segfile.ErrFormat.
 func (e *Engine) Load(path string) (*Segment, error) {

@@ -36,25 +36,53 @@ func Map(path, format string) (*File, error) {
 	return mapFile(file, h)
 }
 
-// Check reads the whole of a file, which also brings it into the page cache. It reads through a mapping of its own, so
-// that nothing is copied. It also syncs the file: a patch that a killed process left in the page cache would
-// otherwise count as done.
+// Check reads the whole of a file, which also brings it into the page cache. It also syncs the file: a patch that a
+// killed process left in the page cache would otherwise count as done.
 func Check(ctx context.Context, path, format string) error {
 	f, err := Map(path, format)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	if err := f.check(ctx); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	if err := f.Check(ctx.Err); err != nil {
+		return err
 	}
 	return syncFile(f.file)
 }
 
-func (f *File) check(ctx context.Context) (err error) {
+// Scrub is File.Check for the file at a path.
+func Scrub(path string, pause func() error) error {
+	file, err := openShared(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // it was only read
+	h, err := readHeader(file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return (&File{file: file, header: h}).Check(pause)
+}
+
+// Check compares the whole file with its checksums, even if it has been removed. A patch that runs meanwhile may look
+// like damage. It calls pause after every 2 MiB, and ends with any error of that.
+func (f *File) Check(pause func() error) error {
+	// Searches may be reading the file's own mapping, and want none of this one's advice.
+	mapped, err := unix.Mmap(int(f.file.Fd()), 0, int(f.header.bodySize()), unix.PROT_READ, unix.MAP_SHARED)
+	if err == nil {
+		defer func() { _ = unix.Munmap(mapped) }() // as in Close
+		err = f.check(mapped, pause)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.file.Name(), err)
+	}
+	return nil
+}
+
+func (f *File) check(mapped []byte, pause func() error) (err error) {
 	sums := make([]uint32, f.header.pieces())
 	if _, err := f.file.ReadAt(Bytes(sums), f.header.bodySize()); err != nil {
-		return err
+		return fmt.Errorf("%w: reading its checksums: %w", ErrDamaged, err)
 	}
 	// A bad disk shows as a memory fault.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -66,9 +94,8 @@ func (f *File) check(ctx context.Context) (err error) {
 			err = fmt.Errorf("%w: it can't be read", ErrDamaged)
 		}
 	}()
-	f.ReadAhead(true)
 	piece := 0
-	for stretch := range slices.Chunk(f.mapped, bufferBytes) {
+	for stretch := range slices.Chunk(mapped, bufferBytes) {
 		load(stretch)
 		for b := range slices.Chunk(stretch, pieceBytes) {
 			if sums[piece] != crc32.Checksum(b, castagnoli) {
@@ -78,7 +105,7 @@ func (f *File) check(ctx context.Context) (err error) {
 			runtime.Gosched() // lets waiting searches run
 		}
 		_ = unix.Madvise(stretch, unix.MADV_DONTNEED) // only advice; the pages stay in the page cache
-		if err := ctx.Err(); err != nil {
+		if err := pause(); err != nil {
 			return err
 		}
 	}

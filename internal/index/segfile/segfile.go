@@ -31,6 +31,9 @@ var (
 	ErrDamaged = errors.New("damaged file")
 )
 
+// IsUnsound reports whether an error says that a file must be made again.
+func IsUnsound(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, ErrFormat) }
+
 type header struct {
 	Magic  uint64
 	Format [48]byte

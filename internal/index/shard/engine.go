@@ -17,8 +17,8 @@ type engine interface {
 	// merge makes a set of rows of others. Unless path is empty, it may save the set there as it goes.
 	merge(ctx context.Context, origins iter.Seq2[vectorSet, run], path string, idle func() bool) (vectorSet, error)
 	load(path string) (vectorSet, error)
-	// check checks the file of a set, if the engine goes on reading from it.
-	check(ctx context.Context, path string) error
+	// readsFiles reports whether a set goes on reading from the file that it was saved to.
+	readsFiles() bool
 	newSearcher(from originals) vectorSearcher
 }
 
@@ -85,7 +85,7 @@ func (hashedEngine) merge(
 
 func (hashedEngine) load(path string) (vectorSet, error) { return nearest.Load(path) }
 
-func (hashedEngine) check(context.Context, string) error { return nil }
+func (hashedEngine) readsFiles() bool { return false }
 
 func (hashedEngine) newSearcher(from originals) vectorSearcher {
 	s := nearest.NewSearcher()

@@ -42,7 +42,7 @@ func (e longEngine) load(path string) (vectorSet, error) {
 	return longSet{seg}, err
 }
 
-func (longEngine) check(ctx context.Context, path string) error { return long.Check(ctx, path) }
+func (longEngine) readsFiles() bool { return true }
 
 func (e longEngine) newSearcher(from originals) vectorSearcher {
 	s := e.NewSearcher()

@@ -82,6 +82,8 @@ func (d *disk) eraseFrom(seg *segment) (done bool) {
 	if seg.file != "" {
 		path = filepath.Join(s.dir, seg.file)
 	}
+	seg.patching.Lock()
+	defer seg.patching.Unlock()
 	unwanted := s.unwantedRows(seg)
 	err := seg.erase(unwanted, path)
 	if errors.Is(err, segfile.ErrDamaged) && errors.Is(s.checkWords(s.running, seg), errWordsLost) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -205,7 +206,12 @@ func (s *Shard) mergeVectors(
 	if err != nil {
 		return nil, "", err
 	}
-	return newSegment(c, vectors), name, nil
+	for i, seg := range inputs {
+		if !damaged[i] && s.hasDamagedVectors(ctx, seg) {
+			err = errVectorsLost
+		}
+	}
+	return newSegment(c, vectors), name, cmp.Or(err, ctx.Err()) // the caller frees them
 }
 
 // idle reports whether searches have stopped arriving.

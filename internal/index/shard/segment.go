@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -16,6 +17,10 @@ type segment struct {
 	refs     atomic.Int32            // views that have it
 	// erasedInFile has the slots whose metadata is known to be gone from its file. It belongs to whoever has made it busy.
 	erasedInFile bitmap
+	// patching is held while its files are changed in place, which may look like damage. It is taken before Shard.mu.
+	patching sync.Mutex
+	// damagedVectors says that searches would read its vectors from a damaged file. It is spoilt too.
+	damagedVectors atomic.Bool
 
 	// Under Shard.mu.
 	number             uint32
@@ -27,7 +32,7 @@ type segment struct {
 	nextTrim           time.Time       // its backlog waits until then
 	saveFailed         time.Time
 	loaded             bool // from disk, and the shard has not settled
-	spoilt             bool // an erasure has failed in its files, so a merge must replace it
+	spoilt             bool // its files are damaged, or an erasure has failed in them, so a merge must replace it
 	busy               bool // a worker is merging or saving it
 }
 

@@ -45,6 +45,8 @@ type Stats struct {
 	// at that failed, if it did.
 	WordlessRows int
 	WordsFailure string
+	// DamagedRows counts the live rows whose vectors are being made again. No search by a vector is answered meanwhile.
+	DamagedRows int
 	// PostingsBytes is the size of all postings.
 	PostingsBytes int
 

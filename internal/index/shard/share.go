@@ -87,7 +87,7 @@ func (s *Shard) savedRows() map[string]int {
 	defer s.mu.Unlock()
 	rows := map[string]int{}
 	for _, seg := range s.segments {
-		if seg.file != "" && !seg.loaded && !seg.words().lacking.Load() {
+		if seg.file != "" && !seg.loaded && !seg.spoilt && seg.words().usable() {
 			rows[seg.file] = seg.liveRows
 		}
 	}

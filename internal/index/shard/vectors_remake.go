@@ -10,18 +10,36 @@ import (
 	"larkmoor.example/picket/internal/index/segfile"
 )
 
+var errVectorsLost = errors.New("a segment's vectors were damaged while they were merged")
+
+// WithVectors runs a search, and reports whether no vectors were known to be damaged. If some were, what it found by a
+// vector is incomplete.
+func (s *Shard) WithVectors(search func()) (complete bool) {
+	v := s.acquire()
+	if v == nil {
+		return false
+	}
+	defer v.release()
+	sound := func() bool {
+		return !slices.ContainsFunc(v.parts, func(p part) bool { return p.segment.damagedVectors.Load() })
+	}
+	if !sound() {
+		return false
+	}
+	search()
+	return sound()
+}
+
 // hasDamagedVectors reports whether a busy segment reads vectors from a damaged file. A merge must not copy those,
 // since its new checksums would vouch for the damage.
 func (s *Shard) hasDamagedVectors(ctx context.Context, seg *segment) bool {
-	if seg.file == "" {
-		return false
+	if seg.file != "" && s.engine.readsFiles() && !seg.damagedVectors.Load() {
+		// A file that has gone is still mapped.
+		if err := segfile.Scrub(filepath.Join(s.dir, seg.file)+vectorsSuffix, ctx.Err); segfile.IsUnsound(err) {
+			s.spoil(seg, vectorsSuffix, err)
+		}
 	}
-	err := s.engine.check(ctx, filepath.Join(s.dir, seg.file)+vectorsSuffix)
-	if !errors.Is(err, segfile.ErrDamaged) && !errors.Is(err, segfile.ErrFormat) {
-		return false // a file that has gone is still mapped
-	}
-	s.log.Warn("a segment's vectors will be made again from content", "rows", seg.rows(), "cause", err)
-	return true
+	return seg.damagedVectors.Load()
 }
 
 // remakeVectors makes from content, in their order, the vectors of the origins whose inputs are damaged.

@@ -60,7 +60,10 @@ func (s *Shard) count(seg *segment, stats *Stats) {
 	if w.index.Load().InHeap() {
 		stats.heapPostings += w.size()
 	}
-	if w.lacking.Load() {
+	if seg.damagedVectors.Load() {
+		stats.DamagedRows += seg.liveRows
+	}
+	if !w.usable() {
 		stats.WordlessRows += seg.liveRows
 		stats.WordsFailure = s.remakeFailure
 	}

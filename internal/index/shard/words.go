@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"os"
@@ -31,6 +32,8 @@ type words struct {
 	index atomic.Pointer[inverted.Index]
 	// lacking says that the index is an empty one, in place of the real one (words_mend.go).
 	lacking atomic.Bool
+	// damaged says that the scrub has found the index damaged, and nobody has dropped it yet.
+	damaged atomic.Bool
 
 	// These belong to whoever has made the segment busy.
 	cold     bool              // they were written or copied while other postings filled the page cache
@@ -63,9 +66,13 @@ func (w *words) size() int {
 	return w.index.Load().Size()
 }
 
+// usable reports whether searches may rely on the postings.
+func (w *words) usable() bool { return !w.lacking.Load() && !w.damaged.Load() }
+
 // take makes an index the postings.
 func (w *words) take(x *inverted.Index) {
 	w.index.Swap(x).Release()
+	w.damaged.Store(false)
 	w.lacking.Store(false)
 }
 
@@ -153,6 +160,14 @@ func (b *wordsBuilder) addChunk(doc string, chunk uint32, title, text string) {
 	b.pace.step(len(text) / 4)
 }
 
+// discard frees the pieces, whose files could not be shredded otherwise.
+func (b *wordsBuilder) discard() {
+	b.reader.Close()
+	for _, piece := range b.builder.Pieces() {
+		piece.Release()
+	}
+}
+
 // finish returns the postings in the heap, unless they are large. On an error, they are lacking.
 func (b *wordsBuilder) finish(ctx context.Context) (*words, error) {
 	b.reader.Close()
@@ -215,11 +230,14 @@ func mergeWords(
 		rows += seg.rows()
 	}
 	if rows >= max(rereadShare*merged.rows(), s.tuning.minorRows) {
-		return w, (&remake{shard: s, catalog: merged, wanted: func(row uint32) bool {
+		err := (&remake{shard: s, catalog: merged, wanted: func(row uint32) bool {
 			slot := merged.slotOf(row)
 			from, at := segments[origins[slot].input], origins[slot].slot
 			return from.needsWords(from.rowsOf(at).Start + row - merged.rowsOf(slot).Start)
 		}}).run(ctx, w, "")
+		if !errors.Is(err, errUnreadable) { // the inputs' postings can do without the content
+			return w, err
+		}
 	}
 	inputs, size := make([]*inverted.Index, len(segments)), 0
 	for i, seg := range segments {
@@ -238,7 +256,7 @@ func mergeWords(
 	}
 	size = int(float64(size) * float64(merged.rows()) / float64(rows))
 	err := w.takeMerged(ctx, merge, size, "")
-	if err != nil && ctx.Err() == nil && size < s.tuning.largePostings {
+	if err != nil && ctx.Err() == nil && size < s.tuning.largePostings && !segfile.IsUnsound(err) {
 		return w, nil // the small segments must stay few, even if their postings have nowhere to go
 	}
 	return w, err

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/segfile"
 )
 
@@ -32,7 +31,7 @@ func (s *Shard) WithWords(search func()) (complete bool) {
 
 func (s *Shard) hasWords() bool {
 	v := s.view.Load()
-	return v != nil && !slices.ContainsFunc(v.parts, func(p part) bool { return p.segment.words().lacking.Load() })
+	return v != nil && !slices.ContainsFunc(v.parts, func(p part) bool { return !p.segment.words().usable() })
 }
 
 // openWords gives the loaded segments, which are busy, their saved postings. That takes a pass over the files, which
@@ -50,20 +49,19 @@ func (s *Shard) openWords(segments []*segment) {
 	}
 }
 
-// checkWords checks the file of a busy segment's postings, and drops them if it is damaged. It must precede a merge,
-// whose new checksums would otherwise vouch for the damage, and a purge, which would trip over it.
+// checkWords checks the file of a busy segment's postings, and drops them if it is damaged. It must precede a merge
+// and a purge, which would trip over the damage.
 func (s *Shard) checkWords(ctx context.Context, seg *segment) error {
 	w := seg.words()
-	path := w.fileOr(s.wordsFile(seg))
-	if path == "" || w.lacking.Load() {
+	if w.lacking.Load() {
 		return nil
 	}
-	err := inverted.Check(ctx, path)
-	if !errors.Is(err, segfile.ErrDamaged) && !errors.Is(err, segfile.ErrFormat) {
-		return ctx.Err() // a file that has gone is still mapped
+	err := w.index.Load().Check(ctx.Err)
+	if !segfile.IsUnsound(err) && !w.damaged.Load() {
+		return err
 	}
 	s.log.Warn("a segment's postings will be made again from content", "rows", seg.rows(), "cause", err)
-	w.drop(path)
+	w.drop(w.fileOr(s.wordsFile(seg)))
 	return errWordsLost
 }
 
@@ -131,7 +129,11 @@ func (d *disk) remakeIfDue(ctx context.Context) bool {
 		s.log.Info("made a segment's postings again", "rows", seg.rows(), "took", time.Since(began))
 	} else if ctx.Err() == nil {
 		s.log.Warn("cannot make a segment's postings again", "rows", seg.rows(), "error", err)
-		s.remakeFailure, s.nextRemake = err.Error(), time.Now().Add(longestPause/2*s.tuning.retryPause)
+		pause := longestPause / 2 * s.tuning.retryPause
+		if errors.Is(err, errUnreadable) { // a sound copy has been asked for
+			pause = min(pause, s.tuning.retryPause+time.Since(began))
+		}
+		s.remakeFailure, s.nextRemake = err.Error(), time.Now().Add(pause)
 	}
 	s.publish()
 	return true

@@ -3,6 +3,8 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"larkmoor.example/picket/internal/clock"
@@ -23,11 +25,14 @@ type remake struct {
 	pieces     []*inverted.Index
 	rows, size int            // of the pieces
 	places     []placeInPiece // by slot
-	waits      int            // for damaged content
+	// err says which chunk could not be read. Postings without it would pass for complete, so the remake fails.
+	err error
 }
 
-// A remake waits so many times for one chunk to be repaired, and so many in all.
-const repairTries, mostRepairWaits = 4, 60
+// repairTries is how often a remake waits for one chunk to be repaired.
+const repairTries = 4
+
+var errUnreadable = errors.New("its content is damaged or missing: start a replica that has it, or delete the document and put it again")
 
 type placeInPiece struct{ piece, row uint32 }
 
@@ -101,11 +106,15 @@ func (r *remake) addPiece(ctx context.Context, read []readSlot) error {
 	slices.SortFunc(read, func(a, b readSlot) int { return cmp.Compare(a.slot, b.slot) })
 	b, rows := newWordsBuilder(r.shard), uint32(0)
 	for _, doc := range read {
-		if err := ctx.Err(); err != nil {
-			return err
+		if r.err = cmp.Or(r.err, ctx.Err()); r.err != nil {
+			break
 		}
 		r.places[doc.slot] = placeInPiece{uint32(len(r.pieces)), rows}
 		rows += r.addDocument(b, doc)
+	}
+	if r.err != nil {
+		b.discard()
+		return r.err
 	}
 	made, err := b.finish(ctx)
 	if err != nil {
@@ -146,7 +155,7 @@ func (r *remake) addDocument(b *wordsBuilder, doc readSlot) uint32 {
 
 // textOf reports whether a row of a document needs postings, and returns its text if so.
 func (r *remake) textOf(doc readSlot, row uint32) (title, text string, ok bool) {
-	if !r.wanted(row) {
+	if !r.wanted(row) || r.err != nil {
 		return "", "", false
 	}
 	key, chunk := r.catalog.chunkAt(row)
@@ -155,14 +164,13 @@ func (r *remake) textOf(doc readSlot, row uint32) (title, text string, ok bool) 
 	}
 	// The failed read has asked for a sound copy.
 	for range repairTries {
-		if title, text, ok = r.shard.source.Text(key, chunk); ok || !r.wanted(row) || r.waits == mostRepairWaits {
+		if title, text, ok = r.shard.source.Text(key, chunk); ok || !r.wanted(row) {
 			break
 		}
-		r.waits++
 		clock.Sleep(r.shard.running, r.shard.tuning.retryPause/2)
 	}
 	if !ok && r.wanted(row) {
-		r.shard.log.Error("a chunk can't be read, so this replica won't find it by words", "document", key.Doc)
+		r.err = fmt.Errorf("reading %q: %w", key.Doc, errUnreadable)
 	}
 	return title, text, ok
 }

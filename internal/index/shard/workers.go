@@ -16,6 +16,9 @@ func (s *Shard) startWorkers() {
 	loaded := slices.Clone(s.segments)
 	s.workers.Go(func() { s.openWords(loaded) })
 	s.workers.Go(func() { s.keepWordsCached(ctx) })
+	for _, suffix := range suffixes() {
+		s.workers.Go(func() { s.scrub(ctx, suffix) })
+	}
 	s.workers.Go(func() {
 		work(ctx, s.wakes[0], func() bool {
 			defer s.endMinorStep()

@@ -1,0 +1,36 @@
+package inverted
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/keyword"
+)
+
+func TestNoCopyVouchesForDamage(t *testing.T) {
+	b, r := NewBuilder(), keyword.NewReader()
+	defer r.Close()
+	r.Read("", "flood damage")
+	b.Add(r, "doc", 0)
+	path := filepath.Join(t.TempDir(), "first")
+	x, err := b.Finish().SaveAndMap(path)
+	require.NoError(t, err)
+	defer x.Release()
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = f.WriteAt([]byte{1}, 4096) // in the wording
+	require.NoError(t, err)
+	require.NoError(t, f.Close())
+	require.NoError(t, segfile.Remove(path))
+
+	require.ErrorIs(t, x.Save(path), segfile.ErrDamaged)
+	for _, to := range []string{"", path} {
+		_, err := Join([]*Index{x}).Run(t.Context(), to)
+		require.ErrorIs(t, err, segfile.ErrDamaged)
+	}
+	require.NoFileExists(t, path)
+}
