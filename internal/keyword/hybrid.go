@@ -12,7 +12,7 @@ const identifierLikeness = 0.2
 // likenessOf returns a term's part of Scorer.likeness, given the most that it earns in the text.
 func likenessOf(t QueryTerm, most float32) float32 {
 	once := most / (1 + saturation) / fullPoints
-	if t.identifier {
+	if t.code {
 		return float32(once * identifierLikeness)
 	}
 	return float32(once)

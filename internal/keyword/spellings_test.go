@@ -96,3 +96,9 @@ func TestADumpIsOneIdentifier(t *testing.T) {
 		{"2026-03-01", strings.Repeat("2026-01-01/", 20) + "[2026-03-01]"},
 	})
 }
+
+func TestAShardFusesIdentifiersAsItsGatewayDoes(t *testing.T) {
+	q := Parse("flood CLM-2026-004417 12(b)")
+	weights := q.Weigh(nil)
+	require.InDelta(t, q.Scorer(weights).Fuse(1000, 0.7), DecodeScorer(q.Encode(weights)).Fuse(1000, 0.7), 0)
+}
