@@ -445,7 +445,7 @@ func (f *finder) findCutOff(marks []mark, chunks []*picketv1.Chunk) {
 		}
 	}
 	for start := max(f.lastStop(chunks), len(f.text)-longestOfAll); start+openingSize <= len(f.text); start++ {
-		if f.gaps[start] == betweenWords && start+longest[openingOf(f.text[start:start+openingSize])] > len(f.text) {
+		if f.gaps[start] >= inWord && start+longest[openingOf(f.text[start:start+openingSize])] > len(f.text) {
 			f.hitChunks(start, len(f.text))
 		}
 	}

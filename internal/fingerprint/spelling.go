@@ -90,21 +90,27 @@ func isASCII(text string) bool {
 // isWideCurrency reports whether a character is a currency's sign outside ASCII.
 func isWideCurrency(r rune) bool { return r >= utf8.RuneSelf && unicode.Is(unicode.Sc, r) }
 
+// mostGarblings is twice as many as real text has had. Each takes a pass over the text.
+const mostGarblings = 8
+
 // ungarbled undoes each reading of UTF-8 as Windows-1252 or Latin-1.
 func ungarbled(text string) string {
-	if !strings.Contains(text, "\xc3") { // which begins the first of the characters that any one becomes
-		return text
+	for range mostGarblings {
+		if !strings.Contains(text, "\xc3") { // which begins the first of the characters that any one becomes
+			break
+		}
+		var out strings.Builder
+		for rest := text; rest != ""; {
+			r, size := garbledRune(rest)
+			out.WriteRune(r)
+			rest = rest[size:]
+		}
+		if out.Len() >= len(text) {
+			break
+		}
+		text = out.String()
 	}
-	var out strings.Builder
-	for rest := text; rest != ""; {
-		r, size := garbledRune(rest)
-		out.WriteRune(r)
-		rest = rest[size:]
-	}
-	if out.Len() >= len(text) {
-		return text
-	}
-	return ungarbled(out.String())
+	return text
 }
 
 // garbledRune returns the character whose bytes a text begins with, misread, or else the text's own first one.
