@@ -54,9 +54,14 @@ func markParts(whole string) []mark {
 
 // markFields marks the parts of a sentence that its layout sets apart.
 func markFields(whole string) (marks []mark) {
+	cells := strings.FieldsFunc(strings.TrimSpace(whole), isCellBreak)
+	hasStatement := slices.ContainsFunc(cells, isStatement)
+	if hasStatement {
+		marks = markKeyedCells(cells)
+	}
 	for cell := range strings.FieldsFuncSeq(whole, isCellBreak) {
 		isInRow := len(cell) < len(whole)
-		if marks = appendPart(marks, whole, cell, cellWords); isInRow && isTerse(cell) {
+		if marks = appendPart(marks, whole, cell, cellWords); isInRow && !hasStatement && isTerse(cell) {
 			marks = append(marks, newMark(fold(cell), wholeSentence))
 		}
 		from, starts := 0, fieldStarts(cell, isInRow)
@@ -92,6 +97,17 @@ func isTerse(cell string) bool {
 	}
 	first := strings.ToLower(strings.Trim(words[0], `*_"“`))
 	return !joiners[first] && first != "not" && first != "no" && !capitalised.MatchString(words[1])
+}
+
+// markKeyedCells marks each terse cell along with its row's first. Beside a statement it is most likely a category, which
+// other rows, headings and metadata have too.
+func markKeyedCells(cells []string) (marks []mark) {
+	for i, cell := range cells {
+		if i > 0 && isTerse(cell) {
+			marks = append(marks, newMark(fold(cells[0]+" "+cell), wholeSentence))
+		}
+	}
+	return marks
 }
 
 // fieldBreak is a gap between columns, a dash or a colon, and namedLine begins with the name of a field.
@@ -226,8 +242,14 @@ func markShort(text string) (_ mark, isShort bool) {
 	return newMark(folded, wholeValue), true
 }
 
-// markPairs marks each two words that punctuation or the layout sets apart. A terse cell is found among those.
+// markPairs marks each two words that punctuation or the layout sets apart, but for headings. A terse cell is found among those.
 func markPairs(text string) (marks []mark) {
+	if strings.Contains(text, "#") {
+		text = headingLine.ReplaceAllString(text, "")
+	}
+	for row := range sentencesOf(text) {
+		marks = append(marks, markKeyedCells(strings.FieldsFunc(strings.TrimSpace(row), isCellBreak))...)
+	}
 	isBreak := func(r rune) bool { return isCellBreak(r) || strings.ContainsRune("\n.!?:;", r) }
 	for field := range strings.FieldsFuncSeq(text, isBreak) {
 		if countWords(field) == 2 {
