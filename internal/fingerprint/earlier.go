@@ -92,11 +92,22 @@ func (m Marks) NotServed(served []*picketv1.Chunk) Marks {
 }
 
 // Doubted returns the positions of the chunks with something that may be part of a mark in doubt, and isn't served already.
-func (m Marks) Doubted(chunks, served []*picketv1.Chunk) (positions []uint32) {
+func (m Marks) Doubted(chunks, served []*picketv1.Chunk) []uint32 {
+	return m.doubted(chunks, served, true)
+}
+
+// DoubtedInPut is Doubted for a plain put, which is refused whole and can never end the doubt. It doubts prose only if
+// that may be another spelling of a marked sentence.
+func (m Marks) DoubtedInPut(chunks, served []*picketv1.Chunk) []uint32 {
+	return m.doubted(chunks, served, false)
+}
+
+func (m Marks) doubted(chunks, served []*picketv1.Chunk, anyProse bool) []uint32 {
 	d := m.newDoubt()
 	if d == nil {
 		return nil
 	}
+	d.anyProse = anyProse
 	novel := Novel(chunks, served)
 	isSameSpace := false
 	for i, chunk := range chunks {
@@ -126,6 +137,8 @@ type doubt struct {
 	sentences []mark
 	// mayHaveShort says that some chunk was more than one sentence.
 	mayHaveShort, mayBeVector bool
+	// anyProse says that prose is doubted by its length alone.
+	anyProse bool
 }
 
 // newDoubt returns nil if no mark is in doubt.
@@ -167,7 +180,7 @@ func (d *doubt) between(shortest, longest int) []mark {
 // also make up all but a label of it, and not be its correction: that begins and ends as it does, so it has lost no label.
 func (d *doubt) partsOf(text string) (parts []mark) {
 	whole := markPassage(text, kindOf(text))
-	if d.mayHaveShort {
+	if d.mayHaveShort && d.anyProse {
 		parts = setOf(markShortSentences(text)).ofKind(wholeSentence).list()
 	}
 	if len(d.sentences) == 0 || whole.length() < shortSentence {
@@ -180,7 +193,10 @@ func (d *doubt) partsOf(text string) (parts []mark) {
 	for _, part := range append(fields, whole) {
 		fits := func(old mark) bool {
 			isCorrection := old.kind() == earlierSentence && whole.kind() == sentence && old.opening() == whole.opening()
-			return !isCorrection || part == whole && old.length()-whole.length() <= mostRespelt
+			if !isCorrection {
+				return d.anyProse
+			}
+			return part == whole && old.length()-whole.length() <= mostRespelt
 		}
 		if slices.ContainsFunc(d.between(part.length()+1, part.length()+longestLabel), fits) {
 			parts = append(parts, part)

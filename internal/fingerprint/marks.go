@@ -55,10 +55,11 @@ const (
 	wholeValue
 	// vectorSpace stands for the embedding under which a chunk with only a vector was retracted.
 	vectorSpace
-	// doubtedValue, titleCompared and withheldKey are only among Values.
+	// doubtedValue, titleCompared, withheldKey and rememberedExcerpt are only among Values.
 	doubtedValue
 	titleCompared
 	withheldKey
+	rememberedExcerpt
 )
 
 // exactValue is the kind of most Values.

@@ -46,10 +46,10 @@ func valuesOf(doc *picketv1.Document) []string {
 // A key that has retracted text is withheld with its value. Neither is erased, since the value may be innocent.
 func keyMark(key string) mark { return newMark([]byte(key), withheldKey) }
 
-// isStatement tells a key that could be a sentence from the name of a field, which the retracted text may well use.
-func isStatement(key string) bool {
-	words := countWords(key)
-	return words >= remarkWords || words >= statementWords && endsWithStop(key)
+// isStatement tells a key or a cell that could be a sentence from the name of a field, which the retracted text may well use.
+func isStatement(text string) bool {
+	words := countWords(text)
+	return words >= remarkWords || words >= statementWords && endsWithStop(text)
 }
 
 // statementKeys returns those among all of a document's keys, each once.
@@ -100,6 +100,7 @@ func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 
 // Excerpts returns, as Values.Exact has them, the phrases of a document's metadata that were taken from its retracted
 // chunks, such as a heading or the first words. Those that its id or a kept chunk has too give nothing away.
+// Each comes with a mark by which later versions remember it.
 func Excerpts(doc *picketv1.Document, retracted, kept []*picketv1.Chunk) Marks {
 	if len(retracted) == 0 {
 		return nil
@@ -110,17 +111,29 @@ func Excerpts(doc *picketv1.Document, retracted, kept []*picketv1.Chunk) Marks {
 	}
 	var found []mark
 	for m := range servedAmong(slices.Collect(maps.Keys(phrases)), retracted) {
-		found = append(found, phrases[m]...)
+		for _, value := range phrases[m] {
+			found = append(found, value, value.as(rememberedExcerpt))
+		}
 	}
 	return setOf(found)
 }
 
-// Unserved returns, as Values.Exact has them, a document's phrases among these values that its id and kept chunks lack.
-func (v Values) Unserved(doc *picketv1.Document, kept []*picketv1.Chunk) Marks {
-	if v == (Values{}) {
+// Remembered returns only the marks by which excerpts are remembered. They withhold nothing by themselves.
+func Remembered(exact Marks) Marks { return exact.ofKind(rememberedExcerpt) }
+
+// ExcerptsNotIn returns the remembered excerpts that a document's metadata lacks.
+func (m Marks) ExcerptsNotIn(doc *picketv1.Document) Marks {
+	has := Marks(AllValues(doc))
+	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return has.hasAs(each, exactValue) }))
+}
+
+// Unserved returns, as Values.Exact has them, a document's phrases among these certain or remembered values that its id
+// and kept chunks lack.
+func (m Marks) Unserved(doc *picketv1.Document, kept []*picketv1.Chunk) Marks {
+	if len(m) == 0 {
 		return nil
 	}
-	values := slices.DeleteFunc(valuesOf(doc), func(value string) bool { return !v.Has(value) })
+	values := slices.DeleteFunc(valuesOf(doc), func(value string) bool { return !m.hasAs(valueMark(value), exactValue, rememberedExcerpt) })
 	return setOf(slices.Concat(slices.Collect(maps.Values(unservedPhrases(doc, values, kept)))...))
 }
 

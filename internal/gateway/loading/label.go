@@ -51,30 +51,33 @@ func emptiedValues(doc *picketv1.Document, check *wire.TitleCheck) []byte {
 
 // withheldValues returns the values of metadata that a load's version is served without.
 func (l *load) withheldValues() []byte {
+	still := l.past.stillWithheld(l.doc, l.next, l.reinstates)
 	if isEmptied(l.next) {
-		return emptiedValues(l.doc, l.next.TitleCheck)
+		return fingerprint.Union(emptiedValues(l.doc, l.next.TitleCheck), still)
 	}
-	values := fingerprint.Union(withheldValues(l.doc, l.past.marks, l.next, l.next.TitleCheck), excerpts(l.doc, l.next))
-	if l.reinstates {
-		return values
-	}
-	return fingerprint.Union(values, l.past.stillWithheld(l.doc, l.next))
+	return fingerprint.Join(withheldValues(l.doc, l.past.marks, l.next, l.next.TitleCheck), excerpts(l.doc, l.next), still)
 }
 
-// stillWithheld returns the phrases of a new version's metadata that were withheld from the version before it, and that
-// it doesn't serve. No mark finds an excerpt, such as a summary, which may outlast the chunk that it was taken from.
-func (p *past) stillWithheld(doc *picketv1.Document, next *wire.Version) fingerprint.Marks {
-	var before fingerprint.Marks
+// stillWithheld returns the phrases of a new version's metadata that were withheld before, and that it doesn't serve.
+// No mark finds an excerpt, such as a summary, which may outlast the chunk that it was taken from. So each version also
+// remembers all excerpts, but for those that it reinstates.
+func (p *past) stillWithheld(doc *picketv1.Document, next *wire.Version, reinstates bool) fingerprint.Marks {
+	var before, remembered fingerprint.Marks
 	for _, d := range p.debtors {
+		remembered = fingerprint.Union(remembered, fingerprint.Remembered(d.v.GetWithheldValues()))
 		if d.v != nil && !isEmptied(d.v) {
 			before = fingerprint.Union(before, fingerprint.Certain(d.v.WithheldValues))
 		}
 	}
 	for _, note := range p.notes {
+		remembered = fingerprint.Union(remembered, fingerprint.Remembered(note.GetLearned().GetWithheldValues()))
 		before = fingerprint.Union(before, fingerprint.Certain(note.GetLearned().GetWithheldValues()))
 	}
+	if reinstates {
+		return remembered.ExcerptsNotIn(doc)
+	}
 	_, kept := partition(next, doc.GetChunks())
-	return fingerprint.Values{Exact: string(before)}.Unserved(doc, kept)
+	return fingerprint.Union(remembered, fingerprint.Union(before, remembered).Unserved(doc, kept))
 }
 
 // excerpts returns the values of a version's metadata that are part of its retracted chunks.

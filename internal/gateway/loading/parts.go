@@ -37,9 +37,9 @@ func (l *load) holdUnmarkedParts(ctx context.Context, held []uint32) ([]uint32, 
 
 // mayHaveUnmarkedParts is the same doubt for a plain put.
 func (p *past) mayHaveUnmarkedParts(ctx context.Context, doc *picketv1.Document) bool {
-	if len(p.marks.Doubted(doc.GetChunks(), nil)) == 0 {
+	if len(p.marks.DoubtedInPut(doc.GetChunks(), nil)) == 0 {
 		return false
 	}
 	served, err := p.served(ctx, doc, nil, lacksParts)
-	return err != nil || len(p.marks.Doubted(doc.GetChunks(), served)) > 0
+	return err != nil || len(p.marks.DoubtedInPut(doc.GetChunks(), served)) > 0
 }

@@ -99,16 +99,15 @@ func (p *past) hasClearedTitle(doc *picketv1.Document, digest []byte) bool {
 	})
 }
 
-// screenPutTitle is screenTitle for a plain put. Every correction of a retracted version says reinstate, so that lifts
-// a title, or an excerpt among its values, only if the put brings retracted text back, or says it unasked.
+// screenPutTitle is screenTitle for a plain put. Every correction of a retracted version says reinstate, as does a put
+// with doubted text. So that lifts a title, or an excerpt among its values, only if the put brings retracted text back,
+// or says it unasked.
 func (p *past) screenPutTitle(
 	ctx context.Context, doc *picketv1.Document, put *wire.VersionCommand_Put, latest *wire.Version,
 ) {
-	reinstates := doc.GetReinstate() && (put.Revives || keys.RetractedExtent(latest) == 0)
+	reinstates := doc.GetReinstate() && (put.Revives || keys.RetractedExtent(latest) == 0 && !p.mayHaveUnmarkedParts(ctx, doc))
 	p.screenTitle(ctx, doc, put.Version, p.unknown && !doc.GetReinstate(), reinstates)
-	if !reinstates {
-		put.Version.WithheldValues = p.stillWithheld(doc, put.Version)
-	}
+	put.Version.WithheldValues = p.stillWithheld(doc, put.Version, reinstates)
 }
 
 // screenTitle is the method of that name for a load. A file whose title is retracted is named after itself.
