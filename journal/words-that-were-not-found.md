@@ -7,11 +7,11 @@ on every mend was the wording: it has one code for each position, so a phrase ca
 
 **An amount is one word.** Adding "1250" as a further term beside 1, 250 and 00 would have left phrases blind to it. A second reading
 (below) would have lost nothing, but would double the wording of every chunk with a sum. The price: `250` no longer finds "1,250",
-and "pages 101,102" is a number. Only a fraction of ".00" goes, since clause 4.10 is not 4.1. So `1250.5` still misses "1250.50".
+and "pages 101,102" is a number. Only a fraction of ".00" goes, since clause 4.10 is not 4.1. [Sums and lists](bugs/keyword-search-misses-numbers-and-phrases.md) got a second reading later.
 
 **Text that can be read two ways is read both ways.** Without a dictionary, "third-⏎party" and "insur-⏎ance" look alike, as do "m²" and
 "tax²". The second reading is made only for chunks that have such a place, and follows the first in the wording. A property test
-found what this can't do: a phrase that needs the first reading at one place and the second at another.
+found what this couldn't do at first: a phrase that needs the first reading at one place and the second at another.
 
 **A piece of an identifier is hidden only by a mark that it has itself.** The old rule let any dot or hyphen hide it unless a plain
 word followed, which lost `No.HP-778812`. I left out `2026-004417` as a piece of `CLM-2026-004417`: it would add a term for each claim.
