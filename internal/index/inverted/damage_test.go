@@ -34,3 +34,11 @@ func TestNoCopyVouchesForDamage(t *testing.T) {
 	}
 	require.NoFileExists(t, path)
 }
+
+func TestAnErasureRefusesDamagedOffsets(t *testing.T) {
+	b := NewBuilder()
+	b.Skip()
+	x := b.Finish()
+	x.wordingEnds[0] = 1 << 40
+	require.ErrorIs(t, x.EraseWordings("", []Run{{End: 1}}, Unwanted{}), segfile.ErrDamaged)
+}

@@ -3,6 +3,7 @@ package inverted
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -99,7 +100,11 @@ func (x *Index) EraseWordings(path string, runs []Run, unwanted Unwanted) error 
 		changes = append(changes, segfile.Change{Array: array, Offset: start, Bytes: make([]byte, end-start)})
 	}
 	for _, r := range runs {
-		blank(bodyArray, int(x.wordingEnds[r.Start]), int(x.wordingEnds[r.End]))
+		start, end := x.wordingEnds[r.Start], x.wordingEnds[r.End]
+		if start > end || end > uint64(len(x.body)) {
+			return fmt.Errorf("%s: %w: a wording lies outside it", path, segfile.ErrDamaged)
+		}
+		blank(bodyArray, int(start), int(end))
 		blank(lotsArray, 4*int(r.Start), 4*int(r.End))
 	}
 	return segfile.Patch(path, changes)
