@@ -131,3 +131,17 @@ func TestAGatewayEndsNoChainOfOneThatItHasNotHeardOf(t *testing.T) {
 	c.Start("gateway-0")
 	watch.Never(t, func() bool { return strings.Contains(c.Log("gateway-0"), "may have been lost") }, 8*time.Second, 100*time.Millisecond)
 }
+
+func TestStatusWaitsForARemovedGatewaysTrail(t *testing.T) {
+	c, run := startShown(t, 1, 3)
+	run("gateway", "remove", "gateway-0")
+	c.Kill("gateway-0")
+	c.Wipe("gateway-0")
+	c.Reload()
+	rig.Eventually(t, "every gateway has the new cluster.json", func() bool {
+		return !strings.Contains(run("status", "--wait", "80s"), "cluster.json")
+	})
+	keepers, err := filepath.Glob(filepath.Join(c.Dir, "data", "*", "trail-copies", "gateway-0"))
+	require.NoError(t, err)
+	require.Greater(t, len(keepers), 1)
+}

@@ -2,10 +2,12 @@ package audit
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -17,7 +19,7 @@ const (
 	statusTimeout = 500 * time.Millisecond
 )
 
-// A tidyReport is what the latest pass over this gateway's trail found.
+// A tidyReport is what the latest pass over this gateway's trail, and those of retired gateways, found.
 type tidyReport struct {
 	// chain is the one that was open when the pass began. The end of a chain may be the loss of its files.
 	chain *chain
@@ -25,6 +27,8 @@ type tidyReport struct {
 	problem string
 	// starts has the nodes that had copies or were silent, and which start of theirs answered, or 0.
 	starts map[string]uint64
+	// nodes are those that the cluster had. One that leaves takes its copies with it.
+	nodes []string
 }
 
 // Faults returns what picket status must fail for, although reads go on.
@@ -38,7 +42,8 @@ func (s *Service) Faults(ctx context.Context) (faults []string) {
 		faults = append(faults, "it can't anchor its audit trail in the version store: "+refusal.Message(f.cause))
 	}
 	// An operator who waits for status between one disk and the next must never lose both copies.
-	if report := s.tidied.Load(); report == nil || report.chain != c || s.anyRestarted(ctx, report.starts) {
+	if report := s.tidied.Load(); report == nil || report.chain != c ||
+		!slices.Equal(report.nodes, cluster.Names(s.Cluster.Config().Nodes)) || s.anyRestarted(ctx, report.starts) {
 		select {
 		case s.tidyNow <- struct{}{}:
 		default:

@@ -24,3 +24,13 @@ func TestAKeeperThatHasFallenSilentVouchesForNoCopy(t *testing.T) {
 	require.True(t, s.anyRestarted(t.Context(), map[string]uint64{"gateway-1": 7}))
 	require.False(t, s.anyRestarted(t.Context(), map[string]uint64{"gateway-1": 0}), "it was silent when the copies were counted")
 }
+
+func TestACountOfCopiesLapsesWhenANodeLeaves(t *testing.T) {
+	s, open := &Service{}, &chain{}
+	s.Cluster = cluster.Fixed(&cluster.Config{Nodes: []cluster.Node{{Name: "gateway-1"}}})
+	s.chain.Store(open)
+	s.tidied.Store(&tidyReport{chain: open, nodes: []string{"gateway-1"}})
+	require.Empty(t, s.Faults(t.Context()))
+	s.tidied.Store(&tidyReport{chain: open, nodes: []string{"gateway-0", "gateway-1"}})
+	require.NotEmpty(t, s.Faults(t.Context()))
+}

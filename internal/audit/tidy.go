@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -87,14 +88,21 @@ func (t *tidier) tidy(ctx context.Context) (wait time.Duration, err error) {
 	}
 	silent := slices.Collect(maps.Keys(own.survey.Silent))
 	err = own.run(ctx)
-	t.tidied.Store(own.report(open, err))
+	report := own.report(open, err)
+	report.nodes = cluster.Names(config.Nodes)
 	for _, gateway := range anchors.Gateways(cluster.Names(config.ByRole(cluster.Gateway))) {
 		if _, current := config.Node(gateway); !current {
-			err = errors.Join(err, t.newPass(ctx, anchors, gateway).run(ctx))
+			other := t.newPass(ctx, anchors, gateway)
+			failed := other.run(ctx)
+			if err = errors.Join(err, failed); config.IsRetired(gateway) {
+				report.problem = cmp.Or(report.problem, other.report(open, failed).problem)
+				maps.Copy(report.starts, other.survey.Starts)
+			}
 		} else if slices.Contains(silent, gateway) && anchors.Position.KeptAfter > 0 {
 			err = errors.Join(err, t.newPass(ctx, anchors, gateway).pruneAll(ctx))
 		}
 	}
+	t.tidied.Store(report)
 	if own.unfinished {
 		return 0, err
 	}

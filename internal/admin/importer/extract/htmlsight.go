@@ -17,10 +17,13 @@ import (
 func restyled(root *html.Node, styleSheet func(href string) []byte) *parsedPage {
 	folder := baseFolder(root)
 	c := readCascade(root, func(href string) []byte {
-		if link, err := url.Parse(href); err == nil && !link.IsAbs() && !path.IsAbs(href) {
-			href = path.Join(folder, href)
+		var sheet []byte
+		if link, err := url.Parse(href); err == nil && folder != "" && !link.IsAbs() && !path.IsAbs(href) {
+			sheet = styleSheet(path.Join(folder, href))
 		}
-		sheet := styleSheet(href)
+		if sheet == nil { // a saved page's base is where it was, and its sheets lie beside it
+			sheet = styleSheet(href)
+		}
 		decoder := encoding.Decoder{Transformer: unicode.BOMOverride(encoding.Nop.NewDecoder())}
 		if decoded, err := decoder.Bytes(sheet); err == nil && len(sheet) > 0 {
 			return decoded
@@ -115,7 +118,7 @@ func EachShown(source []byte, visit func(text string, isSure bool)) error {
 	return p.cascade.err()
 }
 
-// baseFolder returns where a page's links start from. A saved page's remote base is passed over, since its sheets lie beside it.
+// baseFolder returns where a page's links start from. It is "" for a remote base.
 func baseFolder(root *html.Node) string {
 	for n := range root.Descendants() {
 		if n.Type != html.ElementNode || n.Data != "base" || !hasAttribute(n, "href") {

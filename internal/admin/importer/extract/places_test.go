@@ -12,10 +12,13 @@ func TestAnUnseenCellOrItemKeepsItsPlace(t *testing.T) {
 }
 
 func TestStyleSheetsAreFoundFromAPagesBase(t *testing.T) {
-	sheets := map[string]string{"theme/site.css": "@import 'more.css';", "theme/more.css": "b { display: none }", "site.css": "p {}"}
+	sheets := map[string][]byte{
+		"theme/site.css": []byte("@import 'more.css';"), "theme/more.css": []byte("b { display: none }"), "site.css": []byte("p {}"),
+	}
 	read := func(file string) (Text, error) {
-		return HTML([]byte(file), func(href string) []byte { return []byte(sheets[href]) })
+		return HTML([]byte(file), func(href string) []byte { return sheets[href] })
 	}
 	const rest = `<link rel=stylesheet href=site.css><p>Fire <b>SECRET</b>`
 	checkReadings(t, read, reading{file: `<base href="theme/">` + rest, want: "Fire"}, reading{file: `<base href="theme/a.html">` + rest, want: "Fire"})
+	checkReadings(t, read, reading{file: `<base href="/intranet/"><link rel=stylesheet href=theme/more.css><p>Fire <b>SECRET</b>`, want: "Fire"})
 }
