@@ -122,6 +122,8 @@ type arrival struct {
 	// read is when that was. known is what the gateway knew then, or a moment later. It is nil if there is a header.
 	read  time.Time
 	known *atomic.Pointer[token.Pair]
+	// steps has the revisions of the request's writes so far, if it makes several. It is not late for those.
+	steps []uint64
 }
 
 type arrivalKey struct{}
@@ -180,7 +182,7 @@ func (w *write) setBasis(ctx context.Context, basedOn string) (err error) {
 		known, _ := w.tokens.Decode(w.arrival.header) // one that can't be read is as old as can be
 		basis = known.Pair[w.store]
 	}
-	w.command.Basis = basis.Wire()
+	w.command.Basis, w.command.OwnRevisions = basis.Wire(), w.arrival.steps
 	return err
 }
 

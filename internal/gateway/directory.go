@@ -25,14 +25,12 @@ func (g *gateway) directory() http.Handler {
 			scim.Refuse(w, r, err)
 			return
 		}
-		serve.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), lastStepKey{}, &token.Point{})))
+		serve.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), stepsKey{}, new([]uint64))))
 	})
 }
 
-// lastStepKey is for the point of a request's latest step that saved its user or group. The store would have refused
-// that step if another request had changed the record since the basis, so the next step may take it as its basis.
-// With the first one, a request would be late for its own steps.
-type lastStepKey struct{}
+// stepsKey is for the revisions of a request's steps so far. Every step keeps the basis of the request's arrival.
+type stepsKey struct{}
 
 // directoryStore implements scim.Store.
 type directoryStore struct{ g *gateway }
@@ -61,17 +59,16 @@ func (d directoryStore) Write(
 	ctx context.Context, changes []*picketv1.PermissionChange, records []*wire.RawWrite_Entry,
 ) error {
 	req := &picketv1.WritePermissionsRequest{Changes: changes, Source: scim.Source, AllowUnknown: true}
-	lastStep, arrived := ctx.Value(lastStepKey{}).(*token.Point), ctx.Value(arrivalKey{}).(arrival)
-	if *lastStep != (token.Point{}) {
-		arrived.before.pair[token.Permissions] = *lastStep
-	}
+	steps, arrived := ctx.Value(stepsKey{}).(*[]uint64), ctx.Value(arrivalKey{}).(arrival)
+	arrived.steps = *steps
 	resp, err := d.g.writePermissions(context.WithValue(ctx, arrivalKey{}, arrived), req, &wire.RawWrite{Entries: records})
-	onlyRemoves := len(changes) > 0 && !slices.ContainsFunc(changes, func(c *picketv1.PermissionChange) bool { return c.GetRemove() == nil })
-	if err != nil || onlyRemoves { // such a step leaves the group's record alone
+	// A later step opens nothing that a removal has closed, and there may be a removal for each member.
+	if err != nil || !slices.ContainsFunc(records, func(e *wire.RawWrite_Entry) bool { return !e.OpensNothing }) {
 		return err
 	}
-	if saved, err := d.g.tokens.Decode(resp.Token); err == nil {
-		*lastStep = saved.Pair[token.Permissions]
+	saved, err := d.g.tokens.Decode(resp.Token)
+	if err == nil {
+		*steps = append(*steps, saved.Pair[token.Permissions].Revision)
 	}
 	return nil
 }

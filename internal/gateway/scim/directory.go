@@ -63,6 +63,7 @@ func (d directory) applyRemovals(ctx context.Context, k kind, id string, change 
 			return nil
 		}
 		r.Attributes["active"] = false
+		s.guardOnly()
 		if err := s.suspendUser(r); err != nil {
 			return err
 		}
@@ -226,6 +227,8 @@ func (s *step) moveMembers(groupID string, ids []string, wanted map[string]bool)
 	if err != nil {
 		return err
 	}
+	// A late addition yields to any change to the group, which may have been a whole list without these members.
+	s.guardOnly(keys.DirectoryRecordKey(groupID))
 	for _, member := range members {
 		if member.id == groupID {
 			continue
@@ -233,6 +236,7 @@ func (s *step) moveMembers(groupID string, ids []string, wanted map[string]bool)
 		if wanted[member.id] {
 			member.Groups[groupID] = group.Names[0]
 			s.put(memberKey(groupID, member.id), member.id)
+			s.guarded[string(memberKey(groupID, member.id))] = true
 			s.join(member.Names[0], group.Names[0])
 		} else {
 			delete(member.Groups, groupID)
@@ -274,6 +278,7 @@ func (d directory) remove(ctx context.Context, k kind, id string) error {
 }
 
 func (s *step) forget(k kind, r *record) error {
+	s.guardOnly()
 	s.delete(keys.DirectoryRecordKey(r.id))
 	s.unindex(k, r.id, r.Attributes)
 	for _, id := range slices.Sorted(maps.Keys(r.Groups)) {

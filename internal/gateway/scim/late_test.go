@@ -40,3 +40,27 @@ func TestALateWriteYieldsToAClosingUnderAFormerName(t *testing.T) {
 		require.Equal(t, refusal.StaleBasis, refusal.ReasonOf(err), closing)
 	}
 }
+
+func TestAClosingIsNotLateForOtherChangesToItsUser(t *testing.T) {
+	for _, closing := range []string{"remove", "deactivate", "delete"} {
+		g := newRig(t)
+		ana := g.user("ana")
+		group := "/Groups/" + g.group("claims", ana)
+		sent := g.store.Point()
+		g.set("/Users/"+ana, "displayName", "Ana")
+		g.store.Basis = sent
+		switch closing {
+		case "remove":
+			g.patch(http.StatusOK, group, "remove", "members", []object{{"value": ana}})
+		case "deactivate":
+			deactivate := func(attributes object) (membership, error) {
+				attributes["active"] = false
+				return membership{}, nil
+			}
+			require.NoError(t, directory{g}.applyRemovals(t.Context(), users, ana, deactivate))
+		case "delete":
+			g.call(http.StatusNoContent, "DELETE", "/Users/"+ana, "")
+		}
+		require.True(t, g.isSuspended("ana") || !g.has("group:claims,member,user:ana"), closing)
+	}
+}

@@ -82,6 +82,17 @@ type step struct {
 	read    map[string][]byte
 	written map[string][]byte // nil deletes
 	changes []*picketv1.PermissionChange
+	// guarded, unless it is nil, has the only keys whose change by a later request makes the step late.
+	// The store guards each membership and suspension as well, whoever changes it.
+	guarded map[string]bool
+}
+
+// guardOnly is for a step that gives no access through the other keys that it writes.
+func (s *step) guardOnly(guarded ...[]byte) {
+	s.guarded = map[string]bool{}
+	for _, key := range guarded {
+		s.guarded[string(key)] = true
+	}
 }
 
 // inOneStep runs work again for as long as other requests get in first.
@@ -94,7 +105,9 @@ func inOneStep(ctx context.Context, store Store, work func(*step) error) error {
 		var entries []*wire.RawWrite_Entry
 		for _, key := range slices.Sorted(maps.Keys(s.written)) {
 			value := s.written[key]
-			entries = append(entries, &wire.RawWrite_Entry{Key: []byte(key), Value: value, Delete: value == nil, Expected: s.read[key]})
+			entries = append(entries, &wire.RawWrite_Entry{
+				Key: []byte(key), Value: value, Delete: value == nil, Expected: s.read[key], OpensNothing: s.guarded != nil && !s.guarded[key],
+			})
 		}
 		if err := store.Write(ctx, s.changes, entries); refusal.ReasonOf(err) != refusal.Conflict {
 			return err

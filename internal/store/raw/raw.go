@@ -23,8 +23,10 @@ func Apply(tx store.Txn, write *wire.RawWrite) error {
 		if len(e.Key) < 2 {
 			return refusal.Invalid("the key %q has no bucket", e.Key)
 		}
-		// Any change to a record could open access, or close it.
-		tx.Opens(e.Key, string(keys.Name(e.Key)))
+		// Any change to a record could open access, or close it, unless its writer knows better.
+		if !e.OpensNothing {
+			tx.Opens(e.Key, string(keys.Name(e.Key)))
+		}
 		tx.Closes(e.Key)
 		old, _, err := tx.Get(e.Key)
 		switch {

@@ -68,6 +68,8 @@ func closingsKey(revision uint64) []byte {
 type guard struct {
 	at    *wire.Point // nil in an entry of protocol 1
 	basis *wire.Point
+	// own has, in order, the revisions whose closings are those of the same request.
+	own []uint64
 	// protocol is the entry's.
 	protocol uint32
 	// recordedAfter is the header's ClosingsAfter.
@@ -93,7 +95,7 @@ func (s *State) newGuard(entry *wire.LogEntry, command *wire.Command) *guard {
 		s.header.ClosingsAfter = new(at.Revision - 1)
 	}
 	return &guard{
-		at: at, basis: command.Basis, protocol: entry.Protocol,
+		at: at, basis: command.Basis, own: command.OwnRevisions, protocol: entry.Protocol,
 		recordedAfter: *s.header.ClosingsAfter, opened: map[uint64]string{},
 	}
 }
@@ -161,6 +163,9 @@ func (g *guard) findLate(s *State) error {
 	}
 	unread := maxClosingsRead
 	err := s.closingsAfter(oldest, func(c closingRecord) bool {
+		if _, isOwn := slices.BinarySearch(g.own, c.revision); isOwn {
+			return true
+		}
 		for encoded := range slices.Chunk(c.hashes, hashSize) {
 			hash := binary.LittleEndian.Uint64(encoded)
 			if _, ok := g.opened[hash]; ok && c.revision > g.basisOf(hash).Revision {
