@@ -13,7 +13,6 @@ import (
 
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/store/disk"
-	"larkmoor.example/picket/internal/store/state"
 	"larkmoor.example/picket/internal/transport"
 )
 
@@ -136,9 +135,7 @@ func (s *server) run(ctx context.Context) error {
 	listening, stop := context.WithCancel(ctx)
 	defer stop()
 	go s.overhear(listening)
-	if machine, ok := s.cfg.Machine.(state.Upgrader); ok {
-		go s.upgrade(listening, machine)
-	}
+	go s.upgrade(listening)
 	return s.liveAndRepair(ctx)
 }
 

@@ -14,26 +14,34 @@ import (
 const upgradePause = 250 * time.Millisecond
 
 // upgrade takes the machine's steps while this replica leads, as bulk writes, so that others go between them.
-func (s *server) upgrade(ctx context.Context, machine state.Upgrader) {
+func (s *server) upgrade(ctx context.Context) {
 	for ctx.Err() == nil {
-		if !s.upgradeStep(ctx, machine) {
+		if !s.upgradeStep(ctx) {
 			clock.Sleep(ctx, upgradePause)
 		}
 	}
 }
 
-// upgradeStep reports whether it took one. What fails is tried again, by whichever replica leads then.
-func (s *server) upgradeStep(ctx context.Context, machine state.Upgrader) bool {
+// needsUpgrade reports whether this replica is known to have a step left.
+func (s *server) needsUpgrade() bool {
+	machine, upgrades := s.cfg.Machine.(state.Upgrader)
 	l := s.incarnation.Load()
-	if l == nil || !l.status.Load().Leading {
+	if !upgrades || l == nil {
 		return false
 	}
 	view, err := l.replica.View(0)
 	if err != nil {
 		return false
 	}
+	defer view.Close()
 	needed, err := machine.NeedsUpgrade(view)
-	if view.Close(); err != nil || !needed {
+	return err == nil && needed
+}
+
+// upgradeStep reports whether it took one. What fails is tried again, by whichever replica leads then.
+func (s *server) upgradeStep(ctx context.Context) bool {
+	l := s.incarnation.Load()
+	if l == nil || !l.status.Load().Leading || !s.needsUpgrade() {
 		return false
 	}
 	encoded, _ := (&wire.Command{Author: s.cfg.Name, Stamp: &wire.Point{}, Upgrade: true, Bulk: true}).MarshalVT()

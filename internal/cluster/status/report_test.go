@@ -22,6 +22,7 @@ func TestJudge(t *testing.T) {
 		"versions-1: waits for versions-2":        func(s statuses) { s["versions-1"] = &wire.NodeStatus{Problem: "waits for versions-2"} },
 		"the versions store has no majority":      func(s statuses) { s["versions-0"], s["versions-1"] = nil, nil },
 		"the permissions store has no leader":     func(s statuses) { s["permissions-0"].Leader = false },
+		"permissions-1: still upgrading":          func(s statuses) { s["permissions-1"].Upgrading = true },
 		"index-0-0 and index-0-2 differ":          func(s statuses) { s["index-0-2"].Digest++ },
 		"index-0-1: still lacks the content of 2": func(s statuses) { s["index-0-1"].MissingContent = 2 },
 	} {

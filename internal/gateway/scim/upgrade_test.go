@@ -73,3 +73,22 @@ func TestTheUpgradeOfManyNamesTakesBoundedSteps(t *testing.T) {
 		require.True(t, g.isWalled(fmt.Sprint("user:User", i), "doc:0"))
 	}
 }
+
+func TestAFeedCanEndWhatItClosedUnderASpellingBeforeTheUpgrade(t *testing.T) {
+	g := newRig(t)
+	g.store.Protocol = 3
+	g.storeRecord(`{"names": ["user:Kim"], "spelling": "user:kim"}`, "user:Kim")
+	s := &step{}
+	s.vacate("user:kim", "user:Kim")
+	require.NoError(t, g.Write(t.Context(), s.changes, nil))
+	g.write("hr", "doc:a,viewer,user:kim", "user:kim,suspended,true", "doc:a,blocked,user:kim")
+	require.True(t, g.isSuspended("Kim"))
+
+	g.store.Protocol = wire.Protocol
+	for g.store.UpgradeStep() {
+		require.True(t, g.isSuspended("kim") && g.isWalled("user:kim", "doc:a"))
+	}
+	g.write("hr", "user:kim,suspended,false", "-doc:a,blocked,user:kim")
+	require.False(t, g.isSuspended("kim"))
+	require.False(t, g.isWalled("user:kim", "doc:a"))
+}

@@ -88,13 +88,25 @@ func (w *writer) upgradeSpelling(name string) {
 			w.cutLinks(name)
 			w.joinSpellings(name, to.name)
 			// The link has carried the other way already, and a person may have lifted some of that since.
-			w.carry(w.restrictionsToShare(to.name), name, keys.DirectorySource)
+			w.carry(w.withoutCopies(w.restrictionsToShare(to.name), name), name, keys.DirectorySource)
 			return
 		}
 	}
 	if !w.suspension(name).has(keys.DirectorySource) { // or it is the name of a user who has left
 		w.findSpelling(name)
 	}
+}
+
+// withoutCopies leaves out the walls and the suspension that a spelling has already. The directory's name got copies
+// of those, which count as made by hand. Carried back, they would keep a feed from ending its own.
+func (w *writer) withoutCopies(r restrictions, spelling string) restrictions {
+	r.own = slices.DeleteFunc(r.own, func(s *slot) bool {
+		return s.fact.Relation == keys.Suspended && len(w.suspension(spelling).others(keys.DirectorySource)) > 0
+	})
+	r.against = slices.DeleteFunc(r.against, func(s *slot) bool {
+		return s.fact.Relation == keys.Blocked && len(w.load(keys.FactKey(s.fact.Name(), keys.Blocked, spelling)).others(keys.Kept)) > 0
+	})
+	return r
 }
 
 // nestInNextName passes over a group's first name, which is nested in all the others.
