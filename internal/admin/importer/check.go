@@ -57,8 +57,8 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	if err := s.openTexts(ctx, in, options); err != nil {
 		return nil, err
 	}
-	if err := in.rules.CheckFolders(&rules.Set{}); err != nil {
-		return nil, err
+	if len(in.rules.Malformed()) > 0 || in.rules.CheckFolders(&rules.Set{}) != nil {
+		return nil, s.restrictBesideBadRows(ctx, in.rules)
 	}
 	c := &census{places: map[string]place{}, movedFrom: map[string][]string{}, merged: map[string]bool{}, textless: map[string]error{}}
 	err := eachBatch(ctx, in.sources, runtime.GOMAXPROCS(0), func(b batch) error {

@@ -130,7 +130,11 @@ func TestRowsThatBringWallsMustNotBeMisspelt(t *testing.T) {
 			_, err := w.try(&picketv1.WritePermissionsRequest{}, row)
 			require.Equal(t, refusal.Unknown, refusal.ReasonOf(err), row)
 		}
-		w.holds(walled)
+		if want == "no valid row" {
+			w.holds(walled, list("user:x,suspended,true"))
+		} else {
+			w.holds(walled)
+		}
 	}
 }
 

@@ -95,7 +95,7 @@ func (in *input) open(name string, options Options) error {
 	}
 	switch kind {
 	case permissionTable:
-		return in.rules.ReadCSV(name, file, options.IgnoredColumns)
+		return in.rules.ReadExport(name, file, options.IgnoredColumns)
 	case jsonLines:
 		in.sources = append(in.sources, source.JSONLines(name, options.reading()))
 		in.feeds = append(in.feeds, feedFile(name, info))

@@ -84,3 +84,71 @@ func TestAFirstFileThatEndsInALevelGrantsNothingUnderIt(t *testing.T) {
 	w.accepts("import", w.file("doc:d,viewer,user:ana", "doc:d,level,12")...)
 	w.holds(list("doc:d,viewer,user:ana", "doc:d,level,12"))
 }
+
+func TestAMendedFileIsStaleOnlyIfSomeoneMayHaveLeft(t *testing.T) {
+	others := append(numbered(20, "group:staff,member,user:u%d"), "doc:d,viewer,group:staff")
+	for bad, good := range map[string]string{
+		"group:staff,member,ana": "group:staff,member,user:ana", "staff,member,user:ana": "group:staff,member,user:ana",
+		"group:staff,member,user:Zo\xeb": "group:staff,member,user:Zoë", "doc:d,veiwer,user:ana": "doc:d,viewer,user:ana",
+		"group:staff,member,иван": "group:staff,member,user:иван", "doc:d,parent,open": "doc:d,parent,folder:open",
+	} {
+		w, whole := newWorld(t), slices.Concat(list(good), others)
+		w.accepts("sync", w.file(whole...)...)
+		for range 2 {
+			w.syncBad(".csv:2", w.file(slices.Concat(list(bad), others)...))
+			w.holds(others)
+		}
+		w.accepts("sync", w.file(whole...)...)
+		w.holds(whole)
+
+		w.syncBad(".csv:2", w.file(slices.Concat(list(bad), others[1:])...))
+		w.findsStale("sync", w.file(whole...)...)
+		w.accepts("sync", w.file(slices.Concat(list(good), others[1:])...)...)
+		w.accepts("sync", w.file(others[1:]...)...) // the good rows of a bad night are no replaced file
+		w.holds(others[1:])
+	}
+	for _, bad := range list("group:staff,member,", "group:staff,member,newcomer", "doc:d,blokced,user:ana") {
+		for _, left := range list("group:staff,member,user:ana", "doc:d,viewer,user:ana") {
+			w, whole := newWorld(t), slices.Concat(list(left), others)
+			w.accepts("sync", w.file(whole...)...)
+			w.syncBad(".csv:2", w.file(slices.Concat(list(bad), others)...))
+			w.findsStale("sync", w.file(whole...)...)
+			w.holds(others)
+		}
+	}
+}
+
+func TestAMoveBesideABadRowTakesItsReadersAway(t *testing.T) {
+	stays := list("folder:open,viewer,user:ana", "folder:legal,viewer,user:counsel", "folder:also,viewer,user:ana",
+		"folder:sub,parent,folder:open", "doc:other,parent,folder:open")
+	for _, command := range list("sync", "import") {
+		for _, bad := range list("group:staff,membr,user:joiner", "doc:other,blocked,user:misspelt") {
+			for _, thing := range list("doc:d", "folder:f") {
+				for to, losesAna := range map[string]bool{"folder:legal": true, "folder:also": false, "folder:sub": false} {
+					w, before := newWorld(t), thing+",parent,folder:open"
+					w.accepts(command, w.file(slices.Concat(list(before), stays)...)...)
+					moved := slices.Concat(list(thing+",parent,"+to), stays)
+					require.Error(t, w.run(command, noDate, w.file(slices.Concat(list(bad), moved)...)...))
+					require.Equal(t, !losesAna, w.has(before), "%s of %s to %s", command, thing, to)
+					require.False(t, w.has(moved[0]))
+					w.accepts(command, w.file(moved...)...)
+					w.holds(moved)
+				}
+			}
+		}
+	}
+}
+
+func TestAnImportAppliesWhatItsGoodRowsClose(t *testing.T) {
+	for _, bad := range list("group:staff,member,", "doc:d,level,high", "folder:a,parent,folder:b\nfolder:b,parent,folder:a") {
+		w, before := newWorld(t), list("doc:d,viewer,user:ana", "doc:d,viewer,user:ben")
+		yesterday := append(list("user:ana,suspended,false"), before...)
+		w.accepts("import", w.file(yesterday...)...)
+		closes, grant := list("user:ana,suspended,true", "doc:d,blocked,user:ben"), "doc:d,viewer,user:new"
+		require.ErrorContains(t, w.run("import", noDate, w.file(slices.Concat(list(bad, grant), closes)...)...), ".csv:")
+		w.holds(before, closes)
+		w.findsStale("import", w.file(yesterday...)...)
+		w.accepts("import", w.file(append(list(grant), closes...)...)...)
+		w.holds(before, closes, list(grant))
+	}
+}

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -71,6 +72,36 @@ func (l *loader) planRows(
 		}
 	}
 	return l.plan(ctx, diff, replacing)
+}
+
+// restrictBesideBadRows applies what an import's other rows close, and returns the error that ends it.
+func (s *session) restrictBesideBadRows(ctx context.Context, files *rules.Set) error {
+	current, err := s.readPermissions(ctx, withSources)
+	if err != nil {
+		return errors.Join(errMalformed(files.Malformed()), err)
+	}
+	wanted, _, err := s.withoutCutRows(ctx, files.WithMended(current, s.sourceName()), current)
+	if err != nil {
+		return err
+	}
+	problems, wanted, err := s.checkNames(ctx, wanted, current, nil, rules.Keep)
+	if err != nil {
+		return err
+	}
+	diff, malformed, err := s.compareRows(current, wanted, rules.Keep)
+	badRows := cmp.Or(errMalformed(malformed), files.CheckFolders(&rules.Set{}))
+	if err != nil || len(diff.Restrictions()) == 0 {
+		return badRows
+	}
+	l := &loader{session: s}
+	stale, err := untilNoteHolds(func() ([]age.Stale, error) { return l.recordFiles(ctx, files, false) })
+	switch {
+	case err != nil:
+		return errors.Join(badRows, err)
+	case len(stale) > 0:
+		return errors.Join(badRows, s.closeOnly(ctx, diff, stale))
+	}
+	return errors.Join(badRows, s.restrictOnly(ctx, diff, problems))
 }
 
 // recordFiles returns an import's stale files of permissions, and adds the others to their source's note.

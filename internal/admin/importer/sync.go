@@ -81,7 +81,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	if err != nil {
 		return nil, err
 	}
-	diff, malformed, err := s.compareExport(current, wanted)
+	diff, malformed, err := s.compareRows(current, wanted, rules.Drop)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +105,9 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	}
 	s.exportID = string(load.Digest)
 	note = note.WithSync()
-	note.History = note.WithStored(own).After(load, now)
+	if badRows == nil || !files.IsGarbledCopy(own, note) {
+		note.History = note.WithStored(own).After(load, now)
+	}
 	if !load.Whole {
 		if err := s.saveSyncNote(ctx, current, note); err != nil {
 			return nil, err
@@ -156,12 +158,14 @@ func readExport(paths []string, options SyncOptions) (*rules.Set, error) {
 	return files, nil
 }
 
-// compareExport also returns what is wrong with each bad row, among them one that makes a cycle of folders.
-func (s *session) compareExport(current *rules.State, wanted *rules.Set) (diff *rules.Diff, malformed []string, err error) {
+// compareRows also returns what is wrong with each bad row, among them one that makes a cycle of folders.
+func (s *session) compareRows(
+	current *rules.State, wanted *rules.Set, mode rules.Mode,
+) (diff *rules.Diff, malformed []string, err error) {
 	malformed = wanted.Malformed()
-	if diff, err = rules.Compare(current, wanted, s.sourceName(), rules.Drop); err != nil {
+	if diff, err = rules.Compare(current, wanted, s.sourceName(), mode); err != nil {
 		malformed = append(malformed, err.Error())
-		diff, err = rules.Compare(current, wanted.WithoutFolderMoves(current, s.sourceName()), s.sourceName(), rules.Drop)
+		diff, err = rules.Compare(current, wanted.WithoutFolderMoves(current, s.sourceName()), s.sourceName(), mode)
 	}
 	return diff, malformed, err
 }

@@ -43,6 +43,8 @@ type File struct {
 	Prefixes []uint32
 	// EndsMidRow says that the last row may be only part of one.
 	EndsMidRow bool
+	// Damaged says that Digest leaves out rows that can't be read.
+	Damaged bool
 }
 
 // A Load is what one command brings from a source.
@@ -78,6 +80,24 @@ func (l Load) digests() []Digest {
 	}
 	slices.Sort(digests)
 	return slices.Compact(digests)
+}
+
+// damaged is what a load with bad rows is remembered by. A sound file that has just its good rows is another file.
+func (d Digest) damaged() Digest { return DigestOf("damaged ", d) }
+
+// asRemembered gives a load's damaged files the digests that they are remembered by, unless their good rows are current.
+func (h History) asRemembered(load Load) Load {
+	load.Files = slices.Clone(load.Files)
+	anyDamaged := false
+	for i, file := range load.Files {
+		if file.Damaged && !slices.Contains(h.Current, file.Digest) {
+			load.Files[i].Digest, anyDamaged = file.Digest.damaged(), true
+		}
+	}
+	if anyDamaged {
+		load.Digest = load.Digest.damaged()
+	}
+	return load
 }
 
 // Without returns the load less its stale files. It is empty if they are stale together.
@@ -128,10 +148,13 @@ func (h History) Judge(load Load, now time.Time) (stale []Stale) {
 		return nil
 	}
 	for _, file := range load.Files {
-		if slices.Contains(h.Current, file.Digest) {
+		if slices.Contains(h.Current, file.Digest) || file.Damaged && slices.Contains(h.Current, file.Digest.damaged()) {
 			continue
 		}
 		why := h.whyReplaced(file.Digest, now)
+		if why == "" && file.Damaged {
+			why = h.whyReplaced(file.Digest.damaged(), now)
+		}
 		if date := load.dateOf(file, now); date.Before(h.Newest) {
 			why = fmt.Sprintf("it is dated %s, and its source has loaded one of %s", show(date), show(h.Newest))
 		}
@@ -168,6 +191,7 @@ func isRemembered(replaced int64, now time.Time) bool {
 
 // After returns the history once a load that isn't stale has begun.
 func (h History) After(load Load, now time.Time) History {
+	load = h.asRemembered(load)
 	next := History{Newest: h.Newest, Current: load.digests(), Whole: h.Whole, Outlines: load.outlines()}
 	if h.isOverruledBy(load, now) {
 		next.Newest = load.AsOf

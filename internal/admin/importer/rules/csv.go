@@ -85,11 +85,11 @@ func (s *Set) read(file string, r io.Reader, ignored []string, skip func(badRow)
 			rule, isRow, err = t.parse(line, trimmed(cells))
 		}
 		if end.unreadable = err != nil; end.unreadable {
-			lastCell, err = "", skip(t.badRow(at.Wrap(err), cells))
+			lastCell, end.damaged, err = "", true, skip(t.badRow(at.Wrap(err), cells))
 		} else if isRow {
 			lastCell = cells[len(cells)-1]
 			if err = s.addRow(rule, at, &end, counted); err != nil {
-				err = skip(badRow{err: err})
+				end.damaged, err = true, skip(badRow{err: err})
 			}
 		}
 		if err != nil {

@@ -27,6 +27,8 @@ type fileEnd struct {
 	unterminated bool
 	// unreadable says that the last line is a bad row, which comes after last.
 	unreadable bool
+	// damaged says that any row is bad.
+	damaged bool
 	// openName is the name that the file ends in, if its last row can open access.
 	openName string
 	// openLevel says that the file ends in a document's or folder's level, which may be the start of a higher one.

@@ -3,12 +3,15 @@ package rules
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"unicode"
 
+	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/textfile"
 )
 
-// One bad row must not keep a leaver's access alive. So a sync reads on past it, and applies what the other rows close.
+// One bad row must not keep a leaver's access alive. So a load reads on past it, and applies what the other rows close.
 // It grants nothing, since the bad row may be the wall that a grant needs.
 
 // mostLostToDamage is how many rules a sync may remove while as many of its rows can't be read.
@@ -87,6 +90,48 @@ func (s *Set) keepStricter(place int, r Rule) {
 	if r.Subject == earlier.Subject && r.Value != earlier.Value && (r.Value < earlier.Value) == isClearance {
 		s.rules[place] = r
 	}
+}
+
+// IsGarbledCopy reports whether the set has the rows of the source's last sync, except that a bad row stands for each
+// one that it lacks. Then it is no news, and that sync's files aren't stale when they come again.
+func (s *Set) IsGarbledCopy(own []Rule, note Note) bool {
+	unmatched := map[[3]string]int{}
+	for _, bad := range s.malformed {
+		unmatched[likeness(bad.cells)]++
+	}
+	mended := s.digest
+	for _, r := range own {
+		if _, has := s.Get(r); has {
+			continue
+		}
+		like := likeness([3]string{r.Object, r.middleColumn(), r.lastColumn()})
+		if unmatched[like] > 0 && !slices.Contains(like[:], "") {
+			unmatched[like]--
+			mended.add(r)
+		}
+	}
+	return slices.Contains(note.WithStored(own).Whole, age.Digest(mended.String()))
+}
+
+// likeness is what is left of a row after common damage: a name's lost type, a wrong encoding or a misspelt relation.
+// A row that has lost a name is like none, since it could be a newcomer's while a leaver's is missing.
+func likeness(cells [3]string) [3]string {
+	for i, cell := range cells {
+		if _, id, typed := strings.Cut(cell, ":"); typed {
+			cell = id
+		}
+		cells[i] = strings.Map(func(r rune) rune {
+			if r > unicode.MaxASCII || !unicode.IsLetter(r) && !unicode.IsDigit(r) {
+				return -1
+			}
+			return unicode.ToLower(r)
+		}, cell)
+		if cells[i] == "" { // a name in another script
+			cells[i] = cell
+		}
+	}
+	cells[1] = cells[1][:min(1, len(cells[1]))]
+	return cells
 }
 
 // WithoutFolderMoves is for rows that would put a folder inside itself. Any of the cycle's may be the bad one.

@@ -39,6 +39,7 @@ func restricting(sets ...*Set) map[string]bool {
 // The store keeps the walls and level of what leaves a group or folder, so leaving only closes. So does
 // joining and leaving again in one write, which gives the walls and not the grants. Those pairs come
 // last, after the walls that they are to bring, and from an even place, so that no write parts them.
+// Of any other move that takes readers away, only the leaving is done.
 func (d *Diff) Restrictions() []Step { return d.restrictions(true) }
 
 // Closings is Restrictions for stale files. It puts nothing into a group or folder, not even into one that
@@ -55,6 +56,8 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 	memberGrants := reach(granted, d.both(Member, func(r Rule) (string, string) { return r.Object, r.Subject }))
 	folderGrants := reach(granted, d.both(Parent, func(r Rule) (string, string) { return r.Subject, r.Object }))
 	restricts := restricting(&d.current.Set, d.wanted)
+
+	viewers := d.lastingViewers()
 
 	var pairs, steps []Step
 	moves, rest := splitMoves(d.Steps)
@@ -74,6 +77,8 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 			steps = push(steps, s)
 		case restricts[place] && (s.Relation == Member || !d.current.isInside(place, name)):
 			pairs = append(pairs, s, Step{Rule: s.Rule, Remove: true, Missing: true})
+		case s.Relation == Parent && placed && !d.HoldsBack(s) && d.losesViewers(now, s.Rule, viewers):
+			steps = push(steps, Step{Rule: now.withSource(s.Source), Remove: true, Missing: true})
 		}
 	}
 	steps = append(steps, d.closingClaims()...)
@@ -81,6 +86,41 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 		steps = append(steps, steps[len(steps)-1])
 	}
 	return append(steps, pairs...)
+}
+
+// lastingViewers returns each folder's viewers once all the steps are taken.
+func (d *Diff) lastingViewers() map[string][]string {
+	removed := map[slot]bool{}
+	for _, s := range d.Steps {
+		if s.Relation == Viewer && s.Remove {
+			removed[s.slot()] = true
+		}
+	}
+	return d.both(Viewer, func(r Rule) (string, string) {
+		if removed[r.slot()] || !strings.HasPrefix(r.Object, "folder:") {
+			return "", ""
+		}
+		return r.Object, r.Subject
+	})
+}
+
+// losesViewers reports whether a stored parent gives a viewer that the wanted one doesn't.
+func (d *Diff) losesViewers(now, wanted Rule, viewers map[string][]string) bool {
+	if now.isWallsOnly() {
+		return false
+	}
+	var chain []string
+	for folder := wanted.Subject; folder != "" && !wanted.isWallsOnly(); folder = d.wanted.parentOver(d.final, folder) {
+		chain = append(chain, folder)
+	}
+	for left := now.Subject; left != "" && !slices.Contains(chain, left); left = d.current.parentOf(left) {
+		for _, viewer := range viewers[left] {
+			if !slices.ContainsFunc(chain, func(folder string) bool { return slices.Contains(viewers[folder], viewer) }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // closingClaims joins the source in others' restrictions, and takes it out of their grants, which then end at their word.

@@ -47,7 +47,7 @@ func (s *Set) Load(note Note, asOf time.Time, mode Mode) age.Load {
 	for _, end := range s.ends {
 		if len(end.tail) > 0 || mode == Drop && s.Len() == 0 {
 			load.Files = append(load.Files, age.File{
-				Name: end.file, Modified: end.written, Digest: age.Digest(end.digest.String()),
+				Name: end.file, Modified: end.written, Digest: age.Digest(end.digest.String()), Damaged: end.damaged,
 				Prefixes: end.prefixes, EndsMidRow: end.unterminated && hadLineEnds && len(end.prefixes) > 0,
 			})
 		}
