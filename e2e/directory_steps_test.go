@@ -38,7 +38,7 @@ func (p provisioner) heldUp(path, operation string, meanwhile func()) (status in
 	go func() {
 		defer close(answered)
 		if resp, err := http.DefaultClient.Do(req); err == nil {
-			resp.Body.Close()
+			defer resp.Body.Close()
 			answered <- resp.StatusCode
 		}
 	}()

@@ -13,4 +13,6 @@ Where bad rows and removals are both many, nothing is written, whatever `--max-r
 
 A sync that closes something is noted, so that yesterday's file can't undo it. One that has nothing to close is not, or the mended file would be stale.
 
-`import` still writes nothing: it removes nobody, and its documents may depend on the row.
+Nor is one that lacks only the rules that its bad rows are garbled copies of (`bugs/mended-export-is-stale.md`).
+
+`import` at first wrote nothing, since it removes nobody. But its rows suspend and wall people too, so it applies those. It loads no document, which may depend on the row.

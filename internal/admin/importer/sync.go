@@ -105,7 +105,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	}
 	s.exportID = string(load.Digest)
 	note = note.WithSync()
-	if badRows == nil || !files.IsGarbledCopy(own, note) {
+	if !files.IsGarbledCopy(own, note) {
 		note.History = note.WithStored(own).After(load, now)
 	}
 	if !load.Whole {

@@ -95,6 +95,9 @@ func (s *Set) keepStricter(place int, r Rule) {
 // IsGarbledCopy reports whether the set has the rows of the source's last sync, except that a bad row stands for each
 // one that it lacks. Then it is no news, and that sync's files aren't stale when they come again.
 func (s *Set) IsGarbledCopy(own []Rule, note Note) bool {
+	if len(s.malformed) == 0 {
+		return false
+	}
 	unmatched := map[[3]string]int{}
 	for _, bad := range s.malformed {
 		unmatched[likeness(bad.cells)]++

@@ -77,7 +77,7 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 			steps = push(steps, s)
 		case restricts[place] && (s.Relation == Member || !d.current.isInside(place, name)):
 			pairs = append(pairs, s, Step{Rule: s.Rule, Remove: true, Missing: true})
-		case s.Relation == Parent && placed && !d.HoldsBack(s) && d.losesViewers(now, s.Rule, viewers):
+		case d.losesViewers(now, s, viewers):
 			steps = push(steps, Step{Rule: now.withSource(s.Source), Remove: true, Missing: true})
 		}
 	}
@@ -104,9 +104,9 @@ func (d *Diff) lastingViewers() map[string][]string {
 	})
 }
 
-// losesViewers reports whether a stored parent gives a viewer that the wanted one doesn't.
-func (d *Diff) losesViewers(now, wanted Rule, viewers map[string][]string) bool {
-	if now.isWallsOnly() {
+// losesViewers reports whether a step is a move, and the stored parent gives a viewer that the wanted one doesn't.
+func (d *Diff) losesViewers(now Rule, wanted Step, viewers map[string][]string) bool {
+	if now.Relation != Parent || now.isWallsOnly() || d.HoldsBack(wanted) {
 		return false
 	}
 	var chain []string
