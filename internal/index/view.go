@@ -139,7 +139,7 @@ func (n *node) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
 		size = n.measure(v.replica.shard)
 	}
 	return &wire.NodeStatus{
-		Ready: v.ready(), Problem: cmp.Or(n.problem(v), wordsProblem(stats)), Faults: n.faults(stats), Clock: time.Now().UnixMicro(),
+		Ready: v.ready(), Problem: cmp.Or(n.problem(v), segmentsProblem(stats)), Faults: n.faults(stats), Clock: time.Now().UnixMicro(),
 		Warnings: append(warnings(stats), outgrown(size, stats.Rows, n.space.Dimensions)...), Size: size,
 		Permissions: v.progress.GetPermissions(), Versions: v.progress.GetVersions(),
 		Documents: uint64(stats.Documents), Chunks: uint64(stats.Rows), Merging: stats.Merging,
@@ -155,9 +155,13 @@ func (v *view) stats() (stats shard.Stats) {
 }
 
 // ready reports whether the whole shard can be searched, by words too. A rolling restart waits for that.
-func (v *view) ready() bool { return v.whole && v.stats().WordlessRows == 0 }
+func (v *view) ready() bool { return v.whole && segmentsProblem(v.stats()) == "" }
 
-func wordsProblem(stats shard.Stats) string {
+func segmentsProblem(stats shard.Stats) string {
+	if stats.DamagedRows > 0 {
+		return fmt.Sprintf("is making the damaged vectors of %d chunks again: searches by a vector "+
+			"go to another replica, or are partial if none is ready", stats.DamagedRows)
+	}
 	if stats.WordlessRows == 0 {
 		return ""
 	}
@@ -175,8 +179,9 @@ func warnings(stats shard.Stats) (warnings []string) {
 
 func (n *node) faults(stats shard.Stats) (faults []string) {
 	if stats.WordsFailure != "" {
-		faults = append(faults, fmt.Sprintf("can't search by words, for it can't write the postings of %d chunks (%s): "+
-			"free some space or replace the disk; it tries again within a minute", stats.WordlessRows, stats.WordsFailure))
+		faults = append(faults, fmt.Sprintf("can't search by words, for it can't make the postings of %d chunks (%s): "+
+			"if the disk is at fault, free some space or replace it; it tries again within a minute",
+			stats.WordlessRows, stats.WordsFailure))
 	}
 	if err := n.eraseFailure.Load(); err != nil && *err != nil {
 		faults = append(faults, fmt.Sprintf("can't erase retracted or superseded text (%v): "+
