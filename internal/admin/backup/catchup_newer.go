@@ -88,6 +88,9 @@ func (v newerVersion) served() *wire.Version {
 	served := proto.CloneOf(v.ours)
 	served.Retracted, served.Withdrawn, served.SourceVersion = false, false, v.theirs.SourceVersion
 	served.Marked, served.Forgotten = v.theirs.Marked, v.theirs.Forgotten
+	served.Expires, served.ExpirySource, served.ExpiryShortened = v.theirs.Expires, v.theirs.ExpirySource, v.theirs.ExpiryShortened
+	// If a version that was served whole has text that the backup had marked, that was reinstated.
+	served.LiftPending = served.MarkPages > 0 && len(served.RetractedChunks) == 0
 	if served.TitleCheck.GetRetracted() && !v.theirs.LabelErasure.GetTitle() {
 		served.TitleCheck = nil // the title is withheld, and a gateway's own check lets the index erase it
 	}

@@ -1,0 +1,23 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/wire"
+)
+
+func TestARecoveredVersionIsAsTheOldClusterServedIt(t *testing.T) {
+	recovered := func(theirs *wire.Version) *wire.Version {
+		backedUp := &wire.Version{Number: 1, Content: 1, Chunks: 2, Expires: new(int64(10)), RetractedChunks: []uint32{0}, Marked: 1, MarkPages: 1}
+		return newerVersion{ours: mergeVersions("policy", backedUp, theirs, 9), theirs: theirs}.served()
+	}
+	renewed := recovered(&wire.Version{Number: 2, Content: 2, Chunks: 2, Expires: new(int64(99))})
+	require.EqualValues(t, 99, renewed.GetExpires())
+	require.True(t, renewed.LiftPending, "its next put must not hold back what it serves")
+
+	heldBack := recovered(&wire.Version{Number: 2, Content: 2, Chunks: 2, RetractedChunks: []uint32{0}, Marked: 1, MarkPages: 1})
+	require.Nil(t, heldBack.Expires)
+	require.False(t, heldBack.LiftPending)
+}
