@@ -55,12 +55,13 @@ func (p *page) readTable(n *html.Node, s *style) {
 	order := map[string]int{"caption": -2, "thead": -1, "tfoot": 1}
 	slices.SortStableFunc(parts, func(a, b box) int { return cmp.Compare(order[a.Data], order[b.Data]) })
 	if n.Data != "table" {
-		p.readRows(parts, len(parts) == 1)
+		p.readRows(parts, len(parts) == 1, nil)
 		return
 	}
+	collapsed := p.collapsedColumns(parts)
 	for _, part := range parts {
 		if rows := p.boxesIn(part); slices.Contains([]string{"thead", "tbody", "tfoot"}, part.Data) {
-			p.readRows(rows, len(parts) == 1 && len(rows) == 1)
+			p.readRows(rows, len(parts) == 1 && len(rows) == 1, collapsed)
 		} else {
 			p.readBox(part.Node, part.style)
 		}
@@ -73,8 +74,10 @@ type span struct {
 	lastRow int
 }
 
-func (p *page) readRows(rows []box, isOnlyRow bool) {
+func (p *page) readRows(rows []box, isOnlyRow bool, collapsed []bool) {
 	spans := map[int]span{} // by column
+	wasCovered := p.isCovered
+	defer func() { p.isCovered = wasCovered }()
 	for i, row := range rows {
 		if p.size > maxText {
 			return
@@ -88,6 +91,7 @@ func (p *page) readRows(rows []box, isOnlyRow bool) {
 		boxes := p.boxesIn(row)
 		for _, b := range boxes {
 			passSpans()
+			p.isCovered = wasCovered || len(cells) < len(collapsed) && collapsed[len(cells)]
 			c := p.captureCell(func() {
 				if b.style.boxShown != no {
 					p.readElement(b.Node, b.style)

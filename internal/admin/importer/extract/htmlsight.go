@@ -2,6 +2,7 @@ package extract
 
 import (
 	"bytes"
+	"cmp"
 	"net/url"
 	"path"
 	"regexp"
@@ -59,6 +60,37 @@ func withPlainColours(property string, words []string) []string {
 func (s *style) isSetApart() bool {
 	return hasAny(s.values["float"], "left", "right") || hasAny(s.values["position"], "absolute", "fixed") ||
 		s.fontSize < smallerType*s.parent.fontSize && !hasAny([]string{s.value("vertical-align")}, "", "baseline")
+}
+
+var blur = regexp.MustCompile(`blur\(\s*([^)\s]+)`)
+
+// isBlurred is false of a blur that only softens the letters' edges.
+func (s *style) isBlurred() bool {
+	const slightest = 0.1 // ems
+	return slices.ContainsFunc(blur.FindAllStringSubmatch(strings.Join(s.values["filter"], " "), -1), func(found []string) bool {
+		radius, isKnown := pixels(found[1])
+		return !isKnown || radius > slightest*s.fontSize
+	})
+}
+
+// collapsedColumns says of each column that a table declares whether browsers leave it out. Not all of them do.
+func (p *page) collapsedColumns(parts []box) (collapsed []bool) {
+	for _, group := range parts {
+		if p.asPrevious || group.Data != "colgroup" {
+			continue
+		}
+		columns := p.boxesIn(group)
+		if len(columns) == 0 {
+			columns = []box{group}
+		}
+		for _, c := range columns {
+			isCollapsed := cmp.Or(c.style.value("visibility"), group.style.value("visibility")) == "collapse"
+			for range min(max(1, numberIn(c.Node, "span", 1)), mostColumns-len(collapsed)) {
+				collapsed = append(collapsed, isCollapsed)
+			}
+		}
+	}
+	return collapsed
 }
 
 var voidElements = strings.Fields("area base br col embed hr img input link meta param source track wbr")

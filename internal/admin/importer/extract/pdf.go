@@ -180,7 +180,7 @@ func drawPage(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, index int
 	}
 	if len(now.texts) > 0 {
 		now.ground = now.drawWith(func(textKey) bool { return false })
-		if size != drawnSize || len(old.struckLetters) > 0 || now.hasNestedText {
+		if size != drawnSize || len(old.struckLetters) > 0 || now.hasNestedText || now.hasUnevenNumber {
 			now.readWords()
 		}
 		now.judge(now.drawn.words)

@@ -7,6 +7,7 @@ import (
 	"math/cmplx"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/klippa-app/go-pdfium"
@@ -33,6 +34,8 @@ type pdfPage struct {
 	// spaces has what takes each text object's bounds to pixels, which differs for one that is nested in a form XObject.
 	spaces        map[textKey][]transform
 	hasNestedText bool
+	// hasUnevenNumber says that some digit stands higher than the one before it.
+	hasUnevenNumber bool
 	// lastDash and underline are the latest that were met.
 	lastDash  point
 	underline underline
@@ -126,8 +129,12 @@ func (p *pdfPage) words() (words []word) {
 				words = append(words, word{id: i + 1, startsLine: startsLine, invisible: p.isInvisible(text, i)})
 			}
 			w, meaning := &words[len(words)-1], p.meaning(text, i, letter)
-			w.reading = append(w.reading, nameless+p.placed(text, i, box, meaning, raised(meaning, base.letter), &base))
-			w.spelling = append(w.spelling, p.placed(text, i, box, letter, raisedDigits.Replace(letter), &earlierBase))
+			// A raised digit of full size would change the number that it follows. OCR's letters stand too unevenly to tell.
+			inNumber := !startsWord && !w.invisible && unicode.IsDigit(firstLetter(meaning)) && (base.letter == 0 || unicode.IsDigit(base.letter))
+			p.hasUnevenNumber = p.hasUnevenNumber || inNumber && box.Max.Y < base.bottom-1
+			anySize := inNumber && p.ground.RGBA != nil
+			w.reading = append(w.reading, nameless+p.placed(text, i, box, meaning, raised(meaning, base.letter), anySize, &base))
+			w.spelling = append(w.spelling, p.placed(text, i, box, letter, raisedDigits.Replace(letter), false, &earlierBase))
 			w.letters, w.chars = append(w.letters, box), append(w.chars, i)
 			if wasCrossed = struck == maybe; wasCrossed && lastStruck == i-1 {
 				w.sight = doubtful // a line shows in only a part of it
@@ -179,12 +186,12 @@ type baseLetter struct {
 
 // placed returns a letter's small form if it is a superscript, and otherwise makes it the base of the next.
 func (p *pdfPage) placed(
-	text references.FPDF_TEXTPAGE, char int, box image.Rectangle, letter, small string, base *baseLetter,
+	text references.FPDF_TEXTPAGE, char int, box image.Rectangle, letter, small string, anySize bool, base *baseLetter,
 ) string {
 	if strings.HasPrefix(small, "^") && strings.ContainsAny(letter, "snrt") { // it begins the end of an ordinal
 		small = letter
 	}
-	if small != letter && box.Max.Y < base.bottom-1 && p.isRaised(text, char, base.char) {
+	if small != letter && box.Max.Y < base.bottom-1 && p.isRaised(text, char, base.char, anySize) {
 		base.letter = 0
 		return small
 	}
@@ -221,11 +228,12 @@ func (p *pdfPage) meaning(text references.FPDF_TEXTPAGE, char int, letter string
 }
 
 // isRaised reports whether one character is a superscript to another.
-func (p *pdfPage) isRaised(text references.FPDF_TEXTPAGE, char, base int) bool {
+func (p *pdfPage) isRaised(text references.FPDF_TEXTPAGE, char, base int, anySize bool) bool {
 	const lowest, highest, furthest = 0.2, 0.7, 3 // ems
 	small, large := p.frameOf(text, char, 0), p.frameOf(text, base, 0)
 	at := large.place(small.origin)
-	return small.em() < smallerType*large.em() && lowest < real(at) && real(at) < highest && math.Abs(imag(at)) < furthest
+	return (anySize || small.em() < smallerType*large.em()) &&
+		lowest < real(at) && real(at) < highest && math.Abs(imag(at)) < furthest
 }
 
 // isInvisible reports whether a character is set not to be drawn, as OCR's are.

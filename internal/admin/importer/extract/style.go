@@ -133,6 +133,9 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 	s.inherit()
 	s.isInkUnsure = c.knowsAllColours && s.ink == nil && s.paper != nil && !s.paper.isPale()
 	s.boxShown = min(parent.boxShown, s.showsBox())
+	if c.knowsAllColours && s.isBlurred() {
+		s.boxShown = min(s.boxShown, maybe)
+	}
 	return &s
 }
 

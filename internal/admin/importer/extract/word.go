@@ -53,6 +53,7 @@ func Word(data []byte) (Text, error) {
 	}
 	cited := newCitations(earlier)
 	previous := read(builder{page: 1, cited: cited, asPrevious: true}, nil, nil)
+	styles.knowsEffects = true
 	return read(builder{page: 1, cited: cited}, coveredParagraphs(body, sheet.child("docDefaults"), styles.styles[styles.defaultStyle]), f.stores(top)).finishAfter(earlier, previous)
 }
 

@@ -15,6 +15,8 @@ type wordStyles struct {
 	defaultStyle string
 	// paper is the colour of the page.
 	paper *colour
+	// knowsEffects is false in the older readings, which passed over patterns and the fills of letters.
+	knowsEffects bool
 }
 
 // A place is what an element inherits from those around it.
@@ -48,7 +50,7 @@ func (w *wordStyles) inParagraph(p *element, at place) place {
 	if at.paragraphStyle = p.child("pPr", "pStyle").value(); w.styles[at.paragraphStyle] == nil {
 		at.paragraphStyle = cmp.Or(w.defaultStyle, at.paragraphStyle)
 	}
-	at.paper = shade(w.paragraphProperty(p, at, "shd")).over(at.paper)
+	at.paper = w.shade(w.paragraphProperty(p, at, "shd")).over(at.paper)
 	return at
 }
 
@@ -114,12 +116,21 @@ func (w *wordStyles) isRunShown(run *element, at place) truth {
 	if err == nil && halfPoints/2*units["pt"] < leastFontSize {
 		return maybe
 	}
+	if w.knowsEffects && w.isHollow(run, at) {
+		return maybe
+	}
 	ink := hexColour(w.runProperty(run, at, "color").value())
 	if highlight := colourOf(w.runProperty(run, at, "highlight").value()); highlight != nil {
 		return standsOut(cmp.Or(ink, &black), highlight)
 	}
 	// Text without a colour turns white on dark shading.
-	return standsOut(ink, shade(w.runProperty(run, at, "shd")).over(at.paper))
+	return standsOut(ink, w.shade(w.runProperty(run, at, "shd")).over(at.paper))
+}
+
+// isHollow reports whether a run's letters have neither a fill nor an outline. Programs other than Word may show them.
+func (w *wordStyles) isHollow(run *element, at place) bool {
+	outline := w.runProperty(run, at, "textOutline")
+	return w.runProperty(run, at, "textFill").child("noFill") != nil && cmp.Or(outline.child("solidFill"), outline.child("gradFill")) == nil
 }
 
 // hexColour returns nil for "auto".
@@ -130,14 +141,22 @@ func hexColour(digits string) *colour {
 	return colourOf("#" + digits)
 }
 
-func shade(shading *element) *colour {
+func (w *wordStyles) shade(shading *element) *colour {
 	switch shading.value() {
 	case "nil":
 		return nil
 	case "solid":
 		return cmp.Or(hexColour(shading.attribute("color")), &black)
 	}
-	return hexColour(shading.attribute("fill"))
+	fill := hexColour(shading.attribute("fill"))
+	share, isPattern := strings.CutPrefix(shading.value(), "pct")
+	percent, err := strconv.ParseFloat(share, 64)
+	if !w.knowsEffects || !isPattern || err != nil {
+		return fill
+	}
+	dots := *cmp.Or(hexColour(shading.attribute("color")), &black)
+	dots.A = min(percent/100, 1)
+	return dots.over(cmp.Or(fill, &white))
 }
 
 // cellShade allows for a table's style, which may shade its first and last rows and columns.
@@ -162,7 +181,7 @@ func (w *wordStyles) cellShade(cell *element, at place) *colour {
 			byStyle = cmp.Or(part.child("tcPr", "shd"), byStyle)
 		}
 	}
-	return shade(cmp.Or(cell.child("tcPr", "shd"), at.tableProperties.child("shd"), byStyle))
+	return w.shade(cmp.Or(cell.child("tcPr", "shd"), at.tableProperties.child("shd"), byStyle))
 }
 
 // shapeShade returns the colour inside an element that may be a shape. That of a theme isn't known, unless it is white.

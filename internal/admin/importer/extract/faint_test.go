@@ -1,0 +1,39 @@
+package extract
+
+import "testing"
+
+func TestHTMLLeavesOutWhatIsBlurredOrInACollapsedColumn(t *testing.T) {
+	const doubt, collapsed = "may not see", ` style="visibility:collapse"`
+	const rows = "<tr><td>Ana<td>SECRET<td>Paid<tr><td>Bo<td>SECRET<td>Open"
+	checkReadings(t, func(file string) (Text, error) { return HTML([]byte(file), nil) },
+		reading{file: `<p>Fire is. We pay <b style="filter:blur(4px)">SECRET</b> now. Hail is.`, want: "Fire is. […] Hail is.", doubt: doubt},
+		reading{file: `<p>Fire<div style="filter:grayscale(1) blur(.3em)"><p>SECRET</div>`, want: "Fire", doubt: doubt},
+		reading{file: `<p style="filter:blur(0)">Fire<p style="filter:blur(.5px)">Hail<p style="backdrop-filter:blur(9px)">Rot`, want: "Fire ¶ Hail ¶ Rot"},
+		reading{file: "<table><col><col" + collapsed + "><col>" + rows, want: "Ana | […] | Paid ¶ Bo | […] | Open", doubt: doubt},
+		reading{file: "<table><colgroup span=2" + collapsed + "></colgroup>" + rows, want: "[…] | […] | Paid ¶ […] | […] | Open", doubt: doubt},
+		reading{file: `<table><col><col style="visibility:hidden"><tr><td>Ana<td>Paid`, want: "Ana | Paid"},
+	)
+}
+
+func TestWordLeavesOutLettersWithoutAFillOrOnAFullPattern(t *testing.T) {
+	const doubt, black = "may not see", `<w:color w:val="000000"/>`
+	const noFill, pattern = `<textFill><noFill/></textFill>`, `<w:shd w:val="pct100" w:color="auto" w:fill="FFFFFF"/>`
+	with := func(properties, text string) string { return para("Fire") + para(run(properties, text)) }
+	checkReadings(t, wordReaderOf(t),
+		reading{file: with(noFill, "SECRET"), want: "Fire", doubt: doubt},
+		reading{file: with(noFill+`<textOutline><noFill/></textOutline>`, "SECRET"), want: "Fire", doubt: doubt},
+		reading{file: with(noFill+`<textOutline><solidFill/></textOutline>`, "Hail"), want: "Fire ¶ Hail"},
+		reading{file: with(black+pattern, "SECRET"), want: "Fire", doubt: doubt},
+		reading{file: para("Fire") + para("<w:pPr>"+pattern+"</w:pPr>", run(black, "SECRET")), want: "Fire", doubt: doubt},
+		reading{file: with(`<w:color w:val="FFFFFF"/>`+pattern, "Hail"), want: "Fire ¶ Hail"},
+		reading{file: with(black+`<w:shd w:val="pct20" w:color="auto" w:fill="auto"/>`, "Hail"), want: "Fire ¶ Hail"},
+	)
+}
+
+func TestPDFKeepsARaisedDigitOfFullSizeApartFromItsNumber(t *testing.T) {
+	line := func(text string) string { return "BT /F 11 Tf 72 700 Td " + text + " ET\n" }
+	checkReadings(t, readPages,
+		reading{file: line("(We pay 500) Tj 4 Ts (12) Tj 0 Ts ( at most.) Tj"), want: "We pay 500¹² at most."},
+		reading{file: line("(We pay 500) Tj 1 Ts (12) Tj 0 Ts ( at most.) Tj"), want: "We pay 50012 at most."},
+	)
+}
