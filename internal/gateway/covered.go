@@ -76,8 +76,8 @@ func (g *gateway) wouldHold(ctx context.Context, cmd *wire.VersionCommand) (ids 
 	if cmd.DryRun = false; err != nil {
 		return nil, err
 	}
-	ops, err := g.Stores[token.Versions].DryRun(ctx, body, fence.Revision)
-	for _, op := range ops {
+	tried, err := g.Stores[token.Versions].DryRun(ctx, body, fence.Revision)
+	for _, op := range tried.GetOps() {
 		var v wire.Version
 		if err = cmp.Or(err, v.UnmarshalVT(op.Value)); v.Held {
 			ids = append(ids, string(keys.Name(op.Key)))

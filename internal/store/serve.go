@@ -185,7 +185,7 @@ func (s *server) get(ctx context.Context, req *wire.GetRequest) (*wire.GetRespon
 		resp.RequestIdUsed, err = view.RequestIDUsed(req.Author, req.RequestId)
 	}
 	if len(req.DryRun) > 0 {
-		resp.Ops, err = view.DryRun(s.cfg.Machine, req.DryRun)
+		resp.Ops, resp.Position, err = view.DryRun(s.cfg.Machine, req.DryRun)
 	} else if err == nil && len(req.Keys)+len(req.Prefixes) > 0 {
 		resp.Ops, err = view.Get(req.Keys, req.Prefixes)
 	}

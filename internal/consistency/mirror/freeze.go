@@ -7,6 +7,7 @@ import (
 
 	"larkmoor.example/picket/internal/consistency/access"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/wire"
 )
 
 // mostRowsAtOnce is what a freeze may copy while it keeps writes out: about a millisecond's worth.
@@ -47,6 +48,12 @@ func (m *Mirror) Freeze(ctx context.Context, atLeast token.Token) (*Frozen, erro
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// Advance applies the permission store's change of the next revision.
+func (f *Frozen) Advance(change *wire.Change) error {
+	f.Token.Pair[token.Permissions].Revision = change.Revision
+	return f.state.apply(token.Permissions, change.Ops)
 }
 
 type staleShard struct {

@@ -24,6 +24,7 @@ import (
 const (
 	mostChanges   = 500_000
 	freezeTimeout = 30 * time.Second
+	followWaitMs  = 100
 )
 
 // Config is what the service needs of its gateway.
@@ -96,11 +97,15 @@ func (s *Service) CanSee(ctx context.Context, req *picketv1.CanSeeRequest) (*pic
 func (s *Service) Preview(ctx context.Context, req *picketv1.PreviewRequest) (*picketv1.PreviewResponse, error) {
 	resp := &picketv1.PreviewResponse{}
 	return resp, s.serve(ctx, req.PageToken, resp, func() (*listing, error) {
-		ops, err := s.dryRun(ctx, req)
+		command, err := commandOf(req)
 		if err != nil {
 			return nil, err
 		}
 		return s.ask(ctx, func(f *mirror.Frozen) (*listing, error) {
+			ops, err := s.dryRun(ctx, command, f)
+			if err != nil {
+				return nil, err
+			}
 			all, err := f.Impact(ctx, ops)
 			return listingOf(all.GetPlaces(), func(places []*picketv1.AffectedPlace, p page) transport.Message {
 				return &picketv1.PreviewResponse{
@@ -113,7 +118,7 @@ func (s *Service) Preview(ctx context.Context, req *picketv1.PreviewRequest) (*p
 	})
 }
 
-func (s *Service) dryRun(ctx context.Context, req *picketv1.PreviewRequest) (_ []*wire.Op, err error) {
+func commandOf(req *picketv1.PreviewRequest) (_ []byte, err error) {
 	if req.Write == nil {
 		return nil, refusal.Invalid("write is missing")
 	}
@@ -131,15 +136,40 @@ func (s *Service) dryRun(ctx context.Context, req *picketv1.PreviewRequest) (_ [
 	if command.Request, err = req.Write.MarshalVT(); err != nil {
 		return nil, err
 	}
-	body, err := command.MarshalVT()
+	return command.MarshalVT()
+}
+
+// dryRun returns what a command would change. The store can try it only on its latest revision,
+// so the copy of the mirror is brought up to that.
+func (s *Service) dryRun(ctx context.Context, command []byte, f *mirror.Frozen) ([]*wire.Op, error) {
+	reached := &f.Token.Pair[token.Permissions]
+	tried, err := s.Permissions.DryRun(ctx, command, reached.Revision)
 	if err != nil {
 		return nil, err
 	}
-	now, err := s.Snapshot(ctx)
-	if err != nil {
-		return nil, err
+	for at := tried.Position.GetPoint(); reached.History != at.GetHistory() || reached.Revision < at.GetRevision(); {
+		batch, err := s.Permissions.Follow(ctx, &wire.FollowRequest{After: reached.Wire(), WaitMs: followWaitMs})
+		if err != nil {
+			return nil, err
+		}
+		if batch.Gone || batch.History != at.GetHistory() {
+			return nil, errTooFast()
+		}
+		for _, change := range batch.Changes {
+			if change.Revision > at.GetRevision() {
+				break
+			}
+			if err := f.Advance(change); err != nil {
+				return nil, err
+			}
+		}
+		reached.Revision = min(batch.Through, at.GetRevision())
 	}
-	return s.Permissions.DryRun(ctx, body, now.Pair[token.Permissions].Revision)
+	return tried.Ops, nil
+}
+
+func errTooFast() error {
+	return refusal.Unavailable(refusal.CatchingUp, "the stores change too fast to be read at one snapshot; ask after the load")
 }
 
 func (s *Service) ask(ctx context.Context, answer func(*mirror.Frozen) (*listing, error)) (*listing, error) {
@@ -159,7 +189,7 @@ func (s *Service) ask(ctx context.Context, answer func(*mirror.Frozen) (*listing
 	defer cancel()
 	f, err := m.Freeze(brief, now)
 	if errors.Is(err, mirror.ErrBehind) || err != nil && brief.Err() != nil {
-		err = refusal.Unavailable(refusal.CatchingUp, "the stores change too fast to be read at one snapshot; ask after the load")
+		err = errTooFast()
 	}
 	if err != nil {
 		return nil, err

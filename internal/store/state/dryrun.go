@@ -8,8 +8,9 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// DryRun returns the ops that a command's body would make, at a revision no older than the view's. It writes nothing.
-func (v *View) DryRun(machine Machine, body []byte) (ops []*wire.Op, rejection error) {
+// DryRun returns the ops that a command's body would make at some position, which is no older than the view's.
+// It writes nothing.
+func (v *View) DryRun(machine Machine, body []byte) (ops []*wire.Op, at *wire.Position, rejection error) {
 	s := v.state
 	err := s.use(func() error {
 		tx := newTxn(s.db, &guard{at: &wire.Point{Revision: 1}, protocol: wire.Protocol, opened: map[uint64]string{}})
@@ -17,14 +18,18 @@ func (v *View) DryRun(machine Machine, body []byte) (ops []*wire.Op, rejection e
 		// These open both iterators, so all reads are of one revision.
 		_, _, getErr := tx.Get(keys.RestoringKey)
 		_, scanErr := tx.HasPrefix(keys.RestoringKey)
+		header, headerErr := readHeader(s.db)
 		s.writing.Unlock()
+		if headerErr == nil {
+			at, header.Position.Term = header.Position, header.Term
+		}
 		_, rejection = applyWithinBudget(machine, tx, body)
 		for _, op := range tx.ops {
 			if keys.BucketOf(op.Key).HoldsFacts() {
 				ops = append(ops, &wire.Op{Key: op.Key, Value: op.Value, Deleted: op.Deleted})
 			}
 		}
-		return errors.Join(getErr, scanErr, tx.close())
+		return errors.Join(getErr, scanErr, headerErr, tx.close())
 	})
-	return ops, cmp.Or(err, rejection)
+	return ops, at, cmp.Or(err, rejection)
 }

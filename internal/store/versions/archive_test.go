@@ -207,7 +207,7 @@ func (a *archive) doubtedBy(id string) (ids []string) {
 func (a *archive) effectOf(cmd *wire.VersionCommand) (served, dropped []string, refusal error) {
 	body, _ := cmd.MarshalVT()
 	var ops []*wire.Op
-	a.view(func(view *state.View) { ops, refusal = view.DryRun(Machine{}, body) })
+	a.view(func(view *state.View) { ops, _, refusal = view.DryRun(Machine{}, body) })
 	for _, op := range ops {
 		if id := string(keys.Name(op.Key)); op.Deleted {
 			dropped = append(dropped, id)
