@@ -206,6 +206,11 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 		if kind.files {
 			e.doc.MovedFrom, e.doc.TextFrom = l.plannedMoves.Inherits[e.doc.GetId()], l.plannedMoves.TextFrom[e.doc.GetId()]
 		}
+		for _, id := range l.unnamed[e.doc.GetId()] {
+			if !slices.Contains(e.doc.TextFrom, id) {
+				e.doc.TextFrom = append(e.doc.TextFrom, id)
+			}
+		}
 		req.Documents = append(req.Documents, e.doc)
 	}
 	resp, err := patiently(ctx, l.cluster.PutDocuments, req)

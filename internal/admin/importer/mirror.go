@@ -78,6 +78,8 @@ func (c catalog) List(ctx context.Context, prefix string) (docs []*picketv1.Stor
 type moves struct {
 	plannedMoves *tree.Plan
 	renumbered   []renumbering
+	// unnamed has, by document of a feed, the ids that it may have had and that its moved_from lacks.
+	unnamed map[string][]string
 	// successors is the files that stand where one has moved away from. They are put last: until
 	// the moved file is stored, only the old record says where it went and what was retracted from it.
 	successors map[string]bool

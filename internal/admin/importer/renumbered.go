@@ -19,6 +19,8 @@ type renumbering struct {
 	isSole bool
 	// bringsText is false if the old id has no document, or the new one has already come from it.
 	bringsText bool
+	// isUnnamed says that the feed doesn't name the old id, but only one that has moved to it.
+	isUnnamed bool
 }
 
 // findRenumbered returns the moves that the input states and that no import has finished. A feed may name an earlier
@@ -31,16 +33,14 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 			named[from] = true
 		}
 	}
-	docs, err := catalog{l.session}.Describe(ctx, slices.Collect(maps.Keys(named)), false)
-	stored, inInput := map[string]*picketv1.StoredDocument{}, map[string]bool{}
-	for _, doc := range docs {
-		stored[doc.GetId()] = doc
-	}
+	stored, err := l.describeWithLaterIDs(ctx, named)
+	inInput := map[string]bool{}
 	for _, id := range l.input.ids {
-		if named[id] {
+		if named[id] || stored[id] != nil {
 			inInput[id] = true
 		}
 	}
+	l.unnamed = map[string][]string{}
 	for _, to := range slices.Sorted(maps.Keys(l.input.movedFrom)) {
 		earlier := l.input.movedFrom[to]
 		latest := slices.DeleteFunc(slices.Clone(earlier), func(id string) bool {
@@ -48,28 +48,83 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 			return id == to || next != to && slices.Contains(earlier, next)
 		})
 		latest = slices.Compact(latest)
+		var unfinished []string
 		for _, from := range earlier {
-			isLinked := stored[from].GetMovedTo() == to || slices.Contains(stored[from].GetAlsoMovedTo(), to)
+			isLinked := slices.Contains(nextIDs(stored[from]), to)
 			if from != to && (stored[to] == nil || !isLinked) {
 				isServed := stored[to] != nil && !stored[to].GetRetracted()
 				next := stored[from].GetMovedTo()
 				isSole := slices.Equal(latest, []string{from}) && (next == "" || next == to) && !l.input.merged[to]
 				bringsText := stored[from] != nil && stored[to].GetFirstId() != cmp.Or(stored[from].GetFirstId(), from)
-				found = append(found, renumbering{tree.Move{From: from, To: to}, isServed, inInput[from], isSole, bringsText})
+				found = append(found, renumbering{tree.Move{From: from, To: to}, isServed, inInput[from], isSole, bringsText, false})
+				unfinished = append(unfinished, from)
+			}
+		}
+		// An id that the input still has is another part of a split. Any other may be where the document was last.
+		for _, from := range laterIDs(stored, unfinished) {
+			if !inInput[from] && !slices.Contains(earlier, from) {
+				isServed := stored[to] != nil && !stored[to].GetRetracted()
+				found = append(found, renumbering{Move: tree.Move{From: from, To: to}, isServed: isServed, isUnnamed: true})
+				l.unnamed[to] = append(l.unnamed[to], from)
 			}
 		}
 	}
 	return found, err
 }
 
-// warnOfRenumbered names the documents in service that a feed's moves have closed to anybody.
+// describeWithLaterIDs returns the records of some documents, and of all that those have moved to.
+func (l *loader) describeWithLaterIDs(ctx context.Context, ids map[string]bool) (map[string]*picketv1.StoredDocument, error) {
+	stored, asked := map[string]*picketv1.StoredDocument{}, maps.Clone(ids)
+	for wanted := slices.Collect(maps.Keys(ids)); len(wanted) > 0; {
+		docs, err := catalog{l.session}.Describe(ctx, wanted, false)
+		if err != nil {
+			return nil, err
+		}
+		wanted = nil
+		for _, doc := range docs {
+			stored[doc.GetId()] = doc
+			for _, id := range nextIDs(doc) {
+				if !asked[id] {
+					asked[id], wanted = true, append(wanted, id)
+				}
+			}
+		}
+	}
+	return stored, nil
+}
+
+func nextIDs(doc *picketv1.StoredDocument) []string {
+	if doc.GetMovedTo() == "" {
+		return nil
+	}
+	return append([]string{doc.GetMovedTo()}, doc.GetAlsoMovedTo()...)
+}
+
+// laterIDs returns the ids that some documents have moved to, by any number of steps.
+func laterIDs(stored map[string]*picketv1.StoredDocument, ids []string) []string {
+	later := map[string]bool{}
+	for rest := slices.Clone(ids); len(rest) > 0; rest = rest[1:] {
+		for _, id := range nextIDs(stored[rest[0]]) {
+			if !later[id] {
+				later[id], rest = true, append(rest, id)
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(later))
+}
+
+// warnOfRenumbered names the documents in service that a feed's moves have closed to anybody, and the moves that are guessed.
 func (l *loader) warnOfRenumbered() {
-	var closed []string
+	var closed, guessed []string
 	for _, r := range l.renumbered {
-		if r.isServed && l.closed[tree.Move{From: "doc:" + r.From, To: "doc:" + r.To}] {
+		if r.isUnnamed {
+			guessed = append(guessed, r.To+" (from "+r.From+")")
+		} else if r.isServed && l.closed[tree.Move{From: "doc:" + r.From, To: "doc:" + r.To}] {
 			closed = append(closed, r.To)
 		}
 	}
+	l.warn("these documents name an id that has since moved to another, and get that one's walls, level, holds and "+
+		"retracted text too; picket revoke takes a wall down", guessed)
 	l.warn("these documents were in service, and are now closed as far as the ids in their moved_from; "+
 		"picket lift lists the grants that they have lost", slices.Compact(closed))
 }
