@@ -11,11 +11,15 @@ import (
 // maxAnswer bounds the text, titles and metadata of one response.
 const maxAnswer = 64 << 20
 
+// entryBytes is about what one key of metadata takes while a response is encoded, besides its text.
+const entryBytes = 100
+
 // chargeBytes refuses to gather more text than a response may have, or than the gateway has room for.
 func (s *search) chargeBytes(ctx context.Context, v *verdict) error {
-	size := 0
+	size, entries := 0, 0
 	for _, c := range v.winners {
 		size += c.Size()
+		entries += len(c.Metadata) + len(c.ChunkMetadata)
 	}
 	for _, neighbours := range v.context {
 		for _, c := range neighbours {
@@ -27,7 +31,7 @@ func (s *search) chargeBytes(ctx context.Context, v *verdict) error {
 			"the results hold more than the %d MiB that a response may have: ask with a lower limit or context",
 			maxAnswer>>20)
 	}
-	more := max(0, size-s.charged)
+	more := max(0, size+entries*entryBytes-s.charged)
 	s.charged += more
 	return s.Host.Charge(ctx, more)
 }
