@@ -13,8 +13,8 @@ import (
 
 // A giver is a document that another names in moved_from or text_from. The store records a link from each.
 
-// links has the kinds of the links that are stored between some pairs of documents.
-type links map[pair][]wire.MoveRecord_Kind
+// links has those that are stored between some pairs of documents.
+type links map[pair][]*wire.MoveRecord
 
 type pair struct{ from, to string }
 
@@ -43,7 +43,7 @@ func (s Service) readLinks(ctx context.Context, docs []*picketv1.Document, store
 			return nil, fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
 		}
 		to, from, _ := keys.ParseLinkKey(op.GetKey())
-		found[pair{from, to}] = append(found[pair{from, to}], link.Kind)
+		found[pair{from, to}] = append(found[pair{from, to}], &link)
 	}
 	return found, err
 }
@@ -58,7 +58,7 @@ func (l *load) findGivers() {
 	// take returns the givers that count. saysAsMuch reports whether a stored link makes the new one needless.
 	take := func(givers []string, saysAsMuch func(wire.MoveRecord_Kind) bool) (counted []string) {
 		for _, from := range givers {
-			linked := slices.ContainsFunc(l.stored.links[pair{from, id}], saysAsMuch)
+			linked := slices.ContainsFunc(l.stored.links[pair{from, id}], func(link *wire.MoveRecord) bool { return saysAsMuch(link.Kind) })
 			isRepeat := linked && (unchanged || l.hasAllOf(from))
 			if l.stored.of[from] != nil && !taken[from] && !isRepeat {
 				counted, taken[from] = append(counted, from), true
@@ -78,14 +78,14 @@ func (l *load) findGivers() {
 }
 
 // hasAllOf reports whether a feed has moved an id to the document, and that has not been put or closed since the
-// document last was.
+// document last was. Only a load that names the old id takes its retractions, so for those no other write counts.
 func (l *load) hasAllOf(from string) bool {
 	old, latest := l.stored.of[from], l.latest
-	if keys.HasRetractions(old) && latest.RetractedAt == latest.Written {
-		return false // its last write was no put, so it may lack the old id's marks
-	}
-	return !l.GetFiles() && slices.Contains(l.stored.links[pair{from, l.doc.GetId()}], wire.MoveRecord_KIND_NAMED) &&
-		max(old.Written, old.RetractedAt) <= latest.Written && old.ExpiryWritten <= max(latest.Written, latest.ExpiryWritten)
+	changed := max(old.Written, old.RetractedAt)
+	hasInherited := slices.ContainsFunc(l.stored.links[pair{from, l.doc.GetId()}], func(link *wire.MoveRecord) bool {
+		return link.Kind == wire.MoveRecord_KIND_NAMED && (!keys.HasRetractions(old) || changed <= link.Inherited)
+	})
+	return !l.GetFiles() && hasInherited && changed <= latest.Written && old.ExpiryWritten <= max(latest.Written, latest.ExpiryWritten)
 }
 
 // named returns the documents whose records the load depends on. A giver that isn't stored might be by its commit.

@@ -183,7 +183,7 @@ func (w *writer) settle(l link, first uint64, arrived *wire.Version) {
 // receiveNamed is receive for a feed's old id, which may be another document's by now. others is all of its moved_from.
 func (w *writer) receiveNamed(from, to string, others []string, number uint64, arrived *wire.Version) {
 	giver := w.load(from)
-	l := link{from, to, &wire.MoveRecord{Kind: named, Last: giver.Number, First: number}}
+	l := link{from, to, &wire.MoveRecord{Kind: named, Last: giver.Number, First: number, Inherited: w.tx.Revision()}}
 	switch {
 	case isSameDigest(giver, arrived):
 	case len(giver.ReplacedDigest) > 0 && bytes.HasPrefix(arrived.Digest, giver.ReplacedDigest):
@@ -227,6 +227,7 @@ func (w *writer) receive(told link, arrived *wire.Version) {
 		known, moved = true, moved || l.isMove()
 		w.changeLink(l, func() {
 			before := l.Kind
+			l.Inherited = max(l.Inherited, told.Inherited)
 			if l.strengthen(kind); l.Kind != before {
 				l.Doubted = told.Doubted
 			}
