@@ -247,7 +247,7 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 		}
 	}
 	for _, r := range l.renumbered {
-		add("doc:", tree.Carry{Move: r.Move, Exact: r.isSole && !r.isServed, Vacated: !r.isRefilled}, placed || r.isServed)
+		add("doc:", tree.Carry{Move: r.Move, Exact: r.isSole && !r.isInService, Vacated: !r.isRefilled}, placed || r.isInService)
 		copies[len(copies)-1].Named = r.bringsText
 	}
 	return copies

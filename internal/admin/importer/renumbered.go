@@ -13,11 +13,13 @@ import (
 // A renumbering is a move that a feed states, with moved_from.
 type renumbering struct {
 	tree.Move
-	// isServed is about the new id. isRefilled says that the input has a document with the old one too.
-	isServed, isRefilled bool
+	// isInService says that the new id is served, or was retracted with other text: its rows were written for that.
+	isInService bool
+	// isRefilled says that the input has a document with the old id too.
+	isRefilled bool
 	// isSole says that the document had the old id last, and is made of no other.
 	isSole bool
-	// bringsText is false if the old id has no document, or the new one has already come from it.
+	// bringsText is false if the old id has no document, stored or in the input, or the new one has already come from it.
 	bringsText bool
 	// isUnnamed says that the feed doesn't name the old id, but only one that has moved to it.
 	isUnnamed bool
@@ -52,11 +54,11 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		for _, from := range earlier {
 			isLinked := slices.Contains(nextIDs(stored[from]), to)
 			if from != to && (stored[to] == nil || !isLinked) {
-				isServed := stored[to] != nil && !stored[to].GetRetracted()
 				next := stored[from].GetMovedTo()
 				isSole := slices.Equal(latest, []string{from}) && (next == "" || next == to) && !l.input.merged[to]
-				bringsText := stored[from] != nil && stored[to].GetFirstId() != cmp.Or(stored[from].GetFirstId(), from)
-				found = append(found, renumbering{tree.Move{From: from, To: to}, isServed, inInput[from], isSole, bringsText, false})
+				bringsText := (stored[from] != nil || inInput[from]) && !hasComeFrom(stored, from, to)
+				isInService := stored[to] != nil && (!stored[to].GetRetracted() || bringsText)
+				found = append(found, renumbering{tree.Move{From: from, To: to}, isInService, inInput[from], isSole, bringsText, false})
 				unfinished = append(unfinished, from)
 			}
 		}
@@ -64,12 +66,18 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		for _, from := range laterIDs(stored, unfinished) {
 			if !inInput[from] && !slices.Contains(earlier, from) {
 				isServed := stored[to] != nil && !stored[to].GetRetracted()
-				found = append(found, renumbering{Move: tree.Move{From: from, To: to}, isServed: isServed, isUnnamed: true})
+				found = append(found, renumbering{Move: tree.Move{From: from, To: to}, isInService: isServed, isUnnamed: true})
 				l.unnamed[to] = append(l.unnamed[to], from)
 			}
 		}
 	}
 	return found, err
+}
+
+// hasComeFrom reports whether a document is known to have had an id. A first id in common isn't enough: the parts of a split have one.
+func hasComeFrom(stored map[string]*picketv1.StoredDocument, from, to string) bool {
+	first := stored[to].GetFirstId()
+	return first == cmp.Or(stored[from].GetFirstId(), from) && (first == from || slices.Contains(laterIDs(stored, []string{from}), to))
 }
 
 // describeWithLaterIDs returns the records of some documents, and of all that those have moved to.
@@ -119,7 +127,7 @@ func (l *loader) warnOfRenumbered() {
 	for _, r := range l.renumbered {
 		if r.isUnnamed {
 			guessed = append(guessed, r.To+" (from "+r.From+")")
-		} else if r.isServed && l.closed[tree.Move{From: "doc:" + r.From, To: "doc:" + r.To}] {
+		} else if r.isInService && l.closed[tree.Move{From: "doc:" + r.From, To: "doc:" + r.To}] {
 			closed = append(closed, r.To)
 		}
 	}

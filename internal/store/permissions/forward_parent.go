@@ -274,15 +274,29 @@ func (w *writer) hasOtherReaders(folder []byte, allowed []string) bool {
 	return slices.ContainsFunc(w.viewers(folder), func(viewer string) bool { return w.isKeptOut(viewer, allowed) })
 }
 
+// isKeptOut reports whether a user or group has none of some viewers' grants. A walls-only membership gives none.
 func (w *writer) isKeptOut(viewer string, allowed []string) bool {
-	principals := w.principals(viewer)
-	return !slices.ContainsFunc(allowed, func(name string) bool { return principals[name] })
+	found := map[string]bool{viewer: true}
+	for queue := []string{viewer}; len(queue) > 0; queue = queue[1:] {
+		if slices.Contains(allowed, queue[0]) {
+			return false
+		}
+		for _, group := range w.targets(queue[0], keys.MemberOf) {
+			if !found[group] && w.load(keys.FactKey(queue[0], keys.MemberOf, group)).grants() {
+				found[group], queue = true, append(queue, group)
+			}
+		}
+	}
+	return true
 }
 
-// viewers returns those of a folder and of all above it.
+// viewers returns those of a folder and of all above it, up to the first parent that is for walls only.
 func (w *writer) viewers(folder []byte) (principals []string) {
 	for f := range w.tree.chain(w.tree.folder(folder)) {
 		principals = append(principals, w.targets(f.name, keys.Viewer)...)
+		if !w.load(keys.FactKey(f.name, keys.Parent, "")).grants() {
+			break
+		}
 	}
 	return principals
 }

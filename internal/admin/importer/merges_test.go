@@ -1,0 +1,63 @@
+package importer_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/admin/importer"
+)
+
+func TestAMergeCountsOnlyRowsThatGrantAmongTheOldIDsReaders(t *testing.T) {
+	for rows, opens := range map[string]bool{
+		"doc:advice,viewer,group:legal\ngroup:legal,member,user:ana\n":                                          false,
+		"doc:advice,viewer,group:legal\ngroup:legal,member_walls,user:ana\n":                                    true,
+		"doc:advice,viewer,group:legal\ngroup:legal,member_walls,group:all\ngroup:all,member,user:ana\n":        true,
+		"doc:advice,parent,folder:legal\nfolder:legal,parent,folder:intranet\n":                                 false,
+		"doc:advice,parent,folder:legal\nfolder:legal,parent_walls,folder:intranet\n":                           true,
+		"doc:advice,parent,folder:a\nfolder:a,parent,folder:legal\nfolder:legal,parent_walls,folder:intranet\n": true,
+	} {
+		s := newSite(t)
+		s.syncRows(rows + "doc:leaflet,viewer,user:ana\n")
+		s.loadLines(feedLine("advice", "Settle."), feedLine("leaflet", "Complain."))
+		s.loadLines(feedLine("leaflet", "Complain. Settle.", "advice"))
+		require.Equal(t, opens, len(s.readersOf("leaflet")) == 0, rows)
+	}
+}
+
+func TestAMergeOpensNothingWhateverTheTwoIDsHaveBeen(t *testing.T) {
+	for _, past := range []string{"split", "missed night", "retracted"} {
+		s := newSite(t)
+		s.syncRows("doc:advice,viewer,user:lee\ndoc:leaflet,viewer,user:ana\ndoc:leaflet,viewer,user:lee\n")
+		night := feedLine("leaflet", "Settle.", "advice")
+		switch past {
+		case "split":
+			s.loadLines(feedLine("bundle", "Complain. Settle."))
+			s.loadLines(feedLine("advice", "Settle.", "bundle"), feedLine("leaflet", "Complain.", "bundle"))
+		case "missed night":
+			s.loadLines(feedLine("leaflet", "Complain."))
+			night += feedLine("advice", "Settle.")
+		case "retracted":
+			s.loadLines(feedLine("advice", "Settle."), feedLine("leaflet", "Complain."))
+			require.NoError(t, s.Retract("leaflet"))
+		}
+		require.Equal(t, []string{"ana", "lee"}, s.readersOf("leaflet"), past)
+		s.writeText("feed.jsonl", night)
+		report, err := s.try(importer.Options{Reinstate: past == "retracted"}, "feed.jsonl")
+		require.NoError(t, err)
+		require.Equal(t, []string{"lee"}, s.readersOf("leaflet"), past)
+		require.Contains(t, fmt.Sprint(report.Warnings), "leaflet", past)
+	}
+}
+
+func TestAFeedThatNamesMoreOfADocumentsEarlierIDsClosesNothing(t *testing.T) {
+	s := newSite(t)
+	s.syncRows("doc:a,viewer,user:lee\ndoc:b,viewer,user:lee\ndoc:c,viewer,user:lee\ndoc:d,viewer,user:ana\n")
+	s.loadLines(feedLine("a", "Settle."))
+	for _, move := range [][2]string{{"a", "b"}, {"b", "c"}, {"c", "d"}} {
+		s.loadLines(feedLine(move[1], "Settle.", move[0]))
+	}
+	s.loadLines(`{"id": "d", "moved_from": ["a", "b", "c"], "chunks": [{"text": "Settle."}]}` + "\n")
+	require.Equal(t, []string{"ana"}, s.readersOf("d"))
+}
