@@ -2,11 +2,15 @@ package e2e
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
+	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/embed/endpoint"
@@ -20,13 +24,18 @@ func TestAQuickBarePutLiftsNothingThatWasClosedSinceItArrived(t *testing.T) {
 		Space:  embed.Space{Dimensions: 64, Model: embedtest.Model},
 		Config: endpoint.Config{URL: service.URL, KeyFile: inputFile(t, "key", embedtest.Key)},
 	}))
-	for _, name := range []string{"put-expiry", "reinstate"} {
+	byPut := races["put-expiry"]
+	byPut.close = putting(func(d *pb.Document) { d.ExpiresAt = timestamppb.New(time.Now().Add(-time.Hour)) })
+	for name, r := range map[string]race{"put-expiry": races["put-expiry"], "reinstate": races["reinstate"], "expiry-by-put": byPut} {
 		service.SetFault(func(http.ResponseWriter, *http.Request, embedtest.Request) bool { return false })
-		r, ctx := races[name], s.ctx()
+		ctx := s.ctx()
 		r.prepare(s, name)
 		s.put(doc(name, "first edition"))
+		var closing atomic.Bool // a put that closes is embedded too
 		service.SetFault(func(http.ResponseWriter, *http.Request, embedtest.Request) bool {
-			assert.NoError(t, r.close(ctx, s.Client, name))
+			if !closing.Swap(true) {
+				assert.NoError(t, r.close(ctx, s.Client, name))
+			}
 			return false
 		})
 		assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(r.late(ctx, bare(t, c, 0), name)), name)

@@ -55,7 +55,8 @@ func (w *write) refuseToLift(ctx context.Context, basis token.Point) error {
 		}
 		l := liftings[id]
 		postpones := l.namesExpiry && keys.Postpones(v.Expires, l.expires)
-		if postpones && v.ExpiryWritten > arrived.Revision || l.reinstates && v.RetractedAt > arrived.Revision {
+		dated := max(v.ExpiryWritten, v.Written) // a put may bring a date, and keeps no earlier ExpiryWritten
+		if postpones && dated > arrived.Revision || l.reinstates && v.RetractedAt > arrived.Revision {
 			return refusal.Unavailable(refusal.CatchingUp,
 				"%q has been retracted, or given an earlier expiry, since the write arrived: send it again to lift that", id)
 		}
