@@ -6,7 +6,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
-	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/wire"
@@ -15,23 +16,33 @@ import (
 const (
 	// textDigestSize is enough to tell apart the versions of one id.
 	textDigestSize = 8
-	// A note that is added to a document has up to so many sentences, before its text or after it.
-	noteBefore, noteAfter = 2, 8
+	// A note that is added to a document has up to so many phrases, before its text or after it.
+	noteBefore, noteAfter = 8, 24
 )
 
-// wordsOf returns a document's words with a space after each, and the offsets at which its sentences and chunks end.
+// wordsOf returns a document's words without the spaces, and the offsets at which its phrases and chunks end.
 func wordsOf(doc *picketv1.Document) (words []byte, ends []int) {
 	for _, chunk := range doc.GetChunks() {
-		for word := range strings.FieldsSeq(chunk.GetText()) {
-			if words = append(append(words, word...), ' '); strings.IndexByte(".!?", word[len(word)-1]) >= 0 {
+		var last rune
+		for _, r := range chunk.GetText() + "\n" {
+			if len(words) > 0 && endsPhrase(last, r) {
 				ends = append(ends, len(words))
 			}
-		}
-		if len(words) > 0 {
-			ends = append(ends, len(words))
+			if last = r; !unicode.IsSpace(r) {
+				words = utf8.AppendRune(words, r)
+			}
 		}
 	}
 	return words, slices.Compact(ends)
+}
+
+// endsPhrase reports whether a note may begin or end between two characters: at the end of a line, after a word that
+// ends in any mark but a comma, or after a full stop or a bracket of a script that has no spaces.
+func endsPhrase(last, next rune) bool {
+	if unicode.IsSpace(next) {
+		return next == '\n' || next == '\r' || last != ',' && unicode.IsPunct(last)
+	}
+	return last > unicode.MaxLatin1 && unicode.In(last, unicode.Sentence_Terminal, unicode.Pe)
 }
 
 func digestOf(words []byte) []byte {

@@ -27,9 +27,8 @@ func (w *writer) forwardExpiries(puts []*wire.VersionCommand_Put) {
 			continue
 		}
 		old := w.load(p.Id)
-		isNews := old.ExpiryWritten == w.tx.Revision() || p.NamedBy == "" && old.Written == w.tx.Revision()
 		for _, place := range w.placesOfText(p.Id, p.ShorterTexts) {
-			w.bindExpiry(place.id, p, isNews)
+			w.bindExpiry(place.id, p, old)
 			w.confirm(place.id)
 		}
 	}
@@ -84,18 +83,34 @@ func (k *walk) isNewcomer(p place, start string) bool {
 	})
 }
 
-// bindExpiry gives a document the date that a put has named for one of its earlier ids. isNews says that a plain put has
-// made a version, or a load has brought its own document's expiry forward.
-func (w *writer) bindExpiry(id string, p *wire.VersionCommand_Put, isNews bool) {
+// bindExpiry gives a document the date that a put has named for one of its earlier ids, which has the record old.
+func (w *writer) bindExpiry(id string, p *wire.VersionCommand_Put, old *wire.Version) {
 	v := w.load(id)
 	own := v.ExpirySource == p.NamedBy
-	if !isNews && (own || p.NamedBy == "") {
-		return // the source's word on the new id is the later one, or source_version has kept a plain put out
+	switch {
+	case old.ExpiryWritten == w.tx.Revision(): // the date is news
+	case own:
+		return // the source's word on the new id is the later one
+	case p.NamedBy == "" && (old.Written != w.tx.Revision() || keys.Postpones(p.NamedExpiry, v.Expires)):
+		return // source_version has kept a plain put out, or the new id has been renewed since it first named the date
 	}
 	if keys.Postpones(p.NamedExpiry, v.Expires) || !own && v.ExpirySource != "" {
 		w.joinExpiry(v, &wire.Version{Expires: p.NamedExpiry, ExpirySource: p.NamedBy, ExpiryShortened: p.NamedBy != ""})
 		w.save(id, v)
 	}
+}
+
+// bringsNewDate reports whether a put brings an expiry forward, or is a plain one with a date that its text didn't have.
+func (w *writer) bringsNewDate(p *wire.VersionCommand_Put, latest *wire.Version, links []link) bool {
+	if keys.Postpones(p.Version.Expires, latest.Expires) {
+		return true
+	}
+	if p.NamedExpiry == nil || p.NamedBy != "" {
+		return false
+	}
+	wasNewcomer := !haveSameWords(latest, p.Version) &&
+		slices.ContainsFunc(links, func(l link) bool { return l.isMove() && !w.hasMovedText(latest, l) })
+	return wasNewcomer || keys.Postpones(latest.Expires, p.NamedExpiry)
 }
 
 // keepNamedMoves is for a put that replaces a version which a feed has moved. The link remembers that version's text.
@@ -105,7 +120,7 @@ func (w *writer) keepNamedMoves(p *wire.VersionCommand_Put, latest *wire.Version
 		return
 	}
 	links := w.linksFrom(p.Id)
-	if len(links) > 0 && keys.Postpones(p.Version.Expires, latest.Expires) {
+	if len(links) > 0 && w.bringsNewDate(p, latest, links) {
 		p.Version.ExpiryWritten = w.tx.Revision() // for forwardExpiries
 	}
 	for _, l := range links {
