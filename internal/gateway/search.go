@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/mirror"
@@ -9,6 +10,7 @@ import (
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/search"
+	"larkmoor.example/picket/internal/refusal"
 )
 
 // Search implements picketv1connect.SearchServiceHandler.
@@ -30,8 +32,16 @@ func (h searchHost) Presented(tokens []string) (token.Token, error) { return h.p
 
 func (h searchHost) Layout(ctx context.Context) (*fanout.Layout, error) { return h.currentLayout(ctx) }
 
+// Admit blames no overload for a queue whose searches are waiting for a store, since clients would try no other gateway.
 func (h searchHost) Admit(ctx context.Context, user string, chunks int) (fanout.Caller, error) {
-	return indexCaller(ctx), h.lanes.beginSearch(ctx, user, 1+(chunks-1)/resultsPerCost)
+	began := time.Now()
+	err := h.lanes.beginSearch(ctx, user, 1+(chunks-1)/resultsPerCost)
+	if refusal.ReasonOf(err) == refusal.Overload && time.Since(began) >= readTimeout {
+		if _, unfenced := h.BeginFence()(ctx, token.Token{}); unfenced != nil {
+			err = unfenced
+		}
+	}
+	return indexCaller(ctx), err
 }
 
 func (searchHost) Charge(ctx context.Context, bytes int) error { return charge(ctx, bytes) }

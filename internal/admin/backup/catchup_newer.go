@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strconv"
@@ -93,6 +94,10 @@ func (v newerVersion) served() *wire.Version {
 	served.LiftPending = served.MarkPages > 0 && len(served.RetractedChunks) == 0
 	if served.TitleCheck.GetRetracted() && !v.theirs.LabelErasure.GetTitle() {
 		served.TitleCheck = nil // the title is withheld, and a gateway's own check lets the index erase it
+	}
+	// A later check would find the retracted chunks blank, and doubt the title.
+	if check := v.theirs.TitleCheck; check != nil && !check.Retracted && bytes.Equal(served.WithheldValues, v.theirs.LabelErasure.GetValues()) {
+		served.TitleCheck = &wire.TitleCheck{RetractedChunks: check.RetractedChunks, Doubted: check.Doubted}
 	}
 	return served
 }
