@@ -11,11 +11,11 @@ placement. All of these were found by reading, not by a failing run, and the siz
 | 64 MiB of empty documents decode to several gigabytes before validation counts them. Lists are now counted first. | the same |
 | A search could gather 1 GiB of text, and answers counted toward no lane. | the same, for the limit on one answer |
 | An index node read any number of whole blobs at once. | none |
-| `net/http` logs a handler's panic to `ErrorLog`, which we had at debug level, so nobody would have seen one. | none |
-| A refusal that quoted invalid UTF-8 could not be encoded as a gRPC status. | none |
+| `net/http` logs a handler's panic to `ErrorLog`, which we had at debug level, so nobody would have seen one. | `TestAHandlersPanicIsLoggedAndAClientsFaultIsNot` |
+| A refusal that quoted invalid UTF-8 could not be encoded as a gRPC status. | `TestARefusalMayQuoteAnyBytes` |
 | go-oidc keeps signing keys until it meets an unknown one, so a withdrawn key stayed trusted. | `TestStaffTokensFollowTheProvidersKeys` |
 | The provider's replies had no bound. | the same |
-| Each forged token made a call to the provider, and the keys could come over plain HTTP from any host. | none |
+| Each forged token made a call to the provider, and the keys could come over plain HTTP from any host. | `TestCallsToTheProviderArePacedAndNeverInTheClear` |
 | A revoked key could make one more write, if a gateway's first mirror, scanned before the revocation, appeared between the key's fence and its lookup. | none: the gap is a few instructions |
 | The Go client returned its last failure, so a write that one gateway may have made and the next shed was `resource_exhausted`: "nothing was done". | `TestAWriteThatMayHaveHappenedIsNeverOverload` |
 | Pebble reports a value that it can't read through `Iterator.Error`, and the next seek clears that. `View.Get` would have returned an empty record, on whose word an index node deletes content. | none |
