@@ -96,7 +96,8 @@ func (v newerVersion) served() *wire.Version {
 		served.TitleCheck = nil // the title is withheld, and a gateway's own check lets the index erase it
 	}
 	// A later check would find the retracted chunks blank, and doubt the title.
-	if check := v.theirs.TitleCheck; check != nil && !check.Retracted && bytes.Equal(served.WithheldValues, v.theirs.LabelErasure.GetValues()) {
+	isErased := v.theirs.LabelErasure != nil && bytes.Equal(served.WithheldValues, v.theirs.WithheldValues)
+	if check := v.theirs.TitleCheck; check != nil && !check.Retracted && isErased {
 		served.TitleCheck = &wire.TitleCheck{RetractedChunks: check.RetractedChunks, Doubted: check.Doubted}
 	}
 	return served

@@ -25,9 +25,9 @@ func TestARecoveredVersionIsAsTheOldClusterServedIt(t *testing.T) {
 func TestARecoveredVersionKeepsATitleThatWasCleared(t *testing.T) {
 	theirs := &wire.Version{
 		Number: 1, RetractedChunks: []uint32{0}, TitleCheck: &wire.TitleCheck{RetractedChunks: 1},
-		WithheldValues: []byte("value"), LabelErasure: &wire.LabelErasure{Values: []byte("value")},
+		WithheldValues: []byte("value, excerpt"), LabelErasure: &wire.LabelErasure{Values: []byte("value")},
 	}
-	ours := &wire.Version{Number: 1, RetractedChunks: []uint32{0}, WithheldValues: []byte("value")}
+	ours := &wire.Version{Number: 1, RetractedChunks: []uint32{0}, WithheldValues: []byte("value, excerpt")}
 	require.EqualValues(t, 1, newerVersion{ours: ours, theirs: theirs}.served().TitleCheck.GetRetractedChunks())
 	theirs.LabelErasure = nil
 	require.Nil(t, newerVersion{ours: ours, theirs: theirs}.served().TitleCheck, "its values have yet to be erased")
