@@ -37,3 +37,17 @@ func TestALogIsWatchedUntilItIsRemovedOrReused(t *testing.T) {
 	require.NoError(t, fs.FS.Remove("4.log"))
 	require.ErrorIs(t, fs.CheckDeleted(), ErrDamaged)
 }
+
+func TestTheLogsOfARemovedDirectoryAreNotMissed(t *testing.T) {
+	fs := NewWatchedFS(vfs.NewMem())
+	for _, dir := range []string{"state-1", "state-10"} {
+		require.NoError(t, fs.MkdirAll(dir, 0o700))
+		file, err := fs.Create(dir+"/1.log", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+	require.NoError(t, fs.RemoveAll("state-1"))
+	require.NoError(t, fs.CheckDeleted())
+	require.NoError(t, fs.FS.Remove("state-10/1.log"))
+	require.ErrorIs(t, fs.CheckDeleted(), ErrClosedLog)
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -230,6 +231,16 @@ func (w *WatchedFS) Rename(from, to string) error {
 func (w *WatchedFS) Remove(name string) error {
 	w.journals.Delete(name)
 	return w.FS.Remove(name)
+}
+
+// RemoveAll implements vfs.FS.
+func (w *WatchedFS) RemoveAll(dir string) error {
+	for key := range w.journals.Range {
+		if name := key.(string); name == dir || strings.HasPrefix(name, dir+string(os.PathSeparator)) {
+			w.journals.Delete(name)
+		}
+	}
+	return w.FS.RemoveAll(dir)
 }
 
 // MkdirAll implements vfs.FS.
