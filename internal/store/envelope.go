@@ -24,10 +24,7 @@ func (l *incarnation) Send(to int, m *wire.Envelope) {
 	if err != nil {
 		return
 	}
-	peer := l.server.peers[to]
-	if replica.IsSignOfLife(m) {
-		peer = l.server.heartbeats[to]
-	}
+	peer := l.server.connectionFor(to, m)
 	call := slices.IndexFunc(l.calls, func(c peerCall) bool { return c.from == to })
 	switch {
 	case m.ExpectsAnswer:
@@ -42,6 +39,15 @@ func (l *incarnation) Send(to int, m *wire.Envelope) {
 	default:
 		peer.Send(wire.MethodEnvelope, encoded)
 	}
+}
+
+// connectionFor lets a heartbeat overtake the entries only while those are getting through. Otherwise it shares
+// their fate, so that a leader which can't reach a majority with entries is replaced.
+func (s *server) connectionFor(to int, m *wire.Envelope) *transport.Peer {
+	if m.Greeting != nil || replica.IsHeartbeat(m) && s.peers[to].Flowing() {
+		return s.heartbeats[to]
+	}
+	return s.peers[to]
 }
 
 // endCalls replies to the calls that Raft had no answer to.

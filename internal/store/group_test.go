@@ -68,6 +68,8 @@ type group struct {
 	scrubPause time.Duration
 	machine    store.Machine
 	client     *store.Client
+	// route, if set, returns what a node dials in place of an address.
+	route func(from, addr string) string
 }
 
 type member struct {
@@ -133,7 +135,13 @@ func (g *group) tls(name string) *tls.Config {
 func (g *group) dialer(as string) func(string) *transport.Peer {
 	config := g.tls(as)
 	return func(name string) *transport.Peer {
-		return transport.NewPeer(name, func() string { return g.members[name].addr.Load().(string) }, config)
+		return transport.NewPeer(name, func() string {
+			addr := g.members[name].addr.Load().(string)
+			if g.route != nil {
+				return g.route(as, addr)
+			}
+			return addr
+		}, config)
 	}
 }
 

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"strings"
@@ -8,17 +9,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/wire"
 )
 
-// relay puts a proxy before a running replica. forward carries what each caller sends, and the connection ends with it.
-func (g *group) relay(i int, forward func(to io.Writer, from io.Reader)) {
+// proxy returns the address of a proxy for target. forward carries what each caller sends, and the connection ends with it.
+func proxy(t testing.TB, target string, forward func(to io.Writer, from io.Reader)) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(g.t, err)
-	g.t.Cleanup(func() { _ = listener.Close() })
-	target := g.member(i).addr.Swap(listener.Addr().String()).(string)
+	if !assert.NoError(t, err) {
+		return target
+	}
+	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
 	serve := func(caller net.Conn) {
 		defer caller.Close()
 		if replica, err := net.Dial("tcp", target); err == nil {
@@ -32,6 +35,26 @@ func (g *group) relay(i int, forward func(to io.Writer, from io.Reader)) {
 			go serve(caller)
 		}
 	}()
+	return listener.Addr().String()
+}
+
+// relay puts a proxy before a running replica.
+func (g *group) relay(i int, forward func(to io.Writer, from io.Reader)) {
+	addr := &g.member(i).addr
+	addr.Store(proxy(g.t, addr.Load().(string), forward))
+}
+
+// insist repeats a write until it is saved.
+func (g *group) insist(op *wire.Op) {
+	write := command(op)
+	write.RequestId = "insisted"
+	for began := time.Now(); ; {
+		_, err := g.client.Write(g.t.Context(), write)
+		if err == nil {
+			return
+		}
+		require.Less(g.t, time.Since(began), patience, err)
+	}
 }
 
 func TestAPollOutlivesAConnectionThatTheReplicaHasGivenUp(t *testing.T) {
@@ -72,13 +95,39 @@ func TestALargeWriteCrossesSlowLinks(t *testing.T) {
 	for i := range g.names {
 		g.awaitReady(i)
 	}
-	large := command(set("a", strings.Repeat("x", 1<<20)))
-	large.RequestId = "large"
-	for began := time.Now(); ; {
-		_, err := g.client.Write(t.Context(), large)
-		if err == nil {
-			return
-		}
-		require.Less(t, time.Since(began), patience, err)
+	g.insist(set("a", strings.Repeat("x", 1<<20)))
+}
+
+// The faults begin with a large entry, and leave alone the connections that have carried only small messages.
+func TestALeaderWhoseEntriesDoNotArriveIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(io.Reader){
+		"they are lost":               func(conn io.Reader) { _, _ = io.Copy(io.Discard, conn) },
+		"new connections are refused": func(io.Reader) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, 3, 0)
+			var faulty atomic.Value
+			g.route = func(from, addr string) string {
+				return proxy(t, addr, func(to io.Writer, caller io.Reader) {
+					for buffer, first := make([]byte, 32<<10), true; ; first = false {
+						n, err := caller.Read(buffer)
+						if err != nil {
+							return
+						}
+						if faulty.Load() == from && (first || n > 8<<10) {
+							fault(caller)
+							return
+						}
+						_, _ = to.Write(buffer[:n])
+					}
+				})
+			}
+			g.startAll()
+			g.write(set("a", "small"))
+			faulty.Store(g.names[g.leader()])
+			g.insist(set("a", strings.Repeat("x", 100<<10)))
+		})
 	}
 }

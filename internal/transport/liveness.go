@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Each end of a link looks at it once a pulse. Pulses are counted, not timed, so waking from a pause doesn't blame the
 // peer. Most of a large cluster's links are idle, so an idle one has few heartbeats.
@@ -8,6 +11,8 @@ const (
 	pulse = time.Second
 	// A caller that has been owed a word for missedPulses hangs up.
 	missedPulses = 5
+	// A server that gets any bytes speaks at every other pulse, so after stuckPulses without a word it is getting none.
+	stuckPulses = 3
 	// idlePulses is how long a caller that awaits nothing stays quiet.
 	idlePulses = 8
 )
@@ -22,6 +27,8 @@ type callerLiveness struct {
 	awaitsReply func() bool
 	// quiet counts the pulses since this end last spoke, and missed those for which the server has owed a word.
 	quiet, missed int
+	// stuck says that missed has reached stuckPulses. Any goroutine may read it.
+	stuck atomic.Bool
 }
 
 func (c *callerLiveness) pulse(heard, spoke bool) (sendHeartbeat, dead bool) {
@@ -31,6 +38,7 @@ func (c *callerLiveness) pulse(heard, spoke bool) (sendHeartbeat, dead bool) {
 	case spoke || c.missed > 0:
 		c.missed++
 	}
+	c.stuck.Store(c.missed >= stuckPulses)
 	if c.quiet++; spoke {
 		c.quiet = 0
 	}

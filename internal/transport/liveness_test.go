@@ -85,3 +85,16 @@ func TestBothEndsGiveUpOnALinkThatIsCut(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkIsStuckOnlyIfNothingArrives(t *testing.T) {
+	p := newPulsing()
+	p.awaiting = true
+	caller := p.ends[0].(*callerLiveness)
+	p.run(100, func() {
+		require.False(t, caller.stuck.Load())
+		p.say(0)
+	})
+	p.cut = true
+	require.Zero(t, p.run(stuckPulses+1, func() {}), "it is known before either end hangs up")
+	require.True(t, caller.stuck.Load())
+}

@@ -48,6 +48,8 @@ type dialled struct {
 	*link
 	// remote is set after the handshake.
 	remote *Identity
+	// life is set once the connection has been made.
+	life *callerLiveness
 	// generation is that of this end's certificate when the link was made. The handshake shows no older one.
 	generation uint64
 	// pending counts the calls that await a reply on it.
@@ -104,6 +106,13 @@ func NewPeerWith(name string, addr func() string, trust Trust) *Peer {
 
 // Name returns the name of the node at the other end.
 func (p *Peer) Name() string { return p.name }
+
+// Flowing reports whether the connection is made, and what is sent on it arrives, however slowly.
+func (p *Peer) Flowing() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.link != nil && p.link.life != nil && !p.link.life.stuck.Load()
+}
 
 // Close fails all calls, now and later.
 func (p *Peer) Close() { p.end() }
@@ -302,6 +311,9 @@ func (p *Peer) run(ctx context.Context, l *dialled) {
 	if connected {
 		context.AfterFunc(ctx, func() { _ = under.Close() })
 		life := &callerLiveness{awaitsReply: func() bool { return p.awaitsReply(l) }}
+		p.mu.Lock()
+		l.life = life
+		p.mu.Unlock()
 		err, pause = l.run(under, conn, life, func(f frame) { p.receive(l, f) }), 0
 	}
 	if cause := context.Cause(ctx); cause != nil {

@@ -160,11 +160,11 @@ func (r *Replica) repeatsAcknowledgment(m *raftpb.Message) bool {
 // mostHeartbeatBytes saves decoding the messages that are too large to be heartbeats.
 const mostHeartbeatBytes = 128
 
-// IsSignOfLife reports whether a message is a heartbeat or a greeting. A host must not keep those waiting behind others,
-// or one long message on a slow link would depose the leader.
-func IsSignOfLife(m *wire.Envelope) bool {
+// IsHeartbeat reports whether a message is a leader's heartbeat. A host must not keep those, or greetings, waiting behind
+// a long message that is crossing a slow link, or that would depose the leader.
+func IsHeartbeat(m *wire.Envelope) bool {
 	if !m.ExpectsAnswer || len(m.Raft) > mostHeartbeatBytes {
-		return m.Greeting != nil
+		return false
 	}
 	var inner raftpb.Message
 	return proto.Unmarshal(m.Raft, &inner) == nil && inner.GetType() == raftpb.MsgHeartbeat
