@@ -1740,7 +1740,9 @@ type MoveRecord struct {
 	// Release 0.1.2 kept one record for two ids, so this may also stand for moves of the old id's earlier files.
 	MayRepeat bool `protobuf:"varint,12,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	// Of a feed's move: the last revision at which a load took the old id's restrictions over this link.
-	Inherited     uint64 `protobuf:"varint,13,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited uint64 `protobuf:"varint,13,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// Of a part: a feed moved a document to the old id, and then to the new one without naming the old.
+	Skipped       bool `protobuf:"varint,14,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1836,6 +1838,13 @@ func (x *MoveRecord) GetInherited() uint64 {
 		return x.Inherited
 	}
 	return 0
+}
+
+func (x *MoveRecord) GetSkipped() bool {
+	if x != nil {
+		return x.Skipped
+	}
+	return false
 }
 
 type BackupRecord struct {
@@ -3099,7 +3108,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01\x12\x16\n" +
 	"\x06others\x18\a \x03(\tR\x06others\x12\x16\n" +
 	"\x06spared\x18\b \x03(\x04R\x06sparedB\x10\n" +
-	"\x0e_first_written\"\x97\x03\n" +
+	"\x0e_first_written\"\xb1\x03\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
@@ -3112,7 +3121,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bpassages\x18\v \x03(\aR\bpassages\x12\x1d\n" +
 	"\n" +
 	"may_repeat\x18\f \x01(\bR\tmayRepeat\x12\x1c\n" +
-	"\tinherited\x18\r \x01(\x04R\tinherited\"}\n" +
+	"\tinherited\x18\r \x01(\x04R\tinherited\x12\x18\n" +
+	"\askipped\x18\x0e \x01(\bR\askipped\"}\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -2523,6 +2523,16 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Skipped {
+		i--
+		if m.Skipped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Inherited != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inherited))
 		i--
@@ -3674,6 +3684,9 @@ func (m *MoveRecord) SizeVT() (n int) {
 	}
 	if m.Inherited != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Inherited))
+	}
+	if m.Skipped {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10468,6 +10481,26 @@ func (m *MoveRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Skipped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Skipped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -492,7 +492,9 @@ type StoredDocument struct {
 	// With whole_sketches: its text could not be read, so its sketch has only a sample.
 	Unread bool `protobuf:"varint,17,opt,name=unread,proto3" json:"unread,omitempty"`
 	// The other new ids of a feed's document that has been split.
-	AlsoMovedTo   []string `protobuf:"bytes,25,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
+	AlsoMovedTo []string `protobuf:"bytes,25,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
+	// The later ids of a feed's document that named only an earlier one, and took this one's restrictions as a guess.
+	SkippedBy     []string `protobuf:"bytes,26,rep,name=skipped_by,json=skippedBy,proto3" json:"skipped_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +655,13 @@ func (x *StoredDocument) GetAlsoMovedTo() []string {
 	return nil
 }
 
+func (x *StoredDocument) GetSkippedBy() []string {
+	if x != nil {
+		return x.SkippedBy
+	}
+	return nil
+}
+
 // Some sentences that went from one file to another, or were copied. If they come back, they bring that file's restrictions.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -760,7 +769,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\x9e\x05\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xbd\x05\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -781,7 +790,9 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\bfirst_id\x18\x0f \x01(\tR\afirstId\x121\n" +
 	"\ttransfers\x18\x10 \x03(\v2\x13.picket.v1.TransferR\ttransfers\x12\x16\n" +
 	"\x06unread\x18\x11 \x01(\bR\x06unread\x12\"\n" +
-	"\ralso_moved_to\x18\x19 \x03(\tR\valsoMovedToB\x11\n" +
+	"\ralso_moved_to\x18\x19 \x03(\tR\valsoMovedTo\x12\x1d\n" +
+	"\n" +
+	"skipped_by\x18\x1a \x03(\tR\tskippedByB\x11\n" +
 	"\x0f_source_version\"^\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

@@ -435,6 +435,17 @@ func (m *StoredDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SkippedBy) > 0 {
+		for iNdEx := len(m.SkippedBy) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SkippedBy[iNdEx])
+			copy(dAtA[i:], m.SkippedBy[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SkippedBy[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if len(m.AlsoMovedTo) > 0 {
 		for iNdEx := len(m.AlsoMovedTo) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AlsoMovedTo[iNdEx])
@@ -890,6 +901,12 @@ func (m *StoredDocument) SizeVT() (n int) {
 	}
 	if len(m.AlsoMovedTo) > 0 {
 		for _, s := range m.AlsoMovedTo {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SkippedBy) > 0 {
+		for _, s := range m.SkippedBy {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2457,6 +2474,38 @@ func (m *StoredDocument) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AlsoMovedTo = append(m.AlsoMovedTo, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedBy = append(m.SkippedBy, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
