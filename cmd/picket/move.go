@@ -79,7 +79,8 @@ func affirmOldMajority(cmd *cobra.Command, places []cluster.Place, hostsOff []st
 	for _, place := range places {
 		old[place.Host()] = append(old[place.Host()], place.Name+" at "+place.Addr)
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "With this move, most of the store's replicas have left their places, and these may "+
-		"still be running. Cut off from the rest, they would acknowledge revocations that the cluster never has.\n%s\n", old)
+	fmt.Fprintf(cmd.OutOrStdout(), "With this move, most of a store's replicas have left their places, and these may "+
+		"still be running, or start again. Cut off from the rest, they would acknowledge revocations "+
+		"that the cluster never has.\n%s\n", old)
 	return affirmOff(cmd.Context(), cmd, old.Hosts(), hostsOff)
 }

@@ -45,7 +45,7 @@ type Config struct {
 	Revoked    []Revocation
 	// PortsUsed has the highest port that each host gave to a node that has left it, whose process may still hold it.
 	PortsUsed map[string]int
-	// Vacated has the places that store replicas and gateways have left, until the operator affirms that they are off.
+	// Vacated has the places that nodes have left, until the operator affirms that they are off.
 	Vacated []Place
 }
 

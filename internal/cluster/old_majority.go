@@ -14,23 +14,36 @@ import (
 const probeTimeout = 2 * time.Second
 
 // OldMajority returns the places that the operator must affirm to be off before a node is moved. There are some if,
-// with that move, most replicas of a store will have left places, and a process may still run at one of those.
+// with that move, most replicas of a store will have left places, and could serve from there.
 //
 // A majority that runs on, cut off, acknowledges writes that the cluster never has, and can't find that out. One
-// that has stopped can: it must hear the witnesses before it serves again.
+// that has stopped must hear the witnesses before it serves again, which holds it back until those have left places too.
 func (c *Config) OldMajority(ctx context.Context, name string) []Place {
 	node, ok := c.Node(name)
-	if !ok || node.Role != Permissions && node.Role != Versions {
+	if !ok || node.Role == Gateway {
 		return nil
 	}
-	replicas := Names(c.ByRole(node.Role))
-	staying := slices.DeleteFunc(slices.Clone(replicas), func(other string) bool { return other == name || c.HasMoved(other) })
-	if 2*len(staying) > len(replicas) {
+	mostStay := func(group []Node) bool {
+		staying := slices.DeleteFunc(Names(group), func(other string) bool { return other == name || c.HasMoved(other) })
+		return 2*len(staying) > len(group)
+	}
+	left := append(slices.Clone(c.Vacated), node.Place())
+	groups := [][]Node{c.ByRole(Permissions), c.ByRole(Versions)}
+	for _, shard := range c.Shards() {
+		groups = append(groups, c.Voters(shard))
+	}
+	if !slices.ContainsFunc(groups, mostStay) {
+		return left
+	}
+	replicas := c.ByRole(node.Role)
+	if node.Role == Index || mostStay(replicas) {
 		return nil
 	}
-	left := slices.DeleteFunc(append(slices.Clone(c.Vacated), node.Place()), func(place Place) bool {
-		return !slices.Contains(replicas, place.Name)
-	})
+	return mayBeRunning(ctx, slices.DeleteFunc(left, func(place Place) bool { return !slices.Contains(Names(replicas), place.Name) }))
+}
+
+// mayBeRunning takes out the places that are known to be empty.
+func mayBeRunning(ctx context.Context, left []Place) []Place {
 	var probes sync.WaitGroup
 	for i, place := range left {
 		probes.Go(func() {

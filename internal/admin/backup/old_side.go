@@ -41,7 +41,9 @@ func (o OldSide) add(place cluster.Place, why string) {
 func oldSide(config *cluster.Config, answers []status.Answer) OldSide {
 	old := OldSide{}
 	for _, place := range config.Vacated {
-		old.add(place, "moved or retired")
+		if !place.IsIndex() {
+			old.add(place, "moved or retired")
+		}
 	}
 	for _, answer := range answers {
 		node := answer.Node
@@ -70,7 +72,7 @@ func affirmOff(ctx context.Context, s *operator.Session, answers []status.Answer
 		return err
 	}
 	return s.Edit(ctx, func(now *cluster.Config) error {
-		affirmed := func(place cluster.Place) bool { return slices.Contains(config.Vacated, place) }
+		affirmed := func(place cluster.Place) bool { return !place.IsIndex() && slices.Contains(config.Vacated, place) }
 		now.Vacated = slices.DeleteFunc(now.Vacated, affirmed)
 		return now.Save()
 	})
