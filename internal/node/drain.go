@@ -11,7 +11,8 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-const drainedProblem = "picket gateway remove has stopped it serving: run that again, or restart the node to keep it"
+const drainedProblem = "picket gateway remove or picket move has stopped it serving: " +
+	"if that command did not finish, run it again, or restart the node to keep it"
 
 // runUntilDrained runs a gateway, which the operator may stop as a signal would. It then stays up without serving,
 // so that its audit trail can be read and its supervisor doesn't restart it, until it is retired.

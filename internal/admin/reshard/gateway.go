@@ -8,13 +8,18 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
 
 // drainTimeout is ample for a gateway to finish its requests and close its trail.
 const drainTimeout = time.Minute
+
+// anchorsTimeout is how long a move waits for the version store, which may be down until the move is made.
+const anchorsTimeout = 10 * time.Second
 
 // AddGateways adds a gateway on each host that has none, and returns once they serve.
 func AddGateways(ctx context.Context, s *operator.Session, hosts []string) error {
@@ -106,10 +111,19 @@ func DrainToMove(ctx context.Context, s *operator.Session, name, host string) er
 	if _, err := config.Authority(); err != nil { // the move needs it
 		return err
 	}
-	if _, silent := askStatus(ctx, s, name); silent == nil && askToDrain(ctx, s, name) != nil {
-		s.Say("%s did not close its audit trail in time, so picket audit verify may report a gap.", name)
+	if _, silent := askStatus(ctx, s, name); silent == nil && (askToDrain(ctx, s, name) != nil || !trailIsClosed(ctx, s, name)) {
+		s.Say("%s could not record the end of its audit trail in the version store. "+
+			"Take its data directory to the new host, or picket audit verify may report a gap.", name)
 	}
 	return ctx.Err()
+}
+
+// trailIsClosed reports whether the version store is known to have the end of each of a gateway's chains.
+func trailIsClosed(ctx context.Context, s *operator.Session, gateway string) bool {
+	ctx, cancel := context.WithTimeout(ctx, anchorsTimeout)
+	defer cancel()
+	anchors, err := trail.ReadAnchors(ctx, s.Stores[token.Versions])
+	return err == nil && !anchors.AnyOpen(gateway)
 }
 
 func askToDrain(ctx context.Context, s *operator.Session, name string) error {

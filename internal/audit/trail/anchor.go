@@ -89,6 +89,16 @@ func parseAnchor(op *wire.Op) (gateway string, chain uint64, anchor *wire.Anchor
 // Latest returns nil if the store doesn't know the chain.
 func (a *Anchors) Latest(gateway string, chain uint64) *wire.Anchor { return a.latest[gateway][chain] }
 
+// AnyOpen reports whether a gateway has a chain whose end is not anchored.
+func (a *Anchors) AnyOpen(gateway string) bool {
+	for _, anchor := range a.latest[gateway] {
+		if anchor.GetEnd() == wire.Anchor_END_OPEN {
+			return true
+		}
+	}
+	return false
+}
+
 func (a *Anchors) set(gateway string, chain uint64, anchor *wire.Anchor) {
 	if a.latest[gateway] == nil {
 		a.latest[gateway] = map[uint64]*wire.Anchor{}
