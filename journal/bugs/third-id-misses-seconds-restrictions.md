@@ -6,4 +6,4 @@
 - **Fix.** When a move is first named, the import follows the old id's earlier moves. Each id on the way that the input lacks passes on its walls, level, holds and retracted text, as a guess that the import lists. One that the input has is another part of a split. Treating them as named would have let a guess grant a folder, and retract a sibling whole.
 - **Test.** `TestANewIDGetsTheRestrictionsOfIDsThatItsFeedLeavesOut`, `TestThePartsOfAFeedsSplitAreTiedOnlyIfOneIsMissing`.
 - **Cost.** A feed that splits a document over two imports, and leaves the first part out of the second, ties the second part to the first one's walls.
-- **Left.** The unnamed id's expiry doesn't pass on. Nor does anything if a feed skips an id in one move, and names only that id in a later one. A program that loads through the API must name every id.
+- **Left.** The unnamed id's expiry doesn't pass on. A program that loads through the API must name every id.

@@ -63,7 +63,7 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 			}
 		}
 		// An id that the input still has is another part of a split. Any other may be where the document was last.
-		for _, from := range laterIDs(stored, unfinished) {
+		for _, from := range laterIDs(stored, unfinished, possibleNextIDs) {
 			if !inInput[from] && !slices.Contains(earlier, from) {
 				isServed := stored[to] != nil && !stored[to].GetRetracted()
 				found = append(found, renumbering{Move: tree.Move{From: from, To: to}, isInService: isServed, isUnnamed: true})
@@ -77,7 +77,7 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 // hasComeFrom reports whether a document is known to have had an id. A first id in common isn't enough: the parts of a split have one.
 func hasComeFrom(stored map[string]*picketv1.StoredDocument, from, to string) bool {
 	first := stored[to].GetFirstId()
-	return first == cmp.Or(stored[from].GetFirstId(), from) && (first == from || slices.Contains(laterIDs(stored, []string{from}), to))
+	return first == cmp.Or(stored[from].GetFirstId(), from) && (first == from || slices.Contains(laterIDs(stored, []string{from}, nextIDs), to))
 }
 
 // describeWithLaterIDs returns the records of some documents, and of all that those have moved to.
@@ -91,7 +91,7 @@ func (l *loader) describeWithLaterIDs(ctx context.Context, ids map[string]bool) 
 		wanted = nil
 		for _, doc := range docs {
 			stored[doc.GetId()] = doc
-			for _, id := range nextIDs(doc) {
+			for _, id := range possibleNextIDs(doc) {
 				if !asked[id] {
 					asked[id], wanted = true, append(wanted, id)
 				}
@@ -108,11 +108,16 @@ func nextIDs(doc *picketv1.StoredDocument) []string {
 	return append([]string{doc.GetMovedTo()}, doc.GetAlsoMovedTo()...)
 }
 
+// possibleNextIDs adds the ids that a document is only guessed to have moved to, since they named an earlier one.
+func possibleNextIDs(doc *picketv1.StoredDocument) []string {
+	return append(nextIDs(doc), doc.GetSkippedBy()...)
+}
+
 // laterIDs returns the ids that some documents have moved to, by any number of steps.
-func laterIDs(stored map[string]*picketv1.StoredDocument, ids []string) []string {
+func laterIDs(stored map[string]*picketv1.StoredDocument, ids []string, next func(*picketv1.StoredDocument) []string) []string {
 	later := map[string]bool{}
 	for rest := slices.Clone(ids); len(rest) > 0; rest = rest[1:] {
-		for _, id := range nextIDs(stored[rest[0]]) {
+		for _, id := range next(stored[rest[0]]) {
 			if !later[id] {
 				later[id], rest = true, append(rest, id)
 			}

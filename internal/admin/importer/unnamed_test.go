@@ -13,15 +13,15 @@ func claimLine(id string, movedFrom ...string) string {
 	return fmt.Sprintf(`{"id": %q, "moved_from": %q, "chunks": [{"text": %q}, {"text": %q}]}`+"\n", id, movedFrom, prose("good"), prose("bad"))
 }
 
-// Each new id names only the first, or only the last. A person restricts the document at some id on its way.
+// Each new id names only one earlier id, whichever. A person restricts the document at some id on its way.
 func TestANewIDGetsTheRestrictionsOfIDsThatItsFeedLeavesOut(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(60) {
 		s, random := newSite(t), rand.New(rand.NewPCG(seed, 0))
 		s.loadLines(claimLine("0"))
 		restricted, line := 1+random.IntN(3), ""
 		for night := 1; night <= 4; night++ {
 			id := fmt.Sprint(night)
-			line = claimLine(id, fmt.Sprint(random.IntN(2)*(night-1)))
+			line = claimLine(id, fmt.Sprint(random.IntN(night)))
 			s.loadLines(line)
 			if night == restricted {
 				s.relate("doc:"+id, "blocked", "user:ben")
@@ -52,4 +52,13 @@ func TestThePartsOfAFeedsSplitAreTiedOnlyIfOneIsMissing(t *testing.T) {
 		require.Equal(t, isListed, len(s.restrictionsOf("doc:c")) == 0)
 		require.Equal(t, !isListed, strings.Contains(fmt.Sprint(report.Warnings), "c (from b)"))
 	}
+}
+
+func TestAnIDThatOnlyGaveTextDoesNotFollowItsHost(t *testing.T) {
+	s := newSite(t)
+	s.loadLines(feedLine("giver", "Settle."), feedLine("a", "Complain."))
+	s.loadLines(`{"id": "host", "moved_from": ["a"], "text_from": ["giver"], "chunks": [{"text": "Settle. Complain."}]}` + "\n")
+	s.relate("doc:host", "blocked", "user:ben")
+	s.loadLines(feedLine("b", "Settle.", "giver"))
+	require.Empty(t, s.restrictionsOf("doc:b"))
 }

@@ -91,8 +91,9 @@ func (s Service) DescribeDocuments(
 	if err != nil {
 		return nil, err
 	}
+	var skippedBy map[string][]string
 	if req.GetPrefix() == "" {
-		if err := s.addNamedMoves(ctx, found); err != nil {
+		if skippedBy, err = s.addNamedMoves(ctx, found); err != nil {
 			return nil, err
 		}
 	}
@@ -103,7 +104,7 @@ func (s Service) DescribeDocuments(
 	for id, v := range found.of {
 		doc := export.Describe(id, v)
 		doc.MovedTo, doc.FirstId, doc.Origin, doc.Sketch = v.MovedTo, v.FirstId, picketv1.Origin(v.Origin), v.Sketch
-		doc.AlsoMovedTo = v.AlsoMovedTo
+		doc.AlsoMovedTo, doc.SkippedBy = v.AlsoMovedTo, skippedBy[id]
 		doc.HasRetractions, doc.RetractedSketch, doc.Unread = keys.HasRetractions(v), v.RetractedSketch, unread[id]
 		for _, t := range v.Transfers {
 			doc.Transfers = append(doc.Transfers, &picketv1.Transfer{From: id, To: t.To, Passages: t.Passages, Left: t.Left})
@@ -114,7 +115,8 @@ func (s Service) DescribeDocuments(
 }
 
 // addNamedMoves gives each record that a feed has named in a moved_from, and not put since, a new id as its moved_to.
-func (s Service) addNamedMoves(ctx context.Context, found records) error {
+// It returns the new ids that have skipped each.
+func (s Service) addNamedMoves(ctx context.Context, found records) (skippedBy map[string][]string, _ error) {
 	req := &wire.GetRequest{}
 	for id, v := range found.of {
 		if v.Origin != wire.Version_ORIGIN_FILE && v.MovedTo == "" {
@@ -122,13 +124,14 @@ func (s Service) addNamedMoves(ctx context.Context, found records) error {
 		}
 	}
 	if len(req.Prefixes) == 0 {
-		return nil
+		return nil, nil
 	}
+	skippedBy = map[string][]string{}
 	resp, err := s.Backend.Read(ctx, req)
 	for _, op := range resp.GetOps() {
 		var link wire.MoveRecord
 		if err := link.UnmarshalVT(op.GetValue()); err != nil {
-			return fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
+			return nil, fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
 		}
 		from, to, _ := keys.ParseLinkKey(op.GetKey())
 		if v := found.of[from]; link.Kind == wire.MoveRecord_KIND_NAMED && link.Last == v.Number {
@@ -136,9 +139,11 @@ func (s Service) addNamedMoves(ctx context.Context, found records) error {
 				v.AlsoMovedTo = append(v.AlsoMovedTo, v.MovedTo)
 			}
 			v.MovedTo = to
+		} else if link.Skipped && link.Last == v.Number {
+			skippedBy[from] = append(skippedBy[from], to)
 		}
 	}
-	return err
+	return skippedBy, err
 }
 
 // readPage reads whole partitions from first on. The ids under a prefix are spread evenly over

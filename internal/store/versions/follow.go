@@ -115,6 +115,30 @@ func (w *writer) receiveAll(t taker, number uint64, arrived *wire.Version) {
 	for _, from := range t.GetTextFrom() {
 		w.receiveText(from, t.GetId(), part, number, arrived)
 	}
+	w.noteSkipped(t)
+}
+
+// noteSkipped marks the links from those givers of text to which a feed had already moved one of a document's old ids.
+func (w *writer) noteSkipped(t taker) {
+	if len(t.GetTextFrom()) == 0 {
+		return
+	}
+	later := map[string]bool{}
+	for rest := slices.Clone(t.GetMovedFrom()); len(rest) > 0; rest = rest[1:] {
+		for _, l := range w.linksFrom(rest[0]) {
+			if (l.Kind == named || l.Skipped) && l.to != t.GetId() && !later[l.to] {
+				later[l.to], rest = true, append(rest, l.to)
+			}
+		}
+	}
+	for _, from := range t.GetTextFrom() {
+		if later[from] {
+			for _, l := range w.linksBetween(from, t.GetId()) {
+				l.Skipped = l.Kind == part
+				w.saveLink(l)
+			}
+		}
+	}
 }
 
 // laterRetractions returns the retractions that others imply for the later places of their files.
