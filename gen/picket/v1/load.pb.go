@@ -390,7 +390,7 @@ type DescribeDocumentsRequest struct {
 	Page uint32 `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"`
 	// With document_ids: reads the text of documents that have no sketch, to make one.
 	MakeSketches bool `protobuf:"varint,4,opt,name=make_sketches,json=makeSketches,proto3" json:"make_sketches,omitempty"`
-	// With document_ids: reads the text of served documents, and gives each a sketch with all of its
+	// With document_ids: reads the text of served documents and of deleted files on hold, and gives each a sketch with all of its
 	// sentences, not a sample. A document whose text can't be read within seconds keeps its own.
 	WholeSketches bool `protobuf:"varint,5,opt,name=whole_sketches,json=wholeSketches,proto3" json:"whole_sketches,omitempty"`
 	unknownFields protoimpl.UnknownFields
