@@ -44,7 +44,7 @@ past the limit of a write, and read and decoded it several times for each. Each 
 - A sentence that stays in unrelated files links nothing: a copy of theirs looks the same.
 - A retracted chunk is remembered as cut even if it was corrected, so its old text is held back in an unrelated new file.
   Forgetting it whenever its file gained text was tried, and served a clause that moved over two nights.
-- Of a file that an earlier release withdrew, only 24 sentences are known.
+- Of a file that an earlier release withdrew, only 24 sentences are known, unless a hold has kept it.
 - A file on another host counts as copied until its own folder is imported. Then the recorded transfer passes its walls.
 - Marks that reach a file outside the import wait for its next import if it has changed, or is on another host.
 - Hashes have 32 bits, so with 100,000 sentences lost and as many gained in a night, two or three links are false. They only close.

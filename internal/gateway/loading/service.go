@@ -2,6 +2,7 @@ package loading
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -99,7 +100,9 @@ func (s Service) DescribeDocuments(
 	}
 	var unread map[string]bool
 	if req.GetWholeSketches() {
-		unread = s.widenSketches(ctx, found)
+		if unread, err = s.widenSketches(ctx, found); err != nil {
+			return nil, err
+		}
 	}
 	for id, v := range found.of {
 		doc := export.Describe(id, v)
@@ -191,30 +194,31 @@ func (s Service) makeSketches(ctx context.Context, found records) (notes []*wire
 
 // widenSketches gives the records sketches with all of their sentences, as far as their content can be read in time.
 // It returns the others.
-func (s Service) widenSketches(ctx context.Context, found records) (unread map[string]bool) {
+func (s Service) widenSketches(ctx context.Context, found records) (unread map[string]bool, _ error) {
+	holders, err := s.findHolders(ctx, found)
+	if err != nil {
+		return nil, err
+	}
 	unread = map[string]bool{}
 	var mu sync.Mutex
 	brief, cancel := context.WithTimeout(ctx, sketchTimeout)
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(parallelDocuments)
-	for id, v := range found.of {
-		if v.Retracted {
-			continue
-		}
+	for id, h := range holders {
 		group.Go(func() error {
-			doc, err := s.Backend.Content(brief, id, v)
+			doc, err := s.Backend.Content(brief, h.id, h.record)
 			if err == nil {
-				v.Sketch = fingerprint.WholeRecord(doc.GetChunks())
+				found.of[id].Sketch = fingerprint.WholeRecord(doc.GetChunks())
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			unread[id] = err != nil
+			unread[id] = err != nil && (h.id == id || !errors.Is(err, ErrErased)) // a lost copy is as good as none
 			return err
 		})
 	}
 	_ = group.Wait() // the import's walls must not wait for a shard
-	return unread
+	return unread, nil
 }
 
 // WithdrawFiles stops serving documents. Their sketches stay, so that a file is known if it turns up elsewhere.

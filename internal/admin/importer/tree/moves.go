@@ -93,7 +93,7 @@ func (m *matcher) findLinks(ctx context.Context, plan *Plan) error {
 	m.matchFiles()
 	m.matchReturns(arrivals)
 	if m.hasChangedText() {
-		if err := m.readSentences(ctx); err != nil {
+		if err := m.readSentences(ctx, plan); err != nil {
 			return err
 		}
 		m.findDropped()

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
 )
 
@@ -14,23 +15,36 @@ import (
 // sentences is those of a stored version. all has the retracted ones too.
 type sentences struct{ kept, all fingerprint.Passages }
 
-// readSentences reads the served documents whose files don't tell what they have.
-func (m *matcher) readSentences(ctx context.Context) error {
+// readSentences reads the served documents whose files don't tell what they have. It also records the cut that an
+// earlier release left out for a deleted file, if a hold has kept the text.
+func (m *matcher) readSentences(ctx context.Context, plan *Plan) error {
 	var ids []string
 	for id, doc := range m.stored {
-		if isServed(doc) && !m.isUnchanged(id) && !m.isRenamed(id) && (m.isCovered(id) || m.isSampled(id)) {
+		if isServed(doc) && !m.isUnchanged(id) && !m.isRenamed(id) && (m.isCovered(id) || m.isSampled(id)) || m.lacksCut(id) {
 			ids = append(ids, id)
 		}
 	}
 	docs, err := m.catalog.WholeSketches(ctx, ids)
 	for _, doc := range docs {
-		id := doc.GetId()
-		m.whole[id] = fingerprint.ParsePassages(doc.GetSketch())
+		id, whole := doc.GetId(), fingerprint.ParsePassages(doc.GetSketch())
 		if doc.GetUnread() && m.isSampled(id) {
 			m.unread[id] = true
 		}
+		if stored := m.stored[id]; isServed(stored) {
+			m.whole[id] = whole
+		} else if doc.GetVersion() == stored.GetVersion() && len(whole) > len(fingerprint.ParsePassages(stored.GetSketch())) {
+			cut := &picketv1.Transfer{From: id, Passages: whole}
+			stored.Transfers, plan.Transfers = append(stored.Transfers, cut), append(plan.Transfers, cut)
+		}
 	}
 	return err
+}
+
+// lacksCut reports whether only a sample is known of a deleted file, which is still gone.
+func (m *matcher) lacksCut(id string) bool {
+	doc := m.stored[id]
+	isDeleted := doc.GetWithdrawn() && doc.GetMovedTo() == "" && m.movedTo[id] == "" && !m.isUnchanged(id)
+	return isDeleted && m.isSampled(id) && len(cutFrom(doc)) == 0
 }
 
 // isCovered reports whether the import knows what has become of a document's file.
