@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
@@ -133,15 +134,16 @@ func TestAGatewayEndsNoChainOfOneThatItHasNotHeardOf(t *testing.T) {
 }
 
 func TestStatusWaitsForARemovedGatewaysTrail(t *testing.T) {
-	c, run := startShown(t, 1, 3)
-	run("gateway", "remove", "gateway-0")
-	c.Kill("gateway-0")
-	c.Wipe("gateway-0")
-	c.Reload()
-	rig.Eventually(t, "every gateway has the new cluster.json", func() bool {
-		return !strings.Contains(run("status", "--wait", "80s"), "cluster.json")
-	})
-	keepers, err := filepath.Glob(filepath.Join(c.Dir, "data", "*", "trail-copies", "gateway-0"))
-	require.NoError(t, err)
-	require.Greater(t, len(keepers), 1)
+	c, run := startShown(t, 1, 6)
+	for i := range 4 {
+		name := fmt.Sprint("gateway-", i)
+		c.Stop(name)
+		c.Wipe(name)
+		run("gateway", "remove", "--lost", name)
+		run("status", "--wait", "80s")
+		keepers, err := filepath.Glob(filepath.Join(c.Dir, "data", "*", "trail-copies", "gateway-0"))
+		require.NoError(t, err)
+		require.Greater(t, len(keepers), 1)
+		c.Reload()
+	}
 }

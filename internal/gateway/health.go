@@ -54,6 +54,7 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	health := g.health.Load()
 	status := &wire.NodeStatus{Ready: health.Ready, Problem: health.Problem, UncertaintyMicros: health.UncertaintyMicros, Clock: g.Clock.Now().UnixMicro()}
 	status.SearchBuckets, status.ReadsRefused = g.metrics.searchBuckets(), g.metrics.readsRefused.Load()
+	g.Cluster.Reload() // the asker may just have removed a node that had copies of a trail
 	status.Faults = append(status.Faults, g.audit.Faults(ctx)...)
 	if err := g.auth.ReportAdminKeys(status); err != nil {
 		status.Faults = append(status.Faults, refusal.Message(err))
