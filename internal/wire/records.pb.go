@@ -1932,7 +1932,9 @@ type RawWrite_Entry struct {
 	// If set, the command fails unless the key holds this (empty: is absent).
 	Expected []byte `protobuf:"bytes,4,opt,name=expected,proto3,oneof" json:"expected,omitempty"`
 	// The change to this record gives no access, so other changes to it don't make the command late.
-	OpensNothing  bool `protobuf:"varint,5,opt,name=opens_nothing,json=opensNothing,proto3" json:"opens_nothing,omitempty"`
+	OpensNothing bool `protobuf:"varint,5,opt,name=opens_nothing,json=opensNothing,proto3" json:"opens_nothing,omitempty"`
+	// The change to this record takes no access away, so it makes no other command late.
+	ClosesNothing bool `protobuf:"varint,6,opt,name=closes_nothing,json=closesNothing,proto3" json:"closes_nothing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1998,6 +2000,13 @@ func (x *RawWrite_Entry) GetExpected() []byte {
 func (x *RawWrite_Entry) GetOpensNothing() bool {
 	if x != nil {
 		return x.OpensNothing
+	}
+	return false
+}
+
+func (x *RawWrite_Entry) GetClosesNothing() bool {
+	if x != nil {
+		return x.ClosesNothing
 	}
 	return false
 }
@@ -2948,16 +2957,17 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05owner\x18\x02 \x03(\rR\x05owner\x12\x12\n" +
-	"\x04next\x18\x03 \x03(\rR\x04next\"\xf9\x01\n" +
+	"\x04next\x18\x03 \x03(\rR\x04next\"\xa0\x02\n" +
 	"\bRawWrite\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.picket.wire.RawWrite.EntryR\aentries\x12\x19\n" +
-	"\bif_empty\x18\x02 \x01(\bR\aifEmpty\x1a\x9a\x01\n" +
+	"\bif_empty\x18\x02 \x01(\bR\aifEmpty\x1a\xc1\x01\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x1f\n" +
 	"\bexpected\x18\x04 \x01(\fH\x00R\bexpected\x88\x01\x01\x12#\n" +
-	"\ropens_nothing\x18\x05 \x01(\bR\fopensNothingB\v\n" +
+	"\ropens_nothing\x18\x05 \x01(\bR\fopensNothing\x12%\n" +
+	"\x0ecloses_nothing\x18\x06 \x01(\bR\rclosesNothingB\v\n" +
 	"\t_expected\"\x81\x02\n" +
 	"\x11PermissionCommand\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12'\n" +

@@ -745,6 +745,16 @@ func (m *RawWrite_Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClosesNothing {
+		i--
+		if m.ClosesNothing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.OpensNothing {
 		i--
 		if m.OpensNothing {
@@ -2954,6 +2964,9 @@ func (m *RawWrite_Entry) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.OpensNothing {
+		n += 2
+	}
+	if m.ClosesNothing {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5774,6 +5787,26 @@ func (m *RawWrite_Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpensNothing = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosesNothing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClosesNothing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
