@@ -43,7 +43,7 @@ def run(script: Path, expected: int) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("-j", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="scripts at once")
-    parser.add_argument("names", nargs="*", help="folders or scripts; by default all but those in heavy.txt")
+    parser.add_argument("names", nargs="*", help="folders or scripts; by default all")
     args = parser.parse_args()
     known = sorted(HERE.glob("*/*.py"))
     if unknown := set(args.names) - {name for script in known for name in (script.stem, script.parent.name)}:
@@ -52,8 +52,7 @@ def main() -> int:
     if unlisted := [script.stem for script in known if f"{script.parent.name}/{script.name}" not in readme]:
         print("The README's known issues lack", ", ".join(unlisted))
         return 1
-    scripts = [script for script in known if {script.stem, script.parent.name} & set(args.names)]
-    scripts = scripts or [script for script in known if script.stem not in listed("heavy.txt")]
+    scripts = [script for script in known if {script.stem, script.parent.name} & set(args.names)] or known
     expected = PASSED if os.environ.get("CONTROL") else FAILED
     with ThreadPoolExecutor(args.j) as pool:
         as_expected = list(pool.map(lambda script: run(script, expected), scripts))

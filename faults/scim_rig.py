@@ -44,7 +44,3 @@ def user(name):
 
 def group(name, *ids):
     return must(scim("POST", "/Groups", {"displayName": name, "members": [{"value": i} for i in ids]}))["id"]
-
-
-def patch(kind, id, path, value, op="replace"):
-    return must(scim("PATCH", f"/{kind}/{id}", {"Operations": [{"op": op, "path": path, "value": value}]}))

@@ -11,3 +11,18 @@ Every answer was checked, and none broke a promise.
 
 The p99 is about a millisecond higher in each pair. I didn't trace that. These runs are short, small and by vector. They have no import, no words and no
 large merge, where [links](links-between-files.md) and [zeroing](zeroing-removed-files.md) cost most.
+
+## With the fixes to recall, the stores and the index
+
+`picket bench --chunks 1000000 --rate 1000 --duration 8s --warmup 2s`, `--by vector` and `--by text`, in the same way: bf3c720 and 3343636. None broke a promise.
+
+| | bf3c720 | 3343636 |
+| --- | --- | --- |
+| by vector: p99 of the worst-served kind, ms | 7.5, 7.3, 6.2 | 7.9, 8.9, 8.3 |
+| by vector: CPU a search, ms | 5.5, 5.2, 5.0 | 5.9, 5.4, 5.8 |
+| by vector: least recall@10 | 0.976, 0.980, 0.980 | 0.987, 0.985, 0.986 |
+| by text: p99, ms | 13.6, 15.0, 16.2 | 17.9, 14.9, 15.6 |
+| by text: CPU a search, ms | 6.6, 6.6, 7.0 | 7.1, 6.7, 7.3 |
+| the slowest retraction of each of the six runs, ms | 12 to 19 | 51 to 82 |
+
+I didn't trace the slowest retraction, which is one of about 300. Larger shards pay [more for recall](recall-for-every-question.md).
