@@ -118,8 +118,10 @@ func TestALostPurgeIsFoundOnceTheIndexIsBack(t *testing.T) {
 	rig.Eventually(t, "status says what is left to do", func() bool {
 		return strings.Contains(fmt.Sprint(c.Status("gateway-0").GetFaults()), "run picket release")
 	})
+	rig.Eventually(t, "the gateway reaches the index node, and takes other puts", func() bool {
+		return errorOf(once(c, 0).PutDocuments(s.ctx(), docs(doc("new", "new text")))) == nil
+	})
 	refused(t, errorOf(once(c, 0).PutDocuments(s.ctx(), docs(doc("d", "purged text")))), connect.CodeUnavailable, "picket release")
-	s.put(doc("new", "new text"))
 	require.Contains(t, picket(t, "release", "--dir", c.Dir), `version 1 of "held"`)
 	refused(t, errorOf(s.PutDocuments(s.ctx(), docs(doc("d", "purged text")))), connect.CodeFailedPrecondition, "reinstate")
 	picket(t, "backup", "--dir", c.Dir, filepath.Join(t.TempDir(), "backup"))

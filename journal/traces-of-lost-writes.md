@@ -22,6 +22,10 @@ The options were weighed on paper. Only the last of each table was built.
 | Make a new version | It changes the store's rule for `source_version`, and leaves a held version lost |
 | **Stage it again under its content id** | The request must be that very version. It must not happen before a loss is checked, or it would hide the trace |
 
+A majority of a shard's voters was first taken to have all of its content. One with a new disk and one that lagged have none, and giving
+up a kept version erases it, so the check now ends only when every index node answers. With a majority it still holds what it finds, and
+retracts what has been written during the hold, which would otherwise be served.
+
 The gap is recorded by `release`, not by the fork. The fork would have to read the history for the last surviving change, and
 a replica that is still copying its history would answer otherwise.
 

@@ -38,7 +38,8 @@ type check struct {
 	orphans    []orphan
 }
 
-// checkIndex ends keys.UncheckedLossKey, unless too few index nodes answer.
+// checkIndex ends keys.UncheckedLossKey, unless an index node is silent. The others may have new disks, or have
+// lagged, so that it alone has some content.
 func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
 	c := &check{
 		survey: newSurvey(ctx, s), found: found, before: map[string]*wire.Version{},
@@ -59,18 +60,24 @@ func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
 	if err != nil {
 		return fmt.Errorf("comparing the index with the version store: %w", err)
 	}
-	if !c.hasMajorities() {
+	if len(c.silent) > 0 {
+		// What nobody has written since is not served without its content, and gateways refuse puts over it, so it can wait.
+		c.erased = slices.DeleteFunc(c.erased, func(id string) bool { return c.before[id] == nil })
+	}
+	if c.hasMajorities() {
+		if err := c.holdOrphans(ctx); err != nil {
+			return err
+		}
+		if err := c.retractErased(ctx); err != nil {
+			return err
+		}
+	}
+	if len(c.silent) > 0 {
 		s.Say("Without %s, nobody can tell what the lost writes had purged or held. Run picket release again once they "+
 			"are back or replaced. Until then no text is erased.", strings.Join(cluster.Names(c.silent), ", "))
 		return nil
 	}
-	if err := c.holdOrphans(ctx); err != nil {
-		return err
-	}
-	if err := c.retractErased(ctx); err != nil {
-		return err
-	}
-	if err := giveUpCopies(ctx, s, c.lostCopies); err != nil {
+	if err := giveUpCopies(ctx, s, c.lostCopies, nil); err != nil {
 		return err
 	}
 	sayAll(s, "The lost writes had replaced these documents, so their content is gone. Put their latest versions again", quoted(c.replaced))
@@ -158,14 +165,44 @@ func (c *check) retractErased(ctx context.Context) error {
 		for _, id := range ids {
 			command.Retracts = append(command.Retracts, &wire.VersionCommand_Retract{Id: id})
 		}
-		if _, err := c.Send(ctx, token.Versions, operator.Write{}, command); err != nil {
+		at, err := c.Send(ctx, token.Versions, operator.Write{}, command)
+		if err != nil {
 			return fmt.Errorf("retracting the documents whose content was erased: %w", err)
 		}
 		sayAll(c.Session, "The content of these documents was erased, so the lost writes may have purged or retracted them. They are "+
-			"retracted. Repeat any purge, and put the others with reinstate. import --reinstate-unknown does that for every "+
-			"file that it is given, so first delete those that must stay out", quoted(ids))
+			"retracted. Repeat any purge. Put each of the others with reinstate, and no document besides: that ends its "+
+			"earlier retractions too", quoted(ids))
+		if err := c.sayReach(ctx, ids, at.Revision); err != nil {
+			return fmt.Errorf("reading what else that retraction has reached: %w", err)
+		}
 	}
 	return nil
+}
+
+// sayReach names the other documents that a retraction has reached, and those that had retractions before it.
+func (c *check) sayReach(ctx context.Context, ids []string, revision uint64) error {
+	var others, struck []string
+	err := c.history.each(ctx, revision-1, revision, keys.Through(keys.Partitions-1), func(change *wire.Change) error {
+		for _, op := range change.Ops {
+			id, was := string(keys.Name(op.Key)), &wire.Version{}
+			if keys.IsCopy(id) {
+				continue
+			}
+			if err := was.UnmarshalVT(op.Old); err != nil {
+				return err
+			}
+			if !slices.Contains(ids, id) {
+				others = append(others, id)
+			}
+			if keys.HasRetractions(was) {
+				struck = append(struck, id)
+			}
+		}
+		return nil
+	})
+	sayAll(c.Session, "Their text had moved to these documents, so it is retracted there too", quoted(others))
+	sayAll(c.Session, "Text had been retracted from these before. Reinstate would serve it again, so leave that text out", quoted(struck))
+	return err
 }
 
 // accountForLostContent lists the content that the index has lost though no store went back, and gives up the kept
@@ -176,6 +213,7 @@ func accountForLostContent(ctx context.Context, s *operator.Session) error {
 		return nil
 	}
 	var documents, copies []string
+	awaited := map[string]bool{}
 	err := v.eachStep(ctx, func(partitions keys.Set, records map[string]*wire.Version, _ *wire.Point) error {
 		// Content that is handed from one shard to another could slip through a single list.
 		held, heldLater := v.list(ctx, partitions), v.list(ctx, partitions)
@@ -187,6 +225,7 @@ func accountForLostContent(ctx context.Context, s *operator.Session) error {
 				copies = append(copies, id)
 			default:
 				documents = append(documents, id)
+				awaited[string(keys.KeptKey(id, record.Number))] = true
 			}
 		}
 		return nil
@@ -200,5 +239,5 @@ func accountForLostContent(ctx context.Context, s *operator.Session) error {
 			len(copies), strings.Join(cluster.Names(v.silent), ", "))
 		return nil
 	}
-	return giveUpCopies(ctx, s, copies)
+	return giveUpCopies(ctx, s, copies, awaited)
 }

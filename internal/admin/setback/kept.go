@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,17 +31,25 @@ type orphan struct {
 // noteOrphan takes content that the lost writes had stored. It adds an orphan to the records, so that each is noted once.
 func (c *check) noteOrphan(ctx context.Context, at slot, from holder, records map[string]*wire.Version) error {
 	id, err := c.name(ctx, at, from)
-	if !keys.IsCopy(id) || records[id] != nil {
+	madeSince := c.before[id] != nil && c.before[id].Number == 0
+	if !keys.IsCopy(id) || records[id] != nil && !madeSince {
 		return err
 	}
 	blob, err := c.read(ctx, at, from)
-	if blob != nil {
-		records[id] = &wire.Version{
-			Content: at.content, Shard: uint32(from.Shard), Chunks: uint32(blob.Chunks()), RetractedChunks: blob.Blanks(),
-		}
-		c.orphans = append(c.orphans, orphan{id: id, record: records[id]})
+	if blob == nil {
+		return err
+	}
+	record := &wire.Version{Content: at.content, Shard: uint32(from.Shard), Chunks: uint32(blob.Chunks()), RetractedChunks: blob.Blanks()}
+	if records[id] == nil || hasMoreText(record, records[id]) {
+		records[id] = record
+		c.orphans = append(slices.DeleteFunc(c.orphans, func(o orphan) bool { return madeSince && o.id == id }), orphan{id: id, record: record})
 	}
 	return err
+}
+
+// hasMoreText compares two copies of one version.
+func hasMoreText(a, b *wire.Version) bool {
+	return b.Retracted || len(a.RetractedChunks) < len(b.RetractedChunks)
 }
 
 // identifyOrphans finds the copies of the versions that the store has. Those of later versions say nothing of their documents.
@@ -102,18 +111,50 @@ func (c *check) holdOrphans(ctx context.Context) error {
 // adopt gives an orphan a record and, unless it is kept for a time, a hold. Gateways make the copies that the hold
 // lacks of a later version, which is why it is written as a raw record.
 func (c *check) adopt(ctx context.Context, o orphan) error {
-	command := &wire.VersionCommand{Puts: []*wire.VersionCommand_Put{{Id: o.id, Version: o.record, CopyOf: o.of}}}
-	return operator.Retry(ctx, func() (err error) {
+	return operator.Retry(ctx, func() error {
+		entries, since, err := c.dropPoorerCopy(ctx, o)
+		if err != nil {
+			return err
+		}
+		of := &wire.VersionCommand_CopyOf{Id: o.of.Id, Number: o.of.Number, Since: max(o.of.Since, since)}
+		command := &wire.VersionCommand{Raw: &wire.RawWrite{}, Puts: []*wire.VersionCommand_Put{{Id: o.id, Version: o.record, CopyOf: of}}}
 		if o.of.Since == 0 {
 			if command.Raw, err = c.holdOn(ctx, o.of.Id); err != nil {
 				return err
 			}
 		}
+		command.Raw.Entries = append(command.Raw.Entries, entries...)
 		if _, err = c.Send(ctx, token.Versions, operator.Write{}, command); operator.Changed(err) {
 			return refusal.Unavailable(versions.Replan, "other writes got in first")
 		}
 		return err
 	})
+}
+
+// dropPoorerCopy returns the entries that make way for an orphan, if a repeated hold or put has since copied less of
+// its version, and the minute from which that copy was kept.
+func (c *check) dropPoorerCopy(ctx context.Context, o orphan) (_ []*wire.RawWrite_Entry, since uint64, _ error) {
+	key, kept, record := keys.KeptKey(o.of.Id, o.of.Number), &wire.KeptVersion{}, &wire.Version{}
+	listed, err := c.Read(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{key}})
+	if err != nil || listed.Values[string(key)] == nil {
+		return nil, 0, err
+	}
+	if err := kept.UnmarshalVT(listed.Values[string(key)]); err != nil {
+		return nil, 0, err
+	}
+	copyKey, lostKey := keys.VersionKey(kept.Copy), keys.Under(keys.LostPrefix, string(key))
+	found, err := c.Read(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{copyKey}})
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := record.UnmarshalVT(found.Values[string(copyKey)]); err != nil || !hasMoreText(o.record, record) {
+		return nil, 0, err
+	}
+	return slices.Concat(
+		operator.Swap(key, listed.Values[string(key)], nil).Entries,
+		operator.Swap(copyKey, found.Values[string(copyKey)], nil).Entries,
+		[]*wire.RawWrite_Entry{{Key: lostKey, Delete: true}},
+	), kept.Since, nil
 }
 
 // holdOn returns a write that puts a document on hold, unless it is.
@@ -147,8 +188,9 @@ func edit(id string, stored []byte, change func(*wire.Version)) ([]*wire.RawWrit
 }
 
 // giveUpCopies lists as lost the kept versions whose copies have no content. Searches and backups then cease to wait for
-// them, and picket status names each for as long as it should be kept.
-func giveUpCopies(ctx context.Context, s *operator.Session, copies []string) error {
+// them, and picket status names each for as long as it should be kept. It spares the awaited, by keys.KeptKey: the
+// put that brings such a version back brings its copy too.
+func giveUpCopies(ctx context.Context, s *operator.Session, copies []string, awaited map[string]bool) error {
 	if len(copies) == 0 {
 		return nil
 	}
@@ -168,7 +210,7 @@ func giveUpCopies(ctx context.Context, s *operator.Session, copies []string) err
 	defer func() { sayAll(s, "These kept versions are lost, and only an earlier backup may have them", lost) }()
 	for key, value := range found.Values {
 		var kept wire.KeptVersion
-		if !strings.HasPrefix(key, string(keys.AllKeptPrefix)) || kept.UnmarshalVT(value) != nil || !isLost[kept.Copy] {
+		if !strings.HasPrefix(key, string(keys.AllKeptPrefix)) || kept.UnmarshalVT(value) != nil || !isLost[kept.Copy] || awaited[key] {
 			continue
 		}
 		entries, err := edit(kept.Copy, found.Values[string(keys.VersionKey(kept.Copy))], func(v *wire.Version) {

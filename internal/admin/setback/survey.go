@@ -87,7 +87,8 @@ func (v *survey) call(ctx context.Context, node cluster.Node, method wire.Method
 	return v.Peer(node.Name).Call(ctx, method, req, resp)
 }
 
-// hasMajorities reports whether most of each shard's voters have answered. One of them then has any content that exists.
+// hasMajorities reports whether most of each shard's voters have answered. One of them then has any content
+// that exists, unless a disk was lost.
 func (v *survey) hasMajorities() bool {
 	config := v.Cluster.Config()
 	return !slices.ContainsFunc(config.Shards(), func(shard int) bool {
