@@ -14,6 +14,15 @@ import (
 // thousandsMarks are the marks that may stand between the groups of an amount's digits.
 var thousandsMarks = []string{",", ".", "'", "’", "\u00a0", "\u2009", "\u202f"}
 
+// spaces may stand between a number and its sign.
+const spaces = " \u00a0\u202f"
+
+// These words announce a list of numbers. The short ones may end in a dot.
+var (
+	listWords      = strings.Fields("page pages sections clauses paragraphs articles chapters rules exhibits forms rooms")
+	shortListWords = strings.Fields("p pp paras nos")
+)
+
 // extendAmount makes the last word, which is a number, take in the rest of its amount.
 func extendAmount(text string, ws []word) {
 	w := &ws[len(ws)-1]
@@ -113,17 +122,35 @@ func otherFraction(text string, ws []word) string {
 	return tenths
 }
 
+// isBesideCurrency reports whether a number has a currency sign. One between two numbers, as in 4.10 € 500, counts only
+// for a number that it touches.
 func isBesideCurrency(text string, start, end int32) bool {
-	const spaces = " \u00a0\u202f"
-	before, _ := utf8.DecodeLastRuneInString(strings.TrimRight(text[:start], spaces))
-	rest := strings.TrimLeft(text[end:], spaces)
-	after, size := utf8.DecodeRuneInString(rest)
-	return unicode.Is(unicode.Sc, before) || unicode.Is(unicode.Sc, after) && leadingDigits(rest[size:]) == 0
+	head := strings.TrimRight(text[:start], spaces)
+	if sign, size := utf8.DecodeLastRuneInString(head); unicode.Is(unicode.Sc, sign) {
+		beyond, _ := utf8.DecodeLastRuneInString(strings.TrimRight(head[:len(head)-size], spaces))
+		if len(head) == int(start) || !unicode.IsDigit(beyond) {
+			return true
+		}
+	}
+	tail := strings.TrimLeft(text[end:], spaces)
+	sign, size := utf8.DecodeRuneInString(tail)
+	touches := len(tail) == len(text[end:])
+	return unicode.Is(unicode.Sc, sign) && (touches || leadingDigits(strings.TrimLeft(tail[size:], spaces)) == 0)
 }
 
-// isList reports whether an amount may as well be a list, as in "pages 101,102": rising numbers of three digits.
+// endsInListWord reports whether a text ends in a word that numbers of pages or the like follow.
+func endsInListWord(text string) bool {
+	text = strings.TrimRight(text, spaces)
+	text = strings.TrimRight(strings.TrimSuffix(text, "\n"), spaces+"\r:")
+	text, dotted := strings.CutSuffix(text, ".")
+	last := strings.ToLower(text[len(strings.TrimRightFunc(text, unicode.IsLetter)):])
+	return strings.HasSuffix(text, "§") || slices.Contains(shortListWords, last) || !dotted && slices.Contains(listWords, last)
+}
+
+// isList reports whether an amount may as well be a list, as in "pages 101,102": rising numbers of three digits, after
+// a word that calls for them.
 func isList(text string, w *word) bool {
-	if !w.amount || isBesideCurrency(text, w.start, w.end) || !endsNumber(text[w.end:]) {
+	if !w.amount || !endsNumber(text[w.end:]) || !endsInListWord(text[:w.start]) || isBesideCurrency(text, w.start, w.end) {
 		return false
 	}
 	before := ""

@@ -80,11 +80,31 @@ func cutsAddress(ws []word, from, to int) bool {
 		end--
 	}
 	return ws[start].joiner == '@' && ws[from].isJoinedBy(mailboxMarks) ||
-		ws[end].joiner == '@' && continuesDomain(ws[to+1:])
+		ws[end].joiner == '@' && !isVersion(ws[end:to+1]) && continuesDomain(ws[to+1:])
 }
 
-// continuesDomain reports whether the words after a domain belong to it. A last number is a footnote's mark.
+// isVersion reports whether what follows an @ is like 4.17.21, v2 or 2x, and so is no domain.
+func isVersion(ws []word) bool {
+	return !slices.ContainsFunc(ws, func(w word) bool { return w.digits == 0 || w.letters > 1 })
+}
+
+// extensions has the exact hashes of the usual ends of files' names, but for those of countries' domains.
+var extensions = func() map[uint64]bool {
+	hashes := map[uint64]bool{}
+	for extension := range strings.FieldsSeq(`pst ost olm nsf mbox mbx eml emlx msg vcf ics pdf doc docx rtf odt txt xls xlsx
+		xlsm ods csv tsv ppt pptx odp htm html xml json jsonl yaml yml log dat bak tmp zip rar 7z tar gz tgz bz2 xz zst
+		png jpg jpeg gif svg tif tiff webp heic bmp mp3 mp4 wav pem crt cer key pub asc gpg p12 pfx`) {
+		hashes[meaningOf(extension, false).exact] = true
+	}
+	return hashes
+}()
+
+// continuesDomain reports whether the words after a domain belong to it. A file's extensions don't, and a last number is
+// a footnote's mark.
 func continuesDomain(ws []word) bool {
+	for len(ws) > 0 && ws[0].joiner == '.' && extensions[ws[0].exact] {
+		ws = ws[1:]
+	}
 	if len(ws) == 0 || !ws[0].isJoinedBy(domainMarks) {
 		return false
 	}

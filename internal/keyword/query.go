@@ -10,7 +10,7 @@ import (
 
 const (
 	// MaxTerms bounds the distinct terms of a query that are weighed, which is more than a page of text has. Those of
-	// phrases go first, then identifiers, then the other words from the start of the text.
+	// phrases go first, then identifiers, then the other words from the start of the text, and last a table's decimals.
 	MaxTerms = 512
 	// maxRequired bounds the terms that stand for a query's phrases. Phrases are matched in full all the same.
 	maxRequired = 32
@@ -40,6 +40,8 @@ type QueryTerm struct {
 	stop  bool
 	// An identifier is never cut from a query. One that is a code also weighs more.
 	identifier, code bool
+	// A decimal, such as 12.25, may be a clause or a quantity. A price is one with a currency sign.
+	decimal, price bool
 	// follower is the term after it, if there is one. They stand together where a wording has these two stems in turn.
 	follower           Term
 	lastStem, nextStem byte
@@ -64,9 +66,27 @@ func Parse(text string) *Query {
 	if slices.ContainsFunc(terms, func(t QueryTerm) bool { return !t.stop || t.Required }) {
 		terms = slices.DeleteFunc(terms, func(t QueryTerm) bool { return t.stop && !t.Required })
 	}
+	demoteIfTooMany(terms, func(t *QueryTerm) bool { return t.price })
+	demoteIfTooMany(terms, func(t *QueryTerm) bool { return t.decimal })
 	slices.SortStableFunc(terms, func(a, b QueryTerm) int { return a.priority() - b.priority() })
 	q.addTerms(terms)
 	return q
+}
+
+// demoteIfTooMany takes some identifiers for the numbers of a table, and so for words, if a query has too many.
+func demoteIfTooMany(terms []QueryTerm, isNumber func(*QueryTerm) bool) {
+	identifiers := map[Term]bool{}
+	for _, t := range terms {
+		if t.identifier {
+			identifiers[t.Term] = true
+		}
+	}
+	if len(identifiers) <= MaxIdentifiers {
+		return
+	}
+	for i := range terms {
+		terms[i].identifier = terms[i].identifier && !isNumber(&terms[i])
+	}
 }
 
 // queryWords returns the words of a stretch of a query. A space there is meant, whatever the script.
@@ -89,6 +109,8 @@ func (t *QueryTerm) priority() int {
 		return 0
 	case t.identifier:
 		return 1
+	case t.decimal:
+		return 3
 	}
 	return 2
 }
@@ -174,6 +196,8 @@ func appendQueryTerms(terms []QueryTerm, text string, all []word, quoted bool) [
 		ws := all[o.first : o.last+1]
 		t := QueryTerm{Term: o.term, Required: quoted, loose: !quoted, code: isCode(ws)}
 		t.identifier = t.code || isIdentifier(ws) && !isSum(ws)
+		t.decimal = t.identifier && isDecimal(ws)
+		t.price = t.decimal && isBesideCurrency(text, ws[0].start, ws[1].end)
 		t.spelling = text[ws[0].start:ws[0].end]
 		t.stop = len(ws) == 1 && ws[0].stop && !written.namesSomething(int(o.first))
 		if !t.stop {
@@ -228,6 +252,12 @@ func isMeasure(chain []word) bool {
 // isSum reports whether a chain is like 1,250.75.
 func isSum(chain []word) bool {
 	return len(chain) == 2 && chain[0].amount && chain[1].joiner == '.' && chain[1].letters == 0
+}
+
+// isDecimal reports whether a chain is like 123.25 or 0.125, and not like 2026.004417.
+func isDecimal(chain []word) bool {
+	return len(chain) == 2 && chain[1].joiner == '.' && chain[0].letters == 0 && chain[1].letters == 0 &&
+		(chain[1].digits <= 2 || !isCode(chain))
 }
 
 // isCode reports whether a term names one thing, as a claim's number does, and a year or a sum doesn't.

@@ -56,7 +56,7 @@ func TestAPhraseMayChangeItsReadingAtAnyWord(t *testing.T) {
 	// Each is a text, and the ways to type it.
 	places := [][]string{
 		{"third-\nparty", "third-party", "thirdparty"}, {"insur-\nance", "insurance", "insur ance"}, {"m²", "m", "m2"},
-		{"$1,250.50", "1250.5", "1,250.50"}, {"101,102", "101102", "101, 102"}, {"of", "of"}, {"flood", "flood"},
+		{"$1,250.50", "1250.5", "1,250.50"}, {"pp. 101,102", "pp 101102", "pp 101, 102"}, {"of", "of"}, {"flood", "flood"},
 	}
 	random, r := rand.New(rand.NewPCG(1, 2)), NewReader()
 	defer r.Close()
