@@ -1,7 +1,7 @@
 # Asking before erasing
 
 Links between files are mostly guesses, and a purge can't be undone. Three rounds of likeness rules tried to tell which guesses were
-firm enough to erase by, and a tester broke each with a footer or a stock sentence.
+firm enough to erase by, and an independent check broke each with a footer or a stock sentence.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # `audit changes` said nothing of lost history
 
-A tester found it, with the script of this name. A model ran that check.
+An independent check found it, with the script of this name. A model ran that check.
 
 **How it showed.** It exited with 0 and lacked a grant and a revocation.
 

@@ -1,6 +1,6 @@
 # Confirming a purge erased the replacement
 
-A tester found it, with the script of this name. A model ran that check.
+An independent check found it, with the script of this name. A model ran that check.
 
 **How it showed.** The help said to run the command again, and that was a new purge.
 

@@ -1,6 +1,6 @@
 # A copied segment could bring purged rows back under a receipt
 
-A tester named it as a lead from reading the code, and a model ran that check.
+An independent check, which a model ran, named it as a lead from reading the code.
 
 **How it showed.** Only in a unit test. A node that had confirmed a purge went on confirming it after it copied a segment
 from a peer that had not erased yet.

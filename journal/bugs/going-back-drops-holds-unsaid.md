@@ -1,6 +1,6 @@
 # A lost hold's text was erased, and nothing named holds or the directory
 
-A tester found it, with the script of this name. A model ran that check.
+An independent check found it, with the script of this name. A model ran that check.
 
 **How it showed.** After the release a kept copy was erased as nobody's, and a leaver's deletion got 404.
 

@@ -1,6 +1,6 @@
 # Going back past a retirement stranded the shard's partitions
 
-A tester found it, with the script of this name. A model ran that check.
+An independent check found it, with the script of this name. A model ran that check.
 
 **How it showed.** Half of the documents were never searched again, `status` passed, and every shard command refused.
 

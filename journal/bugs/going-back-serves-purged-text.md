@@ -1,6 +1,6 @@
 # A feed brought purged text back after the version store went back
 
-A tester found it, with the script of this name. A model ran that check.
+An independent check found it, with the script of this name. A model ran that check.
 
 **How it showed.** After the release, `status` advised putting the document again, and an ordinary put was served.
 

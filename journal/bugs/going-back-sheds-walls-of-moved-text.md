@@ -1,6 +1,6 @@
 # Moved text lost its walls when the permission store went back
 
-A tester found it, with the script of this name. A model ran that check.
+An independent check found it, with the script of this name. A model ran that check.
 
 **How it showed.** Renamed, renumbered and merged text was served to a user who was walled off from its old id.
 

@@ -1,6 +1,6 @@
 # Going back twice used version numbers again
 
-A tester named it as a lead from reading the code, and a model ran that check.
+An independent check, which a model ran, named it as a lead from reading the code.
 
 **How it showed.** Two forks from one disk, within eleven days of an earlier jump, gave the same numbers and epochs.
 

@@ -1,6 +1,6 @@
 # Content that every replica had lost could not be put again
 
-A tester found it, with the script of this name. A model ran that check.
+An independent check found it, with the script of this name. A model ran that check.
 
 **How it showed.** A load answered UNCHANGED and stored nothing, as did a put with the same `source_version`.
 

@@ -1,6 +1,6 @@
 # A kept copy without content stopped all backups
 
-A tester found it, with the script of this name. A model ran that check.
+An independent check found it, with the script of this name. A model ran that check.
 
 **How it showed.** Every search was partial and every backup failed, and nothing named the hold.
 

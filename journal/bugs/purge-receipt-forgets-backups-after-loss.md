@@ -1,6 +1,6 @@
 # A receipt forgot the backups whose records were lost
 
-A tester found it, with the script of this name. A model ran that check.
+An independent check found it, with the script of this name. A model ran that check.
 
 **How it showed.** It said that no backup had the text, and one did.
 
