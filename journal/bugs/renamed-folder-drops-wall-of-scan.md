@@ -5,4 +5,4 @@
 - **Cause.** Moves were sought only among stored documents, and a file without text has none.
 - **Fix.** Imports keep a register of such files, and follow them. See [the options](../files-without-text.md).
 - **Test.** `TestAFileWithoutTextKeepsItsOwnWallsAndGetsNoOthers`, and the others in `textless_test.go`.
-- **Cost.** About 100 bytes for each such file, kept after it has gone, which each import of files reads. It also reads up to 128 KiB of each. Renaming one needs a key with the scope `permissions`, as for other files.
+- **Cost.** About 100 bytes for each such file, kept after it has gone, which each import of files reads. It also reads up to 128 KiB of each.

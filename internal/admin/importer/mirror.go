@@ -86,6 +86,8 @@ type moves struct {
 	// stranded is the moved files that can't be put, because their walls can't be copied. unmovable says so.
 	stranded  map[string]bool
 	unmovable error
+	// isDenied says that the key may not copy restrictions.
+	isDenied bool
 	// closed has the moves, as "type:id", that have changed what closes their new ids.
 	closed map[tree.Move]bool
 	// unread is set if the plan may lack links. The import then only closes access.
@@ -192,8 +194,12 @@ func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
 	if connect.CodeOf(err) != connect.CodePermissionDenied {
 		return err
 	}
+	l.isDenied = true
 	moved := maps.Clone(l.successors)
 	for _, carry := range l.plannedMoves.Moves {
+		if carry.CanWait && len(l.plannedMoves.FolderMoves) == 0 { // the register keeps no moves of folders
+			continue
+		}
 		moved[carry.To] = true
 		if !carry.Succeeds && l.input.tree.Keeps(carry.To) {
 			moved[carry.From] = true // only the giver's stored version shows a later run that the text has left

@@ -52,6 +52,11 @@ func (l *loader) saveRegister(ctx context.Context) error {
 	if len(changes) == 0 || l.unmovable != nil {
 		return nil
 	}
+	for _, entry := range changes {
+		if entry != nil && !l.isDenied {
+			entry.Owed = nil
+		}
+	}
 	known, err := catalog{l.session}.Register(ctx)
 	if err != nil {
 		return err

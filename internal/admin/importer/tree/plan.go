@@ -67,6 +67,8 @@ type Carry struct {
 	RefilledAfter uint64
 	// Empty says that the new id is a folder without files, which has no parent yet.
 	Empty bool
+	// CanWait says that the new id has no text, and that the register can keep the move for a later import.
+	CanWait bool
 }
 
 // A Guess is a link that the text of two files suggests.

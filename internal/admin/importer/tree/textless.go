@@ -29,6 +29,10 @@ type Textless struct {
 	Origins []string `json:"origins,omitempty"`
 	// Copy says that another file had the mark when this one came.
 	Copy bool `json:"copy,omitempty"`
+	// Heirs is the files with text that seem to be made from this one. They get its restrictions when it is deleted.
+	Heirs []string `json:"heirs,omitempty"`
+	// Owed is the earlier ids whose restrictions have yet to be carried here, since an import's key could not.
+	Owed []string `json:"owed,omitempty"`
 	// Gone says that the file has left the id, and Moved that it was found elsewhere.
 	Gone  bool `json:"gone,omitempty"`
 	Moved bool `json:"moved,omitempty"`
@@ -38,25 +42,25 @@ type Textless struct {
 const markSize = 64 << 10
 
 // markOf goes by the date of a file that has no bytes.
-func markOf(name string) (mark string, isEmpty bool) {
+func markOf(name string) string {
 	file, err := os.Open(name)
 	if err != nil {
-		return "", false
+		return ""
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return "", false
+		return ""
 	}
 	size, hash := info.Size(), xxh3.New()
 	if size == 0 {
-		return fmt.Sprintf("0:%x", info.ModTime().UnixNano()), true
+		return fmt.Sprintf("0:%x", info.ModTime().UnixNano())
 	}
 	ends := io.MultiReader(io.NewSectionReader(file, 0, markSize), io.NewSectionReader(file, max(markSize, size-markSize), markSize))
 	if _, err := io.Copy(hash, ends); err != nil {
-		return "", false
+		return ""
 	}
-	return fmt.Sprintf("%x:%x", size, hash.Sum64()), false
+	return fmt.Sprintf("%x:%x", size, hash.Sum64())
 }
 
 // isConvertible reports whether a file that no import reads is a document or a picture, and not a link.
@@ -77,9 +81,11 @@ type textlessMatcher struct {
 	// before is the register without its void entries, and changes what the import makes of it. A nil deletes an entry.
 	before  map[string]Textless
 	changes map[string]*Textless
-	// marks has the import's files without text, and empty those without bytes.
+	// marks has the import's files without text.
 	marks map[string]string
-	empty map[string]bool
+	// heirs is what findHeirs returns, and bequests the moves to heirs, which tell nothing of folders.
+	heirs    map[string][]string
+	bequests []Carry
 	// carries is the moves that are found. givers has them by their new ids, and hasMoved has their old ones.
 	carries  []Carry
 	givers   map[string][]string
@@ -98,7 +104,7 @@ func (m *matcher) matchTextless(ctx context.Context) (_ *textlessMatcher, err er
 		}
 	}
 	x := &textlessMatcher{
-		matcher: m, before: register, changes: map[string]*Textless{}, marks: map[string]string{}, empty: map[string]bool{},
+		matcher: m, before: register, changes: map[string]*Textless{}, marks: map[string]string{},
 		givers: map[string][]string{}, hasMoved: map[string]bool{}, linkedTo: map[string]bool{}, scopeOf: m.covering(),
 	}
 	for id, entry := range register {
@@ -115,7 +121,7 @@ func (m *matcher) matchTextless(ctx context.Context) (_ *textlessMatcher, err er
 	}
 	for id, name := range paths {
 		if isValidID(id) {
-			x.marks[id], x.empty[id] = markOf(name)
+			x.marks[id] = markOf(name)
 		}
 	}
 	for _, l := range m.links {
@@ -124,6 +130,8 @@ func (m *matcher) matchTextless(ctx context.Context) (_ *textlessMatcher, err er
 	left := x.findLeft()
 	x.matchByMark(left)
 	x.matchByName(left)
+	x.heirs = x.findHeirs()
+	x.bequeath(left)
 	for _, id := range left {
 		if entry := x.before[id]; !x.isHere(id) && (!entry.Gone || x.hasMoved[id]) && (x.hasMoved[id] || x.covers(id)) {
 			entry.Gone, entry.Moved = true, x.hasMoved[id]
@@ -171,7 +179,8 @@ func (x *textlessMatcher) carry(from, to string, exact bool) {
 	x.givers[to], x.hasMoved[from] = append(x.givers[to], from), true
 }
 
-// matchByMark finds the files that are only renamed, or were copied before an earlier import.
+// matchByMark finds the files that are only renamed, or were copied before an earlier import. That is always a guess,
+// since unrelated files have the bytes of one logo or blank form.
 func (x *textlessMatcher) matchByMark(left []string) {
 	arrivals, copies := map[string][]string{}, map[string][]string{}
 	for _, id := range slices.Sorted(maps.Keys(x.marks)) {
@@ -186,7 +195,7 @@ func (x *textlessMatcher) matchByMark(left []string) {
 	for _, from := range left {
 		entry := x.before[from]
 		for _, to := range nearestTo(from, arrivals[entry.Mark]) {
-			x.carry(from, to, !x.empty[to] && !x.wasHere(to) && isVacant(x.stored[to]))
+			x.carry(from, to, false)
 		}
 		if !x.hasMoved[from] && !entry.Gone && !entry.Copy && !x.isHere(from) && len(copies[entry.Mark]) < manyFiles {
 			for _, to := range copies[entry.Mark] {
@@ -276,10 +285,6 @@ func (x *textlessMatcher) followFolders(folderMoves []Carry) {
 // finish adds the moves to a plan, and what the register must learn.
 func (x *textlessMatcher) finish(plan *Plan) {
 	for _, carry := range x.carries {
-		carry.Exact = carry.Exact && len(x.givers[carry.To]) == 1
-		if plan.Moves = append(plan.Moves, carry); !carry.Exact {
-			plan.Guesses = append(plan.Guesses, Guess{Move: carry.Move})
-		}
 		if x.hasText(carry.To) { // it may fail to be put
 			x.changes[carry.To] = &Textless{Version: x.stored[carry.To].GetVersion(), Origins: x.originsOf(carry.To)}
 		}
@@ -299,13 +304,23 @@ func (x *textlessMatcher) finish(plan *Plan) {
 			x.changes[id] = &next
 		}
 	}
+	x.noteHeirs()
+	for _, carry := range slices.Concat(x.owedMoves(), x.carries, x.bequests) {
+		carry.Exact = carry.Exact && len(x.givers[carry.To]) == 1
+		x.noteOwed(&carry)
+		if plan.Moves = append(plan.Moves, carry); !carry.Exact {
+			plan.Guesses = append(plan.Guesses, Guess{Move: carry.Move})
+		}
+	}
 	plan.Register = x.changes
 }
 
 // census adds the files without text to the others'. One that an earlier import found gone speaks only for a folder of the same name.
 func (x *textlessMatcher) census(texts folderCensus) folderCensus {
-	c := folderCensus{before: maps.Clone(texts.before), after: maps.Clone(texts.after), moved: maps.Clone(texts.moved), exact: maps.Clone(texts.exact)}
+	c := folderCensus{before: maps.Clone(texts.before), after: maps.Clone(texts.after), moved: maps.Clone(texts.moved), exact: texts.exact}
+	stays := map[string]bool{}
 	for id, entry := range x.before {
+		stays[entry.Mark] = stays[entry.Mark] || !entry.Gone && !x.hasMoved[id]
 		if !entry.Gone || x.hasMoved[id] {
 			x.count(id, c.before)
 		}
@@ -318,9 +333,10 @@ func (x *textlessMatcher) census(texts folderCensus) folderCensus {
 	}
 	for _, carry := range x.carries {
 		for _, pair := range x.above(carry.Move) {
-			if !x.before[carry.From].Gone || stem(pair.From) == stem(pair.To) {
+			// Bytes that stay in another file are a template's, if the folder had text and none of that has moved.
+			isTemplate := stays[x.before[carry.From].Mark] && texts.before[pair.From] > 0 && texts.moved[pair] == 0
+			if !isTemplate && (!x.before[carry.From].Gone || stem(pair.From) == stem(pair.To)) {
 				c.moved[pair]++
-				c.exact[pair] = c.exact[pair] || carry.Exact
 			}
 		}
 	}
