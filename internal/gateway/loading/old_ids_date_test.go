@@ -13,6 +13,7 @@ import (
 // A program puts an old id again and again, and a person renews the new one. The twin takes a date for news
 // unless the document already had it under the old id.
 func TestAPlainPutBindsTheNewIDOnlyWithADateThatIsNews(t *testing.T) {
+	notes := []string{"", "", "\nLapsed.", "\nLapsed. Renewed under a new number.", "\nVoid."}
 	for seed := range uint64(200) {
 		f, r := newFeed(t), rand.New(rand.NewPCG(seed, 2))
 		put := func(doc *picketv1.Document) {
@@ -35,7 +36,7 @@ func TestAPlainPutBindsTheNewIDOnlyWithADateThatIsNews(t *testing.T) {
 				put(expiring("old", year, fire))
 				said = 0
 			default:
-				doc := expiring("old", year, flood)
+				doc := expiring("old", year, flood+notes[r.IntN(len(notes))])
 				doc.Title = fmt.Sprint("Status ", step)
 				if put(doc); year != said {
 					said, want = year, min(want, year)

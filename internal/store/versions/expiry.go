@@ -27,9 +27,22 @@ func (w *writer) forwardExpiries(puts []*wire.VersionCommand_Put) {
 			continue
 		}
 		old := w.load(p.Id)
+		if old.Written == w.tx.Revision() {
+			w.rememberNotedText(p, old)
+		}
 		for _, place := range w.placesOfText(p.Id, p.ShorterTexts) {
 			w.bindExpiry(place.id, p, old)
 			w.confirm(place.id)
+		}
+	}
+}
+
+// rememberNotedText tells the links of a put's id that its record has their text with a note. Only the put shows that,
+// and the next one would otherwise take the record for a newcomer's, and the same date for news.
+func (w *writer) rememberNotedText(p *wire.VersionCommand_Put, v *wire.Version) {
+	for _, l := range w.linksFrom(p.Id) {
+		if l.isMove() && !w.hasMovedText(v, l) && w.isAnyMovedText(p.ShorterTexts, l) {
+			w.changeLink(l, func() { l.addTextOf(v) })
 		}
 	}
 }
@@ -39,8 +52,7 @@ func (w *writer) forwardExpiries(puts []*wire.VersionCommand_Put) {
 func (w *writer) placesOfText(id string, shorter [][]byte) []place {
 	k := w.newWalk()
 	for _, l := range w.linksFrom(id) {
-		hasMoved := func(text []byte) bool { return w.isMovedText(&wire.Version{TextDigest: text}, l) }
-		if l.isMove() && (w.hasMovedText(w.load(id), l) || slices.ContainsFunc(shorter, hasMoved)) {
+		if l.isMove() && (w.hasMovedText(w.load(id), l) || w.isAnyMovedText(shorter, l)) {
 			k.follow(l, true)
 		}
 	}
@@ -55,6 +67,10 @@ func (w *writer) hasMovedText(v *wire.Version, l link) bool {
 // isMovedText reports whether a record has a link's text as it left, as it arrived, or as it is now.
 func (w *writer) isMovedText(v *wire.Version, l link) bool {
 	return l.knowsTextOf(v) || haveSameWords(v, w.load(l.to))
+}
+
+func (w *writer) isAnyMovedText(digests [][]byte, l link) bool {
+	return slices.ContainsFunc(digests, func(text []byte) bool { return w.isMovedText(&wire.Version{TextDigest: text}, l) })
 }
 
 func (l link) knowsTextOf(v *wire.Version) bool {
