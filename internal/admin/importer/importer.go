@@ -130,6 +130,9 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	if replacing && len(plan.Open) > 0 {
+		if plan.Open, err = l.placeNewOldIDs(ctx, plan.Open); err != nil {
+			return err
+		}
 		if err := l.putDocuments(ctx, "stored documents", onlyStored); err != nil {
 			return err
 		}
@@ -138,6 +141,9 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	l.exportID = "" // what follows only restricts
+	if err := l.closeWaitingHosts(ctx); err != nil {
+		return err
+	}
 	if err := l.carryRestrictions(ctx, true); err != nil {
 		return err
 	}

@@ -2,8 +2,11 @@ package importer_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/admin/importer"
@@ -60,4 +63,37 @@ func TestAFeedThatNamesMoreOfADocumentsEarlierIDsClosesNothing(t *testing.T) {
 	}
 	s.loadLines(`{"id": "d", "moved_from": ["a", "b", "c"], "chunks": [{"text": "Settle."}]}` + "\n")
 	require.Equal(t, []string{"ana"}, s.readersOf("d"))
+}
+
+// The host's rows may change in the same import, which then replaces its text between the restrictions and the grants.
+func TestAnOldIDThatIsFirstLoadedWithItsHostCountsWithItsRows(t *testing.T) {
+	shapes := []string{"parent,folder:legal", "parent,folder:intranet", "viewer,user:lee", "viewer,user:ana"}
+	for _, host := range shapes {
+		for _, old := range shapes {
+			s, rows := newSite(t), folderViewers+"doc:book,"+host+"\n"
+			s.writeText("acl.csv", rows)
+			s.writeText("feed.jsonl", feedLine("book", "Complain."))
+			s.load("feed.jsonl", "acl.csv")
+			had := s.readersOf("book")
+			s.writeText("acl.csv", rows+"doc:note,"+old+"\n")
+			s.writeText("feed.jsonl", feedLine("note", "Settle.")+feedLine("book", "Complain. Settle.", "note"))
+			s.around = func(write func() error) error {
+				err := write()
+				if strings.Contains(s.live()["book"].String(), "Settle") {
+					assert.Subset(t, s.readersOf("note"), s.readersOf("book"), "halfway, %s into %s", old, host)
+				}
+				return err
+			}
+			for night := range 2 {
+				warnings := fmt.Sprint(s.load("feed.jsonl", "acl.csv").Warnings)
+				allowed := s.readersOf("note")
+				require.Subset(t, allowed, s.readersOf("book"), "%s into %s", old, host)
+				if !slices.ContainsFunc(had, func(user string) bool { return !slices.Contains(allowed, user) }) {
+					require.Equal(t, had, s.readersOf("book"), "%s into %s", old, host)
+				} else if night == 0 {
+					require.Contains(t, warnings, "book")
+				}
+			}
+		}
+	}
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/admin/importer/tree"
 )
 
@@ -23,6 +25,8 @@ type renumbering struct {
 	bringsText bool
 	// isUnnamed says that the feed doesn't name the old id, but only one that has moved to it.
 	isUnnamed bool
+	// awaitsRows stands for bringsText until the rows of an old id that this import first loads have been written.
+	awaitsRows bool
 }
 
 // findRenumbered returns the moves that the input states and that no import has finished. A feed may name an earlier
@@ -58,7 +62,11 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 				isSole := slices.Equal(latest, []string{from}) && (next == "" || next == to) && !l.input.merged[to]
 				bringsText := (stored[from] != nil || inInput[from]) && !hasComeFrom(stored, from, to)
 				isInService := stored[to] != nil && (!stored[to].GetRetracted() || bringsText)
-				found = append(found, renumbering{tree.Move{From: from, To: to}, isInService, inInput[from], isSole, bringsText, false})
+				awaitsRows := bringsText && isInService && stored[from] == nil
+				found = append(found, renumbering{
+					Move: tree.Move{From: from, To: to}, isInService: isInService, isRefilled: inInput[from], isSole: isSole,
+					bringsText: bringsText && !awaitsRows, awaitsRows: awaitsRows,
+				})
 				unfinished = append(unfinished, from)
 			}
 		}
@@ -72,6 +80,54 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		}
 	}
 	return found, err
+}
+
+// placeNewOldIDs writes the rows that moves await, which show nothing since those ids have no documents yet. So their
+// hosts are closed before they get the text. It returns the other steps.
+func (l *loader) placeNewOldIDs(ctx context.Context, steps []rules.Step) (rest []rules.Step, err error) {
+	awaited := map[string]bool{}
+	for _, r := range l.renumbered {
+		if r.awaitsRows {
+			awaited["doc:"+r.From] = true
+		}
+	}
+	if len(awaited) == 0 {
+		return steps, nil
+	}
+	var early []rules.Step
+	for _, step := range steps {
+		if awaited[step.Object] && !step.IsHold() {
+			early = append(early, step)
+		} else {
+			rest = append(rest, step)
+		}
+	}
+	if err := l.apply(ctx, "grants", early); err != nil {
+		return nil, err
+	}
+	return rest, l.closeWaitingHosts(ctx)
+}
+
+// closeWaitingHosts names the moves that have awaited rows.
+func (l *loader) closeWaitingHosts(ctx context.Context) error {
+	var copies []*picketv1.CopyRestrictions
+	for i := range l.renumbered {
+		if r := &l.renumbered[i]; r.awaitsRows && !l.stranded[r.To] {
+			r.awaitsRows, r.bringsText = false, true
+			copies = append(copies, &picketv1.CopyRestrictions{
+				From: "doc:" + r.From, To: "doc:" + r.To, Placed: true, Guessed: true, Refilled: true, Named: true,
+			})
+		}
+	}
+	changed, err := l.copyRestrictions(ctx, copies)
+	var closed []string
+	for i, c := range copies[:len(changed)] {
+		if changed[i] {
+			closed = append(closed, strings.TrimPrefix(c.GetTo(), "doc:"))
+		}
+	}
+	l.warnOfClosedHosts(closed)
+	return err
 }
 
 // hasComeFrom reports whether a document is known to have had an id. A first id in common isn't enough: the parts of a split have one.
@@ -138,6 +194,10 @@ func (l *loader) warnOfRenumbered() {
 	}
 	l.warn("these documents name an id that has since moved to another, and get that one's walls, level, holds and "+
 		"retracted text too; picket revoke takes a wall down", guessed)
+	l.warnOfClosedHosts(closed)
+}
+
+func (l *loader) warnOfClosedHosts(closed []string) {
 	l.warn("these documents were in service, and are now closed as far as the ids in their moved_from; "+
 		"picket lift lists the grants that they have lost", slices.Compact(closed))
 }
