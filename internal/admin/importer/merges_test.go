@@ -97,3 +97,52 @@ func TestAnOldIDThatIsFirstLoadedWithItsHostCountsWithItsRows(t *testing.T) {
 		}
 	}
 }
+
+func TestMergesThatFollowEachOtherInOneImportOpenNothing(t *testing.T) {
+	const advice, memo, leaflet = "Counsel advises settling for two million. ", "The office is shut on Friday. ", "Complain within six months. "
+	const footer = "All rights are reserved by the firm."
+	nights := map[string]struct {
+		lines  []string
+		closed []string
+	}{
+		"merges": {[]string{
+			feedLine("b", memo+advice+footer, "a"),
+			feedLine("c", leaflet+memo+advice+footer, "b"),
+			feedLine("d", leaflet+advice+footer, "c"),
+		}, []string{"b", "c", "d"}},
+		"the advice stays in the memo": {
+			[]string{feedLine("b", memo+advice+footer, "a"), feedLine("c", leaflet+memo+footer, "b")}, []string{"b"},
+		},
+		"ids shift": {
+			[]string{feedLine("b", advice+footer, "a"), feedLine("c", memo+footer, "b"), feedLine("d", leaflet+footer, "c")}, []string{"b"},
+		},
+	}
+	for name, night := range nights {
+		for _, isStored := range []bool{true, false} {
+			s := newSite(t)
+			rows := "doc:a,viewer,user:lee\n"
+			for _, id := range []string{"b", "c", "d"} {
+				rows += "doc:" + id + ",viewer,user:lee\ndoc:" + id + ",viewer,user:ana\n"
+			}
+			s.syncRows(rows)
+			s.loadLines(feedLine("b", memo+footer), feedLine("c", leaflet+footer), feedLine("d", footer))
+			lines := night.lines
+			if isStored {
+				s.loadLines(feedLine("a", advice+footer))
+			} else {
+				lines = append(slices.Clone(lines), feedLine("a", advice+footer))
+			}
+			for i := range 2 {
+				warnings := fmt.Sprint(s.loadLines(lines...).Warnings)
+				for _, id := range []string{"b", "c", "d"} {
+					want := []string{"ana", "lee"}
+					if slices.Contains(night.closed, id) {
+						want = []string{"lee"}
+						require.True(t, i > 0 || strings.Contains(warnings, `"`+id+`"`), "%s: %s", name, warnings)
+					}
+					require.Equal(t, want, s.readersOf(id), "%s: %s, stored %v, night %d", name, id, isStored, i)
+				}
+			}
+		}
+	}
+}

@@ -29,6 +29,9 @@ type renumbering struct {
 	awaitsRows bool
 }
 
+// needsComparing reports whether a move brings text to an id whose readers were chosen for other text.
+func (r renumbering) needsComparing() bool { return r.isInService && (r.bringsText || r.awaitsRows) }
+
 // findRenumbered returns the moves that the input states and that no import has finished. A feed may name an earlier
 // id every night, which must not bring back what a person has since lifted at the new one.
 func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err error) {
@@ -40,6 +43,9 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		}
 	}
 	stored, err := l.describeWithLaterIDs(ctx, named)
+	if err != nil {
+		return nil, err
+	}
 	inInput := map[string]bool{}
 	for _, id := range l.input.ids {
 		if named[id] || stored[id] != nil {
@@ -70,16 +76,25 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 				unfinished = append(unfinished, from)
 			}
 		}
-		// An id that the input still has is another part of a split. Any other may be where the document was last.
-		for _, from := range laterIDs(stored, unfinished, possibleNextIDs) {
-			if !inInput[from] && !slices.Contains(earlier, from) {
-				isServed := stored[to] != nil && !stored[to].GetRetracted()
-				found = append(found, renumbering{Move: tree.Move{From: from, To: to}, isInService: isServed, isUnnamed: true})
-				l.unnamed[to] = append(l.unnamed[to], from)
-			}
+		found = append(found, l.findUnnamed(stored, inInput, unfinished, to)...)
+	}
+	chained, err := l.findChained(ctx, found)
+	return append(found, chained...), err
+}
+
+// findUnnamed returns the moves to a document from the ids that its earlier ones have since moved to.
+// An id that the input still has is another part of a split. Any other may be where the document was last.
+func (l *loader) findUnnamed(
+	stored map[string]*picketv1.StoredDocument, inInput map[string]bool, unfinished []string, to string,
+) (found []renumbering) {
+	for _, from := range laterIDs(stored, unfinished, possibleNextIDs) {
+		if !inInput[from] && !slices.Contains(l.input.movedFrom[to], from) {
+			isServed := stored[to] != nil && !stored[to].GetRetracted()
+			found = append(found, renumbering{Move: tree.Move{From: from, To: to}, isInService: isServed, isUnnamed: true})
+			l.unnamed[to] = append(l.unnamed[to], from)
 		}
 	}
-	return found, err
+	return found
 }
 
 // placeNewOldIDs writes the rows that moves await, which show nothing since those ids have no documents yet. So their
@@ -199,5 +214,5 @@ func (l *loader) warnOfRenumbered() {
 
 func (l *loader) warnOfClosedHosts(closed []string) {
 	l.warn("these documents were in service, and are now closed as far as the ids in their moved_from; "+
-		"picket lift lists the grants that they have lost", slices.Compact(closed))
+		"picket lift lists the grants that they have lost", slices.Compact(slices.Sorted(slices.Values(closed))))
 }

@@ -97,9 +97,9 @@ func (w *writer) noteNamedMoves() {
 }
 
 // withoutGuessedGrants is for a repeat of a feed's move from an id that another document has taken. The grants that a
-// guess has closed there were closed for that one's sake.
+// guess has closed there were closed for that one's sake. A repeat may lack Named, and only a file's move has FromVersion.
 func (w *writer) withoutGuessedGrants(c *picketv1.CopyRestrictions, own []*slot) []*slot {
-	if !c.Named || !c.Refilled || !w.isNamedMove(c.From, c.To) {
+	if c.FromVersion != 0 || !c.Refilled || !w.isNamedMove(c.From, c.To) {
 		return own
 	}
 	return slices.DeleteFunc(own, func(s *slot) bool { return !s.fact.Restricts() && s.guess() != nil })
