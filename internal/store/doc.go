@@ -22,7 +22,8 @@
 // Bulk writes enter the log one at a time, so a revocation waits behind one at most. After 10 s without a small write,
 // up to 256 KiB of them may be in the log together, so that one is replicated while another is applied. The permission
 // store's replicas evaluate a bulk write before it enters the log, and again only if what it read has changed. Each
-// kind of write has 128 MiB of queue, and past that gets resource_exhausted.
+// kind of write has 128 MiB of queue, and past that gets resource_exhausted. A repeat of a bulk write that has been
+// applied when its turn comes is answered from the receipt, and doesn't enter the log.
 //
 // # The start-up rule
 //

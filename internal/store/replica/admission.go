@@ -30,6 +30,8 @@ var ErrOverload = refusal.Overloaded("the store has too many writes waiting: ret
 type Write struct {
 	encoded       []byte
 	stamped, bulk bool
+	// request has only what a receipt is found and checked by.
+	request *wire.Command
 	// reply runs once, on any goroutine. An outcome is not yet an
 	// acknowledgment: a majority must have applied its revision.
 	reply func(*wire.Outcome, error)
@@ -42,7 +44,8 @@ func NewWrite(encoded []byte, reply func(*wire.Outcome, error)) (*Write, error) 
 	if err := command.UnmarshalVT(encoded); err != nil || len(encoded) == 0 {
 		return nil, refusal.Invalid("malformed or empty command")
 	}
-	return &Write{encoded: encoded, stamped: command.Stamp != nil, bulk: command.Bulk, reply: reply}, nil
+	request := &wire.Command{RequestId: command.RequestId, Author: command.Author, Fingerprint: command.Fingerprint}
+	return &Write{encoded: encoded, stamped: command.Stamp != nil, bulk: command.Bulk, request: request, reply: reply}, nil
 }
 
 // Bulk reports whether the write gives way to others.
@@ -143,7 +146,12 @@ func (r *Replica) takeTurns() []*Write {
 	isNext := func(w *Write) bool {
 		return len(r.small) == 0 && (w.stamped || batchDue) && (r.held == nil || r.held.write == w)
 	}
-	if i := slices.IndexFunc(r.bulk, isNext); i >= 0 && r.hasRoomFor(r.bulk[i]) && r.rehearsed(r.bulk[i]) {
+	i := slices.IndexFunc(r.bulk, isNext)
+	for i >= 0 && r.hasRoomFor(r.bulk[i]) && r.answerRepeat(r.bulk[i]) {
+		r.bulk, r.held = slices.Delete(r.bulk, i, i+1), nil
+		i = slices.IndexFunc(r.bulk, isNext)
+	}
+	if i >= 0 && r.hasRoomFor(r.bulk[i]) && r.rehearsed(r.bulk[i]) {
 		writes = append(writes, r.bulk[i])
 		r.bulk, r.held = slices.Delete(r.bulk, i, i+1), nil
 	}
@@ -151,6 +159,28 @@ func (r *Replica) takeTurns() []*Write {
 		r.nextBatchAt = r.ticks + unstampedEvery
 	}
 	return writes
+}
+
+// answerRepeat answers a write from its receipt, and reports whether it did. On a slow link a large write outlasts
+// its sender's patience, and so would each repeat that crossed the link again. In any doubt, the log decides.
+func (r *Replica) answerRepeat(w *Write) bool {
+	if w.request.RequestId == "" || r.RequestIDIsNew(w.request.RequestId) {
+		return false
+	}
+	view, err := r.View(0)
+	if err != nil {
+		return false
+	}
+	effect, found, err := view.Repeat(w.request)
+	view.Close()
+	if err != nil || !found || effect.Outcome.GetPoint().GetRevision() > r.applied {
+		return false
+	}
+	if outcome := effect.Outcome; outcome != nil {
+		outcome.Term = r.feed.TermOf(outcome.Point.Revision)
+	}
+	w.reply(effect.Outcome, effect.Rejection)
+	return true
 }
 
 // hasRoomFor reports whether a bulk write may join those that are in the log and not yet applied.

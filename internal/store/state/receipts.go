@@ -115,16 +115,36 @@ func (s *State) repeat(entry *wire.LogEntry, command *wire.Command) (effect Effe
 		return effect, false, nil
 	}
 	receipt, err := findReceipt(s.db, s.header.AgeMs, entry.Protocol, command.Author, command.RequestId)
+	if receipt == nil {
+		return effect, false, err
+	}
+	return replay(receipt, command, s.header.Position.Point.History), true, err
+}
+
+// Repeat returns the answer that a command would get in the log, if its request id has been served.
+func (v *View) Repeat(command *wire.Command) (effect Effect, found bool, err error) {
+	err = v.state.use(func() error {
+		receipt, err := findReceipt(v.snapshot, v.ageMs, wire.Protocol, command.Author, command.RequestId)
+		if found = receipt != nil; found {
+			effect = replay(receipt, command, v.Position.Point.History)
+		}
+		return err
+	})
+	return effect, found, err
+}
+
+// replay turns a receipt into the answer to a repeat.
+func replay(receipt *wire.Receipt, command *wire.Command, history uint64) (effect Effect) {
 	switch {
-	case receipt == nil:
 	case !bytes.Equal(receipt.Fingerprint, command.Fingerprint):
 		effect.Rejection = ErrRequestIDUsed(command.RequestId)
 	case receipt.Code != 0:
 		effect.Rejection = refusal.New(connect.Code(receipt.Code), refusal.Reason(receipt.Reason), "%s", receipt.Message)
 	default:
-		effect.Outcome = s.outcome(receipt.Revision, receipt.Result, receipt.Signer)
+		point := &wire.Point{History: history, Revision: receipt.Revision}
+		effect.Outcome = &wire.Outcome{Point: point, Result: receipt.Result, Signer: receipt.Signer}
 	}
-	return effect, receipt != nil, err
+	return effect
 }
 
 // ErrRequestIDUsed refuses a request whose id belongs to another.
