@@ -38,7 +38,7 @@ func (p *process) witnessStores(ctx context.Context) (clients [2]*store.Client, 
 			continue
 		}
 		clients[i] = store.NewClient(p.voters(role), dial)
-		keep, err := clients[i].RecallWitness(filepath.Join(p.self.DataDir, "witness-"+string(role)), interval, p.log)
+		keep, err := clients[i].RecallWitness(filepath.Join(p.self.DataDir, store.WitnessPrefix+string(role)), interval, p.log)
 		if err != nil {
 			return clients, nil, err
 		}

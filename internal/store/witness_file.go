@@ -19,6 +19,9 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
+// WitnessPrefix and a store's role are the name of a witness's file, in its node's data directory.
+const WitnessPrefix = "witness-"
+
 const (
 	// A witness's file is its format, then history, revision and term, then a CRC of those.
 	// It is far smaller than a sector, and is overwritten in place.
@@ -39,7 +42,7 @@ const (
 func (c *Client) RecallWitness(
 	path string, syncInterval time.Duration, log *slog.Logger,
 ) (keep func(context.Context), _ error) {
-	seen, err := readWitness(path)
+	seen, err := ReadWitness(path)
 	if errors.Is(err, errWitnessDamaged) {
 		log.Warn("what the store had shown is forgotten", "error", err)
 	} else if err != nil {
@@ -167,8 +170,8 @@ func encodeWitness(seen *wire.Point) []byte {
 
 var errWitnessDamaged = errors.New("its checksum is wrong")
 
-// readWitness returns nil if the file is absent or empty. Every format ends in the CRC.
-func readWitness(path string) (*wire.Point, error) {
+// ReadWitness returns nil if the file is absent or empty. Every format ends in the CRC.
+func ReadWitness(path string) (*wire.Point, error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

@@ -40,7 +40,7 @@ func TestAWitnessFileIsReadOrRefused(t *testing.T) {
 	path, seen := filepath.Join(t.TempDir(), "witness"), &wire.Point{History: 1, Revision: 2, Term: 3}
 	read := func(data []byte) (*wire.Point, error) {
 		require.NoError(t, os.WriteFile(path, data, 0o600))
-		return readWitness(path)
+		return ReadWitness(path)
 	}
 	data := encodeWitness(seen)
 	found, err := read(data)

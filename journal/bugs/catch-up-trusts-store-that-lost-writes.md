@@ -6,7 +6,7 @@
 
 **Cause.** Its record of the loss was not read.
 
-**Fix.** It gives exit 1. Witness files are still not read. See [catching up late](../catching-up-late.md).
+**Fix.** It gives exit 1. See [catching up late](../catching-up-late.md).
 
 **Test.** `TestAStoreThatLostWritesIsNotKnownToItsEnd`.
 

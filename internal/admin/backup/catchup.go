@@ -34,6 +34,8 @@ type catchUp struct {
 	best [2][]*survivor
 	// contentDirs are where the old index nodes kept their content.
 	contentDirs []string
+	// witnessDirs are where the old nodes kept what the stores had shown them.
+	witnessDirs []string
 	// moves are those of every history of the version store, which is brought in first.
 	moves []move
 	// problems says what could not be read or brought in.
@@ -69,6 +71,7 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string) error {
 	if err := c.forgetLostProgress(ctx); err != nil {
 		return err
 	}
+	c.hearWitnesses()
 	if c.closed != "" && !slices.ContainsFunc(c.best[token.Permissions], c.isNews) {
 		return errEarlierRun
 	}
@@ -83,11 +86,11 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string) error {
 }
 
 func (c *catchUp) open(paths []string, scratch string) error {
-	dirs, contentDirs, err := findReplicas(paths)
+	dirs, contentDirs, witnessDirs, err := findReplicas(paths)
 	if err != nil {
 		return err
 	}
-	c.contentDirs = contentDirs
+	c.contentDirs, c.witnessDirs = contentDirs, witnessDirs
 	for i, dir := range dirs {
 		old, err := openSurvivor(dir, filepath.Join(scratch, strconv.Itoa(i)), c.origin.Backup)
 		switch {
@@ -214,10 +217,15 @@ func (c *catchUp) noteCaughtUp(ctx context.Context, old *survivor) error {
 	return c.origin.update(ctx, c.Session, func() { c.origin.CaughtUp[old.history()] = made })
 }
 
+// lostWrites names what an operator must repeat if a store's end is lost.
+var lostWrites = [...]string{
+	token.Permissions: "revocations and other restrictions",
+	token.Versions:    "retractions, expiries and new versions",
+}
+
 // reach says how far a store's survivors go, and returns an error if acknowledged writes may have come after.
 func (c *catchUp) reach(of token.Store) (problems error) {
-	lost := [...]string{"revocations and other restrictions", "retractions, expiries and new versions"}[of]
-	backup := c.origin.Backup
+	lost, backup := lostWrites[of], c.origin.Backup
 	if len(c.best[of]) == 0 && c.origin.CaughtUp[backup.part(of).History] == (progress{}) {
 		return fmt.Errorf("no replica of the %s was found: repeat the %s made since %s",
 			of, lost, backup.Taken.Format(time.RFC3339))
@@ -228,7 +236,7 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 			until += ", of " + old.lastEntry.Format(time.RFC3339)
 		}
 		switch {
-		case slices.ContainsFunc(c.best[of.Other()], func(other *survivor) bool { return c.wentPast(old, other) }):
+		case old.outrun || slices.ContainsFunc(c.best[of.Other()], func(other *survivor) bool { return c.wentPast(old, other) }):
 			problems = errors.Join(problems, fmt.Errorf(
 				"the %s went on past what survives of it: repeat the %s made after %s", of, lost, until))
 		case old.loss != "":

@@ -23,6 +23,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/store/permissions"
 	"larkmoor.example/picket/internal/store/raftlog"
@@ -57,28 +58,31 @@ type survivor struct {
 	files *versions.Tracer
 	// loss is not empty if the store had lost acknowledged writes, and nobody had yet repeated them.
 	loss string
+	// outrun says that another node has seen a write of the store that no survivor has.
+	outrun bool
 	// committed is a revision up to which the log is certainly the store's.
 	committed uint64
 	// lastEntry is when the leader made the last entry, or zero if the log doesn't say.
 	lastEntry time.Time
 }
 
-// findReplicas returns the directories of store replicas, and of index nodes' content, at or under the paths.
-// It includes damaged ones.
-func findReplicas(paths []string) (stores, contents []string, _ error) {
+// findReplicas returns the directories of store replicas, of index nodes' content, and of witnesses' files,
+// at or under the paths. It includes damaged ones.
+func findReplicas(paths []string) (stores, contents, witnesses []string, _ error) {
 	for _, path := range paths {
 		logs, logErr := foldersWith(path, disk.LogName+"/MANIFEST-*")
 		blobs, blobErr := foldersWith(path, "*"+blobstore.Suffix)
-		if err := cmp.Or(logErr, blobErr); err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", path, err)
+		nodes, nodeErr := foldersWith(path, store.WitnessPrefix+"*")
+		if err := cmp.Or(logErr, blobErr, nodeErr); err != nil {
+			return nil, nil, nil, fmt.Errorf("%s: %w", path, err)
 		}
-		if len(logs) == 0 && len(blobs) == 0 {
-			return nil, nil, fmt.Errorf("%s holds no data of a store: name a data directory of a permissions or versions node, "+
+		if len(logs) == 0 && len(blobs) == 0 && len(nodes) == 0 {
+			return nil, nil, nil, fmt.Errorf("%s holds no data of a store: name a data directory of a permissions or versions node, "+
 				"or a directory above it", path)
 		}
-		stores, contents = append(stores, logs...), append(contents, blobs...)
+		stores, contents, witnesses = append(stores, logs...), append(contents, blobs...), append(witnesses, nodes...)
 	}
-	return distinct(stores), distinct(contents), nil
+	return distinct(stores), distinct(contents), distinct(witnesses), nil
 }
 
 // foldersWith returns the folders at or under a path in which the pattern matches.
@@ -248,9 +252,10 @@ func (s *survivor) sharedWith(backup *Part) uint64 {
 	return min(backup.Revision, lineage.Terms[i].Index-1)
 }
 
+// isMajority is false for disks that are known to be older than their store's end, however many they are.
 func (s *survivor) isMajority() bool {
 	const mostVoters = 5
-	return s.counted() > cmp.Or(s.voters, mostVoters)/2
+	return !s.outrun && s.counted() > cmp.Or(s.voters, mostVoters)/2
 }
 
 // certain returns a revision up to which the survivor has every acknowledged write.
