@@ -85,9 +85,13 @@ func (d *disk) eraseFrom(seg *segment) (done bool) {
 	seg.patching.Lock()
 	defer seg.patching.Unlock()
 	unwanted := s.unwantedRows(seg)
-	err := seg.erase(unwanted, path)
+	erase := func() (err error) {
+		tripped := s.guard(func() { err = seg.erase(unwanted, path) })
+		return errors.Join(tripped, err)
+	}
+	err := erase()
 	if errors.Is(err, segfile.ErrDamaged) && errors.Is(s.checkWords(s.running, seg), errWordsLost) {
-		err = seg.erase(unwanted, path)
+		err = erase()
 	}
 	if err == nil && path != "" {
 		err = seg.eraseMetadata(path + catalogSuffix)

@@ -62,22 +62,25 @@ func (w wordSearch) boundFused(limit int) []Hit {
 func (w wordSearch) expectedMatches() (expected int) {
 	for i := range w.view.parts {
 		w.part = &w.view.parts[i]
-		planned := nearest.CountRows(w.plan())
-		if planned == 0 {
-			continue
+		if planned := nearest.CountRows(w.plan()); planned > 0 {
+			expected += w.expectedAmong(planned)
 		}
-		x := w.part.segment.words().acquire()
-		withAny, withRequired := 0, x.Rows()
-		for _, t := range w.scorer.Terms {
-			count := x.Count(t.Term)
-			if withAny += count; t.Required {
-				withRequired = min(withRequired, count)
-			}
-		}
-		expected += min(withAny, withRequired) * planned / max(1, x.Rows())
-		x.Release()
 	}
 	return expected
+}
+
+// expectedAmong is expectedMatches for so many rows of the current part.
+func (w wordSearch) expectedAmong(planned int) int {
+	x := w.part.segment.words().acquire()
+	defer x.Release()
+	withAny, withRequired := 0, x.Rows()
+	for _, t := range w.scorer.Terms {
+		count := x.Count(t.Term)
+		if withAny += count; t.Required {
+			withRequired = min(withRequired, count)
+		}
+	}
+	return min(withAny, withRequired) * planned / max(1, x.Rows())
 }
 
 func (f *fusion) findNeighbours(count int) {

@@ -28,13 +28,12 @@ func (s *Shard) Sample(req *wire.ShardSearchRequest) *wire.Samples {
 	if v := s.acquire(); v != nil {
 		defer v.release()
 		q := s.searchers.Get().(*searcher)
-		defer s.searchers.Put(q)
 		q.start(v, req)
-		defer q.finish()
 		for i := range v.parts {
 			q.part = &v.parts[i]
 			q.drawFromPart(lowest)
 		}
+		q.finish()
 	}
 	room := 0
 	for _, list := range lowest {

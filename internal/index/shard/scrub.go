@@ -29,15 +29,41 @@ func (s *Shard) isSearched(suffix string) bool {
 	return suffix == wordsSuffix || suffix == vectorsSuffix && s.engine.readsFiles()
 }
 
-func (s *Shard) scrub(ctx context.Context, suffix string) {
+// scrub doesn't rest from an alarm until the end of the next whole pass.
+func (s *Shard) scrub(ctx context.Context, suffix string, alarm <-chan struct{}) {
 	rest := longScrubRest
 	if s.isSearched(suffix) {
 		rest = scrubRest
 	}
-	for clock.Sleep(ctx, rest) {
+	for {
+		alarmed := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-alarm:
+			alarmed = true
+		case <-time.After(rest):
+		}
 		duty := clock.DutyCycle{RestFactor: scrubRestFactor, LongestRest: time.Second}
-		s.scrubOnce(suffix, func() { duty.Rest(ctx) })
+		s.scrubOnce(suffix, func() {
+			if !alarmed && len(alarm) == 0 {
+				duty.Rest(ctx)
+			}
+		})
 	}
+}
+
+// hurryScrubs has all files checked at once. It reports false if that had been asked for already.
+func (s *Shard) hurryScrubs() (news bool) {
+	news = true
+	for _, alarm := range s.alarms {
+		select {
+		case alarm <- struct{}{}:
+		default:
+			news = false
+		}
+	}
+	return news
 }
 
 func (s *Shard) scrubOnce(suffix string, rest func()) {

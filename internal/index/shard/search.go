@@ -44,15 +44,15 @@ func (s *Shard) SearchYielding(req *wire.ShardSearchRequest, yield func() bool) 
 	}
 	defer v.release()
 	q := s.searchers.Get().(*searcher)
-	defer s.searchers.Put(q)
-
 	q.start(v, req)
-	defer q.finish()
 	q.yield = yield
 	if req.Keywords != nil {
-		return q.searchWords(req.Keywords, q.goOn)
+		hits, ceiling = q.searchWords(req.Keywords, q.goOn)
+	} else {
+		hits = q.capPerDocument(q.nearest)
 	}
-	return q.capPerDocument(q.nearest), 0
+	q.finish()
+	return hits, ceiling
 }
 
 // nearest returns so many of the nearest chunks that the search may return.
@@ -169,12 +169,14 @@ func wallsOnlyAmong(principals [][]byte) (groups [][]byte) {
 	return groups
 }
 
-// finish lets go of the view, so that an idle searcher keeps no segment alive.
+// finish lets go of the view, so that an idle searcher keeps no segment alive, and offers the searcher for reuse.
+// It must not be deferred: one that has tripped over damage is in no state for another search.
 func (q *searcher) finish() {
 	q.view, q.req, q.part, q.filter.Runs, q.tooHigh = nil, nil, nil, nil, nil
 	clear(q.lists[:cap(q.lists)])
 	clear(q.conditions[:cap(q.conditions)])
 	q.full, q.yield, q.abandoned = nil, nil, false
+	q.shard.searchers.Put(q)
 }
 
 // chunkKey is as unlikely to be another's as the random content id that it is made from.

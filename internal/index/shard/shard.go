@@ -107,6 +107,7 @@ type Shard struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 	wakes   []chan struct{}
+	alarms  []chan struct{} // one for each scrub
 }
 
 // A doc is what is known of a document besides its lists. The zero doc is not stored.

@@ -26,8 +26,7 @@ func (s *Shard) WithVectors(search func()) (complete bool) {
 	if !sound() {
 		return false
 	}
-	search()
-	return sound()
+	return s.guard(search) == nil && sound()
 }
 
 // hasDamagedVectors reports whether a busy segment reads vectors from a damaged file. A merge must not copy those,

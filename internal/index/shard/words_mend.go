@@ -25,8 +25,7 @@ func (s *Shard) WithWords(search func()) (complete bool) {
 	if !s.hasWords() {
 		return false
 	}
-	search()
-	return s.hasWords() && s.wordLosses.Load() == losses
+	return s.guard(search) == nil && s.hasWords() && s.wordLosses.Load() == losses
 }
 
 func (s *Shard) hasWords() bool {

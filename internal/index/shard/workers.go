@@ -17,7 +17,9 @@ func (s *Shard) startWorkers() {
 	s.workers.Go(func() { s.openWords(loaded) })
 	s.workers.Go(func() { s.keepWordsCached(ctx) })
 	for _, suffix := range suffixes() {
-		s.workers.Go(func() { s.scrub(ctx, suffix) })
+		alarm := make(chan struct{}, 1)
+		s.alarms = append(s.alarms, alarm)
+		s.workers.Go(func() { s.scrub(ctx, suffix, alarm) })
 	}
 	s.workers.Go(func() {
 		work(ctx, s.wakes[0], func() bool {
