@@ -5,4 +5,4 @@
 - **Cause.** A request's later steps took the point of its first as their basis, which forgave every write before that.
 - **Fix.** Every step keeps the basis of the request's arrival. The command names the revisions of the request's earlier steps, and the store passes over only their closings.
 - **Test.** `TestADirectorysLateAdditionYieldsToAFeedsRevocation`.
-- **Cost.** A field in the log's commands. A long addition gets 503 if another request changes the same group meanwhile.
+- **Cost.** A field in the log's commands.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -35,18 +36,22 @@ type directory struct{ store Store }
 
 func (d directory) create(ctx context.Context, k kind, change edit) (id string, _ error) {
 	id = uuid.NewString()
-	return id, d.apply(ctx, k, change, func(*step) (*record, error) {
+	members, err := d.apply(ctx, k, change, func(*step) (*record, error) {
 		return &record{id: id, Kind: k.name, Attributes: object{}, Created: time.Now().UTC(), Groups: map[string]string{}}, nil
 	})
+	if err != nil {
+		return id, err
+	}
+	return id, d.changeMembers(ctx, id, members)
 }
 
 // update applies a request's removals even if the rest is refused, since a directory repeats a refused request as it is.
 func (d directory) update(ctx context.Context, k kind, id string, change edit) error {
-	err := d.apply(ctx, k, change, func(s *step) (*record, error) { return s.record(k, id) })
-	if err == nil {
-		return nil
+	members, err := d.apply(ctx, k, change, func(s *step) (*record, error) { return s.record(k, id) })
+	if err != nil {
+		return cmp.Or(d.applyRemovals(ctx, k, id, change), err)
 	}
-	return cmp.Or(d.applyRemovals(ctx, k, id, change), err)
+	return d.changeMembers(ctx, id, members)
 }
 
 // applyRemovals does only what closes access: it deactivates a user, or takes members out of a group.
@@ -58,12 +63,16 @@ func (d directory) applyRemovals(ctx context.Context, k kind, id string, change 
 			return err
 		}
 		asked := maps.Clone(r.Attributes)
+		delete(asked, "active")
 		members, _ = change(asked) // the caller has that error
-		if asked["active"] != false || r.Attributes["active"] == false {
+		s.guardOnly()
+		if members.onlyThose {
+			s.delete(listKey(id))
+		}
+		if asked["active"] != false {
 			return nil
 		}
 		r.Attributes["active"] = false
-		s.guardOnly()
 		if err := s.suspendUser(r); err != nil {
 			return err
 		}
@@ -75,11 +84,12 @@ func (d directory) applyRemovals(ctx context.Context, k kind, id string, change 
 	return d.removeMembers(ctx, id, members)
 }
 
-func (d directory) apply(ctx context.Context, k kind, change edit, load func(*step) (*record, error)) error {
-	var r *record
+// apply changes a resource's attributes, and returns what is to become of its members.
+func (d directory) apply(ctx context.Context, k kind, change edit, load func(*step) (*record, error)) (membership, error) {
 	var members membership
-	err := inOneStep(ctx, d.store, func(s *step) (err error) {
-		if r, err = load(s); err != nil {
+	err := inOneStep(ctx, d.store, func(s *step) error {
+		r, err := load(s)
+		if err != nil {
 			return err
 		}
 		before := maps.Clone(r.Attributes)
@@ -100,12 +110,15 @@ func (d directory) apply(ctx context.Context, k kind, change edit, load func(*st
 		if err != nil {
 			return err
 		}
+		if k.isGroup() && reflect.DeepEqual(before, r.Attributes) {
+			s.guardOnly(listKey(r.id))
+		}
+		if members.onlyThose {
+			s.delete(listKey(r.id))
+		}
 		return s.save(r)
 	})
-	if err != nil {
-		return err
-	}
-	return d.changeMembers(ctx, r.id, members)
+	return members, err
 }
 
 // index checks a resource's name, and keeps the keys that find it.
@@ -227,16 +240,17 @@ func (s *step) moveMembers(groupID string, ids []string, wanted map[string]bool)
 	if err != nil {
 		return err
 	}
-	// A late addition yields to any change to the group, which may have been a whole list without these members.
-	s.guardOnly(keys.DirectoryRecordKey(groupID))
+	s.guardOnly(listKey(groupID))
+	s.closesNothing = !slices.ContainsFunc(ids, func(id string) bool { return !wanted[id] })
 	for _, member := range members {
 		if member.id == groupID {
 			continue
 		}
 		if wanted[member.id] {
+			s.delete(listKey(groupID))
 			member.Groups[groupID] = group.Names[0]
 			s.put(memberKey(groupID, member.id), member.id)
-			s.guarded[string(memberKey(groupID, member.id))] = true
+			s.guard(memberKey(groupID, member.id))
 			s.join(member.Names[0], group.Names[0])
 		} else {
 			delete(member.Groups, groupID)
@@ -265,6 +279,8 @@ func (d directory) remove(ctx context.Context, k kind, id string) error {
 			if hasMembers = len(members) > 0; err == nil && !hasMembers {
 				return s.forget(k, r)
 			}
+			s.guardOnly()
+			s.delete(listKey(id))
 			return err
 		})
 		if err == nil && hasMembers {

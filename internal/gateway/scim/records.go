@@ -68,6 +68,9 @@ func nameKey(k kind, name string) []byte {
 	return keys.Directory.Key("n/" + k.name + "/" + strings.ToLower(name))
 }
 
+// listKey holds nothing. It stands for all who aren't in a group: a whole list closes it, and an addition opens it.
+func listKey(group string) []byte { return keys.Directory.Key("l/" + group) }
+
 // deletedKey says that a name's last group was deleted.
 func deletedKey(name string) []byte { return keys.Directory.Key("t/" + strings.ToLower(name)) }
 
@@ -76,6 +79,9 @@ func externalKey(k kind, external, id string) []byte {
 }
 
 // A step reads some keys, and then writes them if none has changed.
+//
+// It is late if something that it would open has been closed since its request arrived.
+// So a request writes whatever it says is closed, even if that was closed already.
 type step struct {
 	ctx     context.Context
 	store   Store
@@ -85,15 +91,20 @@ type step struct {
 	// guarded, unless it is nil, has the only keys whose change by a later request makes the step late.
 	// The store guards each membership and suspension as well, whoever changes it.
 	guarded map[string]bool
+	// closesNothing says that the keys that it writes make no other request late.
+	closesNothing bool
 }
 
 // guardOnly is for a step that gives no access through the other keys that it writes.
 func (s *step) guardOnly(guarded ...[]byte) {
 	s.guarded = map[string]bool{}
 	for _, key := range guarded {
-		s.guarded[string(key)] = true
+		s.guard(key)
 	}
 }
+
+// guard adds to the keys of guardOnly.
+func (s *step) guard(key []byte) { s.guarded[string(key)] = true }
 
 // inOneStep runs work again for as long as other requests get in first.
 func inOneStep(ctx context.Context, store Store, work func(*step) error) error {
@@ -106,7 +117,8 @@ func inOneStep(ctx context.Context, store Store, work func(*step) error) error {
 		for _, key := range slices.Sorted(maps.Keys(s.written)) {
 			value := s.written[key]
 			entries = append(entries, &wire.RawWrite_Entry{
-				Key: []byte(key), Value: value, Delete: value == nil, Expected: s.read[key], OpensNothing: s.guarded != nil && !s.guarded[key],
+				Key: []byte(key), Value: value, Delete: value == nil, Expected: s.read[key],
+				OpensNothing: s.guarded != nil && !s.guarded[key], ClosesNothing: s.closesNothing,
 			})
 		}
 		if err := store.Write(ctx, s.changes, entries); refusal.ReasonOf(err) != refusal.Conflict {

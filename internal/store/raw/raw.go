@@ -27,7 +27,9 @@ func Apply(tx store.Txn, write *wire.RawWrite) error {
 		if !e.OpensNothing {
 			tx.Opens(e.Key, string(keys.Name(e.Key)))
 		}
-		tx.Closes(e.Key)
+		if !e.ClosesNothing {
+			tx.Closes(e.Key)
+		}
 		old, _, err := tx.Get(e.Key)
 		switch {
 		case err != nil:
