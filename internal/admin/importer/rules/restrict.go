@@ -110,10 +110,10 @@ func (d *Diff) losesViewers(now Rule, wanted Step, viewers map[string][]string) 
 		return false
 	}
 	var chain []string
-	for folder := wanted.Subject; folder != "" && !wanted.isWallsOnly(); folder = d.wanted.parentOver(d.final, folder) {
+	for folder := wanted.Subject; folder != "" && !wanted.isWallsOnly(); folder = d.wanted.grantingParentOver(d.final, folder) {
 		chain = append(chain, folder)
 	}
-	for left := now.Subject; left != "" && !slices.Contains(chain, left); left = d.current.parentOf(left) {
+	for left := now.Subject; left != "" && !slices.Contains(chain, left); left = d.current.grantingParentOver(&d.current.Set, left) {
 		for _, viewer := range viewers[left] {
 			if !slices.ContainsFunc(chain, func(folder string) bool { return slices.Contains(viewers[folder], viewer) }) {
 				return true
@@ -121,6 +121,19 @@ func (d *Diff) losesViewers(now Rule, wanted Step, viewers map[string][]string) 
 		}
 	}
 	return false
+}
+
+// grantingParentOver is parentOver, or "" if that parent passes on only its walls.
+func (s *Set) grantingParentOver(base *Set, object string) string {
+	link := Rule{Object: object, Relation: Parent}
+	r, _ := s.Get(link)
+	if r.Subject == "" {
+		r, _ = base.Get(link)
+	}
+	if r.isWallsOnly() {
+		return ""
+	}
+	return r.Subject
 }
 
 // closingClaims joins the source in others' restrictions, and takes it out of their grants, which then end at their word.
