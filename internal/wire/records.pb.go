@@ -167,6 +167,8 @@ type Version struct {
 	ReplacedDigest []byte `protobuf:"bytes,33,opt,name=replaced_digest,json=replacedDigest,proto3" json:"replaced_digest,omitempty"`
 	// A digest of the words that any put last sent. Release 0.1.2 stored none.
 	TextDigest []byte `protobuf:"bytes,34,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
+	// What package wording makes of those words, unless a load of files sent them.
+	Wording []byte `protobuf:"bytes,45,opt,name=wording,proto3" json:"wording,omitempty"`
 	// A file's fingerprint.Sketch.
 	Sketch []byte `protobuf:"bytes,13,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Retracted is set only because the file is gone. A put needs no reinstate for that.
@@ -346,6 +348,13 @@ func (x *Version) GetReplacedDigest() []byte {
 func (x *Version) GetTextDigest() []byte {
 	if x != nil {
 		return x.TextDigest
+	}
+	return nil
+}
+
+func (x *Version) GetWording() []byte {
+	if x != nil {
+		return x.Wording
 	}
 	return nil
 }
@@ -1742,7 +1751,9 @@ type MoveRecord struct {
 	// Of a feed's move: the last revision at which a load took the old id's restrictions over this link.
 	Inherited uint64 `protobuf:"varint,13,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// Of a part: a feed moved a document to the old id, and then to the new one without naming the old.
-	Skipped       bool `protobuf:"varint,14,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped bool `protobuf:"varint,14,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// If set, no later version of the new document has the text. Release 0.1.2 recorded no deletions, which would say so.
+	Through       uint64 `protobuf:"varint,20,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1845,6 +1856,13 @@ func (x *MoveRecord) GetSkipped() bool {
 		return x.Skipped
 	}
 	return false
+}
+
+func (x *MoveRecord) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
 }
 
 type BackupRecord struct {
@@ -2880,7 +2898,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xc8\v\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xe2\v\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -2897,7 +2915,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06digest\x18\f \x01(\fR\x06digest\x12'\n" +
 	"\x0freplaced_digest\x18! \x01(\fR\x0ereplacedDigest\x12\x1f\n" +
 	"\vtext_digest\x18\" \x01(\fR\n" +
-	"textDigest\x12\x16\n" +
+	"textDigest\x12\x18\n" +
+	"\awording\x18- \x01(\fR\awording\x12\x16\n" +
 	"\x06sketch\x18\r \x01(\fR\x06sketch\x12\x1c\n" +
 	"\twithdrawn\x18\x0e \x01(\bR\twithdrawn\x12\x19\n" +
 	"\bmoved_to\x18\x0f \x01(\tR\amovedTo\x12\"\n" +
@@ -3118,7 +3137,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01\x12\x16\n" +
 	"\x06others\x18\a \x03(\tR\x06others\x12\x16\n" +
 	"\x06spared\x18\b \x03(\x04R\x06sparedB\x10\n" +
-	"\x0e_first_written\"\xb1\x03\n" +
+	"\x0e_first_written\"\xcb\x03\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
@@ -3132,7 +3151,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"may_repeat\x18\f \x01(\bR\tmayRepeat\x12\x1c\n" +
 	"\tinherited\x18\r \x01(\x04R\tinherited\x12\x18\n" +
-	"\askipped\x18\x0e \x01(\bR\askipped\"}\n" +
+	"\askipped\x18\x0e \x01(\bR\askipped\x12\x18\n" +
+	"\athrough\x18\x14 \x01(\x04R\athrough\"}\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +

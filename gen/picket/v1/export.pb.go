@@ -494,7 +494,11 @@ type StoredDocument struct {
 	// The other new ids of a feed's document that has been split.
 	AlsoMovedTo []string `protobuf:"bytes,25,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
 	// The later ids of a feed's document that named only an earlier one, and took this one's restrictions as a guess.
-	SkippedBy     []string `protobuf:"bytes,26,rep,name=skipped_by,json=skippedBy,proto3" json:"skipped_by,omitempty"`
+	SkippedBy []string `protobuf:"bytes,26,rep,name=skipped_by,json=skippedBy,proto3" json:"skipped_by,omitempty"`
+	// Those new ids of a feed's document that got just the words of this version.
+	MovedWholeTo []string `protobuf:"bytes,30,rep,name=moved_whole_to,json=movedWholeTo,proto3" json:"moved_whole_to,omitempty"`
+	// With document_ids, unless it is retracted: a hash of what a load last sent.
+	Digest        []byte `protobuf:"bytes,31,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +666,20 @@ func (x *StoredDocument) GetSkippedBy() []string {
 	return nil
 }
 
+func (x *StoredDocument) GetMovedWholeTo() []string {
+	if x != nil {
+		return x.MovedWholeTo
+	}
+	return nil
+}
+
+func (x *StoredDocument) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // Some sentences that went from one file to another, or were copied. If they come back, they bring that file's restrictions.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -769,7 +787,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xbd\x05\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xfb\x05\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -792,7 +810,9 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x06unread\x18\x11 \x01(\bR\x06unread\x12\"\n" +
 	"\ralso_moved_to\x18\x19 \x03(\tR\valsoMovedTo\x12\x1d\n" +
 	"\n" +
-	"skipped_by\x18\x1a \x03(\tR\tskippedByB\x11\n" +
+	"skipped_by\x18\x1a \x03(\tR\tskippedBy\x12$\n" +
+	"\x0emoved_whole_to\x18\x1e \x03(\tR\fmovedWholeTo\x12\x16\n" +
+	"\x06digest\x18\x1f \x01(\fR\x06digestB\x11\n" +
 	"\x0f_source_version\"^\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

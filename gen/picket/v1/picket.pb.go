@@ -552,7 +552,9 @@ type CopyRestrictions struct {
 	FromVersion uint64 `protobuf:"varint,7,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
 	// A feed has named the old id in a document's moved_from. If the new id is placed when that is first said,
 	// it loses the readers that the old one lacks.
-	Named         bool `protobuf:"varint,8,opt,name=named,proto3" json:"named,omitempty"`
+	Named bool `protobuf:"varint,8,opt,name=named,proto3" json:"named,omitempty"`
+	// With named: more text comes from the old id, so the new one loses those readers even if the move was named before.
+	Anew          bool `protobuf:"varint,12,opt,name=anew,proto3" json:"anew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +641,13 @@ func (x *CopyRestrictions) GetFromVersion() uint64 {
 func (x *CopyRestrictions) GetNamed() bool {
 	if x != nil {
 		return x.Named
+	}
+	return false
+}
+
+func (x *CopyRestrictions) GetAnew() bool {
+	if x != nil {
+		return x.Anew
 	}
 	return false
 }
@@ -3149,7 +3158,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"\xd7\x01\n" +
+	"\x06change\"\xeb\x01\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -3158,7 +3167,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\aguessed\x18\x05 \x01(\bR\aguessed\x12\x1a\n" +
 	"\brefilled\x18\x06 \x01(\bR\brefilled\x12!\n" +
 	"\ffrom_version\x18\a \x01(\x04R\vfromVersion\x12\x14\n" +
-	"\x05named\x18\b \x01(\bR\x05named\"\x97\x02\n" +
+	"\x05named\x18\b \x01(\bR\x05named\x12\x12\n" +
+	"\x04anew\x18\f \x01(\bR\x04anew\"\x97\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +

@@ -354,6 +354,16 @@ func (m *CopyRestrictions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Anew {
+		i--
+		if m.Anew {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Named {
 		i--
 		if m.Named {
@@ -3089,6 +3099,9 @@ func (m *CopyRestrictions) SizeVT() (n int) {
 	if m.Named {
 		n += 2
 	}
+	if m.Anew {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4994,6 +5007,26 @@ func (m *CopyRestrictions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Named = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Anew", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Anew = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
