@@ -1647,9 +1647,13 @@ type PurgeRecord struct {
 	// The other documents whose versions went with it.
 	Others []string `protobuf:"bytes,7,rep,name=others,proto3" json:"others,omitempty"`
 	// The kept versions of the purged id that stay, since they are those of a file that has moved away.
-	Spared        []uint64 `protobuf:"varint,8,rep,packed,name=spared,proto3" json:"spared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Spared []uint64 `protobuf:"varint,8,rep,packed,name=spared,proto3" json:"spared,omitempty"`
+	// Those of the others whose latest version it didn't cover.
+	Outlived []string `protobuf:"bytes,9,rep,name=outlived,proto3" json:"outlived,omitempty"`
+	// The documents that it was told to spare, under every id that they have had.
+	SparedDocuments []string `protobuf:"bytes,10,rep,name=spared_documents,json=sparedDocuments,proto3" json:"spared_documents,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PurgeRecord) Reset() {
@@ -1727,6 +1731,20 @@ func (x *PurgeRecord) GetOthers() []string {
 func (x *PurgeRecord) GetSpared() []uint64 {
 	if x != nil {
 		return x.Spared
+	}
+	return nil
+}
+
+func (x *PurgeRecord) GetOutlived() []string {
+	if x != nil {
+		return x.Outlived
+	}
+	return nil
+}
+
+func (x *PurgeRecord) GetSparedDocuments() []string {
+	if x != nil {
+		return x.SparedDocuments
 	}
 	return nil
 }
@@ -3128,7 +3146,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"HoldRecord\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"\xd9\x01\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\xa0\x02\n" +
 	"\vPurgeRecord\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\tR\x06author\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -3136,7 +3154,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12(\n" +
 	"\rfirst_written\x18\x05 \x01(\x04H\x00R\ffirstWritten\x88\x01\x01\x12\x16\n" +
 	"\x06others\x18\a \x03(\tR\x06others\x12\x16\n" +
-	"\x06spared\x18\b \x03(\x04R\x06sparedB\x10\n" +
+	"\x06spared\x18\b \x03(\x04R\x06spared\x12\x1a\n" +
+	"\boutlived\x18\t \x03(\tR\boutlived\x12)\n" +
+	"\x10spared_documents\x18\n" +
+	" \x03(\tR\x0fsparedDocumentsB\x10\n" +
 	"\x0e_first_written\"\xcb\x03\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +

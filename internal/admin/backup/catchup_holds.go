@@ -29,6 +29,8 @@ type legalHolds struct {
 	purges []*purge
 	// purged has the purge that covers each document or copy.
 	purged map[string]*purge
+	// ourPurges are those made since the restore, by document.
+	ourPurges map[string]*wire.PurgeRecord
 	// purgedHere has the documents, under either cluster's ids, that this cluster has purged since the restore.
 	purgedHere map[string]bool
 	moves      []move
@@ -49,7 +51,10 @@ type heldDocument struct {
 }
 
 func (c *catchUp) readHolds(ctx context.Context, old *survivor, edited *edits) (*legalHolds, error) {
-	h := &legalHolds{catchUp: c, old: old, of: map[string]*heldDocument{}, purged: map[string]*purge{}, purgedHere: map[string]bool{}}
+	h := &legalHolds{
+		catchUp: c, old: old, of: map[string]*heldDocument{}, purged: map[string]*purge{},
+		ourPurges: map[string]*wire.PurgeRecord{}, purgedHere: map[string]bool{},
+	}
 	err := compare(ctx, c.Session, old, keys.NewSet(keys.Retention), func(p pair) error {
 		if doc, ok := bytes.CutPrefix(p.key, keys.PurgesPrefix); ok {
 			return h.readPurge(string(doc), p.clone())
@@ -72,7 +77,7 @@ func (c *catchUp) readHolds(ctx context.Context, old *survivor, edited *edits) (
 	if err != nil {
 		return nil, err
 	}
-	return h, h.followPurges(ctx)
+	return h, h.followPurges(ctx, edited)
 }
 
 // forgetTheirs is for a survivor whose holds an earlier run has brought in.

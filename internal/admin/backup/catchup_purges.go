@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 
@@ -29,9 +29,7 @@ type purge struct {
 func (h *legalHolds) readPurge(doc string, p pair) error {
 	ours, theirs, err := parsePair[wire.PurgeRecord](p)
 	if ours.Revision > 0 && ours.Time > theirs.Time { // a restored one has no revision
-		for _, covered := range append(ours.Others, doc) {
-			h.purgedHere[covered] = true
-		}
+		h.ourPurges[doc] = ours
 	}
 	if err != nil || p.theirs == nil || p.ours != nil && theirs.Time <= ours.Time {
 		return err
@@ -46,14 +44,10 @@ func (h *legalHolds) readPurge(doc string, p pair) error {
 }
 
 // followPurges extends each cluster's purges to the other's places of their files.
-func (h *legalHolds) followPurges(ctx context.Context) error {
-	for _, doc := range slices.Sorted(maps.Keys(h.purgedHere)) {
-		ours, err := h.readVersion(ctx, doc)
-		if err != nil {
+func (h *legalHolds) followPurges(ctx context.Context, edited *edits) error {
+	for doc, record := range h.ourPurges {
+		if err := h.followOurPurge(ctx, doc, record, edited); err != nil {
 			return err
-		}
-		for _, place := range h.old.laterPlaces(doc, ours.Number) {
-			h.purgedHere[place] = true
 		}
 	}
 	for _, m := range h.moves {
@@ -64,6 +58,37 @@ func (h *legalHolds) followPurges(ctx context.Context) error {
 		}
 	}
 	return h.old.files.Err()
+}
+
+// followOurPurge finds the documents whose later versions in the old cluster continue what a purge has covered here.
+func (h *legalHolds) followOurPurge(ctx context.Context, purged string, record *wire.PurgeRecord, edited *edits) error {
+	var covered, spared []string
+	for _, doc := range slices.Concat([]string{purged}, record.Others, record.SparedDocuments) {
+		ours, versionErr := h.readVersion(ctx, doc)
+		value, err := readRecord(ctx, h.Session, token.Versions, keys.Under(keys.PurgedPrefix, doc))
+		if err = cmp.Or(versionErr, err); err != nil {
+			return err
+		}
+		through, _ := binary.Uvarint([]byte(value))
+		shared := ours.Number // the last version that both clusters have had
+		if shared > h.origin.VersionsUsed {
+			if shared = through; len(edited.replaced[doc]) > 0 {
+				shared = edited.replaced[doc][0].Number
+			}
+		}
+		switch {
+		case doc != purged && slices.Contains(record.SparedDocuments, doc):
+			spared = append(append(spared, doc), h.old.laterPlaces(doc, shared)...)
+		case !slices.Contains(record.Outlived, doc):
+			covered = append(append(covered, doc), h.old.laterPlaces(doc, ours.Number)...)
+		case shared <= through: // only this cluster has given the id to another file
+			covered = append(append(covered, doc), h.old.laterPlaces(doc, shared)...)
+		}
+	}
+	for _, doc := range append(except(covered, spared), purged) {
+		h.purgedHere[doc] = true
+	}
+	return nil
 }
 
 // extendPurge erases nothing by a guess, and leaves a purge that would need one without a receipt.

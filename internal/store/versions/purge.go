@@ -45,6 +45,7 @@ func (w *writer) planPurge(cmd *wire.VersionCommand) (retracts []*wire.VersionCo
 		}
 		guessed = append(guessed, owners...)
 		if slices.ContainsFunc(owners, func(owner string) bool { return slices.Contains(cmd.Spare, owner) }) {
+			cmd.Retention.Purge.SparedDocuments = append(cmd.Retention.Purge.SparedDocuments, p.id)
 			continue
 		}
 		if w.linking.purged = append(w.linking.purged, p); len(owners) > 0 && w.hasMoreThan(p, certain) {
@@ -138,10 +139,24 @@ func (w *writer) purge(id string, record *wire.PurgeRecord) {
 			record.Spared = append(record.Spared, keys.KeptNumber(op.Key))
 		}
 		record.Others = slices.Compact(slices.Sorted(slices.Values(others)))
+		record.Outlived = w.outlived(record.Others, earlier)
+		record.SparedDocuments = slices.Compact(slices.Sorted(slices.Values(record.SparedDocuments)))
 	}
 	slices.Sort(record.Copies)
 	record.Copies = slices.Compact(record.Copies)
 	w.setMessage(key, record)
+}
+
+// outlived returns the documents whose latest version is covered neither by this purge, nor was by the one that it repeats.
+func (w *writer) outlived(others []string, earlier *wire.PurgeRecord) []string {
+	ended := map[string]bool{}
+	for _, id := range earlier.Others {
+		ended[id] = earlier.Revision > 0 && !slices.Contains(earlier.Outlived, id) // a restored one has no revision
+	}
+	for _, p := range presentAmong(w.linking.purged) {
+		ended[p.id] = true
+	}
+	return slices.DeleteFunc(slices.Clone(others), func(id string) bool { return ended[id] })
 }
 
 // purgePlace drops the kept versions of a place, and adds what the index must erase to the record.
