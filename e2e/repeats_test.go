@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/client"
+	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/lab/rig"
@@ -55,6 +57,25 @@ func TestARepeatGetsTheSameTokenWhicheverSecretItsGatewayUses(t *testing.T) {
 	c.Heal()
 	require.Equal(t, after, answer(1, "after"))
 	require.Equal(t, meanwhile, answer(1, "meanwhile"))
+}
+
+func TestTheRequestIDOfAKeyStaysUsedAcrossARotation(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	keys := client.Service(s.Client, picketv1connect.NewCredentialServiceClient)
+	create := func(name string) (*pb.CreateKeyResponse, error) {
+		return keys.CreateKey(s.ctx(), &pb.CreateKeyRequest{Name: name, Scopes: []string{"search"}, RequestId: "one id for two requests"})
+	}
+	first, err := create("portal")
+	require.NoError(t, err)
+	picket(t, "rotate", "secret", "--dir", c.Dir)
+	rig.Eventually(t, "the new secret signs", func() bool {
+		return signerOf(t, c, s.put(doc("other", "sleet"))) != signerOf(t, c, first.Token)
+	})
+
+	again, err := create("portal")
+	require.NoError(t, err)
+	require.Equal(t, []string{first.Secret, first.Token}, []string{again.Secret, again.Token})
+	refused(t, errorOf(create("another")), connect.CodeInvalidArgument, "request_id")
 }
 
 func TestARepeatGetsItsFirstAnswerThoughBothStoresHaveServedItsID(t *testing.T) {

@@ -4,6 +4,6 @@
 - **It showed:** Every gateway refused a key that `CreateKey` had just returned, a few seconds after `rotate secret`, while one gateway was behind a slow proxy.
 - **Cause.** Worked out from the code and the run's timing. A slow copy of the request derived its key from the old secret. The repeat found no record,
   derived another from the new secret, and was then answered from the first copy's receipt.
-- **Fix.** The id of the receipt depends on the gateways' secret too. The repeat then conflicts, reads the record again, and derives the stored key.
+- **Fix.** `CreateKey` reads the record back after its write. If that has another key, it starts again, and derives the stored one.
 - **Test.** `TestARepeatOfCreateKeyAcrossARotationReturnsTheKeyThatIsStored`.
-- **Cost.** A request id that is used for another key after a rotation isn't refused. A repeat across the upgrade returns the same key with a later token.
+- **Cost.** One more read. A repeat across the upgrade returns the same key with a later token.

@@ -85,7 +85,7 @@ func (s *Service) createKey(
 	ctx context.Context, req *picketv1.CreateKeyRequest,
 ) (_ *picketv1.CreateKeyResponse, overtaken bool, _ error) {
 	old, stored, err := s.key(ctx, req.Name)
-	secret, from := s.deriveSecret(req, old.GetHash())
+	secret := s.deriveSecret(req, old.GetHash())
 	key := &wire.KeyRecord{
 		Hash: cluster.HashKey(secret), Scopes: sortedSet(req.Scopes), User: req.User, Created: time.Now().UnixMicro(),
 	}
@@ -97,22 +97,28 @@ func (s *Service) createKey(
 		return nil, false, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict,
 			"there has been a key named %q, and names are never reused", req.Name)
 	}
-	saved, err := s.saveFor(ctx, withHiddenID(req, from), req.Name, cmp.Or(old, key), stored)
-	return &picketv1.CreateKeyResponse{Secret: secret, Token: saved}, refusal.ReasonOf(err) == refusal.Conflict, err
+	saved, err := s.saveFor(ctx, s.withHiddenID(req), req.Name, cmp.Or(old, key), stored)
+	if err != nil {
+		return nil, refusal.ReasonOf(err) == refusal.Conflict, err
+	}
+	// That may have been the receipt of a copy that derived its key from another of the gateways' secrets.
+	now, _, err := s.key(ctx, req.Name)
+	return &picketv1.CreateKeyResponse{Secret: secret, Token: saved}, now != nil && !hmac.Equal(now.Hash, key.Hash), err
 }
 
-// withHiddenID keeps the id, from which the secret is derived, out of the stores and their history. Copies of a request
-// that derive it from different gateway secrets get different ids, or one would take the other's receipt for its own key.
-func withHiddenID(req *picketv1.CreateKeyRequest, gatewaySecret []byte) *picketv1.CreateKeyRequest {
+// withHiddenID keeps the id, from which the secret is derived, out of the stores and their history. It uses the
+// gateways' oldest secret, which no rotation changes.
+func (s *Service) withHiddenID(req *picketv1.CreateKeyRequest) *picketv1.CreateKeyRequest {
+	secrets := s.Secrets()
 	hidden := &picketv1.CreateKeyRequest{Name: req.Name, Scopes: sortedSet(req.Scopes), User: req.User}
 	if req.RequestId != "" {
-		hidden.RequestId = hex.EncodeToString(cluster.HashKey(req.RequestId + string(gatewaySecret)))
+		hidden.RequestId = hex.EncodeToString(cluster.HashKey(req.RequestId + string(secrets[len(secrets)-1])))
 	}
 	return hidden
 }
 
-// deriveSecret uses the gateways' newest secret, unless an older one gives the key with the wanted hash. It says which.
-func (s *Service) deriveSecret(req *picketv1.CreateKeyRequest, wanted []byte) (_ string, from []byte) {
+// deriveSecret uses the gateways' newest secret, unless an older one gives the key with the wanted hash.
+func (s *Service) deriveSecret(req *picketv1.CreateKeyRequest, wanted []byte) string {
 	var derived []string
 	secrets := s.Secrets()
 	for _, from := range secrets {
@@ -120,11 +126,11 @@ func (s *Service) deriveSecret(req *picketv1.CreateKeyRequest, wanted []byte) (_
 		mac.Write([]byte(keyPrefix + req.Name + "/" + cmp.Or(req.RequestId, rand.Text())))
 		secret := secretPrefix + req.Name + "." + hex.EncodeToString(mac.Sum(nil)[:24])
 		if hmac.Equal(cluster.HashKey(secret), wanted) {
-			return secret, from
+			return secret
 		}
 		derived = append(derived, secret)
 	}
-	return derived[0], secrets[0]
+	return derived[0]
 }
 
 // RevokeKey keeps the record, so that the name stays taken.
