@@ -28,7 +28,8 @@ func searchCommand() *cobra.Command {
 	target := addClientFlags(cmd)
 	cmd.Flags().StringVar(&req.User, "user", "", "the user's id, without \"user:\" (required)")
 	cmd.Flags().Uint32Var(&req.Limit, "limit", 10, "how many results, from 1 to 1000")
-	cmd.Flags().StringVar(&mode, "mode", "", "keyword, vector or hybrid; hybrid if unset")
+	cmd.Flags().StringVar(&mode, "mode", "",
+		"keyword, vector or hybrid; hybrid if unset, but vector without text, and keyword for text that nothing embeds")
 	cmd.Flags().StringVar(&vectorFile, "vector", "", "a `FILE` with the query's vector as a JSON list, or - for standard input")
 	selection := addSelectionFlags(cmd)
 	cmd.Flags().Uint32Var(&req.MaxPerDocument, "max-per-document", 0, "show at most this many chunks of one document")

@@ -18,7 +18,7 @@ func statusCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "status --dir DIR",
-		Short: "Show every node and what is wrong; exit 0 if all are up and caught up",
+		Short: "Show every node and what is wrong; exit 0 if all are up and caught up, and nothing is wrong",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(cmd.Context(), wait)
