@@ -21,6 +21,6 @@ The verdicts come from reading the code, and the tests that are named.
 | A namesake needs no likeness | Closes. It is a listed guess, and needs a name that tells |
 | Folders pair only if left empty | Gone. A new folder that takes most files is paired, and whatever leaves a folder keeps its walls |
 | Only this import's scopes are gone | Gone. `findLeftBehind` withdraws the deleted files of a folder that is imported under a new name |
-| Roots of other hosts | Opens until that root is imported, and the manual says so. Nothing here can tell a copy from a move, and closing each copy would wall off every shared form. That import then carries the restrictions |
+| Roots of other hosts | Closes, and is listed. Nothing can tell a copy from a move, so it counts as a move, unless a file of this host has the text too |
 | `mostlyAlike`, `fewFiles` | Loud, and kept |
 | `markSize`, 64 KiB at each end of a file without text | Two files that differ only between the ends count as one, which can give a new file the restrictions and folder of one that has gone |

@@ -10,9 +10,10 @@ A scan has no document, yet its id can have walls, and an emptied file's has hol
 | Holds, expiry and retractions | The entry names the documents that the file was, and its first text is linked to them | Withdrawing to an id without text, which would hide the old text if that turned up elsewhere |
 | When it is saved | After the restrictions are carried, so an interrupted run repeats the move | |
 | Equal bytes | A guess, which only closes | A certain rename. Logos and blank forms then gave unrelated files and folders the readers of others |
+| A scan after OCR | Hashes of the decoded pixels of up to eight pages that show only pictures. Most pages of one of the two files must match | A hash for each picture, which a logo would match. One of the drawn page, which a stamp changes. A likeness of pictures: one deleted scan of a form might close every later one |
 | A key that may not copy restrictions | The entry keeps the move for a later import | Leaving the register unsaved, which loses the move if the file then gets text |
 
-Nothing relates a file that gets other bytes and another name at once, or other bytes in another root after the old root's import. A folder of only
+Nothing relates a file that gets other bytes, other pixels and another name at once, or the first two in another root after the old root's import. A folder of only
 such files that is renamed before this release first imports it is not followed either.
 
 ## Leads that changed nothing

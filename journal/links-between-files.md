@@ -14,7 +14,7 @@ The rule: if a sentence leaves one file and enters another, its restrictions arr
 | What is boilerplate? | What unrelated files have by themselves. Drafts don't count, and files that were seen to copy it count only once four have or had it | Any two other files: misses a file with drafts. Only 16 files: tried, and 14 of 24 histories hid something innocent |
 | How does a clause reach an unchanged file? | `Transfer.left`, before any put | Withdrawing and putting the giver again: makes the host its later place |
 | What is kept of cut text? | The last cut, and 4,096 sentences before it | Everything: a file that is rewritten nightly grows without end |
-| Do short sentences link across imports? | Not under 40 letters | 60 and 80 spared one or two more files in 269, and would miss real clauses |
+| Do short sentences link across imports? | Under 40 letters, only if no unrelated file has had them and they are no headings | None under 40: served a diagnosis. 60 and 80 spared one or two more files in 269 |
 
 ## What the guesses hide
 
@@ -33,6 +33,16 @@ edited. Every deleted file was restricted first, which is the worst case. No nig
 
 I had guessed that headings caused most of these. They are mostly whole sentences that the documents do share.
 
+A later run, of three seeds over two folders, walled each file as it was deleted or edited. It compares the code before and after
+renamed givers, short sentences and other hosts were followed. No import failed.
+
+| files added | hosts | files walled by a guess, before | after |
+| --- | --: | --: | --: |
+| 723 contracts | 1 | 35 | 40 |
+| 723 contracts | 2 | 35 | 45 |
+| 87 policies | 1 | 24 | 25 |
+| 87 policies | 2 | 23 | 27 |
+
 ## Costs
 
 In one run against in-process stores with 3,000 files, a night with 600 changed took 0.37 s against 0.28, and importing one file of
@@ -45,7 +55,7 @@ past the limit of a write, and read and decoded it several times for each. Each 
 - A retracted chunk is remembered as cut even if it was corrected, so its old text is held back in an unrelated new file.
   Forgetting it whenever its file gained text was tried, and served a clause that moved over two nights.
 - Of a file that an earlier release withdrew, only 24 sentences are known, unless a hold has kept it.
-- A file on another host counts as copied until its own folder is imported. Then the recorded transfer passes its walls.
+- Text from another host that a file of this host keeps too counts as copied from that one.
 - Marks that reach a file outside the import wait for its next import if it has changed, or is on another host.
 - Hashes have 32 bits, so with 100,000 sentences lost and as many gained in a night, two or three links are false. They only close.
 - `alike`, `rivals`, `margin` and `mostPerBand` still choose which file succeeds another. They no longer decide whether restrictions follow.

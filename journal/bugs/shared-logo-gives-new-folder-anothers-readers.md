@@ -6,4 +6,14 @@
 - **Fix.** They are only ever a guess. Bytes that stay in another file pair no folders, if the old one had text and none of it moved.
 - **Test.** `TestASharedLogoPairsNoFolders` and `TestTheSameBlankFormGrantsNothing`.
 - **Cost.** A renamed scan, or folder of only scans, doesn't take along a parent that was set by hand.
-- **Open.** A blank form that is deleted, and later saved elsewhere, is still closed like the old one, and listed as a guess. Nothing tells it from a scan that was taken out and brought back.
+
+## Why the blank form stays closed
+
+A blank form that is deleted, and later saved elsewhere, is closed like the old one and listed as a guess. That is the rule at work. Take two histories:
+
+1. A restricted blank is deleted. The next night the same blank is saved in another folder, and on the third it is filled in.
+2. A restricted medical scan is taken out of the share. The next night it is put back in another folder, and on the third it is transcribed.
+
+For two nights the imports see the same ids, hashes and permissions, and no text. On the third both see new text at the same id. Only the meaning of
+the picture differs, and Picket reads no pictures. So whatever serves the first serves the second without its restrictions. The guess grants nothing,
+erases nothing, and is named with the way to lift it.

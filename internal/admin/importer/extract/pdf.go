@@ -44,49 +44,58 @@ var readers = sync.OnceValues(func() (pdfium.Pool, error) {
 })
 
 // PDF draws each page, and reads the words that leave a mark on it.
-func PDF(data []byte) (Text, error) {
+func PDF(data []byte) (Text, error) { return withReader(data, readPDF) }
+
+// A pdfReading calls progress before each page.
+type pdfReading[T any] func(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, pages int, progress func()) (T, error)
+
+func withReader[T any](data []byte, read pdfReading[T]) (none T, _ error) {
 	pool, err := readers()
 	if err != nil {
-		return Text{}, err
+		return none, err
 	}
 	reader, err := pool.GetInstanceWithContext(context.Background())
 	if err != nil {
-		return Text{}, err
+		return none, err
 	}
 	watchdog := time.AfterFunc(pageTimeout, func() { _ = reader.Kill() }) // the call under way then fails
-	text, err := readPDF(reader, data, func() { watchdog.Reset(pageTimeout) })
+	result, err := openPDF(reader, data, read, func() { watchdog.Reset(pageTimeout) })
 	if !watchdog.Stop() {
-		return Text{}, fmt.Errorf("one of its pages takes over %v to draw", pageTimeout)
+		return none, fmt.Errorf("one of its pages takes over %v to draw", pageTimeout)
 	}
 	if err != nil {
 		_ = reader.Kill() // its memory may be spent
-		return Text{}, err
+		return none, err
 	}
-	return text, reader.Close()
+	return result, reader.Close()
 }
 
-func readPDF(reader pdfium.Pdfium, data []byte, progress func()) (Text, error) {
+func openPDF[T any](reader pdfium.Pdfium, data []byte, read pdfReading[T], progress func()) (none T, _ error) {
 	opened, err := reader.OpenDocument(&requests.OpenDocument{File: &data})
 	if errors.Is(err, pdferrors.ErrPassword) || errors.Is(err, pdferrors.ErrSecurity) {
-		return Text{}, ErrLocked
+		return none, ErrLocked
 	} else if err != nil {
-		return Text{}, fmt.Errorf("it is no PDF, or is damaged: %w", err)
+		return none, fmt.Errorf("it is no PDF, or is damaged: %w", err)
 	}
 	count, err := reader.FPDF_GetPageCount(&requests.FPDF_GetPageCount{Document: opened.Document})
 	if err != nil {
-		return Text{}, err
+		return none, err
 	}
 	if count.PageCount > mostPages {
-		return Text{}, fmt.Errorf("it has %d pages; the limit is %d", count.PageCount, mostPages)
+		return none, fmt.Errorf("it has %d pages; the limit is %d", count.PageCount, mostPages)
 	}
+	return read(reader, opened.Document, count.PageCount, progress)
+}
+
+func readPDF(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, pages int, progress func()) (Text, error) {
 	earlier := newEarlierBuilder()
 	b := builder{cited: newCitations(&earlier)}
 	previous := builder{cited: b.cited, asPrevious: true}
 	var textless []int // pages that aren't blank
 	var hasStamps, hasText bool
-	for b.page = 1; b.page <= count.PageCount && b.size <= maxText; b.page++ {
+	for b.page = 1; b.page <= pages && b.size <= maxText; b.page++ {
 		progress()
-		older, drawn, err := drawPage(reader, opened.Document, b.page-1)
+		older, drawn, err := drawPage(reader, document, b.page-1)
 		if err != nil {
 			return Text{}, fmt.Errorf("page %d can't be read: %w", b.page, err)
 		}
@@ -112,7 +121,7 @@ func readPDF(reader pdfium.Pdfium, data []byte, progress func()) (Text, error) {
 			"no text is served from %d of its pages, first page %d; if they are scans, run it through OCR",
 			len(textless), textless[0]))
 	}
-	b.Doubts, b.pictures = append(b.Doubts, unreadParts(reader, opened.Document)...), len(textless)
+	b.Doubts, b.pictures = append(b.Doubts, unreadParts(reader, document)...), len(textless)
 	b.Paragraphs, previous.Paragraphs = joinPages(b.Paragraphs), joinPages(previous.Paragraphs)
 	return b.finishAfter(&earlier, &previous)
 }

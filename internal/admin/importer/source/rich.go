@@ -79,6 +79,22 @@ func readRich(file TextFile) (extract.Text, error) {
 	}
 }
 
+// ScannedPages is extract.ScannedPages. Any other kind of file has none, and nor has one that the import names as unreadable.
+func ScannedPages(name string) []uint64 {
+	if kindOf(name, nil) != pdf {
+		return nil
+	}
+	if info, err := os.Stat(name); err != nil || info.Size() == 0 || info.Size() > maxRichFile {
+		return nil
+	}
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return nil
+	}
+	pages, _ := extract.ScannedPages(data)
+	return pages
+}
+
 // styleSheet reads a sheet that lies on disk, relative to its page. A path that
 // begins with a slash is from the site's root, which is taken to be the nearest folder above that has it.
 func styleSheet(folder, href string) []byte {

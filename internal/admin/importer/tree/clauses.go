@@ -34,7 +34,7 @@ func (x *ledger) matchClauses(plan *Plan) {
 			plan.Templated = append(plan.Templated, to)
 		}
 		for _, from := range slices.Sorted(maps.Keys(moved)) {
-			if x.lost[from].Count(moved[from]) > 0 || x.isMoreThanAPhrase(to, moved[from]) {
+			if x.lost[from].Count(moved[from]) > 0 || x.linksAcrossImports(from, to, moved[from]) {
 				x.takeClause(from, to, moved[from])
 			}
 		}
@@ -42,12 +42,6 @@ func (x *ledger) matchClauses(plan *Plan) {
 			x.copyClause(from, to, copied[from])
 		}
 	}
-}
-
-// isMoreThanAPhrase reports whether some of a file's sentences are enough to link it to a document that doesn't
-// lose them in the same import. Over many nights, any file meets another with the same heading.
-func (t *Tree) isMoreThanAPhrase(id string, passages fingerprint.Passages) bool {
-	return t.areSeveral(id, passages) || t.files[id].phrases.Count(passages) < len(passages)
 }
 
 func (t *Tree) areSeveral(id string, passages fingerprint.Passages) bool {
@@ -113,7 +107,7 @@ func (x *ledger) copyClause(from, to string, passages fingerprint.Passages) {
 	if !x.areSeveral(to, passages) {
 		passages = own
 	}
-	if !x.isMoreThanAPhrase(to, passages) {
+	if !x.linksAcrossImports(from, to, passages) {
 		return
 	}
 	l := x.link(from, to, 0)

@@ -9,12 +9,17 @@ import (
 // Some moves of a file without text are completed by a later import than the one that sees them begin.
 
 // findHeirs returns, by entry, the files that get text in this import and seem to be made from its file: one with its
-// name, or a copy of it.
+// name, or a copy of it. So does any changed file with its pages.
 func (x *textlessMatcher) findHeirs() map[string][]string {
 	byStem, byMark, heirs := map[string][]string{}, map[string][]string{}, map[string][]string{}
 	for id, entry := range x.before {
 		if !entry.Gone {
 			byStem[stem(id)] = append(byStem[stem(id)], id)
+		}
+		for _, to := range x.converted[id] {
+			if !entry.Gone && to != id && x.marks[to] != entry.Mark {
+				heirs[id] = append(heirs[id], to)
+			}
 		}
 		if !entry.Gone && !entry.Copy && entry.Mark != "" {
 			byMark[entry.Mark] = append(byMark[entry.Mark], id)
@@ -44,7 +49,7 @@ func (x *textlessMatcher) bequeath(left []string) {
 		if x.hasMoved[from] || x.before[from].Gone || x.isHere(from) {
 			continue
 		}
-		for _, to := range slices.Concat(x.before[from].Heirs, x.heirs[from]) {
+		for _, to := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(x.before[from].Heirs, x.heirs[from])))) {
 			for seen := map[string]bool{}; to != "" && to != from && !seen[to]; to = cmp.Or(x.movedTo[to], x.stored[to].GetMovedTo()) {
 				seen[to], x.hasMoved[from] = true, true
 				x.bequests = append(x.bequests, Carry{Move: Move{from, to}, Vacated: true})

@@ -12,8 +12,8 @@ import (
 type whereabouts struct {
 	// keepers still have it, and losers lose it in this import. An earlier one cut it from the cutters.
 	keepers, losers, cutters []string
-	// takers counts the files that gain it.
-	takers int
+	// takers counts the files that gain it. Of those, renamed had it under their old names.
+	takers, renamed int
 	// givers and receivers have the first ids of the files between which an earlier import saw it go.
 	givers, receivers map[string]bool
 	// heirs is the receivers to which it was moved, and not just copied.
@@ -23,10 +23,10 @@ type whereabouts struct {
 // A ledger tells a file's own sentences from boilerplate.
 type ledger struct {
 	*matcher
-	// gained is, by arrival, the sentences that are new to it.
-	gained map[string]fingerprint.Passages
-	of     map[uint32]*whereabouts
-	// deleted has the files that are gone along with some text of their own.
+	// gained is, by arrival, the sentences that are new to it, and lost, by document, those that are followed out of it.
+	gained, lost map[string]fingerprint.Passages
+	of           map[uint32]*whereabouts
+	// deleted has the files that lose text for which isDeleted holds.
 	deleted map[string]bool
 }
 
@@ -55,6 +55,13 @@ func (m *matcher) wasGone(id string) bool {
 	return len(m.had(id).all.Without(cutFrom(doc))) == 0 && m.HasLeft(id)
 }
 
+// livesOn reports whether some file has more than a clause that a document has lost.
+func (m *matcher) livesOn(id string) bool {
+	return slices.ContainsFunc(m.linksFrom[id], func(l *link) bool {
+		return l.is(left) && (l.is(derives) || len(l.passages) >= severalSentences)
+	})
+}
+
 func (m *matcher) losses() map[string]fingerprint.Passages {
 	lost := map[string]fingerprint.Passages{}
 	for id := range m.stored {
@@ -70,7 +77,11 @@ func (m *matcher) losses() map[string]fingerprint.Passages {
 
 func (m *matcher) newLedger() *ledger {
 	m.lost = m.losses()
-	x := &ledger{matcher: m, gained: m.gains(), of: map[uint32]*whereabouts{}, deleted: map[string]bool{}}
+	return m.ledgerOf(m.lost)
+}
+
+func (m *matcher) ledgerOf(lost map[string]fingerprint.Passages) *ledger {
+	x := &ledger{matcher: m, lost: lost, gained: m.gains(), of: map[uint32]*whereabouts{}, deleted: map[string]bool{}}
 	seek := func(hash uint32) *whereabouts {
 		if x.of[hash] == nil {
 			x.of[hash] = &whereabouts{}
@@ -91,12 +102,27 @@ func (m *matcher) newLedger() *ledger {
 	for _, id := range slices.Sorted(maps.Keys(m.stored)) {
 		x.enter(id)
 	}
-	for id, passages := range x.lost {
-		x.deleted[id] = !m.hasText(id) && slices.ContainsFunc(passages, func(hash uint32) bool {
-			return len(x.of[hash].keepers)+x.of[hash].takers == 0
-		})
+	for id := range x.lost {
+		x.deleted[id] = x.isDeleted(id)
 	}
 	return x
+}
+
+// isDeleted reports whether a file is gone along with some text of its own, and doesn't live on under other names.
+func (x *ledger) isDeleted(id string) bool {
+	if x.hasText(id) || x.livesOn(id) {
+		return false
+	}
+	vanished, survived := 0, 0
+	for _, hash := range x.lost[id] {
+		switch w := x.of[hash]; {
+		case len(w.keepers)+w.takers == 0:
+			vanished++
+		case len(w.losers) == 1 && !slices.ContainsFunc(w.keepers, func(keeper string) bool { return x.firstID(keeper) != x.firstID(id) }):
+			survived++
+		}
+	}
+	return vanished > 0 && survived < min(vanished, severalSentences)
 }
 
 // enter notes which of the sentences a document keeps, has cut or has given away.
@@ -123,6 +149,7 @@ func (x *ledger) enter(id string) {
 		kept = x.had(id).all.Among(x.has(x.movedTo[id]))
 	}
 	each(kept, func(w *whereabouts) { w.keepers = append(w.keepers, id) })
+	each(x.gained[x.movedTo[id]].Among(kept), func(w *whereabouts) { w.renamed++ })
 	each(cut, func(w *whereabouts) { w.cutters = append(w.cutters, id) })
 	for _, transfer := range doc.GetTransfers() {
 		if transfer.GetTo() == "" {
@@ -159,8 +186,14 @@ func (x *ledger) isCommon(hash uint32) bool {
 	}
 	// A move may be a paste and then a cut. A footer, though, is in many files, leaves others too, goes on
 	// spreading, or is deleted along with its letter.
-	isCut := len(w.losers) == 1 && w.givers[x.firstID(w.losers[0])] && !x.deleted[w.losers[0]]
-	isMovingNow := isCut && w.takers == 0 && len(w.keepers) < manyFiles
+	losers := w.losers
+	if len(losers) < manyFiles { // a taker that goes away tells nothing
+		losers = slices.DeleteFunc(slices.Clone(losers), func(id string) bool {
+			return !x.hasText(id) && w.receivers[x.firstID(id)] && !w.givers[x.firstID(id)]
+		})
+	}
+	isCut := len(losers) == 1 && w.givers[x.firstID(losers[0])] && !x.deleted[losers[0]]
+	isMovingNow := isCut && w.takers <= w.renamed && len(w.keepers) < manyFiles
 	var unrelated []string
 	for _, id := range slices.Sorted(slices.Values(slices.Concat(w.keepers, w.losers, w.cutters))) {
 		isRelative := func(other string) bool { return x.firstID(other) == x.firstID(id) || x.isAlike(other, id) }

@@ -26,6 +26,8 @@ const (
 	left
 	// succeeds says that the file has taken over from the document, which is withdrawn.
 	succeeds
+	// mayHaveLeft says that the document's file is on another host. It passes on what left does, but is recorded as a copy.
+	mayHaveLeft
 )
 
 type link struct {
@@ -72,7 +74,7 @@ func (m *matcher) isExact(l *link) bool {
 func (m *matcher) derive(plan *Plan) error {
 	givers := map[string][]*link{}
 	for _, l := range m.links {
-		if l.is(left) {
+		if l.bond&(left|mayHaveLeft) != 0 {
 			plan.Moves = append(plan.Moves, m.carryOf(l))
 		}
 		if l.bond != 0 {
@@ -129,7 +131,7 @@ func (m *matcher) isMovedFrom(l *link) bool {
 
 func (m *matcher) shortensExpiry(l *link) bool {
 	theirs, own := m.stored[l.From].GetExpiresAt(), m.stored[l.To].GetExpiresAt()
-	return l.bond&(derives|left) != 0 && theirs != nil && (own == nil || theirs.AsTime().Before(own.AsTime()))
+	return l.bond&(derives|left|mayHaveLeft) != 0 && theirs != nil && (own == nil || theirs.AsTime().Before(own.AsTime()))
 }
 
 // nameGivers fills in a file's Inherits and TextFrom. If they are too many, it needs only those with a restriction.

@@ -106,6 +106,8 @@ func (m *matcher) findLinks(ctx context.Context, plan *Plan) error {
 	m.finishTransfers(x.gained)
 	m.matchReturningText()
 	x.followCopies(plan)
+	x.doubtOtherHosts()
+	m.followCopiesOfFound(plan)
 	m.findWaiting(plan)
 	m.findUnread(plan, slices.Collect(maps.Keys(x.gained)))
 	return nil

@@ -23,6 +23,8 @@ import (
 type Textless struct {
 	// Mark stands for the file's bytes. It is empty if they couldn't be read.
 	Mark string `json:"mark,omitempty"`
+	// Pages has the hashes of some of a scan's pages.
+	Pages []uint64 `json:"pages,omitempty"`
 	// Version is that of the id's document, if it had one. Any later version makes the entry void.
 	Version uint64 `json:"version,omitempty"`
 	// Origins is the documents that the file was while it had text.
@@ -83,7 +85,10 @@ type textlessMatcher struct {
 	changes map[string]*Textless
 	// marks has the import's files without text.
 	marks map[string]string
-	// heirs is what findHeirs returns, and bequests the moves to heirs, which tell nothing of folders.
+	// pages has all scanned pages of the files that have changed. converted is what findConverted returns.
+	pages     map[string][]uint64
+	converted map[string][]string
+	// heirs is what findHeirs returns. bequests is the moves to heirs and from other hosts, which tell nothing of folders.
 	heirs    map[string][]string
 	bequests []Carry
 	// carries is the moves that are found. givers has them by their new ids, and hasMoved has their old ones.
@@ -104,7 +109,7 @@ func (m *matcher) matchTextless(ctx context.Context) (_ *textlessMatcher, err er
 		}
 	}
 	x := &textlessMatcher{
-		matcher: m, before: register, changes: map[string]*Textless{}, marks: map[string]string{},
+		matcher: m, before: register, changes: map[string]*Textless{}, marks: map[string]string{}, pages: map[string][]uint64{},
 		givers: map[string][]string{}, hasMoved: map[string]bool{}, linkedTo: map[string]bool{}, scopeOf: m.covering(),
 	}
 	for id, entry := range register {
@@ -127,11 +132,15 @@ func (m *matcher) matchTextless(ctx context.Context) (_ *textlessMatcher, err er
 	for _, l := range m.links {
 		x.linkedTo[l.To] = x.linkedTo[l.To] || l.is(succeeds)
 	}
+	x.readPages()
+	x.converted = x.findConverted()
 	left := x.findLeft()
 	x.matchByMark(left)
 	x.matchByName(left)
+	x.matchByPages(left)
 	x.heirs = x.findHeirs()
 	x.bequeath(left)
+	x.matchOtherHosts()
 	for _, id := range left {
 		if entry := x.before[id]; !x.isHere(id) && (!entry.Gone || x.hasMoved[id]) && (x.hasMoved[id] || x.covers(id)) {
 			entry.Gone, entry.Moved = true, x.hasMoved[id]
@@ -158,6 +167,11 @@ func (x *textlessMatcher) wasHere(id string) bool {
 	return ok && !entry.Gone
 }
 
+// hasChanged reports whether a file without text is new at its id, or has other bytes.
+func (x *textlessMatcher) hasChanged(id string) bool {
+	return !x.wasHere(id) || x.before[id].Mark != x.marks[id]
+}
+
 // isNew reports whether the last import found no file at an id, and nothing is known to have moved there.
 func (x *textlessMatcher) isNew(id string) bool {
 	return !x.wasHere(id) && isVacant(x.stored[id]) && !x.linkedTo[id] && x.givers[id] == nil
@@ -166,7 +180,7 @@ func (x *textlessMatcher) isNew(id string) bool {
 // findLeft returns the entries whose bytes are no longer at their ids, and haven't been found at another.
 func (x *textlessMatcher) findLeft() (ids []string) {
 	for id, entry := range x.before {
-		if !entry.Moved && (x.isHere(id) && x.marks[id] != entry.Mark || !x.isHere(id) && x.isOffDisk(id)) {
+		if !entry.Moved && (x.isHere(id) && x.marks[id] != entry.Mark || !x.isHere(id) && (entry.Gone && x.isOnOtherHost(id) || x.isOffDisk(id))) {
 			ids = append(ids, id)
 		}
 	}
@@ -186,7 +200,7 @@ func (x *textlessMatcher) matchByMark(left []string) {
 	for _, id := range slices.Sorted(maps.Keys(x.marks)) {
 		switch mark := x.marks[id]; {
 		case mark == "":
-		case !x.wasHere(id) || x.before[id].Mark != mark:
+		case x.hasChanged(id):
 			arrivals[mark] = append(arrivals[mark], id)
 		case x.before[id].Copy:
 			copies[mark] = append(copies[mark], id)
@@ -298,8 +312,8 @@ func (x *textlessMatcher) finish(plan *Plan) {
 		}
 	}
 	for id, mark := range x.marks {
-		old, next := x.before[id], Textless{Mark: mark, Version: x.stored[id].GetVersion(), Origins: x.originsOf(id)}
-		isSame := x.wasHere(id) && old.Mark == mark
+		old, next := x.before[id], Textless{Mark: mark, Pages: x.pagesToStore(id), Version: x.stored[id].GetVersion(), Origins: x.originsOf(id)}
+		isSame := !x.hasChanged(id)
 		if next.Copy = x.givers[id] == nil && (isSame && old.Copy || !isSame && known[mark]); !isSame || x.givers[id] != nil {
 			x.changes[id] = &next
 		}

@@ -61,6 +61,17 @@ func givenBy(doc *picketv1.StoredDocument) fingerprint.Passages {
 	return given.Union(nil)
 }
 
+// onlyCopiedFrom returns those of them that no import saw leave.
+func onlyCopiedFrom(doc *picketv1.StoredDocument) fingerprint.Passages {
+	copied := givenBy(doc)
+	for _, transfer := range doc.GetTransfers() {
+		if transfer.GetLeft() {
+			copied = copied.Without(transfer.GetPassages())
+		}
+	}
+	return copied
+}
+
 // recordCuts adds the cuts to a plan.
 func (m *matcher) recordCuts(plan *Plan) {
 	for _, id := range slices.Sorted(maps.Keys(m.lost)) {
@@ -129,13 +140,38 @@ func (x *ledger) followCopies(plan *Plan) {
 	}
 }
 
-// leaveTo links a document to a file, if that has some of the sentences.
-func (m *matcher) leaveTo(from, to string, passages fingerprint.Passages) {
-	if !m.unread[to] {
-		passages = passages.Among(m.has(to))
+// followCopiesOfFound is for the files that passed for deleted, and turn up edited. Their takers may have got nothing then.
+func (m *matcher) followCopiesOfFound(plan *Plan) {
+	lost := map[string]fingerprint.Passages{}
+	for id, links := range m.linksFrom {
+		if doc := m.stored[id]; doc.GetWithdrawn() && doc.GetMovedTo() == "" && m.livesOn(id) {
+			passages := onlyCopiedFrom(doc).Among(cutFrom(doc)).Without(m.has(id))
+			for _, l := range links {
+				passages = passages.Without(m.has(l.To))
+			}
+			if len(passages) > 0 {
+				lost[id] = passages
+			}
+		}
 	}
-	if len(passages) > 0 && from != to {
-		l := m.link(from, to, left)
+	if len(lost) > 0 {
+		x := m.ledgerOf(lost)
+		maps.Copy(m.common, x.findCommon())
+		x.followCopies(plan)
+	}
+}
+
+// leaveTo links a document to a file, if that has some of the sentences.
+func (x *ledger) leaveTo(from, to string, passages fingerprint.Passages) {
+	switch {
+	case x.unread[to]:
+	case !x.isCovered(to) && isServed(x.stored[to]) && x.movedTo[to] == "": // wherever its file is now
+		passages = passages.Among(x.had(to).all)
+	default:
+		passages = passages.Among(x.has(to))
+	}
+	if len(passages) > 0 && from != to && (!x.deleted[from] || x.linksAcrossImports(from, to, passages)) {
+		l := x.link(from, to, left)
 		l.passages = l.passages.Union(passages)
 	}
 }

@@ -86,8 +86,9 @@ type file struct {
 	sketch   fingerprint.Sketch
 	passages fingerprint.Passages
 	// phrases is the short ones among them, and numbered those with a clause's number, if the file has changed.
-	phrases, numbered fingerprint.Passages
-	digest            []byte
+	phrases  phrases
+	numbered fingerprint.Passages
+	digest   []byte
 	// releaseChunks is how many release 0.1.0 would have made. It is 0 until it is needed.
 	releaseChunks int
 }
@@ -291,7 +292,7 @@ func (t *Tree) Note(doc *picketv1.Document) {
 		if len(t.stored) > 0 || t.roots.anyRecorded { // or else there is nothing to compare it with
 			f.sketch, f.passages = t.outline(doc)
 			if stored := t.stored[doc.GetId()]; isVacant(stored) || sketchOf(stored) != f.sketch {
-				f.phrases, f.numbered = fingerprint.Phrases(doc.GetChunks())
+				f.phrases, f.numbered = phrasesOf(doc.GetChunks())
 			}
 		}
 	}

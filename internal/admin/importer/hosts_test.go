@@ -1,0 +1,109 @@
+package importer_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer"
+)
+
+// A host is a site on which all roots but one were imported from elsewhere.
+type host struct {
+	*site
+	root string
+}
+
+func (h host) ListRoots(ctx context.Context, req *picketv1.ListRootsRequest) (*picketv1.ListRootsResponse, error) {
+	resp, err := h.site.ListRoots(ctx, req)
+	for _, root := range resp.GetRoots() {
+		if root.GetName() != h.root {
+			root.Host = "the host of " + root.GetName()
+		}
+	}
+	return resp, err
+}
+
+func (s *site) loadFromOwnHosts(roots ...string) (report *importer.Report) {
+	s.t.Helper()
+	for _, root := range roots {
+		var err error
+		if report, err = importer.Import(s.t.Context(), host{s, root}, []string{s.path(root)}, importer.Options{Folders: true}); err != nil {
+			require.ErrorContains(s.t, err, "run it through OCR")
+		}
+	}
+	return report
+}
+
+func TestWhatMovesBetweenHostsIsWalledWhicheverImportsFirst(t *testing.T) {
+	body := paragraphs("body", 6)
+	for name, c := range map[string]struct {
+		to   string
+		move func(s *site, to string)
+	}{
+		"file":   {"share/b.md", func(s *site, to string) { s.move("legal/case/a.md", to) }},
+		"edited": {"share/b.md", func(s *site, to string) { s.remove("legal/case/a.md"); s.write(to, body[1:]...) }},
+		"clause": {"share/index.md", func(s *site, to string) {
+			s.write("legal/case/a.md", body[1:]...)
+			s.write(to, "x", "y", "z", body[0])
+		}},
+		"scan": {"share/b.pdf", func(s *site, to string) { s.move("legal/case/scan.pdf", to) }},
+		"OCR":  {"share/b.pdf", func(s *site, to string) { s.remove("legal/case/scan.pdf"); s.writePDF(to, picture(1)+textLayer) }},
+	} {
+		for _, order := range [][]string{{"share"}, {"legal", "share"}} {
+			t.Run(fmt.Sprint(name, order), func(t *testing.T) {
+				t.Parallel()
+				s := newSite(t)
+				s.write("legal/index.md", "index")
+				s.write("legal/case/a.md", body...)
+				s.writePDF("legal/case/scan.pdf", picture(1))
+				s.write("share/index.md", "x", "y", "z")
+				s.loadFromOwnHosts("legal", "share")
+				s.relate("doc:legal/case/a.md", "blocked", "user:ben")
+				s.relate("doc:legal/case/scan.pdf", "blocked", "user:ben")
+				s.relate("folder:legal/case", "blocked", "user:cy")
+				c.move(s, c.to)
+				s.write("share/unrelated.md", "unrelated")
+				s.loadFromOwnHosts(order...)
+				s.requireWalled(c.to)
+				require.Contains(t, s.rows(), "doc:"+c.to+",blocked,user:cy")
+				require.Empty(t, s.loadFromOwnHosts("share").Guesses)
+				s.loadFromOwnHosts("legal", "share")
+				s.requireWalled(c.to)
+				require.Empty(t, s.restrictionsOf("doc:share/unrelated.md"))
+				require.Empty(t, s.restrictionsOf("folder:share"))
+			})
+		}
+	}
+}
+
+func TestARetractedClauseFromAnotherHostIsNotServed(t *testing.T) {
+	s := newSite(t)
+	s.writeWith("legal/a.md", floodClause)
+	s.loadFromOwnHosts("legal")
+	require.NoError(t, s.Retract("legal/a.md", 4))
+	s.writeWith("legal/a.md", "")
+	s.writeWith("share/b.md", floodClause)
+	s.loadFromOwnHosts("share")
+	require.False(t, s.servesFlood("share/b.md"))
+	require.Len(t, servedParagraphs(s)["share/b.md"], 4)
+}
+
+func TestOnlyTheFirstCopyFromAnotherHostIsClosedAndItStaysLifted(t *testing.T) {
+	s := newSite(t)
+	s.writeWith("legal/a.md", floodClause)
+	s.loadFromOwnHosts("legal")
+	s.relate("doc:legal/a.md", "blocked", "user:ben")
+	s.writeWith("share/b.md", floodClause)
+	require.Equal(t, []importer.Guess{{From: "doc:legal/a.md", To: "doc:share/b.md", Closed: true}}, s.loadFromOwnHosts("share").Guesses)
+	s.liftWall("doc:share/b.md")
+	s.writeWith("share/b.md", floodClause+"\n\n"+prose("more"))
+	s.writeWith("share/c.md", floodClause)
+	s.loadFromOwnHosts("legal", "share", "legal")
+	require.Empty(t, s.restrictionsOf("doc:share/b.md"))
+	require.Empty(t, s.restrictionsOf("doc:share/c.md"))
+	require.True(t, s.servesFlood("legal/a.md"))
+}

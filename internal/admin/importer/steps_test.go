@@ -1,0 +1,101 @@
+package importer_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The twin is the history in which no file is renamed: there every taker gets the wall.
+func TestAPastedClauseBringsItsWallHoweverItsFilesAreRenamedAtTheCut(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, random := newSite(t), rand.New(rand.NewPCG(seed, 7))
+			body, takers := paragraphs("body", 8), paragraphs("hb/open", 1+random.IntN(5))
+			s.write("hb/draft.md", append(body, "clause")...)
+			s.write("other/index.md", "index")
+			for _, pasted := range [][]string{nil, {"clause"}} {
+				for _, name := range takers {
+					s.write(name+".md", append(paragraphs(name, 6), pasted...)...)
+				}
+				s.load("hb", "other")
+			}
+			s.relate("doc:hb/draft.md", "blocked", "user:ben")
+			final, roots := []string{"hb/final.md", "other/final.md"}[random.IntN(2)], []string{"hb", "other"}
+			way := []string{"edited", "rewritten", "split", "saved first"}[random.IntN(4)]
+			switch way {
+			case "rewritten":
+				s.write(final, slices.Concat(body[:3], paragraphs("new", 8))...)
+			case "split":
+				s.write(final, body[:3]...)
+				s.write("hb/annex.md", body[4:]...)
+			default:
+				s.write(final, slices.Concat(body[:7], []string{"reworded"})...)
+			}
+			if way == "saved first" {
+				s.load(roots...)
+			}
+			s.remove("hb/draft.md")
+			if random.IntN(2) == 0 {
+				s.remove(takers[0] + ".md")
+				s.write("hb/renamed.md", append(paragraphs(takers[0], 6), "clause", "more")...)
+				takers[0] = "hb/renamed"
+			}
+			if random.IntN(2) == 0 {
+				slices.Reverse(roots)
+			}
+			t.Log(way, final, takers, roots)
+			s.load(roots[0])
+			s.load(roots[1])
+			for _, name := range takers {
+				s.requireWalled(name + ".md")
+			}
+			require.Empty(t, s.restrictionsOf("doc:other/index.md"))
+			require.Empty(t, s.load(roots...).Guesses)
+		})
+	}
+}
+
+func TestAShortSentenceBringsItsWallAcrossImportsAndAHeadingNone(t *testing.T) {
+	for line, want := range map[string]struct{ ifCut, ifDeleted bool }{
+		"Mr Quill has terminal liver cancer.": {true, true},
+		"Mr Quill has terminal liver cancer":  {true, true},
+		"Quill has cancer.":                   {true, false},
+		"- Dismiss Mr Quill":                  {true, false},
+		"Diagnosis: liver cancer":             {true, false},
+		"Quill owes 40,000":                   {true, false},
+		"## What we will do about it":         {},
+		"4.2 Governing law":                   {},
+		"Yours sincerely,":                    {},
+		"Thank you for all of your help.":     {},
+	} {
+		t.Run(line, func(t *testing.T) {
+			t.Parallel()
+			for way := range 8 {
+				s, isDeleted, isPastedFirst, taker := newSite(t), way&1 > 0, way&2 > 0, []string{"hb/notes.md", "hb/new.md"}[way/4]
+				s.writeWith("hb/walled.md", line)
+				s.writeWith("hb/notes.md", "")
+				s.writeWith("hb/stranger.md", "Thank you for all of your help.")
+				s.load("hb")
+				s.relate("doc:hb/walled.md", "blocked", "user:ben")
+				for _, isPaste := range []bool{isPastedFirst, !isPastedFirst} {
+					switch {
+					case isPaste:
+						s.writeWith(taker, line)
+					case isDeleted:
+						s.remove("hb/walled.md")
+					default:
+						s.writeWith("hb/walled.md", "")
+					}
+					s.load("hb")
+				}
+				require.Equal(t, want.ifDeleted || want.ifCut && !isDeleted, len(s.restrictionsOf("doc:"+taker)) > 0,
+					"deleted %v, pasted first %v, into %s", isDeleted, isPastedFirst, taker)
+			}
+		})
+	}
+}
