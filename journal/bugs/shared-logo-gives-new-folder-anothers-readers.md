@@ -15,5 +15,5 @@ A blank form that is deleted, and later saved elsewhere, is closed like the old 
 2. A restricted medical scan is taken out of the share. The next night it is put back in another folder, and on the third it is transcribed.
 
 For two nights the imports see the same ids, hashes and permissions, and no text. On the third both see new text at the same id. Only the meaning of
-the picture differs, and Picket reads no pictures. So whatever serves the first serves the second without its restrictions. The guess grants nothing,
-erases nothing, and is named with the way to lift it.
+the picture differs, and Picket reads no pictures. So whatever serves the first serves the second without its restrictions. The guess grants nothing
+and erases nothing. Each import names the file's new folder as held back, with the `picket lift` that applies it.
