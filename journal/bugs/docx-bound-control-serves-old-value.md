@@ -3,6 +3,6 @@
 - **Found by** the check of file readers, which a model ran.
 - **It showed** as "Accepted" where readers see "Declined".
 - **Cause.** The binding was ignored.
-- **Fix.** A text or choice that differs from its data is left out with its sentence. Dates, ticks, rich text, and controls around whole cells or rows aren't compared. See [the options](../what-a-reader-sees.md).
+- **Fix.** A text or choice that differs from its data is left out with its sentence. See [the options](../what-a-reader-sees.md).
 - **Test.** `TestWordLeavesOutAValueThatIsOutOfDate`.
 - **Cost.** None.

@@ -3,6 +3,8 @@ package extract
 import (
 	"archive/zip"
 	"bytes"
+	"fmt"
+	"html"
 	"io"
 	"testing"
 
@@ -39,13 +41,15 @@ func TestPDFTablesKeepTheirColumnsInAnyOrderAndOverPages(t *testing.T) {
 	)
 }
 
-func TestWordLeavesOutAValueThatIsOutOfDate(t *testing.T) {
-	read := func(value string) (Text, error) {
+// boundTo reads a file whose body has a control at %s, given the value that the control is bound to.
+func boundTo(t *testing.T, body, kind, content string) func(value string) (Text, error) {
+	t.Helper()
+	control := `<sdt><sdtPr><dataBinding xpath="/a:c[1]/d[2]" storeItemID="{a}"/>` + kind + `</sdtPr><sdtContent>` + content + `</sdtContent></sdt>`
+	return func(value string) (Text, error) {
 		var file bytes.Buffer
 		archive := zip.NewWriter(&file)
 		for name, content := range map[string]string{
-			"word/document.xml": `<d><body><p><r><t>Fire. It is </t></r><sdt><sdtPr><dataBinding xpath="/a:c[1]/d[2]" storeItemID="{a}"/>` +
-				`<text/></sdtPr><sdtContent><r><t>Accepted</t></r></sdtContent></sdt></p></body></d>`,
+			"word/document.xml":              "<d><body>" + fmt.Sprintf(body, control) + "</body></d>",
 			"customXml/item1.xml":            "<c><d/><d>" + value + "</d></c>",
 			"customXml/itemProps1.xml":       `<item itemID="{A}"/>`,
 			"customXml/_rels/item1.xml.rels": `<r><r Type="x/customXmlProps" Target="itemProps1.xml"/></r>`,
@@ -58,8 +62,40 @@ func TestWordLeavesOutAValueThatIsOutOfDate(t *testing.T) {
 		require.NoError(t, archive.Close())
 		return Word(file.Bytes())
 	}
-	checkReadings(t, read,
-		reading{file: "Accepted", want: "Fire. It is Accepted"},
-		reading{file: "Declined", want: "Fire. […]", doubt: "may not see"},
-	)
+}
+
+func TestWordLeavesOutAValueThatIsOutOfDate(t *testing.T) {
+	rich := func(text string) string {
+		return html.EscapeString("<package><part><document><body><p><r><t>" + text + "</t></r></p></body></document></part></package>")
+	}
+	for _, c := range []struct {
+		kind, shown string
+		same, other []string
+	}{
+		{`<text/>`, "Accepted", []string{"Accepted"}, []string{"Declined", ""}},
+		{``, "Accepted", []string{"Accepted", rich("Accepted")}, []string{"Declined", rich("Declined")}},
+		{`<checkbox><checked val="1"/></checkbox>`, "☒", []string{"true", "1", "True"}, []string{"false", "0", ""}},
+		{`<checkbox><checked val="0"/></checkbox>`, "☐", []string{"false", "0", ""}, []string{"true", "1"}},
+		{`<checkbox><checked val="0"/></checkbox>`, "☒", nil, []string{"false", "true"}},
+		{`<checkbox><checked val="1"/><uncheckedState val="004E"/></checkbox>`, "N", nil, []string{"true"}},
+		{
+			`<date fullDate="2031-06-30T00:00:00Z"/>`, "30 June 2031",
+			[]string{"2031-06-30", "2031-06-30T00:00:00", "2031-06-29T22:00:00+00:00", "2031-06-30T07:00:00Z", "30 June 2031"},
+			[]string{"2031-06-29", "2031-07-01T00:00:00Z", "2026-01-31T00:00:00", "31 January 2026", ""},
+		},
+		{`<date/>`, "on renewal", []string{"on renewal"}, []string{"2026-01-31"}},
+		{`<repeatingSection/>`, "Accepted", []string{""}, nil},
+	} {
+		run := "<r><t>" + c.shown + "</t></r>"
+		inSentence := boundTo(t, "<p><r><t>Fire. It is </t></r>%s</p>", c.kind, run)
+		asCell := boundTo(t, "<tbl><tr><tc><p><r><t>Fire</t></r></p></tc>%s</tr></tbl>", c.kind, "<tc><p>"+run+"</p></tc>")
+		for _, value := range c.same {
+			checkReadings(t, inSentence, reading{file: value, want: "Fire. It is " + c.shown})
+			checkReadings(t, asCell, reading{file: value, want: "Fire | " + c.shown})
+		}
+		for _, value := range c.other {
+			checkReadings(t, inSentence, reading{file: value, want: "Fire. […]", doubt: "may not see"})
+			checkReadings(t, asCell, reading{file: value, want: "Fire | […]", doubt: "may not see"})
+		}
+	}
 }

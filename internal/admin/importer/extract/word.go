@@ -42,7 +42,7 @@ func Word(data []byte) (Text, error) {
 	read := func(b builder, covered map[*element]bool, stores map[string]*element) *builder {
 		w := &wordReader{
 			builder: b, wordStyles: styles, notes: notesOf(footnotes, endnotes), lists: newWordLists(numbering, styles),
-			covered: covered, stores: stores,
+			covered: covered, stores: stores, stale: map[*element]bool{},
 		}
 		w.read(body, place{paper: w.paper})
 		if w.addAsides(); w.inFieldCode() {
@@ -88,6 +88,8 @@ type wordReader struct {
 	covered map[*element]bool
 	// stores has the XML that content controls are bound to.
 	stores map[string]*element
+	// stale has the rows and cells that lie in a control whose data has changed.
+	stale map[*element]bool
 }
 
 // wordNotes has the footnotes and endnotes that are not yet read, by the name and id of their references.
@@ -198,7 +200,12 @@ func (w *wordReader) partsOf(parent *element, name string) (parts []*element) {
 		case e.name() == name:
 			parts = append(parts, e)
 		case slices.Contains(wrapperParts, e.name()):
-			parts = append(parts, w.partsOf(e, name)...)
+			inside := w.partsOf(e, name)
+			if parts = append(parts, inside...); w.isStale(e) {
+				for _, part := range inside {
+					w.stale[part] = true
+				}
+			}
 		case !isUnshown(e.name()):
 			w.doubt(unknownPart)
 		}
@@ -228,7 +235,7 @@ func (w *wordReader) readCells(above []cell, at place) []cell {
 	for _, e := range parts {
 		inside, merge := at, e.child("tcPr", "vMerge")
 		inside.inCell, inside.paper = true, w.cellShade(e, at).over(at.paper)
-		inside.isUnsure = at.isUnsure || !w.asPrevious && isRowFlat(at.row)
+		inside.isUnsure = at.isUnsure || w.stale[at.row] || w.stale[e] || !w.asPrevious && isRowFlat(at.row)
 		switch column := len(cells); {
 		case e.child("tcPr", "cellDel") != nil:
 			cells = append(cells, cell{})

@@ -1,10 +1,13 @@
 package extract
 
 import (
+	"cmp"
+	"encoding/xml"
 	"path"
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // stores returns the XML that content controls may be bound to, by its id in capitals.
@@ -53,24 +56,60 @@ func valueAt(root *element, xpath string) (value string, exists bool) {
 }
 
 // isStale reports whether a content control holds other text than the value that it is bound to, which readers are shown.
-// A date, a tick or rich text is stored in another form than it is shown in, so those aren't compared.
 func (w *wordReader) isStale(control *element) bool {
 	properties := control.child("sdtPr")
 	binding := properties.child("dataBinding")
 	store := w.stores[strings.ToUpper(binding.attribute("storeItemID"))]
-	choices := properties.child("dropDownList")
-	if choices == nil {
-		choices = properties.child("comboBox")
-	}
-	if store == nil || properties.child("text") == nil && choices == nil {
+	if store == nil || cmp.Or(properties.child("picture"), properties.child("repeatingSection")) != nil {
 		return false
 	}
 	value, exists := valueAt(store, binding.attribute("xpath"))
+	isUnfilled := value == "" && properties.child("showingPlcHdr").isOn()
+	return exists && !isUnfilled && !shows(properties, textIn(control.child("sdtContent")), value)
+}
+
+// shows reports whether a control's text stands for a value, which each kind of control stores in its own form.
+func shows(properties *element, text, value string) bool {
+	if box := properties.child("checkbox"); box != nil {
+		return showsTick(box, text, value)
+	}
+	if isSameDay(properties.child("date").attribute("fullDate"), value) {
+		return true
+	}
+	choices, rich := cmp.Or(properties.child("dropDownList"), properties.child("comboBox")), &element{}
 	if label := choices.by("value")[value].attribute("displayText"); label != "" {
 		value = label
+	} else if xml.Unmarshal([]byte(value), rich) == nil && rich.name() == "package" {
+		value = textIn(rich.find("body"))
 	}
-	isUnfilled := value == "" && properties.child("showingPlcHdr").isOn()
-	return exists && !isUnfilled && bareLetters(value) != bareLetters(textIn(control.child("sdtContent")))
+	return bareLetters(value) == bareLetters(text)
+}
+
+func showsTick(box *element, text, value string) bool {
+	isTicked, _ := strconv.ParseBool(strings.TrimSpace(value)) // anything else is no tick
+	opposite := cmp.Or(box.child("checkedState").value(), "2612")
+	if isTicked {
+		opposite = cmp.Or(box.child("uncheckedState").value(), "2610")
+	}
+	sign, _ := strconv.ParseInt(opposite, 16, 32) // a malformed one is in no text
+	return box.child("checked").isOn() == isTicked && text != string(rune(sign))
+}
+
+// isSameDay allows for document systems that store a local midnight in UTC.
+func isSameDay(a, b string) bool {
+	const farthestZone = 14 * time.Hour
+	first, second := storedTime(a), storedTime(b)
+	return !first.IsZero() && first.Sub(second).Abs() <= farthestZone
+}
+
+// storedTime returns the zero time for text that is none.
+func storedTime(text string) time.Time {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", time.DateOnly} {
+		if t, err := time.Parse(layout, strings.TrimSpace(text)); err == nil {
+			return t
+		}
+	}
+	return time.Time{}
 }
 
 func textIn(parent *element) string {
