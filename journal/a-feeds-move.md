@@ -14,7 +14,8 @@ A date on the old id may be meant for the document that moved, or for a newcomer
 | A likeness of sketches | Two claims on one form are alike, so a newcomer would expire the other |
 | **A digest of the words in each record, and those that moved in the link** | It works for any write, in any order |
 
-An old id whose words were edited, beyond a note at either end, is still taken for a newcomer. `SetExpiry` on it reaches both.
+Likeness counts only between texts with the same names and numbers (`internal/wording`). An old id where those have changed, beyond a note
+at either end, is taken for a newcomer. `SetExpiry` on it reaches both.
 
 ## Who may read the new id
 
@@ -24,8 +25,8 @@ An old id whose words were edited, beyond a note at either end, is still taken f
 | Compare as each copy is applied | In a swap the second copy sees what the first has closed |
 | **Note the old ids' readers before the request, and close the others after it** | One rule for merges, reuse and swaps |
 
-It applies when a move is first named, since a feed may name it every night, long after another document has the old id. So two ids
-that are swapped again, in the same directions, are not compared again.
+It applies when a move is first named, since a feed may name it every night, long after another document has the old id. It applies
+again whenever the new id gains text that the old one has. Going by any change to either would close a document each time it was edited.
 
 Leaving out every old id without rows was wrong: text that nobody could read was opened. Only one that has lost its rows is left out,
 since a feed that syncs before it imports would otherwise need an operator for each merge.

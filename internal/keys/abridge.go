@@ -16,6 +16,7 @@ var fingerprintFields = func() map[protowire.Number]bool {
 		fields.ByName("sketch").Number():           true,
 		fields.ByName("text_digest").Number():      true,
 		fields.ByName("retracted_sketch").Number(): true,
+		fields.ByName("wording").Number():          true,
 		fields.ByName("retracted_titles").Number(): true,
 		fields.ByName("doubted_titles").Number():   true,
 	}

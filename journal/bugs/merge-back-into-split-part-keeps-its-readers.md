@@ -1,10 +1,10 @@
-# A merge into a part that was split off the old id keeps that part's readers
+# A merge into a part that was once split off kept that part's readers
 
-Open.
-
-- **Found by:** An independent check of the fixes to feeds' merges and dates, which a model ran.
-- **It shows:** A feed splits a public leaflet off a closed bundle, and later merges the rest of the bundle into it. The leaflet's readers read that.
-- **Cause.** The import and the store take the merge for a nightly repeat of the split.
-- **Considered, not built.** Comparing at every repeat would close again what a person has lifted. Asking whether the host gains sentences of
-  the old id would work, but a feed's records have no sketch, so each night would read the text of every document that names an earlier id.
-  It needs the text's digest in `DescribeDocuments`, to pick the changed ones, and a way to tell the store that a named move is news again.
+- **Found by:** An independent check of the fixes to feeds' merges, which a model ran.
+- **It showed:** A feed split a public leaflet off a confidential bundle, and later merged the rest into it. The leaflet's readers read the rest.
+- **Cause.** Readers were compared only when a pair of ids was first named, since a feed may repeat `moved_from` every night.
+- **Fix.** If a document that names an old id changes, the import reads both stored texts. If it gains a sentence of the old id, or becomes
+  much more like it, the copy says `anew` and the store compares again. An old id whose present words have all moved there before is passed over.
+- **Test.** `TestAMergeIsComparedWheneverItBringsTextFromTheOldID`, and `TestARenumberedDocumentMayGetItsOwnTextBack` for the other side.
+- **Cost.** Such an import reads its input once more. If the old id can't be read, the readers are compared anyway. Text that the old id
+  lost on an earlier night, or that is wholly reworded, is not seen.

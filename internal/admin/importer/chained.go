@@ -5,13 +5,19 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"larkmoor.example/picket/internal/admin/importer/tree"
 	"larkmoor.example/picket/internal/fingerprint"
 )
 
 // A textChange is the sentences that a document has in the store, and in the input.
-type textChange struct{ before, after fingerprint.Passages }
+type textChange struct {
+	before, after             fingerprint.Passages
+	sketchBefore, sketchAfter fingerprint.Sketch
+	// isUnread says that the stored text is in service, and that no index node gave it.
+	isUnread bool
+}
 
 func (c textChange) gains() fingerprint.Passages { return c.after.Without(c.before) }
 
@@ -63,7 +69,10 @@ func (l *loader) textChanges(ctx context.Context, ids map[string]bool) (map[stri
 	}
 	texts := map[string]textChange{}
 	for _, doc := range stored {
-		texts[doc.GetId()] = textChange{before: fingerprint.ParsePassages(doc.GetSketch())}
+		texts[doc.GetId()] = textChange{
+			before: fingerprint.ParsePassages(doc.GetSketch()), sketchBefore: fingerprint.ParseSketch(doc.GetSketch()),
+			isUnread: doc.GetUnread() && (doc.GetExpiresAt() == nil || doc.GetExpiresAt().AsTime().After(time.Now())),
+		}
 	}
 	var mu sync.Mutex
 	err = eachBatch(ctx, l.input.sources, parallelPuts, func(b batch) error {
@@ -79,9 +88,11 @@ func (l *loader) textChanges(ctx context.Context, ids map[string]bool) (map[stri
 			if err != nil {
 				return err
 			}
-			_, after := fingerprint.Outline(doc.GetChunks())
+			sketch, after := fingerprint.Outline(doc.GetChunks())
 			mu.Lock()
-			texts[id] = textChange{texts[id].before, after}
+			text := texts[id]
+			text.after, text.sketchAfter = after, sketch
+			texts[id] = text
 			mu.Unlock()
 		}
 		return nil

@@ -15,6 +15,7 @@ import (
 	"larkmoor.example/picket/internal/admin/importer/source"
 	"larkmoor.example/picket/internal/admin/importer/textfile"
 	"larkmoor.example/picket/internal/admin/importer/tree"
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/validate"
 )
 
@@ -30,6 +31,8 @@ type input struct {
 	movedFrom map[string][]string
 	// merged has those of them that also name other documents as givers of their text.
 	merged map[string]bool
+	// digests has the fingerprint.Digest of each document in movedFrom.
+	digests map[string][]byte
 
 	// texts is the paths of text files and folders, and tree what is in them.
 	texts []string
@@ -60,7 +63,10 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	if len(in.rules.Malformed()) > 0 || in.rules.CheckFolders(&rules.Set{}) != nil {
 		return nil, s.restrictBesideBadRows(ctx, in.rules)
 	}
-	c := &census{places: map[string]place{}, movedFrom: map[string][]string{}, merged: map[string]bool{}, textless: map[string]error{}}
+	c := &census{
+		places: map[string]place{}, textless: map[string]error{},
+		movedFrom: map[string][]string{}, merged: map[string]bool{}, digests: map[string][]byte{},
+	}
 	err := eachBatch(ctx, in.sources, runtime.GOMAXPROCS(0), func(b batch) error {
 		defer advance(len(b.items))
 		for i, item := range b.items {
@@ -84,7 +90,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		return nil, err
 	}
 	in.ids = make([]string, len(c.places)+len(c.empty)+len(c.textless))
-	in.movedFrom, in.merged = c.movedFrom, c.merged
+	in.movedFrom, in.merged, in.digests = c.movedFrom, c.merged, c.digests
 	in.noteTextless(c.textless)
 	for id, p := range c.places {
 		in.ids[p.ordinal] = id
@@ -166,9 +172,10 @@ type census struct {
 	empty    []string
 	doubts   []string
 	textless map[string]error
-	// movedFrom and merged are as in input.
+	// movedFrom, merged and digests are as in input.
 	movedFrom map[string][]string
 	merged    map[string]bool
+	digests   map[string][]byte
 }
 
 func (c *census) addTextless(path string, err error) {
@@ -199,7 +206,7 @@ func (c *census) add(doc *picketv1.Document, p place) error {
 	if !twice {
 		c.places[doc.GetId()] = p
 		if len(doc.GetMovedFrom()) > 0 {
-			c.movedFrom[doc.GetId()] = doc.GetMovedFrom()
+			c.movedFrom[doc.GetId()], c.digests[doc.GetId()] = doc.GetMovedFrom(), fingerprint.Digest(doc)
 			c.merged[doc.GetId()] = slices.ContainsFunc(doc.GetTextFrom(), func(id string) bool { return !slices.Contains(doc.GetMovedFrom(), id) })
 		}
 		return nil

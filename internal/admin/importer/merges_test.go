@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -144,5 +145,46 @@ func TestMergesThatFollowEachOtherInOneImportOpenNothing(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// A leaflet is split off a bundle, which later gives it more. The feed names the bundle on some nights in between, and
+// edits the leaflet on some. The twin closes the leaflet on the night that the advice comes, and on no other.
+func TestAMergeIsComparedWheneverItBringsTextFromTheOldID(t *testing.T) {
+	const public, advice = "Complain within six months of the letter. ", "Counsel advises settling for two million before the trial begins. "
+	for seed := range uint64(40) {
+		s, r := newSite(t), rand.New(rand.NewPCG(seed, 0))
+		s.syncRows("doc:bundle,viewer,user:lee\ndoc:leaflet,viewer,user:ana\ndoc:leaflet,viewer,user:lee\n")
+		s.loadLines(feedLine("bundle", public+advice))
+		bundle, leaflet := []string{"", feedLine("bundle", advice)}[r.IntN(2)], public
+		s.loadLines(bundle, feedLine("leaflet", leaflet, "bundle"))
+		for night := range r.IntN(4) {
+			if r.IntN(2) == 0 {
+				leaflet += fmt.Sprint("The office is shut on day ", night, " of the month. ")
+			}
+			s.loadLines(bundle, feedLine("leaflet", leaflet, []string{"bundle"}[:r.IntN(2)]...))
+		}
+		require.Equal(t, []string{"ana", "lee"}, s.readersOf("leaflet"), "seed %d", seed)
+
+		leaflet += []string{advice, strings.Replace(advice, "begins", "starts", 1)}[r.IntN(2)]
+		night := []string{feedLine("leaflet", leaflet, "bundle"), bundle}[:1+r.IntN(2)]
+		require.Contains(t, fmt.Sprint(s.loadLines(night...).Warnings), "leaflet", "seed %d", seed)
+		require.Equal(t, []string{"lee"}, s.readersOf("leaflet"), "seed %d", seed)
+
+		s.syncRows("doc:bundle,viewer,user:lee\ndoc:leaflet,viewer,user:bob\ndoc:leaflet,viewer,user:lee\n")
+		s.loadLines(night...)
+		s.loadLines(feedLine("leaflet", leaflet+"Write to us at the usual address.", "bundle"))
+		require.Equal(t, []string{"bob", "lee"}, s.readersOf("leaflet"), "seed %d", seed)
+	}
+}
+
+func TestARenumberedDocumentMayGetItsOwnTextBack(t *testing.T) {
+	const first, second = "Complain within six months of the letter. ", "The office is shut on Friday."
+	s := newSite(t)
+	s.syncRows("doc:old,viewer,user:lee\ndoc:new,viewer,user:ana\n")
+	s.loadLines(feedLine("old", first+second))
+	for _, text := range []string{first + second, first, first + second} {
+		s.loadLines(feedLine("new", text, "old"))
+		require.Equal(t, []string{"ana"}, s.readersOf("new"))
 	}
 }

@@ -21,8 +21,10 @@ type renumbering struct {
 	isRefilled bool
 	// isSole says that the document had the old id last, and is made of no other.
 	isSole bool
-	// bringsText is false if the old id has no document, stored or in the input, or the new one has already come from it.
+	// bringsText is false if the old id has no document, stored or in the input, or the new one has all that it takes from it.
 	bringsText bool
+	// isFresh says that the new id gains text of the old one, whatever has come from there before.
+	isFresh bool
 	// isUnnamed says that the feed doesn't name the old id, but only one that has moved to it.
 	isUnnamed bool
 	// awaitsRows stands for bringsText until the rows of an old id that this import first loads have been written.
@@ -46,6 +48,10 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 	if err != nil {
 		return nil, err
 	}
+	fresh, err := l.findFreshText(ctx, stored)
+	if err != nil {
+		return nil, err
+	}
 	inInput := map[string]bool{}
 	for _, id := range l.input.ids {
 		if named[id] || stored[id] != nil {
@@ -63,15 +69,16 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		var unfinished []string
 		for _, from := range earlier {
 			isLinked := slices.Contains(nextIDs(stored[from]), to)
-			if from != to && (stored[to] == nil || !isLinked) {
+			isFresh := fresh[tree.Move{From: from, To: to}]
+			if from != to && (stored[to] == nil || !isLinked || isFresh) {
 				next := stored[from].GetMovedTo()
 				isSole := slices.Equal(latest, []string{from}) && (next == "" || next == to) && !l.input.merged[to]
-				bringsText := (stored[from] != nil || inInput[from]) && !hasComeFrom(stored, from, to)
+				bringsText := isFresh || (stored[from] != nil || inInput[from]) && !hasComeFrom(stored, from, to)
 				isInService := stored[to] != nil && (!stored[to].GetRetracted() || bringsText)
 				awaitsRows := bringsText && isInService && stored[from] == nil
 				found = append(found, renumbering{
 					Move: tree.Move{From: from, To: to}, isInService: isInService, isRefilled: inInput[from], isSole: isSole,
-					bringsText: bringsText && !awaitsRows, awaitsRows: awaitsRows,
+					bringsText: bringsText && !awaitsRows, awaitsRows: awaitsRows, isFresh: isFresh,
 				})
 				unfinished = append(unfinished, from)
 			}

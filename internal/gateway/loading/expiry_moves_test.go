@@ -1,6 +1,8 @@
 package loading_test
 
 import (
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +45,36 @@ func TestADatedCorrectionThatNeverMovedNeedsNoShard(t *testing.T) {
 	f.IndexDown = true
 	f.load(expiring("a", 2029, fire))
 	require.Equal(t, 2029, f.year("a"))
+}
+
+// A claim on a form is renumbered. Feeds and programs then correct its words under the old id, until another claim on the
+// same form takes that. The twin keeps the earliest date that came with the first claim.
+func TestADateFollowsAnEditOfAnOldIDButNoOtherClaimOnItsForm(t *testing.T) {
+	for seed := range uint64(150) {
+		f, r := newFeed(t), rand.New(rand.NewPCG(seed, 3))
+		words := strings.Fields("the policyholder was examined at home by our own doctor, who found that no more treatment is needed for now.")
+		claims := []string{"Claim 17 of Ann Lee: ", "Claim 18 of Ann Lee: ", "Claim 17 of Bo Lee: ", "Claim 17 of Ann Lee ann@b.example: "}
+		r.Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
+		claim, want := claims[0], never
+		f.load(document("old", claim+strings.Join(words, " ")))
+		f.load(renamed("old", document("new", []string{claim, "Claim 99: "}[r.IntN(2)]+strings.Join(words, " "))))
+		for step := range 8 {
+			if r.IntN(8) == 0 {
+				claim = claims[1]
+			}
+			if r.IntN(4) > 0 {
+				i := r.IntN(len(words))
+				words[i] = "re" + words[i]
+			}
+			doc := document("old", claim+strings.Join(words, " "))
+			if r.IntN(2) == 0 {
+				if doc.ExpiresAt = inYear(2060 - step); claim == claims[0] {
+					want = 2060 - step
+				}
+			}
+			load := []*picketv1.Load{nil, {Source: "feed"}, {Source: "retention"}}[r.IntN(3)]
+			f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{doc}, Load: load})
+			require.Equal(t, want, f.year("new"), "seed %d, step %d", seed, step)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/wording"
 )
 
 const (
@@ -87,7 +88,7 @@ func (l *load) noteMovedText(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		learned := &wire.Version{TextDigest: textDigest(old)}
+		learned := &wire.Version{TextDigest: textDigest(old), Wording: wording.Of(old.GetChunks())}
 		l.past.notes = append(l.past.notes, &wire.VersionCommand_Note{Id: id, Number: v.Number, Learned: learned})
 	}
 	return nil

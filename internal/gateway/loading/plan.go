@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/wording"
 )
 
 // A Plan is how one PutDocumentsRequest is to be written.
@@ -136,6 +137,9 @@ func (s Service) planDocument(
 			Chunks: uint32(len(doc.GetChunks())), Expires: Micros(doc.GetExpiresAt()), SourceVersion: doc.SourceVersion,
 			Origin: wire.Version_ORIGIN_NAMED, TextDigest: textDigest(doc),
 		},
+	}
+	if !req.GetLoad().GetFiles() {
+		put.Version.Wording = wording.Of(doc.GetChunks())
 	}
 	if put.Version.Expires != nil {
 		put.ShorterTexts = shorterTexts(doc)

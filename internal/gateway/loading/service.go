@@ -1,6 +1,7 @@
 package loading
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -92,9 +93,9 @@ func (s Service) DescribeDocuments(
 	if err != nil {
 		return nil, err
 	}
-	var skippedBy map[string][]string
+	var skippedBy, wholeTo map[string][]string
 	if req.GetPrefix() == "" {
-		if skippedBy, err = s.addNamedMoves(ctx, found); err != nil {
+		if skippedBy, wholeTo, err = s.addNamedMoves(ctx, found); err != nil {
 			return nil, err
 		}
 	}
@@ -107,7 +108,10 @@ func (s Service) DescribeDocuments(
 	for id, v := range found.of {
 		doc := export.Describe(id, v)
 		doc.MovedTo, doc.FirstId, doc.Origin, doc.Sketch = v.MovedTo, v.FirstId, picketv1.Origin(v.Origin), v.Sketch
-		doc.AlsoMovedTo, doc.SkippedBy = v.AlsoMovedTo, skippedBy[id]
+		doc.AlsoMovedTo, doc.SkippedBy, doc.MovedWholeTo = v.AlsoMovedTo, skippedBy[id], wholeTo[id]
+		if req.GetPrefix() == "" && !v.Retracted {
+			doc.Digest = v.Digest
+		}
 		doc.HasRetractions, doc.RetractedSketch, doc.Unread = keys.HasRetractions(v), v.RetractedSketch, unread[id]
 		for _, t := range v.Transfers {
 			doc.Transfers = append(doc.Transfers, &picketv1.Transfer{From: id, To: t.To, Passages: t.Passages, Left: t.Left})
@@ -118,8 +122,8 @@ func (s Service) DescribeDocuments(
 }
 
 // addNamedMoves gives each record that a feed has named in a moved_from, and not put since, a new id as its moved_to.
-// It returns the new ids that have skipped each.
-func (s Service) addNamedMoves(ctx context.Context, found records) (skippedBy map[string][]string, _ error) {
+// It returns the new ids that have skipped each, and those that got just its words.
+func (s Service) addNamedMoves(ctx context.Context, found records) (skippedBy, wholeTo map[string][]string, _ error) {
 	req := &wire.GetRequest{}
 	for id, v := range found.of {
 		if v.Origin != wire.Version_ORIGIN_FILE && v.MovedTo == "" {
@@ -127,14 +131,14 @@ func (s Service) addNamedMoves(ctx context.Context, found records) (skippedBy ma
 		}
 	}
 	if len(req.Prefixes) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
-	skippedBy = map[string][]string{}
+	skippedBy, wholeTo = map[string][]string{}, map[string][]string{}
 	resp, err := s.Backend.Read(ctx, req)
 	for _, op := range resp.GetOps() {
 		var link wire.MoveRecord
 		if err := link.UnmarshalVT(op.GetValue()); err != nil {
-			return nil, fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
+			return nil, nil, fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
 		}
 		from, to, _ := keys.ParseLinkKey(op.GetKey())
 		if v := found.of[from]; link.Kind == wire.MoveRecord_KIND_NAMED && link.Last == v.Number {
@@ -142,11 +146,14 @@ func (s Service) addNamedMoves(ctx context.Context, found records) (skippedBy ma
 				v.AlsoMovedTo = append(v.AlsoMovedTo, v.MovedTo)
 			}
 			v.MovedTo = to
+			if len(link.TextDigests) == 1 && (!link.Doubted || bytes.Equal(link.TextDigests[0], v.TextDigest)) {
+				wholeTo[from] = append(wholeTo[from], to)
+			}
 		} else if link.Skipped && link.Last == v.Number {
 			skippedBy[from] = append(skippedBy[from], to)
 		}
 	}
-	return skippedBy, err
+	return skippedBy, wholeTo, err
 }
 
 // readPage reads whole partitions from first on. The ids under a prefix are spread evenly over

@@ -8,8 +8,8 @@ import (
 )
 
 // A feed may move text to an id that is in service: it merges two documents, or gives a number to another. That id's
-// rows were written for other text. So when the move is first named, the id loses the readers that the old one lacks,
-// whoever gave them and however. What is taken away is listed as a guess.
+// rows were written for other text. So when the move is first named, or brings text anew, the id loses the readers that
+// the old one lacks, whoever gave them and however. What is taken away is listed as a guess.
 
 // heardPrefix, a new id and an old one say that a feed has named that move before. It may do so every night.
 const heardPrefix = "n"
@@ -35,7 +35,7 @@ func (w *writer) isNamedMove(from, to string) bool {
 func (w *writer) findArrivals() (arrivals []arrival) {
 	for i, change := range w.req.Changes {
 		c := change.GetCopyRestrictions()
-		if !c.GetNamed() || !c.Placed || c.From == c.To || w.isNamedMove(c.From, c.To) || w.hasLostItsRows(c.From) {
+		if !c.GetNamed() || !c.Placed || c.From == c.To || !c.Anew && w.isNamedMove(c.From, c.To) || w.hasLostItsRows(c.From) {
 			continue
 		}
 		a := arrival{change: i, to: c.To, readers: w.targets(c.From, keys.Viewer), source: w.sourceOf(change)}

@@ -6,6 +6,7 @@ import (
 
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/wording"
 )
 
 // shareExpiries leaves it to people to postpone an expiry that a second source has named.
@@ -77,9 +78,15 @@ func (l link) knowsTextOf(v *wire.Version) bool {
 	return slices.ContainsFunc(l.TextDigests, func(digest []byte) bool { return bytes.Equal(digest, v.TextDigest) })
 }
 
+// mostTexts bounds a link whose old id is edited without end. It keeps the first texts, and the latest.
+const mostTexts = 128
+
 func (l link) addTextOf(v *wire.Version) {
 	if len(v.TextDigest) > 0 && !l.knowsTextOf(v) {
 		l.TextDigests = append(l.TextDigests, v.TextDigest)
+	}
+	if len(l.TextDigests) > mostTexts {
+		l.TextDigests = slices.Delete(l.TextDigests, mostTexts/2, mostTexts/2+1)
 	}
 }
 
@@ -129,6 +136,11 @@ func (w *writer) bringsNewDate(p *wire.VersionCommand_Put, latest *wire.Version,
 	return wasNewcomer || keys.Postpones(latest.Expires, p.NamedExpiry)
 }
 
+// editsMovedText reports whether the next version of a link's old id is an edit of the text that moved, at either id.
+func (w *writer) editsMovedText(l link, latest, next *wire.Version) bool {
+	return wording.IsEdit(latest.Wording, next.Wording) && w.hasMovedText(latest, l) || wording.IsEdit(w.load(l.to).Wording, next.Wording)
+}
+
 // keepNamedMoves is for a put that replaces a version which a feed has moved. The link remembers that version's text.
 // If a load has changed nothing, the new version has moved too. Purges rely on that, so the same words aren't enough.
 func (w *writer) keepNamedMoves(p *wire.VersionCommand_Put, latest *wire.Version) {
@@ -140,6 +152,9 @@ func (w *writer) keepNamedMoves(p *wire.VersionCommand_Put, latest *wire.Version
 		p.Version.ExpiryWritten = w.tx.Revision() // for forwardExpiries
 	}
 	for _, l := range links {
+		if l.Kind == named && len(p.MovedFrom) == 0 && w.editsMovedText(l, latest, p.Version) {
+			w.changeLink(l, func() { l.addTextOf(p.Version) })
+		}
 		if l.Kind != named || l.Last != latest.Number {
 			continue
 		}

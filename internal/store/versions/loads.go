@@ -115,7 +115,7 @@ func (w *writer) learn(v, learned *wire.Version) {
 		v.Digest, v.MovedTo, v.AlsoMovedTo = learned.Digest, "", nil
 	}
 	if len(learned.TextDigest) > 0 {
-		v.TextDigest = learned.TextDigest
+		v.TextDigest, v.Wording = learned.TextDigest, learned.Wording
 	}
 	if len(learned.Sketch) > 0 {
 		v.Sketch = learned.Sketch
