@@ -31,6 +31,9 @@ purge every version of the purged id. It now has all of those, and `feed_twin_te
 - A link from a giver's present version, beside the one from its cut, cost it kept versions that never had the text.
 - A transfer between two ids was taken to describe a later copy between the same two.
 
+With 3,000 seeds it found a fourth: a long deleted file was compared with its successor by a sample of 24 sentences, so one with only a few of
+them counted as unrelated. The cut that a deletion records is now compared too, and the twin's deletions record one, as an import's do.
+
 Putting a feed's refilled ids last was rejected: the new document's readers would see the old one meanwhile. So was retracting the whole
 of a document that took a small part, even where it can't be read: a shard's pause would then erase its own text.
 
@@ -38,8 +41,8 @@ of a document that took a small part, even where it can't be read: a shard's pau
 
 - 0.1.2 recorded no deletions, no transfers' versions and no feed's `moved_from`. Its links are guesses unless both ids still have the
   same text, so a retraction may close a file that took a deleted one's name before the upgrade. Feeds' links return with their next load.
-- If 0.1.2 split a file into an id, and later moved another file between the same two ids, the split's record was overwritten. Linking
-  all earlier files of the old id would mend that, but would close each year's archive for a retraction of another year's. The twin leaves this case out.
+- A transfer of 0.1.2 doesn't say which of an id's files gave it. Closing for all would close each year's archive for a retraction of another
+  year's, so a retraction asks. Its `--also` finds only chunks with one of the 256 sentences that 0.1.2 kept of each. A split that took two nights left no transfer.
 - A merged file's retraction closes its whole host, as before.
 - Where a purge is refused for a guess that is wrong, the only way on is to retract the named document and reinstate it afterwards, which loses its kept versions.
 - A retraction follows guesses, and a purge erases what is retracted. So retracting an old id and then purging it passes those refusals.

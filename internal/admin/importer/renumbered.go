@@ -37,13 +37,7 @@ func (r renumbering) needsComparing() bool { return r.isInService && (r.bringsTe
 // findRenumbered returns the moves that the input states and that no import has finished. A feed may name an earlier
 // id every night, which must not bring back what a person has since lifted at the new one.
 func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err error) {
-	named := map[string]bool{}
-	for id, earlier := range l.input.movedFrom {
-		named[id] = true
-		for _, from := range earlier {
-			named[from] = true
-		}
-	}
+	named := l.idsInMoves()
 	stored, err := l.describeWithLaterIDs(ctx, named)
 	if err != nil {
 		return nil, err
@@ -87,6 +81,17 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 	}
 	chained, err := l.findChained(ctx, found)
 	return append(found, chained...), err
+}
+
+func (l *loader) idsInMoves() map[string]bool {
+	named := map[string]bool{}
+	for id, earlier := range l.input.movedFrom {
+		named[id] = true
+		for _, from := range earlier {
+			named[from] = true
+		}
+	}
+	return named
 }
 
 // findUnnamed returns the moves to a document from the ids that its earlier ones have since moved to.

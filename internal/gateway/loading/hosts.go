@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -45,6 +46,7 @@ func (s Service) RetractionsOfParts(ctx context.Context, req *picketv1.RetractDo
 				return resp.GetOps(), err
 			})
 			hosts, given := tracer.Hosts(id)
+			var doubted []string
 			for _, host := range hosts {
 				if passed[host.ID] {
 					continue
@@ -55,6 +57,8 @@ func (s Service) RetractionsOfParts(ctx context.Context, req *picketv1.RetractDo
 					return refusal.Unavailable(refusal.Unreachable, "nothing was done, since %q has a part of %q, and can't be read (%s): "+
 						"try again, or retract all of it first", host.ID, id, refusal.Message(err))
 				case r == nil:
+				case host.IsDoubted && !slices.Contains(req.GetAlso(), host.ID):
+					doubted = append(doubted, strconv.Quote(host.ID))
 				case mayBeChance && !slices.Contains(req.GetAlso(), host.ID):
 					return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "nothing was done, since the chunks %v of %q have "+
 						"a little of %q amid text of their own, perhaps by chance: look at them, and name that document "+
@@ -62,6 +66,11 @@ func (s Service) RetractionsOfParts(ctx context.Context, req *picketv1.RetractDo
 				default:
 					found[i] = append(found[i], r)
 				}
+			}
+			if len(doubted) > 0 {
+				return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "nothing was done, since %s took text from %q or "+
+					"from another file that has had one of its names, and release 0.1.2 didn't record which: look at them, and name "+
+					"each document in --also to retract that text too, or in --spare to leave it", refusal.List(doubted), id)
 			}
 			return tracer.Err()
 		})

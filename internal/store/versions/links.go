@@ -119,7 +119,7 @@ func (w *writer) standingLinks(from, to string) []link {
 	if isVacant(v) {
 		since = v.Number + 1
 	}
-	return slices.DeleteFunc(links, func(l link) bool { return l.First < since && !l.isPending(v) })
+	return slices.DeleteFunc(links, func(l link) bool { return l.Through > 0 || l.First < since && !l.isPending(v) })
 }
 
 // announce records that text that a document had until some version is at another id, or will be with its next put.
@@ -130,6 +130,9 @@ func (w *writer) announce(from, to string, kind wire.MoveRecord_Kind, last uint6
 	}
 	for _, l := range w.standingLinks(from, to) {
 		if l.Last == last {
+			if kind == exact && !l.isMove() && !l.Awaited && l.First < taker.Number { // its first version may have other text
+				kind = guessed
+			}
 			w.changeLink(l, func() { l.strengthen(kind); l.Kind = w.kindFor(l, taker) })
 			return l, true
 		}

@@ -21,11 +21,14 @@ func (t *Tracer) Hosts(id string) (hosts []Place, given fingerprint.Passages) {
 	for _, p := range t.w.newWalk().later(id) {
 		whole[p.id], wasFile[p.id] = whole[p.id] || p.isPresent(), true
 	}
-	k := t.w.newWalk()
-	k.parts = true
+	k, strict, undoubted := t.w.newWalk(), t.w.newWalk(), map[string]bool{}
+	k.parts, strict.parts, strict.undoubted = true, true, true
+	for _, p := range presentAmong(strict.later(id)) {
+		undoubted[p.id] = true
+	}
 	for _, p := range presentAmong(k.later(id)) {
 		if p.isLive() && !whole[p.id] {
-			hosts = append(hosts, Place{ID: p.id, First: p.first, Record: p.latest})
+			hosts = append(hosts, Place{ID: p.id, First: p.first, Record: p.latest, IsDoubted: !undoubted[p.id]})
 		}
 	}
 	for _, l := range k.partsFollowed {

@@ -37,7 +37,9 @@ func (s placesByID) has(id string, number uint64) bool {
 type step struct {
 	id     string
 	number uint64
-	sure   bool
+	// through is as in wire.MoveRecord.
+	through uint64
+	sure    bool
 	// isFile says that a file's link led here. Nothing tells an edit of it from another file that is saved over it.
 	isFile bool
 	// over is the link that led here, if the text may have come only with the next version.
@@ -49,7 +51,9 @@ type step struct {
 type walk struct {
 	*writer
 	// parts says that it also follows the links that carry only some sentences.
-	parts     bool
+	parts bool
+	// undoubted leaves out those of them that may be from another file.
+	undoubted bool
 	histories map[string]*history
 	taken     map[step]bool
 	queue     []step
@@ -103,7 +107,7 @@ func (k *walk) later(id string) []place {
 }
 
 func (k *walk) follow(l link, sure bool) {
-	if (l.Kind != part || k.parts) && !k.isCopy(l, k.of(l.from)) {
+	if (l.Kind != part || k.parts && (!k.undoubted || !l.Doubted)) && !k.isCopy(l, k.of(l.from)) {
 		if k.cross(l, sure); !l.isMove() {
 			k.partsFollowed = append(k.partsFollowed, l)
 		}
@@ -111,7 +115,7 @@ func (k *walk) follow(l link, sure bool) {
 }
 
 func (k *walk) cross(l link, sure bool) {
-	s := step{id: l.to, number: l.First, sure: sure && k.isSure(l), isFile: l.Kind != named}
+	s := step{id: l.to, number: l.First, through: l.Through, sure: sure && k.isSure(l), isFile: l.Kind != named}
 	if l.Awaited {
 		s.over, s.from = l.MoveRecord, l.from
 	}
@@ -123,6 +127,9 @@ func (k *walk) onward() (places []place) {
 	for s, ok := k.next(); ok; s, ok = k.next() {
 		h := k.of(s.id)
 		p := place{id: s.id, first: s.number, last: h.endOf(s.number), latest: h.Version, arrivedSure: s.sure}
+		if s.through > 0 {
+			p.last = min(p.last, s.through)
+		}
 		p.sure = s.sure && (!s.isFile || p.last <= p.first)
 		places = append(places, p)
 		for _, l := range h.links {

@@ -40,8 +40,6 @@ type draft struct {
 	// movedTo is the ids that it has left for. isRenamed says that it went unchanged.
 	movedTo   []string
 	isRenamed bool
-	// isForgotten says that it was deleted, and that an earlier release then gave its id to another file without a trace.
-	isForgotten bool
 	// replaced is the version before it, if its id had a file then or has got the very same one back.
 	replaced *draft
 }
@@ -74,6 +72,8 @@ type folder struct {
 	all    []*draft
 	// split has the pairs of ids that a split has joined under an earlier release.
 	split map[string]bool
+	// is012 says that the earlier release also records transfers.
+	is012 bool
 }
 
 func newFolder(t *testing.T, seed uint64) *folder {
@@ -99,9 +99,6 @@ func (f *folder) save(id string, text []string, parents map[*draft]tie) {
 		}
 		if before.deleted && slices.Equal(before.text, text) && f.protocol == wire.Protocol {
 			d.parents[before] = certain // nothing tells it from the file that was deleted
-		}
-		for v := before; v != nil && before.deleted && f.protocol < wire.Protocol; v = v.replaced {
-			v.isForgotten = true
 		}
 		if !before.gone || d.parents[before] == certain {
 			d.replaced = before
@@ -157,18 +154,21 @@ func (f *folder) night() {
 	isDivisible := !slices.ContainsFunc(head, func(sentence string) bool { return slices.Contains(tail, sentence) })
 	acts := 12
 	if f.protocol < wire.Protocol { // which recorded only withdrawals
-		acts = 7
+		if acts = 7; f.is012 {
+			acts = 11
+		}
 	}
 	switch act := f.rand.IntN(acts); {
 	case act == 0 || len(free) < 2:
-		f.withdraw(f.leave(a, false))
+		f.remove(a)
 	case act == 1 || len(a.text) < 4:
 		f.save(a.id, slices.Concat(a.text, f.text(2)), map[*draft]tie{a: certain})
-	case f.protocol < wire.Protocol && f.repeatsASplit(a, b, free[0], free[1]):
+	case f.protocol < wire.Protocol && !f.is012 && f.repeatsASplit(a, b, free[0], free[1]):
 	case act == 2:
 		f.withdraw(f.leave(a, false, free[0]))
 		f.save(free[0], a.text, map[*draft]tie{a: certain})
 	case act == 3:
+		f.transferAs012(a.id, free[0], a.text)
 		f.withdraw(f.leave(a, true, free[0]))
 		f.save(free[0], slices.Concat(a.text, f.text(1)), map[*draft]tie{a: inferred})
 	case act == 4: // a takes the name that b leaves
@@ -178,10 +178,13 @@ func (f *folder) night() {
 		f.save(free[0], b.text, map[*draft]tie{b: certain})
 		f.save(b.id, a.text, map[*draft]tie{a: certain})
 	case act == 5:
+		f.transferAs012(a.id, free[0], head)
+		f.transferAs012(a.id, free[1], tail)
 		f.withdraw(f.leave(a, true, free[0], free[1]))
 		f.save(free[0], head, map[*draft]tie{a: inferred})
 		f.save(free[1], tail, map[*draft]tie{a: inferred})
 	case act == 6:
+		f.transferAs012(a.id, b.id, a.text)
 		f.withdraw(f.leave(a, true, b.id))
 		f.save(b.id, slices.Concat(b.text, a.text), map[*draft]tie{a: inferred, b: certain})
 	case act == 9: // an unrelated file with the same footer is saved over it
@@ -201,12 +204,27 @@ func (f *folder) night() {
 		f.save(a.id, head, map[*draft]tie{a: certain})
 		f.save(free[0], tail, map[*draft]tie{a: inferred})
 	default:
+		f.transferAs012(a.id, free[0], a.text)
 		f.save(free[0], a.text, map[*draft]tie{a: loose})
 		a.copies = append(a.copies, f.latest[free[0]])
 	}
 }
 
-// repeatsASplit reports whether a move could overwrite the record of a split. No upgrade can bring that back.
+// remove records what a deletion cuts, as an import now does.
+func (f *folder) remove(a *draft) {
+	if f.protocol == wire.Protocol {
+		f.transfer(a.id, "", a.text)
+	}
+	f.withdraw(f.leave(a, false))
+}
+
+func (f *folder) transferAs012(from, to string, text []string) {
+	if f.is012 && f.protocol < wire.Protocol {
+		f.transfer(from, to, text)
+	}
+}
+
+// repeatsASplit reports whether a move could overwrite the record of a split. Only its transfers can bring that back.
 func (f *folder) repeatsASplit(a, b *draft, free ...string) bool {
 	return slices.ContainsFunc(append(free, b.id), func(id string) bool { return f.split[a.id+" "+id] || f.split[b.id+" "+id] })
 }
@@ -284,6 +302,9 @@ func (f *folder) check(precise bool) {
 		must := f.served(d.heirs(inferred))
 		for _, cmd := range []*wire.VersionCommand{retractionOf(id), holdOf(id)} {
 			reached, may := f.reach(cmd), must
+			if f.is012 && cmd.Retention == nil {
+				reached = slices.AppendSeq(reached, maps.Keys(f.hostsOf(id)))
+			}
 			require.Subset(f.t, reached, must, "%v", cmd)
 			if d.gone && cmd.Retention == nil {
 				may = f.served(d.heirs(stray))
@@ -297,9 +318,7 @@ func (f *folder) check(precise bool) {
 		doubted := f.doubtedBy(id)
 		erased, dropped := f.purge(id, doubted, nil)
 		require.Subset(f.t, erased, must, "purge of %s", id)
-		heirs := d.heirs(inferred)
-		maps.DeleteFunc(heirs, func(heir *draft, _ bool) bool { return heir.isForgotten })
-		require.Subset(f.t, copiesOf(dropped), copiesOf(heirs, d.sources(inferred)), "purge of %s", id)
+		require.Subset(f.t, copiesOf(dropped), copiesOf(d.heirs(inferred), d.sources(inferred)), "purge of %s", id)
 		if precise {
 			f.checkDoubts(d, doubted, dropped)
 		}
@@ -356,7 +375,7 @@ func seeds(n uint64, rare ...uint64) []uint64 {
 }
 
 func TestAnActOnAnyIDReachesThePlacesOfItsFileAndNoOthers(t *testing.T) {
-	for _, seed := range seeds(60, 291, 479, 491, 1421) {
+	for _, seed := range seeds(60, 291, 479, 491, 1364, 1421, 2952) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFolder(t, seed)
@@ -371,12 +390,16 @@ func TestAnActOnAnyIDReachesThePlacesOfItsFileAndNoOthers(t *testing.T) {
 	}
 }
 
-func TestAnActReachesThePlacesThatAnEarlierReleaseRecorded(t *testing.T) {
+func TestAnActReachesThePlacesThatAnEarlierReleaseRecorded(t *testing.T) { checkUpgrades(t, false) }
+
+func TestAnActReachesThePartsThatRelease012Recorded(t *testing.T) { checkUpgrades(t, true) }
+
+func checkUpgrades(t *testing.T, is012 bool) {
 	for _, seed := range seeds(30, 46, 329) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFolder(t, seed)
-			f.protocol = 3
+			f.protocol, f.is012 = 3, is012
 			for range 30 {
 				f.night()
 			}

@@ -120,7 +120,18 @@ func isSameText(a, b *wire.Version) bool { return areComparable(a, b) && sketchO
 func isOtherText(a, b *wire.Version) bool { return areComparable(a, b) && sketchOf(a) != sketchOf(b) }
 
 func isUnrelated(a, b *wire.Version) bool {
-	return areComparable(a, b) && sketchOf(a).Likeness(sketchOf(b)) < alike && len(sentences(a).Among(sentences(b))) == 0
+	return areComparable(a, b) && sketchOf(a).Likeness(sketchOf(b)) < alike && len(lastSentences(a).Among(sentences(b))) == 0
+}
+
+// lastSentences adds to the sample of a deleted file all that its deletion cut.
+func lastSentences(v *wire.Version) fingerprint.Passages {
+	all := sentences(v)
+	for _, cut := range v.Transfers {
+		if cut.Last == v.Number {
+			all = all.Union(cut.Passages)
+		}
+	}
+	return all
 }
 
 func sentences(v *wire.Version) fingerprint.Passages {

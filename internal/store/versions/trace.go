@@ -33,6 +33,8 @@ type Place struct {
 	Sure bool
 	// IsHost says that the text has joined a file that was there before.
 	IsHost bool
+	// IsDoubted is set by Hosts. It says that the part may be of another file, which has had one of the same ids.
+	IsDoubted bool
 }
 
 // IsPending reports whether the text has yet to be put.

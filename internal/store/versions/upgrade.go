@@ -39,12 +39,16 @@ func (Machine) Upgrade(tx state.Txn) error {
 	return w.err
 }
 
+func mayLackLinks(v *wire.Version) bool {
+	return v.MovedTo != "" || slices.ContainsFunc(v.Transfers, mayBeUnlinked)
+}
+
 // noticeRawMoves starts the upgrade again if a restore or a catch-up has written a move that may have no link.
 func (w *writer) noticeRawMoves(raw *wire.RawWrite) {
 	if slices.ContainsFunc(raw.GetEntries(), func(e *wire.RawWrite_Entry) bool {
 		var v wire.Version
 		return w.err == nil && (bytes.HasPrefix(e.Key, keys.AllMovesPrefix) ||
-			keys.BucketOf(e.Key) < keys.Partitions && v.UnmarshalVT(e.Value) == nil && v.MovedTo != "")
+			keys.BucketOf(e.Key) < keys.Partitions && v.UnmarshalVT(e.Value) == nil && mayLackLinks(&v))
 	}) {
 		w.delete(keys.LinkedKey)
 	}
@@ -71,7 +75,7 @@ func (w *writer) convertSome() (done bool) {
 	for read := len(moved); next < keys.Partitions && read < recordsAStep && w.err == nil; next++ {
 		for _, op := range w.scan(next.Key("")) {
 			var v wire.Version
-			if read++; v.UnmarshalVT(op.Value) == nil && v.MovedTo != "" {
+			if read++; v.UnmarshalVT(op.Value) == nil && mayLackLinks(&v) {
 				w.convertMoves(string(keys.Name(op.Key)))
 			}
 		}
@@ -91,7 +95,7 @@ func (w *writer) readEarlierMoves() map[string][]string {
 	return w.linking.earlierMoves
 }
 
-// convertMoves makes links of the moves from a document that have none.
+// convertMoves makes links of the moves and transfers from a document that have none.
 func (w *writer) convertMoves(id string) {
 	recorded := w.readEarlierMoves()[id]
 	if w.linking.converted[id] {
@@ -99,6 +103,7 @@ func (w *writer) convertMoves(id string) {
 	}
 	w.linking.converted[id] = true
 	v := w.load(id)
+	transfers := w.unlinkedTransfers(id, v)
 	var converted []link
 	for _, to := range recorded {
 		key := keys.Under(keys.MovesPrefix(to), id)
@@ -111,8 +116,16 @@ func (w *writer) convertMoves(id string) {
 	for _, to := range nextPlaces(v) {
 		converted = w.convert(converted, link{id, to, &wire.MoveRecord{Last: v.Number}}, v)
 	}
+	if len(converted)+len(transfers) == 0 {
+		return
+	}
+	known, moves := w.history(id), map[string]*wire.MoveRecord{}
 	for _, l := range converted {
 		w.linkOtherStays(l, v)
+		moves[l.to] = l.MoveRecord
+	}
+	for _, t := range transfers {
+		w.convertTransfer(id, known, t, moves[t.To])
 	}
 }
 
@@ -127,7 +140,7 @@ func isTimed(move *wire.MoveRecord, giver, taker *wire.Version) bool {
 }
 
 // convert stores a link for a move that has none, and appends the move. The link is exact only if both ids still have
-// the same text.
+// the versions that it joins, with the same text.
 func (w *writer) convert(converted []link, move link, giver *wire.Version) []link {
 	isKnown := func(known link) bool { return known.isMove() && known.Last == move.Last }
 	if move.from == move.to || keys.IsCopy(move.to) || slices.ContainsFunc(w.linksBetween(move.from, move.to), isKnown) {
@@ -135,7 +148,7 @@ func (w *writer) convert(converted []link, move link, giver *wire.Version) []lin
 	}
 	taker := w.load(move.to)
 	l := link{move.from, move.to, &wire.MoveRecord{Kind: guessed, Last: move.Last, First: max(move.First, 1), MayRepeat: move.MayRepeat}}
-	if giver.Number == l.Last && isSameText(giver, taker) {
+	if giver.Number == l.Last && taker.Number <= l.First && isSameText(giver, taker) {
 		l.Kind = exact
 	}
 	l.Awaited = l.First > taker.Number
@@ -147,10 +160,13 @@ func (w *writer) convert(converted []link, move link, giver *wire.Version) []lin
 // One record stood for all moves between the ids, and its first version could be one that the file then replaced.
 func (w *writer) linkOtherStays(move link, giver *wire.Version) {
 	taker, firsts, lasts := w.history(move.to), []uint64{max(move.First, 1)}, []uint64{move.Last}
+	isRuledOut := len(taker.movesAt(taker.Number)) == 0 && giver.Number == move.Last && isUnrelated(giver, taker.Version)
+	var through uint64
+	if isRuledOut { // which says nothing of the versions before the latest
+		through = taker.Number - 1
+	}
 	for _, end := range taker.ends {
-		isStillThere := taker.endOf(end+1) == taker.Number && len(taker.movesAt(taker.Number)) == 0
-		isRuledOut := isStillThere && giver.Number == move.Last && isUnrelated(giver, taker.Version)
-		if !isRuledOut && (end == move.First || end > move.First && move.Last > 1) {
+		if (!isRuledOut || end < through) && (end == move.First || end > move.First && move.Last > 1) {
 			firsts = append(firsts, end+1)
 		}
 	}
@@ -160,7 +176,7 @@ func (w *writer) linkOtherStays(move link, giver *wire.Version) {
 	for i, last := range lasts {
 		for j, first := range firsts {
 			if i+j > 0 {
-				w.saveLink(link{move.from, move.to, &wire.MoveRecord{Kind: guessed, Last: last, First: first}})
+				w.saveLink(link{move.from, move.to, &wire.MoveRecord{Kind: guessed, Last: last, First: first, Through: through}})
 			}
 		}
 	}
