@@ -1,6 +1,8 @@
 package fingerprint
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -26,4 +28,30 @@ func TestASentenceIsFoundAroundAnyNumberOfNotes(t *testing.T) {
 func TestAClauseIsFoundUnderALongNumeral(t *testing.T) {
 	positions, _ := Mark(texts("(xxxviii) damage by rivers and tides."), nil).Find(texts("(xl) damage by rivers and tides."))
 	require.Equal(t, []uint32{0}, positions)
+}
+
+func TestASentenceWithSmallNumbersIsFoundWithAnyNumberOfFootnotes(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for range 300 {
+		form := pick(r, "The board admits that %d of the 3 zebra claims were valid all along.", "12 of us knew of %d claims and hid them for 30 days")
+		retracted := fmt.Sprintf(form, 2)
+		marks, words := Mark(texts(retracted), nil), strings.Fields(retracted)
+		for _, i := range r.Perm(len(words))[:r.IntN(len(words))] {
+			if !startsWithDigit(words[i]) {
+				words[i] += fmt.Sprint(" ", 1+r.IntN(40))
+			}
+		}
+		positions, _ := marks.Find(texts(fmt.Sprintf(form, 1), "Hail is covered.", strings.Join(words, " "), "So is rot."))
+		require.Equal(t, []uint32{2}, positions, words)
+	}
+}
+
+func TestASentenceIsFoundWhenANumeralWithinItChanges(t *testing.T) {
+	numerals := []string{"ii", "xxvii", "xxviii", "xl", "lxxxviii", "cxiv", "XXVII"}
+	for _, form := range []string{"The insurer admits (%s) that it was valid.", "We agree to (%s) pay for it all.", "We admit: %s) it was valid."} {
+		for i, numeral := range numerals[1:] {
+			positions, _ := Mark(texts(fmt.Sprintf(form, numerals[i])), nil).Find(texts(fmt.Sprintf(form, numeral)))
+			require.Contains(t, positions, uint32(0), form, numeral)
+		}
+	}
 }

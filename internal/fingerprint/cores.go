@@ -1,80 +1,109 @@
 package fingerprint
 
 import (
-	"regexp"
+	"iter"
 	"slices"
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
-// A clause that moves to another file gets that file's numbers, footnotes, links and layout. What stays is its core:
-// the sentence without its decorations and accents, and without its number, its labels and the lesser cells of its row.
+// A clause that moves to another file gets that file's numbers, footnotes, links and layout. So a sentence is also known by
+// its cores: each part of it that stands alone, without decorations, accents and number. No part is chosen over another,
+// so whether something is a core never depends on what stands beside it.
 
-// label ends with a colon or a dash, or with its line. Then the groups are its last word, and the capital that follows.
-var label = regexp.MustCompile(`^[^\n]*?(?::[*_]*\s+| -{1,2} | ?— ?| – )|^(?:[^\n]* )?(\S+) *\r?\n\s*([*_"“]*\p{Lu})`)
+type core struct {
+	text string
+	// spansOthers says that a shorter core is within it.
+	spansOthers bool
+}
 
-// eachCore gives the folded core of each of some chunks' sentences.
-func eachCore(chunks []*picketv1.Chunk, visit func(core []byte)) {
-	for _, chunk := range chunks {
-		plain := withoutMarkup(withoutMarksWhere(chunk.GetText(), isLikelyMark))
-		f := foldChunks([]*picketv1.Chunk{{Text: unaccented(plain)}})
-		start := 0
-		for i, end := range f.sentenceEnds {
-			text, core := f.openings[i], f.text[start:end]
-			if i+1 < len(f.openings) {
-				text = text[:len(text)-len(f.openings[i+1])]
+// coresIn gives the cores of all sentences of some chunks. Where decimals may be a footnote's mark, it gives both readings.
+func coresIn(chunks []*picketv1.Chunk) iter.Seq[core] {
+	return func(yield func(core) bool) {
+		for _, chunk := range chunks {
+			var cores []core
+			for _, whole := range writtenSentences(unaccented(withoutMarkup(withoutMarksWhere(chunk.GetText(), isLikelyMark)))) {
+				cores = append(cores, coresOf(whole)...)
+				if parted := withoutMarksOnFigures(whole); parted != whole {
+					for _, part := range writtenSentences(parted) {
+						cores = append(cores, coresOf(part)...)
+					}
+				}
 			}
-			if bare := coreOf(text); len(bare) < len(text) {
-				core = fold(bare)
+			for _, c := range cores {
+				if !yield(c) {
+					return
+				}
 			}
-			start = end
-			visit(core)
 		}
 	}
 }
 
-// coreOf takes nothing away that would leave too little to tell one sentence from another.
-func coreOf(text string) string {
-	if strings.ContainsFunc(text, isCellBreak) {
-		if cells := strings.FieldsFunc(text, isCellBreak); len(cells) > 0 {
-			if cell := slices.MaxFunc(cells, func(a, b string) int { return countWords(a) - countWords(b) }); standsAlone(cell) {
-				text = cell
-			}
+// writtenSentences parts a text where folding does.
+func writtenSentences(text string) []string {
+	f := foldChunks([]*picketv1.Chunk{{Text: text}})
+	for i := 0; i+1 < len(f.openings); i++ {
+		f.openings[i] = f.openings[i][:len(f.openings[i])-len(f.openings[i+1])]
+	}
+	return f.openings[:len(f.sentenceEnds)]
+}
+
+// coresOf returns a sentence's cores. If no part of it stands alone, that is all of it.
+func coresOf(whole string) (cores []core) {
+	for cell := range strings.FieldsFuncSeq(whole, isCellBreak) {
+		if standsAlone(cell) {
+			cores = append(cores, coresOfCell(cell, len(cell) < len(whole))...)
 		}
 	}
-	for range mostLabels {
-		if number := numberingOf(text); number != "" && len(fold(text[len(number):])) >= shortSentence {
-			text = text[len(number):]
+	if len(cores) == 0 {
+		return []core{{text: unnumbered(whole)}}
+	}
+	return cores
+}
+
+// coresOfCell takes each field by itself. A break may be the clause's own, so it also takes the rest of the cell from the
+// first few breaks and the last few.
+func coresOfCell(cell string, isInRow bool) (cores []core) {
+	fields := slices.DeleteFunc(fieldStarts(cell, isInRow), func(start int) bool { return isPadding(cell[:start], cell[start:]) })
+	starts := slices.Concat([]int{0}, fields, likelyStarts(cell), subjectStarts(cell))
+	slices.Sort(starts)
+	starts = slices.Compact(starts)
+	add := func(part string, spansOthers bool) {
+		if part = unnumbered(part); standsAlone(part) {
+			cores = append(cores, core{part, spansOthers})
 		}
-		rest, hasLabel := withoutLabel(text)
-		if !hasLabel || !standsAlone(rest) {
-			break
+	}
+	end := len(cell)
+	for i, start := range slices.Backward(starts) {
+		add(cell[start:end], false)
+		if end < len(cell) && isNearAnEnd(i-1, len(starts)-1) {
+			add(cell[start:], len(cores) > 0)
 		}
-		text = rest
+		end = start
+	}
+	return cores
+}
+
+// isPadding tells the spaces that justify or indent a line of prose from a gap between columns.
+func isPadding(before, after string) bool {
+	last := lastWord(before)
+	if !strings.HasSuffix(before, "  ") || strings.TrimRight(last, ":*-–—") != last {
+		return false
+	}
+	return !strings.HasSuffix(before, "   ") || goesOn(last) || !beginsAnew(after)
+}
+
+// unnumbered takes nothing away that would leave too little to tell one sentence from another.
+func unnumbered(text string) string {
+	if number := numberingOf(text); number != "" && len(fold(text[len(number):])) >= shortSentence {
+		return text[len(number):]
 	}
 	return text
 }
 
-// withoutLabel spares the pattern, which is slow, all but a beginning that has one of its signs.
-func withoutLabel(text string) (_ string, hasLabel bool) {
-	text = strings.TrimSpace(text)
-	head := text[:min(len(text), longestNumbering)]
-	if !strings.ContainsAny(head, ":\n-–—") {
-		return text, false
-	}
-	switch at := label.FindStringSubmatchIndex(head); {
-	case at == nil:
-		return text, false
-	case at[2] < 0:
-		return text[at[1]:], true
-	default:
-		return text[at[4]:], !goesOn(head[at[2]:at[3]])
-	}
-}
-
-// standsAlone reports whether part of a sentence is more than a stock phrase, or else is a finished statement.
+// standsAlone reports whether part of a sentence is more than a stock phrase, or else is a statement.
 func standsAlone(part string) bool {
 	size := len(fold(part))
-	return size >= phraseSize || size >= openingSize && endsWithStop(part)
+	return size >= phraseSize || size >= openingSize && endsWithStop(part) || size >= shortSentence && isStatement(part)
 }

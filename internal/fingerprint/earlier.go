@@ -75,6 +75,7 @@ func (m Marks) Missing(chunks []*picketv1.Chunk, space Space) Marks {
 		for text := range sentencesOf(headingLine.ReplaceAllString(chunk.GetText(), "")) {
 			if own := markPassage(text, kindOf(text)); doubted.hasAs(own, earlierSentence, earlierAnywhere) {
 				missing = append(append(missing, own), markParts(text)...)
+				missing = append(append(missing, markSkeletons(text)...), markRows(text, func() map[string]bool { return nil })...)
 			}
 		}
 	}

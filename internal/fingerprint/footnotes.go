@@ -60,7 +60,7 @@ func hasDigitOnWord(text string) bool {
 
 // A letter in brackets is a note's mark too, unless it follows such a word, or a number.
 var (
-	noteLetter = regexp.MustCompile(`(\pL+\p{Ll}{2}[.,;:!?"'”’]*)(?: ?\((?:[a-z]|[ivx]{2,4})\)| ?\[[a-z]\]|\(\d{1,2}\)|[ᵃᵇᶜᵈᵉᶠᵍʰ])$`)
+	noteLetter = regexp.MustCompile(`(\pL+\p{Ll}[.,;:!?"'”’]*)(?: ?\((?:[a-z]|` + roman + `)\)| ?\[[a-z]\]|\(\d{1,2}\)|[ᵃᵇᶜᵈᵉᶠᵍʰ])$`)
 	cited      = regexp.MustCompile(`^(?i:(?:sub)?(?:article|paragraph|point|rule|` + takesACode + `)s?) ?[(\[]`)
 )
 
@@ -98,8 +98,7 @@ var likelyMark = regexp.MustCompile(`^[^\pL\d]*[\pL'’–—-]+(?:["'”’)]*\
 // Within a document any may be a mark. Between files, a reference is often all that tells two letters' sentences apart.
 func isLikelyMark(word, rest string) bool {
 	parts := likelyMark.FindStringSubmatch(word)
-	next, _ := utf8.DecodeRuneInString(strings.TrimSpace(rest))
-	return parts != nil && (!strings.ContainsAny(parts[1], ".:") || !unicode.IsLower(next))
+	return parts != nil && (!strings.ContainsAny(parts[1], ".:") || beginsAnew(rest))
 }
 
 // withoutMarksWhere leaves out the marks of the words that pass a test, which also gets the text after them.
@@ -116,15 +115,78 @@ func withoutMarksWhere(text string, test func(word, rest string) bool) string {
 		for i < len(text) && strings.IndexByte(spaces, text[i]) < 0 {
 			i++
 		}
-		if !test(text[start:i], text[i:]) {
+		word, isMarked := withoutMarkAfterSign(text[start:i], text[i:])
+		if !isMarked && !test(word, text[i:]) {
 			continue
 		}
+		if !isMarked {
+			word = plainMark.ReplaceAllStringFunc(word, withoutPlainMark)
+		}
 		out.WriteString(text[copied:start])
-		out.WriteString(plainMark.ReplaceAllStringFunc(text[start:i], withoutPlainMark))
+		out.WriteString(word)
 		copied = i
 	}
 	if copied == 0 {
 		return text
+	}
+	return out.String() + text[copied:]
+}
+
+// After a short word, an abbreviation or a figure, only punctuation shows that digits are a mark. The groups are what stays.
+const markDigits = `[1-9]\d?(?:,\d{1,2})*`
+
+var (
+	markAnywhere = regexp.MustCompile(`^([^\pL\d]*(?:(?i:ltd|inc|co|corp|plc|llc|llp|bros|etc|jr|sr|\pL(?:\.\pL)+)\.[,;)]?|Ltd|Inc|` +
+		`\pL{2,}["”’)]*[,;"”)]|(?:19|20)\d\d,|\d+(?:,\d{3})+,|[\d.,]*\d[%)”][.,;]?))` + markDigits + `([.,;]?)$`)
+	markAtTheEnd = regexp.MustCompile(`^((?:[^\pL\d]*(?:\pL{2,}|[\d.,]*\d(?:k|m|bn|p|st|nd|rd|th))|(?:19|20)\d\d)["”’)]*\.["”’)]*)` +
+		markDigits + `$`)
+	beforeNumber = wordSet(`no nos nr pp cl ch ss id rs art para sec fig vol ref reg rev ver sch tab apt ext
+		jan feb mar apr jun jul aug sep oct nov dec`)
+)
+
+// withoutMarkAfterSign takes a word, and the text after it.
+func withoutMarkAfterSign(word, rest string) (_ string, isMarked bool) {
+	if parts := markAnywhere.FindStringSubmatch(word); parts != nil {
+		return parts[1] + parts[2], true
+	}
+	if parts := markAtTheEnd.FindStringSubmatch(word); parts != nil && beginsAnew(rest) && !beforeNumber[string(fold(parts[1]))] {
+		return parts[1], true
+	}
+	return word, false
+}
+
+// beginsAnew reports whether a sentence may have ended before some text. A small letter may begin only a cell or a row.
+func beginsAnew(rest string) bool {
+	words := strings.TrimLeftFunc(rest, unicode.IsSpace)
+	if next, _ := utf8.DecodeRuneInString(words); !unicode.IsLower(next) {
+		return true
+	}
+	gap := rest[:len(rest)-len(words)]
+	if strings.Contains(gap, "\n") {
+		gap, _, _ = strings.Cut(words, "\n")
+	}
+	return strings.ContainsFunc(gap, isCellBreak)
+}
+
+// markOnFigure's group is the mark.
+var markOnFigure = regexp.MustCompile(`\d\.(` + markDigits + `)(?:\s|$)`)
+
+// withoutMarksOnFigures leaves out what seem to be the decimals of a figure that ends a statement with no other full stop.
+// It is for comparing files. Within a document, other pence are a correction.
+func withoutMarksOnFigures(text string) string {
+	// reach is enough bytes for the words of a statement.
+	const reach = 128
+	if !anyAfter(text, ".", startsWithDigit) {
+		return text
+	}
+	var out strings.Builder
+	copied := 0
+	for _, at := range markOnFigure.FindAllStringSubmatchIndex(text, -1) {
+		cells := strings.FieldsFunc(text[max(0, at[0]-reach):at[2]], isCellBreak)
+		if isStatement(cells[len(cells)-1]) && beginsAnew(text[at[3]:]) {
+			out.WriteString(text[copied:at[2]])
+			copied = at[3]
+		}
 	}
 	return out.String() + text[copied:]
 }
@@ -330,7 +392,7 @@ var (
 	falseTenths   = regexp.MustCompile(`(\d\.)\d` + sentenceIsOver)
 )
 
-const sentenceIsOver = `(\s+[^\s\p{Ll}]|\s*$)`
+const sentenceIsOver = `(\s+[^\s\p{Ll}]|\s*$| *\t|\s*\n[^\n|\t]*[|\t])`
 
 // withoutDecimals applies one of those patterns, unless no digit follows a point.
 func withoutDecimals(pattern *regexp.Regexp, text string) string {

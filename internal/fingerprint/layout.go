@@ -26,13 +26,13 @@ var decorations = []struct {
 	{has("^"), regexp.MustCompile(`\^\d{1,3}(?:,\d{1,3})*\^`)},
 	{mayHaveFootnotes, regexp.MustCompile(`\[\^[^\]\s]+\]|\[\d{1,3}\]|[⁰¹²³⁴-⁹]+`)},
 	// The numbers and letters of clauses: within a sentence, after one, and at the start of a line.
-	{has(")"), regexp.MustCompile(`([:;,] (?:and |or )?)\(?(?:[a-z]|[ivx]{1,5}|\d{1,2})\)\s`)},
+	{has(")"), regexp.MustCompile(`([:;,] (?:and |or )?)\(?(?:[a-z]|` + roman + `|\d{1,2})\)\s`)},
 	{mayHaveClauseAfterStop, regexp.MustCompile(`(\. )` + clauseNumber)},
 	{mayHaveClauseOnALine, regexp.MustCompile(`(\n[ \t>*_|+-]*)` + clauseNumber)},
 }
 
 // A number without a bracket or a full stop is that of a clause only if a capital follows it.
-const clauseNumber = `(?:(?:\(?(?:\d{1,3}(?:\.\d{1,3})*|[a-zA-Z]|[ivx]{1,5}|[IVX]{1,5})[.)][*_]*\s+)+|` +
+const clauseNumber = `(?:(?:\(?(?:\d{1,3}(?:\.\d{1,3})*|[a-zA-Z]|` + roman + `)[.)][*_]*\s+)+|` +
 	`\d{1,3}(?:\.\d{1,3})*[*_]*[ \t|]+([*_"“]*\p{Lu}[\p{Ll} ]))`
 
 func has(sign string) func(string) bool {
@@ -51,9 +51,8 @@ func mayHaveClauseOnALine(text string) bool {
 
 // mayBeClauseNumber is false of a text that begins with an ordinary word.
 func mayBeClauseNumber(text string) bool {
-	const longestNumeral = 5
-	head := text[:min(len(text), longestNumeral+1)]
-	return startsWithDigit(text) || strings.ContainsAny(head, "(.)")
+	rest := strings.TrimLeft(text, "ivxlcIVXLC")
+	return startsWithDigit(text) || strings.ContainsAny(rest[:min(len(rest), len("a."))], "(.)")
 }
 
 // anyAfter reports whether what follows some occurrence of a sign passes a test.
@@ -94,6 +93,7 @@ func (f *finder) searchLaidOut(chunks []*picketv1.Chunk) {
 	}
 	bare := f.in(paragraphs)
 	bare.findWhole()
+	bare.findSkeletons()
 	var continuations []int
 	for i := 1; i < len(paragraphs); i++ {
 		if first, _ := utf8.DecodeRuneInString(strings.TrimSpace(paragraphs[i].GetText())); unicode.IsLower(first) {

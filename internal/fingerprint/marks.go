@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
@@ -60,6 +61,10 @@ const (
 	titleCompared
 	withheldKey
 	rememberedExcerpt
+	// keyedCell is found only in a row: see cells.go.
+	keyedCell
+	// skeleton is found only among many small numbers: see skeletons.go.
+	skeleton
 )
 
 // exactValue is the kind of most Values.
@@ -178,6 +183,7 @@ func MarkAll(retracted, kept []*picketv1.Chunk) (_ Marks, complete bool) {
 func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bool) {
 	var chunks, sentences []mark
 	complete = true
+	servedCells := sync.OnceValue(func() map[string]bool { return cellsOf(kept) })
 	for _, chunk := range retracted {
 		if text := fold(chunk.GetText()); len(text) > 0 {
 			chunks = append(chunks, markPassage(chunk.GetText(), anywhere))
@@ -187,12 +193,12 @@ func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bo
 		if !complete {
 			continue
 		}
-		own := markLayouts(chunk.GetText())
+		own := append(markLayouts(chunk.GetText()), markRows(chunk.GetText(), servedCells)...)
 		for _, spelt := range markedSpellings(chunk) {
 			if m := markPassage(spelt, anywhere); m.length() >= shortSentence {
 				chunks = append(chunks, m)
 			}
-			own = append(own, markLayouts(spelt)...)
+			own = slices.Concat(own, markLayouts(spelt), markRows(spelt, servedCells))
 		}
 		if sentences = append(sentences, setOf(own).list()...); len(sentences) > most {
 			sentences, complete = nil, false
@@ -255,7 +261,7 @@ func markSentences(text string) (marks []mark) {
 				marks = append(marks, m)
 			}
 		}
-		marks = append(marks, markParts(whole)...)
+		marks = append(append(marks, markParts(whole)...), markSkeletons(whole)...)
 	}
 	return append(marks, markShortSentences(text)...)
 }
@@ -319,6 +325,9 @@ type finder struct {
 	hasShort bool
 	// lengths is by the size of the opening, and then by its hash.
 	lengths map[int]map[int][]int
+	// keys has the openings of the keyed cells, and skeletons the lengths of those marks by their openings.
+	keys      map[int]bool
+	skeletons map[int][]int
 	// hit is by chunk.
 	hit []bool
 }
@@ -335,8 +344,15 @@ func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
 		lengths: lengths,
 	}
 	f.budget, f.skippable = newBudget(len(f.text)), map[outline]bool{}
+	f.keys, f.skeletons = map[int]bool{}, map[int][]int{}
 	for _, m := range marks {
 		f.wanted[m] = true
+		if m.kind() == keyedCell {
+			f.keys[m.opening()] = true
+		}
+		if m.kind() == skeleton && !slices.Contains(f.skeletons[m.opening()], m.length()) {
+			f.skeletons[m.opening()] = append(f.skeletons[m.opening()], m.length())
+		}
 		f.hasShort = f.hasShort || m.kind() == wholeSentence || m.kind() == wholeValue
 		if !m.isInner() {
 			continue
@@ -395,10 +411,12 @@ func (f *finder) findAll(marks []mark, chunks []*picketv1.Chunk) {
 	}
 	f.findWhole()
 	f.findFootnoted()
+	f.findSkeletons()
 	f.findUnfootnoted(chunks)
 	f.findBeforeDecimals(marks, chunks)
 	f.searchLaidOut(chunks)
 	f.findShortSentences(chunks)
+	f.findKeyedCells(chunks)
 	for i, chunk := range chunks {
 		m := newMark(f.chunk(i), wholeChunk)
 		if m.length() == 0 {

@@ -6,7 +6,11 @@ import "regexp"
 const (
 	clauseLabel = `(?i:clause|section|article|paragraph|para|rule|item|part|condition|exclusion|schedule|step|note)\s+`
 	numeral     = `(?:[A-Z]\.?)?\d{1,3}(?:\.\d{1,3})*[a-zA-Z]?`
-	bracketed   = `[(\[]?(?:` + numeral + `|[a-zA-Z]{1,2}|[ivxl]{1,8}|[IVXL]{1,8})[)\]][*_]*\s*`
+	bracketed   = `[(\[]?(?:` + numeral + `|[a-zA-Z]{1,2}|` + roman + `)[)\]][*_]*\s*`
+	// roman is a numeral below 400, in either case.
+	roman      = `(?i:c{0,3}(?:` + romanTens + romanUnits + `?|` + romanUnits + `)|c{1,3})`
+	romanTens  = `(?:x[cl]|lx{0,3}|x{1,3})`
+	romanUnits = `(?:i[xv]|vi{0,3}|i{1,3})`
 	// longestNumbering is in bytes, with the white space and Markdown before it.
 	longestNumbering = 64
 )

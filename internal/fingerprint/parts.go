@@ -39,11 +39,11 @@ func markParts(whole string) []mark {
 		from, starts := 0, likelyStarts(cell)
 		for i, start := range starts {
 			marks = appendPart(marks, whole, cell[from:start], statementWords)
-			if from = start; i < mostLabels || i == len(starts)-1 {
+			if from = start; isNearAnEnd(i, len(starts)) {
 				marks = appendPart(marks, whole, cell[start:], statementWords)
 			}
 		}
-		for _, start := range startsAfterLabel(cell) {
+		for _, start := range append(startsAfterLabel(cell), subjectStarts(cell)...) {
 			if countWords(cell[start:]) >= remarkWords {
 				marks = appendPart(marks, whole, cell[start:], remarkWords)
 			}
@@ -56,9 +56,6 @@ func markParts(whole string) []mark {
 func markFields(whole string) (marks []mark) {
 	cells := strings.FieldsFunc(strings.TrimSpace(whole), isCellBreak)
 	hasStatement := slices.ContainsFunc(cells, isStatement)
-	if hasStatement {
-		marks = markKeyedCells(cells)
-	}
 	for cell := range strings.FieldsFuncSeq(whole, isCellBreak) {
 		isInRow := len(cell) < len(whole)
 		if marks = appendPart(marks, whole, cell, cellWords); isInRow && !hasStatement && isTerse(cell) {
@@ -70,7 +67,7 @@ func markFields(whole string) (marks []mark) {
 			if field := cell[from:start]; !strings.HasSuffix(strings.TrimRight(field, "*_ \r\n"), ":") {
 				marks = appendPart(marks, whole, field, remarkWords)
 			}
-			if from = start; i < mostLabels || i == len(starts)-1 {
+			if from = start; isNearAnEnd(i, len(starts)) {
 				marks = appendPart(marks, whole, cell[start:], statementWords)
 			}
 		}
@@ -88,28 +85,6 @@ func appendPart(marks []mark, whole, part string, fewestWords int) []mark {
 	return marks
 }
 
-// isTerse reports whether a cell says something in two words, as "Quillon absconded" does. A name has two capitals, and a
-// state such as "Under investigation" or "Not applicable" begins with a small word. Both stay when their row is corrected.
-func isTerse(cell string) bool {
-	words := strings.Fields(cell)
-	if len(words) != 2 || countWords(cell) != 2 || len(fold(cell)) < shortSentence {
-		return false
-	}
-	first := strings.ToLower(strings.Trim(words[0], `*_"“`))
-	return !joiners[first] && first != "not" && first != "no" && !capitalised.MatchString(words[1])
-}
-
-// markKeyedCells marks each terse cell along with its row's first. Beside a statement it is most likely a category, which
-// other rows, headings and metadata have too.
-func markKeyedCells(cells []string) (marks []mark) {
-	for i, cell := range cells {
-		if i > 0 && isTerse(cell) {
-			marks = append(marks, newMark(fold(cells[0]+" "+cell), wholeSentence))
-		}
-	}
-	return marks
-}
-
 // fieldBreak is a gap between columns, a dash or a colon, and namedLine begins with the name of a field.
 // labelLine is a first line that is too short to have been wrapped. Readers of files put a paragraphBreak within a cell.
 var (
@@ -122,9 +97,16 @@ var (
 
 // fieldStarts returns where the layout begins a field, whatever its first letter.
 func fieldStarts(text string, isInRow bool) (starts []int) {
+	if !strings.ContainsAny(text, ";:\n–—") && !strings.Contains(text, "  ") && !strings.Contains(text, "- ") {
+		return nil // the patterns are slow
+	}
 	if isInRow {
 		for _, at := range paragraphBreak.FindAllStringIndex(text, -1) {
 			starts = append(starts, at[0]+len("; "))
+		}
+		// Without outer bars, only a line's end parts a row's last cell from the next row's first.
+		if end := strings.LastIndexByte(text, '\n'); end > 0 && !endsWithStop(text) && !goesOn(lastWord(text[:end])) {
+			starts = append(starts, end+1)
 		}
 	}
 	if at := labelLine.FindStringSubmatchIndex(text); at != nil && !goesOn(text[at[2]:at[3]]) {
@@ -158,11 +140,18 @@ func startsAfterLabel(text string) (starts []int) {
 	return starts
 }
 
+func lastWord(text string) string {
+	text = strings.TrimSpace(text)
+	return text[strings.LastIndexAny(text, " \n")+1:]
+}
+
 // goesOn reports whether a sentence can't end with a word.
 func goesOn(word string) bool { return joiners[word] || strings.HasSuffix(word, ",") }
 
-// mostLabels is from how many starts a cell is marked to its end. From the others it is marked only up to the next.
+// mostLabels is from how many of its first and last starts a cell is known to its end. From the others it is known only up to the next.
 const mostLabels = 3
+
+func isNearAnEnd(i, starts int) bool { return i < mostLabels || i >= starts-mostLabels }
 
 func isCellBreak(r rune) bool { return r == '|' || r == '¦' || r == '\t' }
 
@@ -246,9 +235,6 @@ func markShort(text string) (_ mark, isShort bool) {
 func markPairs(text string) (marks []mark) {
 	if strings.Contains(text, "#") {
 		text = headingLine.ReplaceAllString(text, "")
-	}
-	for row := range sentencesOf(text) {
-		marks = append(marks, markKeyedCells(strings.FieldsFunc(strings.TrimSpace(row), isCellBreak))...)
 	}
 	isBreak := func(r rune) bool { return isCellBreak(r) || strings.ContainsRune("\n.!?:;", r) }
 	for field := range strings.FieldsFuncSeq(text, isBreak) {

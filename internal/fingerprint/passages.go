@@ -51,14 +51,16 @@ func (p Passages) with(sentence []byte) Passages {
 	return append(p, max(uint32(xxh3.Hash(sentence)), separator+1))
 }
 
-// passages has each sentence as it stands, which is all that release 0.1.2 stored, and as its core. f is of the chunks.
+// passages has each sentence as it stands, which is all that release 0.1.2 stored, and as its cores. f is of the chunks.
 func (f *folded) passages(chunks []*picketv1.Chunk) Passages {
 	all := make(Passages, 0, 2*len(f.sentenceEnds))
 	start := 0
 	for _, end := range f.sentenceEnds {
 		all, start = all.with(f.text[start:end]), end
 	}
-	eachCore(chunks, func(core []byte) { all = all.with(core) })
+	for c := range coresIn(chunks) {
+		all = all.with(fold(c.text))
+	}
 	slices.Sort(all)
 	return slices.Compact(all)
 }
@@ -70,14 +72,20 @@ func Outline(chunks []*picketv1.Chunk) (Sketch, Passages) {
 }
 
 // Phrases returns the passages of a text that are as short as a heading or a stock phrase,
-// and those that are a sentence with more than its core, such as a number. The text has those as their cores too.
+// and those that are more than one core, as with a number or a label. The text has those as their cores too.
 func Phrases(chunks []*picketv1.Chunk) (phrases, numbered Passages) {
 	var cores Passages
-	eachCore(chunks, func(core []byte) {
-		if cores = cores.with(core); len(core) < phraseSize {
-			phrases = phrases.with(core)
+	for c := range coresIn(chunks) {
+		text := fold(c.text)
+		if len(text) < phraseSize {
+			phrases = phrases.with(text)
 		}
-	})
+		if c.spansOthers {
+			numbered = numbered.with(text)
+		} else {
+			cores = cores.with(text)
+		}
+	}
 	foldChunks(chunks).eachSentence(func(whole, bare []byte) {
 		if len(bare) < phraseSize {
 			phrases = phrases.with(whole)
