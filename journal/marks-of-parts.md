@@ -11,6 +11,9 @@ On 30,000 random edited texts, the marks of 0.1.2 matched 31,604 chunks there, a
 | Mark every cell | Not built. "Not applicable" would hold back every new row that has it |
 | Mark from every capital | Not built. No sentence with a name in it could be corrected |
 | Also mark parts with four words or a full stop | Chosen |
+| Mark a shorter cell with its row's key | Chosen |
+| Mark every two cells of a row together | Not built. A peril and a handler would hold back all of that handler's claims |
+| Mark from a name and its verb, where no word leads on to them | Chosen, at [some cost](bugs/short-retracted-cell-returns.md) |
 
 1,735 paragraphs of 204 real policies and contracts were each retracted, and all the other paragraphs of the document taken for new text.
 Of those 51,865, release 0.1.2 held back 221, and this holds back 227. With the others served at the retraction, both hold back 30.

@@ -55,3 +55,9 @@ func TestASentenceIsFoundWhenANumeralWithinItChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestASentenceIsFoundOnceALongFootnoteOnItsAmountChanges(t *testing.T) {
+	const clause = "The insurer has agreed to pay the owner £1000."
+	positions, _ := Mark(texts(clause+"12 Hail is covered too."), nil).Find(texts(clause+"12", clause+"13", clause, clause+"50."))
+	require.Equal(t, []uint32{0, 1, 2}, positions)
+}

@@ -172,7 +172,6 @@ func beginsAnew(rest string) bool {
 var markOnFigure = regexp.MustCompile(`\d\.(` + markDigits + `)(?:\s|$)`)
 
 // withoutMarksOnFigures leaves out what seem to be the decimals of a figure that ends a statement with no other full stop.
-// It is for comparing files. Within a document, other pence are a correction.
 func withoutMarksOnFigures(text string) string {
 	// reach is enough bytes for the words of a statement.
 	const reach = 128
@@ -386,7 +385,7 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 }
 
 // Decimals may be a footnote's mark after a full stop, unless another stop or more of their sentence follows.
-// Retracted text is marked without them only if they are one digit, since two are usually a price's.
+// Retracted text is marked without them only if they are one digit or end a statement, since two are usually a price's.
 var (
 	falseDecimals = regexp.MustCompile(`(\d\.)\d{1,3}` + sentenceIsOver)
 	falseTenths   = regexp.MustCompile(`(\d\.)\d` + sentenceIsOver)

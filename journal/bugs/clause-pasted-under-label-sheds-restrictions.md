@@ -5,4 +5,4 @@
 - **Cause.** Its neighbour's words joined its hash, so nothing linked the files.
 - **Fix.** That of [the clause with a footnote](moved-clause-with-footnote-sheds-restrictions.md).
 - **Test.** `TestAClauseIsKnownInAnyFormThatAnotherFileGivesIt`.
-- **Cost.** Still missed: a clause of under 24 letters, one beside a cell with more words, and one after a label of over 64 bytes.
+- **Cost.** It missed [a clause beside a wordier cell or after a long label](clause-beside-wordier-cell-sheds-restrictions.md).

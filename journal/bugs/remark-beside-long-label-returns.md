@@ -7,4 +7,4 @@
   only as a whole field, unless it looks like a name or begins with a small word, as "Not applicable" does.
 - **Test.** `TestOnlyTheRetractedRemarkIsFoundInAnyLayout`, `TestWordKeepsATabBetweenFields`.
 - **Cost.** A Word file with such tabs gets one new version. A state such as "Pending review" that only the retracted row had holds back later rows with it.
-  Still missed: a cell of one word or of two with capitals, and a remark that only one space parts from a long label in plain text.
+  Shorter cells, and a remark that only a space parts from its label, were [a later bug](short-retracted-cell-returns.md).
