@@ -17,7 +17,7 @@ func TestAnErasedChunkIsRetractedAgainAfterALoss(t *testing.T) {
 	c, s := start(t, options)
 	loseRetraction := func(id string) {
 		s.share("ana", doc(id, "kept in "+id, "struck from "+id))
-		rollBack(c, []string{"versions-0"}, func() {
+		rollBack(c, bothStores, func() {
 			struck := &pb.Retraction{DocumentId: id, Chunks: []uint32{1}, ExpectedVersion: &s.get("ana", id).Version}
 			_, err := s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{struck}})
 			require.NoError(t, err)

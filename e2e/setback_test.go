@@ -105,7 +105,7 @@ func TestALostPurgeIsFoundOnceTheIndexIsBack(t *testing.T) {
 	c, s := start(t, quickToErase())
 	s.share("ana", doc("d", "purged text"), doc("held", "held text"))
 	s.hold("held", "matter")
-	rollBack(c, []string{"versions-0"}, func() {
+	rollBack(c, bothStores, func() {
 		picket(t, "backup", "--dir", c.Dir, filepath.Join(t.TempDir(), "backup"))
 		s.release("held", "matter")
 		picket(t, "purge", "--dir", c.Dir, "d")

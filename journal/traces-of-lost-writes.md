@@ -10,7 +10,19 @@ The options were weighed on paper. Only the last of each table was built.
 | Only name purges in the advice | A feed's next put serves the text |
 | Index nodes keep a list of what they erased, and why | It would tell a purge from a deletion, but is a new format that each node must keep for ever |
 | Retract whatever lacks content | Every document that a lost put replaced would need `reinstate` |
-| **Retract it unless the lost writes left whole later content** | Deleted and renamed files are retracted too |
+| **Retract it unless the lost writes left whole later content** | Deleted files are retracted too, and so are those that were edited as they moved |
+
+The index can't tell a purge and a later put from a put, and the version store's links know no folders. So **a write that nothing else
+can find again leaves a trace in the other store**: an import's copies of restrictions in the version store, and retractions and purges in
+the permission store. Each kind has one key and is read from the history, so nothing grows or needs sweeping.
+
+| for a purge that a put has covered | against |
+| --- | --- |
+| Refuse any put of a replaced version's text | It misses what was put and purged in the lost time, and refuses innocent text |
+| Gateways follow the version store's history, and copy its retractions | It would outlast a gateway's crash, but each would read every load a second time |
+| A trace with the text's marks | Megabytes for every mirror to receive, and fingerprints in a second store |
+| Acknowledge nothing without its trace | A retraction must work while the permission store is down |
+| **A trace with ids, version and positions, awaited for 100 ms and then retried** | A second write for each retraction. It is lost if the gateway stops while that store is down. If the version is lost too, all new text in the document needs `reinstate` |
 
 | with a shard down | against |
 | --- | --- |
@@ -29,6 +41,7 @@ retracts what has been written during the hold, which would otherwise be served.
 The gap is recorded by `release`, not by the fork. The fork would have to read the history for the last surviving change, and
 a replica that is still copying its history would answer otherwise.
 
-**Not done.** If a store takes writes after it has gone back and before any witness tells it so, the gap is taken to begin after
+**Not done.** No command lifts only a retraction that `release` has made: `reinstate` also ends the earlier ones of the text that it brings.
+If a store takes writes after it has gone back and before any witness tells it so, the gap is taken to begin after
 those, and earlier moves are not copied again. If every staged copy is lost before a put commits and its gateway then dies, the
 document has no content until the put is repeated. That takes more than the one lost disk that the contract allows, and `status` reports it.

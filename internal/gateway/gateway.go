@@ -69,6 +69,7 @@ type gateway struct {
 	spare     spareVectors
 	past      recentPast
 	retries   locker.Locker
+	traces    traceQueue
 
 	// unmirrored is the newest fence of the permission store that was taken for a credential while there was no mirror.
 	unmirrored floor
@@ -118,6 +119,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Tokens:   g.tokens, Mirror: g.follower.Mirror, Snapshot: g.snapshotNow,
 	})
 	g.health.Store(&wire.NodeStatus{Problem: "starting"})
+	g.traces.added = make(chan struct{}, 1)
 	g.metrics, g.searches = newMetrics(g), g.newSearches()
 	cfg.Server.Handle(wire.MethodStatus, transport.Handler(g.status))
 
@@ -125,7 +127,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stop()
-	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.markRetracted, g.seekForgotten, g.dropKept, g.checkKept, g.sampleRevisions, g.lanes.regulate} {
+	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.markRetracted, g.writeTraces, g.seekForgotten, g.dropKept, g.checkKept, g.sampleRevisions, g.lanes.regulate} {
 		workers.Go(func() { work(background) })
 	}
 	return g.serve(ctx)

@@ -43,6 +43,8 @@ type write struct {
 	slow bool
 	// versions is the body of a write to the version store.
 	versions *wire.VersionCommand
+	// committed is its point, once commit has returned.
+	committed *wire.Point
 }
 
 // newWrite must be called after the request has arrived, since it takes the stamp.
@@ -128,6 +130,7 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 	if err != nil {
 		return "", err
 	}
+	w.committed = outcome.Point
 	w.announce(ctx)
 	if err := result.UnmarshalVT(outcome.Result); err != nil {
 		return "", err

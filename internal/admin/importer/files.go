@@ -126,7 +126,7 @@ func (s *session) openTexts(ctx context.Context, in *input, options Options) (er
 		in.warnings = append(in.warnings, "passed over, because they are links, or aren't text, Markdown, PDF, Word or HTML: "+some(others, len(others)))
 	}
 	in.sources = append(in.sources, source.Texts(in.tree.Files, options.reading()))
-	if options.Folders {
+	if s.mirrorsFolders = options.Folders; s.mirrorsFolders {
 		return in.addFolders()
 	}
 	return nil

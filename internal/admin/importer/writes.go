@@ -29,6 +29,8 @@ type permissionWrites struct {
 	endsPins bool
 	// exportID makes the writes fail once a later sync begins, and those of a sync once any later load does.
 	exportID string
+	// mirrorsFolders says that the import files each text under its path.
+	mirrorsFolders bool
 	// series is that of an import's files.
 	series rules.Series
 	// confirmed says that a sync has saved its note, and reads the store again.
@@ -154,7 +156,7 @@ func (s *session) writeInParts(ctx context.Context, batch []rules.Step) error {
 }
 
 // copyRestrictions gives new ids the walls, levels and revocations of old ones. It says which copies changed any.
-func (s *session) copyRestrictions(
+func (l *loader) copyRestrictions(
 	ctx context.Context, copies []*picketv1.CopyRestrictions,
 ) (changed []bool, err error) {
 	for batch := range slices.Chunk(copies, validate.MaxItems) {
@@ -164,7 +166,10 @@ func (s *session) copyRestrictions(
 				Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: c},
 			})
 		}
-		resp, err := s.send(ctx, changes, false)
+		resp, err := l.send(ctx, changes, false)
+		if err == nil {
+			err = l.recordCopies(ctx, changes)
+		}
 		if err != nil {
 			return changed, err
 		}

@@ -20,6 +20,7 @@ const retractionsAWrite = 256
 // A check compares the index with a version store that has gone back. Index nodes have erased nothing since then.
 type check struct {
 	*survey
+	traces
 	history history
 	// found is the revision that found the loss. The history has been read through reached.
 	found, reached uint64
@@ -27,12 +28,18 @@ type check struct {
 	before map[string]*wire.Version
 	// retracted has the documents that have been wholly retracted since. Whoever put one after that said reinstate.
 	retracted map[string]bool
+	// since has the versions that have been written since with anything retracted.
+	since map[string][]*wire.Version
+	// stamped has, by history of the permission store, its last revision that a surviving write is known to follow.
+	stamped map[uint64]uint64
 	// named has the content that recent records have named, and that may be waiting to be erased.
 	named map[slot]bool
 
 	// Of the served versions whose content is gone, the lost writes had replaced some, and may have purged the erased.
 	replaced, erased []string
 	lostCopies       []string
+	// left is the files among them that the lost writes had only renamed.
+	left []*wire.VersionCommand_Withdraw
 	// superseded has the hashes of the ids that the lost writes had put.
 	superseded map[uint64]bool
 	orphans    []orphan
@@ -44,6 +51,7 @@ func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
 	c := &check{
 		survey: newSurvey(ctx, s), found: found, before: map[string]*wire.Version{},
 		retracted: map[string]bool{}, named: map[slot]bool{}, superseded: map[uint64]bool{},
+		since: map[string][]*wire.Version{}, stamped: map[uint64]uint64{},
 	}
 	l, err := readLoss(ctx, s, token.Versions, found)
 	if err == nil {
@@ -52,7 +60,19 @@ func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
 	if err == nil {
 		c.reached, err = c.history.shortlyBefore(ctx, l.From)
 	}
-	if err == nil && c.hasMajorities() {
+	if err == nil {
+		err = c.readHistory(ctx, c.history.at.Point.Revision)
+	}
+	if err == nil {
+		err = c.readTraces(ctx, l)
+	}
+	if err == nil {
+		err = c.repeatRetractions(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("repeating the retractions that the version store has lost: %w", err)
+	}
+	if c.hasMajorities() {
 		err = c.eachStep(ctx, func(partitions keys.Set, records map[string]*wire.Version, at *wire.Point) error {
 			return cmp.Or(c.readHistory(ctx, at.Revision), c.compare(ctx, records, c.list(ctx, partitions)))
 		})
@@ -68,7 +88,8 @@ func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
 		if err := c.holdOrphans(ctx); err != nil {
 			return err
 		}
-		if err := c.retractErased(ctx); err != nil {
+		const why = "The content of these documents was erased, so the lost writes may have purged or retracted them"
+		if err := c.retract(ctx, why, c.erased, nil); err != nil {
 			return err
 		}
 	}
@@ -77,7 +98,10 @@ func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
 			"are back or replaced. Until then no text is erased.", strings.Join(cluster.Names(c.silent), ", "))
 		return nil
 	}
-	if err := giveUpCopies(ctx, s, c.lostCopies, nil); err != nil {
+	if err := c.withdrawRenamed(ctx); err != nil {
+		return fmt.Errorf("withdrawing the files that the lost writes had moved: %w", err)
+	}
+	if err := c.mendCopies(ctx, c.lostCopies, c.before); err != nil {
 		return err
 	}
 	sayAll(s, "The lost writes had replaced these documents, so their content is gone. Put their latest versions again", quoted(c.replaced))
@@ -89,6 +113,9 @@ func (c *check) readHistory(ctx context.Context, through uint64) error {
 	after := c.reached
 	c.reached = max(after, through)
 	return c.history.each(ctx, after, through, keys.Through(keys.Partitions-1), func(change *wire.Change) error {
+		if stamp := change.Stamp; stamp != nil && change.Revision < c.found {
+			c.stamped[stamp.History] = max(c.stamped[stamp.History], stamp.Revision)
+		}
 		for _, op := range change.Ops {
 			id, was, is := string(keys.Name(op.Key)), &wire.Version{}, &wire.Version{}
 			if err := cmp.Or(was.UnmarshalVT(op.Old), is.UnmarshalVT(op.Value)); err != nil {
@@ -98,7 +125,11 @@ func (c *check) readHistory(ctx context.Context, through uint64) error {
 				continue
 			}
 			if c.before[id] == nil {
-				c.before[id] = &wire.Version{Number: was.Number, Content: was.Content, Retracted: was.Retracted}
+				c.before[id] = &wire.Version{Number: was.Number, Content: was.Content, Shard: was.Shard, Retracted: was.Retracted}
+			}
+			if keys.RetractedExtent(is) > 0 {
+				extent := &wire.Version{Number: is.Number, Retracted: keys.WhollyRetracted(is), RetractedChunks: is.RetractedChunks}
+				c.since[id] = append(c.since[id], extent)
 			}
 			if keys.WhollyRetracted(is) {
 				c.retracted[id] = true
@@ -140,6 +171,10 @@ func (c *check) compare(ctx context.Context, records map[string]*wire.Version, h
 			return err
 		case keys.IsCopy(id):
 			c.lostCopies = append(c.lostCopies, id)
+		case c.renamed[id] && records[id].Origin == wire.Version_ORIGIN_FILE && len(later[keys.Hash(id)]) == 0:
+			if v := records[id]; !v.Retracted && cmp.Or(c.before[id], v).Number == v.Number {
+				c.left = append(c.left, &wire.VersionCommand_Withdraw{Id: id, Number: v.Number})
+			}
 		case !replaced:
 			c.erased = append(c.erased, id)
 		case c.before[id] == nil || c.before[id].Number == records[id].Number:
@@ -159,17 +194,18 @@ func (c *check) areWhole(ctx context.Context, blobs []slot, held map[slot]holder
 	return len(blobs) > 0, nil
 }
 
-func (c *check) retractErased(ctx context.Context) error {
-	for ids := range slices.Chunk(c.erased, retractionsAWrite) {
-		command := &wire.VersionCommand{}
+// retract retracts whole documents, and lists them under a reason.
+func (c *check) retract(ctx context.Context, why string, all, spare []string) error {
+	for ids := range slices.Chunk(all, retractionsAWrite) {
+		command := &wire.VersionCommand{Spare: spare}
 		for _, id := range ids {
 			command.Retracts = append(command.Retracts, &wire.VersionCommand_Retract{Id: id})
 		}
 		at, err := c.Send(ctx, token.Versions, operator.Write{}, command)
 		if err != nil {
-			return fmt.Errorf("retracting the documents whose content was erased: %w", err)
+			return fmt.Errorf("retracting what the lost writes may have purged: %w", err)
 		}
-		sayAll(c.Session, "The content of these documents was erased, so the lost writes may have purged or retracted them. They are "+
+		sayAll(c.Session, why+". They are "+
 			"retracted. Repeat any purge. Put each of the others with reinstate, and no document besides: that ends its "+
 			"earlier retractions too", quoted(ids))
 		if err := c.sayReach(ctx, ids, at.Revision); err != nil {
@@ -213,7 +249,6 @@ func accountForLostContent(ctx context.Context, s *operator.Session) error {
 		return nil
 	}
 	var documents, copies []string
-	awaited := map[string]bool{}
 	err := v.eachStep(ctx, func(partitions keys.Set, records map[string]*wire.Version, _ *wire.Point) error {
 		// Content that is handed from one shard to another could slip through a single list.
 		held, heldLater := v.list(ctx, partitions), v.list(ctx, partitions)
@@ -225,7 +260,6 @@ func accountForLostContent(ctx context.Context, s *operator.Session) error {
 				copies = append(copies, id)
 			default:
 				documents = append(documents, id)
-				awaited[string(keys.KeptKey(id, record.Number))] = true
 			}
 		}
 		return nil
@@ -239,5 +273,5 @@ func accountForLostContent(ctx context.Context, s *operator.Session) error {
 			len(copies), strings.Join(cluster.Names(v.silent), ", "))
 		return nil
 	}
-	return giveUpCopies(ctx, s, copies, awaited)
+	return v.mendCopies(ctx, copies, nil)
 }

@@ -50,6 +50,9 @@ func (h history) shortlyBefore(ctx context.Context, micros int64) (uint64, error
 	return h.RevisionAt(ctx, past.Span{First: h.at.KeptAfter, Last: h.at.Point.Revision}, micros-time.Hour.Microseconds())
 }
 
+// beginsAfter reports whether changes since a time may no longer be kept.
+func (h history) beginsAfter(micros int64) bool { return h.at.KeptAfter > 0 && h.at.KeptSince > micros }
+
 // A loss is where a store's history has a gap.
 type loss struct {
 	keys.Gap

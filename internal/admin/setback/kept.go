@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"larkmoor.example/picket/internal/admin/operator"
@@ -185,48 +184,6 @@ func edit(id string, stored []byte, change func(*wire.Version)) ([]*wire.RawWrit
 	change(v)
 	value, err := v.MarshalVT()
 	return operator.Swap(keys.VersionKey(id), stored, value).Entries, err
-}
-
-// giveUpCopies lists as lost the kept versions whose copies have no content. Searches and backups then cease to wait for
-// them, and picket status names each for as long as it should be kept. It spares the awaited, by keys.KeptKey: the
-// put that brings such a version back brings its copy too.
-func giveUpCopies(ctx context.Context, s *operator.Session, copies []string, awaited map[string]bool) error {
-	if len(copies) == 0 {
-		return nil
-	}
-	isLost := map[string]bool{}
-	for _, id := range copies {
-		isLost[id] = true
-	}
-	req := &wire.GetRequest{Prefixes: [][]byte{keys.AllKeptPrefix}}
-	for _, id := range copies {
-		req.Keys = append(req.Keys, keys.VersionKey(id))
-	}
-	found, err := s.Read(ctx, token.Versions, req)
-	if err != nil {
-		return err
-	}
-	var lost []string
-	defer func() { sayAll(s, "These kept versions are lost, and only an earlier backup may have them", lost) }()
-	for key, value := range found.Values {
-		var kept wire.KeptVersion
-		if !strings.HasPrefix(key, string(keys.AllKeptPrefix)) || kept.UnmarshalVT(value) != nil || !isLost[kept.Copy] || awaited[key] {
-			continue
-		}
-		entries, err := edit(kept.Copy, found.Values[string(keys.VersionKey(kept.Copy))], func(v *wire.Version) {
-			v.Retracted = true
-			v.Marked = keys.RetractedExtent(v)
-		})
-		if err != nil {
-			return err
-		}
-		entries = append(entries, &wire.RawWrite_Entry{Key: keys.Under(keys.LostPrefix, key)})
-		if _, err := s.Write(ctx, token.Versions, operator.Write{Entries: entries}); err != nil {
-			return err
-		}
-		lost = append(lost, describe(keys.KeptDocument([]byte(key)), keys.KeptNumber([]byte(key))))
-	}
-	return nil
 }
 
 func describe(doc string, number uint64) string { return fmt.Sprintf("version %d of %q", number, doc) }

@@ -129,6 +129,17 @@ func (v *survey) eachStep(ctx context.Context, visit func(keys.Set, map[string]*
 	return err
 }
 
+// record returns a document's record, which is empty if it has none, and its stored form.
+func (v *survey) record(ctx context.Context, id string) (*wire.Version, []byte, error) {
+	key, record := keys.VersionKey(id), &wire.Version{}
+	found, err := v.Read(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{key}})
+	if err != nil {
+		return nil, nil, err
+	}
+	stored := found.Values[string(key)]
+	return record, stored, record.UnmarshalVT(stored)
+}
+
 // list must come after the records are read, since content is stored before its record.
 func (v *survey) list(ctx context.Context, partitions keys.Set) map[slot]holder {
 	held := map[slot]holder{}
