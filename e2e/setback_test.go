@@ -122,6 +122,9 @@ func TestALostPurgeIsFoundOnceTheIndexIsBack(t *testing.T) {
 		return errorOf(once(c, 0).PutDocuments(s.ctx(), docs(doc("new", "new text")))) == nil
 	})
 	refused(t, errorOf(once(c, 0).PutDocuments(s.ctx(), docs(doc("d", "purged text")))), connect.CodeUnavailable, "picket release")
+	renamed := docs(doc("renamed", "purged text"))
+	renamed.Load, renamed.Documents[0].MovedFrom = &pb.Load{Source: "feed"}, []string{"d"}
+	refused(t, errorOf(once(c, 0).PutDocuments(s.ctx(), renamed)), connect.CodeUnavailable, "picket release")
 	require.Contains(t, picket(t, "release", "--dir", c.Dir), `version 1 of "held"`)
 	refused(t, errorOf(s.PutDocuments(s.ctx(), docs(doc("d", "purged text")))), connect.CodeFailedPrecondition, "reinstate")
 	picket(t, "backup", "--dir", c.Dir, filepath.Join(t.TempDir(), "backup"))

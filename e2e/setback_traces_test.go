@@ -294,6 +294,50 @@ func TestReleaseTellsARenamedFileFromAPurgedOne(t *testing.T) {
 	require.Len(t, s.texts("ana"), 2)
 }
 
+func TestARetractionRepeatedOnErasedContentHoldsBackOnlyItsFile(t *testing.T) {
+	c, s := start(t, quickToErase())
+	f := newImportedFolder(t, c)
+	f.write("claim.md", "amber", "basalt")
+	f.load()
+	s.permit("folder:files viewer user:ana")
+	rollBack(c, []string{"versions-0"}, func() {
+		require.NoError(t, errorOf(s.RetractDocuments(s.ctx(), strikeFirstChunk("files/claim.md"))))
+		f.write("claim.md", "cobalt")
+		f.load()
+		s.put(doc("marker", "marker's text"))
+		picket(t, "purge", "--dir", c.Dir, "marker") // which waits until the first version is erased too
+	})
+	awaitHeld(t, c, 0)
+	require.NoError(t, errorOf(s.RetractDocuments(s.ctx(), strikeFirstChunk("files/claim.md"))))
+	said := picket(t, "release", "--dir", c.Dir)
+	f.write("claim.md", "amber", "cobalt")
+	require.NoError(t, os.WriteFile(f.path("new.md"), []byte("An innocent file."), 0o600))
+	f.load()
+	require.Equal(t, []string{"An innocent file."}, s.texts("ana"))
+	require.Contains(t, said, "alone with reinstate:\n  \"files/claim.md\"")
+	f.write("claim.md", "cobalt")
+	picket(t, "import", "--dir", c.Dir, "--reinstate", f.path("claim.md"))
+	require.Len(t, s.texts("ana"), 2)
+}
+
+func TestAVoterThatMissedALostPurgeDoesNotUndoIt(t *testing.T) {
+	options := quickToErase()
+	options.Replicas = 3
+	c, s := start(t, options)
+	s.share("ana", doc("d", "purged text"))
+	rollBack(c, []string{"versions-0"}, func() {
+		c.Stop("index-0-2")
+		picket(t, "purge", "--dir", c.Dir, "d")
+	})
+	awaitHeld(t, c, 0)
+	require.Contains(t, picket(t, "release", "--dir", c.Dir), `"d"`)
+	c.Start("index-0-2")
+	rig.Eventually(t, "the voter answers", func() bool { return c.Status("index-0-2") != nil })
+	picket(t, "release", "--dir", c.Dir)
+	c.WaitReady()
+	s.sees("ana", "d", false)
+}
+
 func TestReleaseCopiesAHeldVersionAgain(t *testing.T) {
 	c, s := start(t, quickToErase())
 	ids := []string{"same", "replaced", "retracted"}

@@ -41,7 +41,8 @@ retracts what has been written during the hold, which would otherwise be served.
 The gap is recorded by `release`, not by the fork. The fork would have to read the history for the last surviving change, and
 a replica that is still copying its history would answer otherwise.
 
-**Not done.** No command lifts only a retraction that `release` has made: `reinstate` also ends the earlier ones of the text that it brings.
+**Not done.** A purge whose trace is lost too is not found if a voter that missed it still has the content.
+No command lifts only a retraction that `release` has made: `reinstate` also ends the earlier ones of the text that it brings.
 If a store takes writes after it has gone back and before any witness tells it so, the gap is taken to begin after
 those, and earlier moves are not copied again. If every staged copy is lost before a put commits and its gateway then dies, the
 document has no content until the put is repeated. That takes more than the one lost disk that the contract allows, and `status` reports it.

@@ -58,19 +58,23 @@ func (g *gateway) storeLostAgain(ctx context.Context, docs []*picketv1.Document,
 	return nil
 }
 
-// refuseOverUnchecked keeps puts off the documents that a lost write may have purged, if the cluster serves before
-// picket release could find out.
+// refuseOverUnchecked keeps puts off the documents that a lost write may have purged, and their text off other ids,
+// if the cluster serves before picket release could find out.
 func (g *gateway) refuseOverUnchecked(ctx context.Context, docs []*picketv1.Document) error {
 	m, _ := g.follower.Mirror()
 	if m == nil || m.Control(token.Versions, keys.UncheckedLossKey) == nil || m.Control(token.Versions, keys.LossKey) != nil {
 		return nil
 	}
-	ids := make([]string, len(docs))
-	for i, doc := range docs {
-		ids[i] = doc.Id
+	var ids []string
+	gives := map[string]bool{} // a file's old id is withdrawn before its new one is put
+	for _, doc := range docs {
+		ids = append(ids, doc.Id)
+		for _, id := range slices.Concat(doc.MovedFrom, doc.TextFrom) {
+			gives[id] = true
+		}
 	}
-	live, err := g.readVersions(ctx, ids...)
-	maps.DeleteFunc(live, func(_ string, v *wire.Version) bool { return v.Retracted })
+	live, err := g.readVersions(ctx, slices.AppendSeq(ids, maps.Keys(gives))...)
+	maps.DeleteFunc(live, func(id string, v *wire.Version) bool { return keys.WhollyRetracted(v) || v.Retracted && !gives[id] })
 	if unseen, _ := g.unseenAmong(ctx, live); len(unseen) > 0 && err == nil {
 		return refusal.Unavailable(refusal.Held, "the version store went back, and may have lost a purge of %s: "+
 			"run picket release once the index nodes are up", refusal.List(slices.Sorted(maps.Keys(unseen))))

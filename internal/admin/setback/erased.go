@@ -38,7 +38,9 @@ type check struct {
 	// Of the served versions whose content is gone, the lost writes had replaced some, and may have purged the erased.
 	replaced, erased []string
 	lostCopies       []string
-	// left is the files among them that the lost writes had only renamed.
+	// unmarked is the replaced ones with retracted text that can no longer be marked.
+	unmarked []string
+	// left is the files that the lost writes had only renamed.
 	left []*wire.VersionCommand_Withdraw
 	// superseded has the hashes of the ids that the lost writes had put.
 	superseded map[uint64]bool
@@ -105,6 +107,8 @@ func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
 		return err
 	}
 	sayAll(s, "The lost writes had replaced these documents, so their content is gone. Put their latest versions again", quoted(c.replaced))
+	sayAll(s, "Nobody can tell what text was retracted from these, so all of theirs is held back. Check each, and put it "+
+		"alone with reinstate", quoted(c.unmarked))
 	_, err = s.Write(ctx, token.Versions, operator.Swap(keys.UncheckedLossKey, binary.AppendUvarint(nil, found), nil))
 	return err
 }
@@ -166,22 +170,31 @@ func (c *check) compare(ctx context.Context, records map[string]*wire.Version, h
 	}
 	for _, id := range gone {
 		replaced, err := c.areWhole(ctx, later[keys.Hash(id)], held)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case keys.IsCopy(id):
-			c.lostCopies = append(c.lostCopies, id)
-		case c.renamed[id] && records[id].Origin == wire.Version_ORIGIN_FILE && len(later[keys.Hash(id)]) == 0:
-			if v := records[id]; !v.Retracted && cmp.Or(c.before[id], v).Number == v.Number {
-				c.left = append(c.left, &wire.VersionCommand_Withdraw{Id: id, Number: v.Number})
-			}
-		case !replaced:
-			c.erased = append(c.erased, id)
-		case c.before[id] == nil || c.before[id].Number == records[id].Number:
-			c.replaced = append(c.replaced, id)
 		}
+		c.explain(id, records[id], replaced)
 	}
 	return nil
+}
+
+// explain sorts a document whose content is gone. replaced says that the lost writes left whole later content.
+func (c *check) explain(id string, v *wire.Version, replaced bool) {
+	isPutSince := cmp.Or(c.before[id], v).Number != v.Number
+	switch {
+	case keys.IsCopy(id):
+		c.lostCopies = append(c.lostCopies, id)
+	case c.renamed[id] && v.Origin == wire.Version_ORIGIN_FILE && !c.superseded[keys.Hash(id)]:
+		if !v.Retracted && !isPutSince {
+			c.left = append(c.left, &wire.VersionCommand_Withdraw{Id: id, Number: v.Number})
+		}
+	case !replaced:
+		c.erased = append(c.erased, id)
+	case !isPutSince:
+		if c.replaced = append(c.replaced, id); keys.InDebt(v) || keys.IsForgotten(v) {
+			c.unmarked = append(c.unmarked, id)
+		}
+	}
 }
 
 // areWhole reports whether there are some blobs, and none has a blank chunk, which only a retraction leaves.

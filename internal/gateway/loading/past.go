@@ -3,6 +3,7 @@ package loading
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -105,7 +106,7 @@ func (p *past) served(
 		stored := doc
 		if len(digest) == 0 || !bytes.Equal(digest, d.v.Digest) {
 			var err error
-			if stored, err = d.content(ctx); err != nil && !d.v.Retracted {
+			if stored, err = d.content(ctx); err != nil && !d.v.Retracted && !errors.Is(err, ErrErased) {
 				return nil, unreadable(d.id)
 			}
 		}
