@@ -66,12 +66,12 @@ func TestMCPTakesOnlyTokensForPicketAndNamesItsSnapshots(t *testing.T) {
 	for _, claims := range []string{
 		`"aud": "assistant"`, `"aud": "console"`, `"aud": ["assistant", "https://picket.example/mcp"], "azp": "assistant"`,
 	} {
-		_, err := c.Client(client.Config{Key: mint(claims)}).Search(s.ctx(), everything(""))
-		require.NoError(t, err, "the API takes an ID token")
 		status, challenge, _ := call(mint(claims), "search", `{"query": "flood"}`)
 		require.Equal(t, http.StatusUnauthorized, status, claims)
 		require.Contains(t, challenge, "resource_metadata")
 		require.Contains(t, challenge, `scope="search"`)
+		_, err := c.Client(client.Config{Key: mint(claims)}).Search(s.ctx(), everything(""))
+		require.NoError(t, err, "the API takes an ID token")
 	}
 
 	access := mint(`"aud": "https://picket.example/mcp", "azp": "assistant", "scope": "search"`)

@@ -134,14 +134,18 @@ func (g *gateway) routes() http.Handler {
 func (g *gateway) guard(next http.Handler) http.Handler { return g.guardAs("", next, refuseUnread) }
 
 // guardAssistants refuses a revoked credential with the status that makes a client sign in again, and not as a tool's error.
-func (g *gateway) guardAssistants(next http.Handler) http.Handler {
-	return g.guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+func (g *gateway) guardAssistants(next http.Handler, challenge http.HandlerFunc) http.Handler {
+	refuse := func(w http.ResponseWriter, r *http.Request, err error) {
+		challenge(w, r)
+		refuseUnread(w, r, err)
+	}
+	return g.guardAs(credential.MCPPath, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := g.confirmCaller(r.Context(), credential.MCPPath); err != nil {
-			refuseUnread(w, r, err)
+			refuse(w, r, err)
 			return
 		}
 		next.ServeHTTP(w, r)
-	}))
+	}), refuse)
 }
 
 // serverLog takes net/http's messages, of which only a panic is not some client's doing.

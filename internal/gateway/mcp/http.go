@@ -28,7 +28,6 @@ const (
 	// MetadataPath is where a client learns whom to ask for a token (RFC 9728).
 	MetadataPath = "/.well-known/oauth-protected-resource" + credential.MCPPath
 
-	challengeHeader = "WWW-Authenticate"
 	maxRequestBytes = 1 << 20
 	// maxRequestParts is many times what a tool's largest valid call has.
 	maxRequestParts = 50_000
@@ -39,8 +38,8 @@ type Endpoint struct {
 	Auth *credential.Authenticator
 	// API serves the gateway's calls.
 	API http.Handler
-	// Guard checks a request's credential and admits it.
-	Guard   func(http.Handler) http.Handler
+	// Guard checks a request's credential and admits it. It calls challenge just before it refuses.
+	Guard   func(next http.Handler, challenge http.HandlerFunc) http.Handler
 	Version string
 }
 
@@ -53,7 +52,6 @@ func (e *Endpoint) Handler() http.Handler {
 		DisableLocalhostProtection: true, // it would refuse a proxy on this host; every Origin is checked instead
 	})
 	guarded := e.Guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Del(challengeHeader)
 		if who := credential.Of(r.Context()); who.User == "" {
 			refuse(w, r, "%s names no user: sign in, or use a key from picket key create --user", who.Name)
 			return
@@ -63,17 +61,21 @@ func (e *Endpoint) Handler() http.Handler {
 			return
 		}
 		protocol.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), bearerKey{}, r.Header["Authorization"])))
-	}))
+	}), e.challenge)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if origin := r.Header.Get("Origin"); origin != "" && !e.Auth.ListsOrigin(r.Context(), origin) {
 			refuse(w, r, "the origin %.80q is not listed: see picket sign-in --origin", origin)
 			return
 		}
-		metadata := e.resource(r)
-		metadata.Path = MetadataPath
-		w.Header().Set(challengeHeader, fmt.Sprintf("Bearer resource_metadata=%q, scope=%q", metadata, strings.Join(e.scopes(r), " ")))
 		guarded.ServeHTTP(w, r)
 	})
+}
+
+// challenge says where to get a token, by the settings that the guard has just brought up to date.
+func (e *Endpoint) challenge(w http.ResponseWriter, r *http.Request) {
+	metadata := e.resource(r)
+	metadata.Path = MetadataPath
+	w.Header().Set("WWW-Authenticate", fmt.Sprintf("Bearer resource_metadata=%q, scope=%q", metadata, strings.Join(e.scopes(r), " ")))
 }
 
 // checkBody bounds a request's depth and parts, which the protocol's library decodes several times over.

@@ -8,11 +8,11 @@ import (
 	"fmt"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/apijson"
 )
 
 // These keep an answer within what a model can read.
@@ -41,7 +41,10 @@ func NewServer(api picketv1connect.SearchServiceClient, user, version string) *s
 func addTool[In, Out any](server *sdk.Server, name, description string, run func(context.Context, In) (Out, error)) {
 	hints := &sdk.ToolAnnotations{ReadOnlyHint: true, OpenWorldHint: new(false)}
 	sdk.AddTool(server, &sdk.Tool{Name: name, Description: description, Annotations: hints},
-		func(ctx context.Context, _ *sdk.CallToolRequest, in In) (*sdk.CallToolResult, Out, error) {
+		func(ctx context.Context, call *sdk.CallToolRequest, in In) (*sdk.CallToolResult, Out, error) {
+			if search, ok := any(&in).(*searchInput); ok {
+				search.arguments = call.Params.Arguments
+			}
 			out, err := run(ctx, in)
 			return nil, out, err
 		})
@@ -85,6 +88,8 @@ type searchInput struct {
 	Where     map[string]any `json:"where,omitempty" jsonschema:"a condition for each metadata key, made of eq, one_of, gt, gte, lt, lte, exists and not"`
 	Folders   []string       `json:"folders,omitempty" jsonschema:"searches only below these folders"`
 	PageToken string         `json:"page_token,omitempty" jsonschema:"the next_page_token of the same search"`
+	// arguments are as they were sent. In Where, long numbers have been rounded.
+	arguments json.RawMessage
 }
 
 type searchOutput struct {
@@ -99,8 +104,14 @@ func (t tools) search(ctx context.Context, in searchInput) (out searchOutput, er
 		return out, fmt.Errorf("limit is %d; it runs from 1 to %d", in.Limit, mostResults)
 	}
 	req := &picketv1.SearchRequest{}
-	where, _ := json.Marshal(map[string]any{"where": in.Where}) // it came from JSON
-	if err := protojson.Unmarshal(where, req); err != nil {
+	var sent struct {
+		Where json.RawMessage `json:"where"`
+	}
+	if err := json.Unmarshal(in.arguments, &sent); err != nil {
+		return out, err
+	}
+	where, _ := json.Marshal(sent) // it came from JSON
+	if err := apijson.Unmarshal(where, req); err != nil {
 		return out, fmt.Errorf(`where must look like {"amount": {"gte": 1000}}: %w`, err)
 	}
 	req.User, req.Text, req.Limit, req.PageToken = t.user, in.Query, in.Limit, in.PageToken
