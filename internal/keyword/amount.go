@@ -123,19 +123,38 @@ func otherFraction(text string, ws []word) string {
 }
 
 // isBesideCurrency reports whether a number has a currency sign. One between two numbers, as in 4.10 € 500, counts only
-// for a number that it touches.
+// for a number that it touches. If it touches neither, a number with a sign on its far side leaves it to the other.
 func isBesideCurrency(text string, start, end int32) bool {
-	head := strings.TrimRight(text[:start], spaces)
-	if sign, size := utf8.DecodeLastRuneInString(head); unicode.Is(unicode.Sc, sign) {
-		beyond, _ := utf8.DecodeLastRuneInString(strings.TrimRight(head[:len(head)-size], spaces))
-		if len(head) == int(start) || !unicode.IsDigit(beyond) {
+	const figures = "0123456789.," + spaces
+	if head := strings.TrimRight(text[:start], spaces); endsInSign(head) {
+		beyond := strings.TrimRightFunc(head, isSign)
+		other := strings.TrimRight(beyond, spaces)
+		last, _ := utf8.DecodeLastRuneInString(other)
+		isLeft := other != beyond && endsInSign(strings.TrimRight(other, figures))
+		if len(head) == int(start) || !unicode.IsDigit(last) || isLeft {
 			return true
 		}
 	}
 	tail := strings.TrimLeft(text[end:], spaces)
-	sign, size := utf8.DecodeRuneInString(tail)
-	touches := len(tail) == len(text[end:])
-	return unicode.Is(unicode.Sc, sign) && (touches || leadingDigits(strings.TrimLeft(tail[size:], spaces)) == 0)
+	if !startsWithSign(tail) {
+		return false
+	}
+	beyond := strings.TrimLeftFunc(tail, isSign)
+	other := strings.TrimLeft(beyond, spaces)
+	isLeft := other != beyond && startsWithSign(strings.TrimLeft(other, figures))
+	return len(tail) == len(text[end:]) || leadingDigits(other) == 0 || isLeft
+}
+
+func isSign(r rune) bool { return unicode.Is(unicode.Sc, r) }
+
+func startsWithSign(text string) bool {
+	first, _ := utf8.DecodeRuneInString(text)
+	return isSign(first)
+}
+
+func endsInSign(text string) bool {
+	last, _ := utf8.DecodeLastRuneInString(text)
+	return isSign(last)
 }
 
 // endsInListWord reports whether a text ends in a word that numbers of pages or the like follow.

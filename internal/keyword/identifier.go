@@ -14,13 +14,15 @@ import (
 const (
 	// adjoining is the joiner of two characters of a script without spaces.
 	adjoining = ' '
-	// maxPiece bounds the words in a piece of a longer identifier.
+	// maxPiece bounds the words in a piece of a longer identifier, unless the piece is a whole name in a path or a link.
 	maxPiece = 8
 	// leastDump is how many codes, with the same mark between each, make a dump such as 3f:a0:9c:... It is one
 	// identifier, as 1.4.2 is. Its pieces would be seven terms for every three bytes.
 	leastDump = 13
 	// These marks may stand within an address, before its @ and after it.
 	mailboxMarks, domainMarks = ".-_+'", ".-"
+	// pathMarks stand between the names in a path or a link.
+	pathMarks = "/:"
 )
 
 func joinerOf(text string, before, w *word) byte {
@@ -191,19 +193,43 @@ func appendIdentifiers(occurrences []occurrence, ws []word, first, last int) []o
 	}
 	occurrences = append(occurrences, compound(ws, first, last))
 	markDumps(ws[first : last+1])
+	// add reports whether a longer piece could start at the same word.
+	add := func(from, to int) bool {
+		piece := ws[from : to+1]
+		if from > first && runsOn(piece, &ws[from-1], &ws[from]) {
+			return false
+		}
+		whole, ends := from == first && to == last, to == last || !runsOn(piece, &ws[to], &ws[to+1])
+		if !whole && ends && isIdentifier(piece) && !cutsAddress(ws, from, to) {
+			occurrences = append(occurrences, compound(ws, from, to))
+		}
+		return true
+	}
 	for from := first; from < last; from++ {
 		for to := from + 1; to <= min(last, from+maxPiece-1); to++ {
-			piece := ws[from : to+1]
-			if from > first && runsOn(piece, &ws[from-1], &ws[from]) {
+			if !add(from, to) {
 				break
 			}
-			whole, ends := from == first && to == last, to == last || !runsOn(piece, &ws[to], &ws[to+1])
-			if !whole && ends && isIdentifier(piece) && !cutsAddress(ws, from, to) {
-				occurrences = append(occurrences, compound(ws, from, to))
+		}
+		if last-from >= maxPiece && (from == first || ws[from].isJoinedBy(pathMarks)) {
+			stem, end := nameEnds(ws[:last+1], from)
+			for to := max(stem, from+maxPiece); to <= end; to++ {
+				add(from, to)
 			}
 		}
 	}
 	return occurrences
+}
+
+// nameEnds returns the last word of the name that starts at a word of a path, without and with up to two extensions.
+func nameEnds(chain []word, from int) (stem, end int) {
+	for end = from; end+1 < len(chain) && !chain[end+1].isJoinedBy(pathMarks); {
+		end++
+	}
+	for stem = end; stem > max(from, end-2) && chain[stem].joiner == '.' && extensions[chain[stem].exact]; {
+		stem--
+	}
+	return stem, end
 }
 
 // compound makes the words from first to last one term.

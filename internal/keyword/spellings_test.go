@@ -39,10 +39,22 @@ func TestAnAddressMatchesOnlyItself(t *testing.T) {
 	}
 }
 
+func TestAnIdentifierOfAnyLengthIsFoundInANameOrALink(t *testing.T) {
+	for parts := 1; parts <= 20; parts++ {
+		for _, id := range []string{"LKM" + strings.Repeat("-A1", parts), strings.Repeat("jo.", parts) + "ana@larkmoor.example"} {
+			for _, around := range [][2]string{{"", ".pdf"}, {"mailto:", ""}, {"dms/plans/", ".tar.gz/view"}} {
+				requireFound(t, [][2]string{{id, around[0] + "[" + id + "]" + around[1]}})
+				requireMissed(t, [][2]string{{id, around[0] + id + "-2" + around[1]}})
+			}
+		}
+	}
+}
+
 func TestASumsTenthsAndAListsItemsAreFound(t *testing.T) {
 	requireFound(t, [][2]string{
 		{"$1,250.5", "We paid $[1,250.50]."}, {"1250.50", "[1,250.5] or [1.250,50]"}, {"12.5", "£[12.50] or [12.50] €"},
 		{`"paid $1,250.5 for"`, "We [paid $1,250.50 for] it"}, {"$12.50", "[12.50]"},
+		{"$12.5", "$ 10.25 $ [12.50] $ [12.50]"}, {"17.3", "[17.30] € 1,019.25 €"},
 		{"101", "pages [101],102"}, {"103", "pages 101,102,[103]."}, {"101,102", "[101102] [101,102]"},
 		{`"pages 101, 102 of"`, "[pages 101,102 of]"},
 	})
