@@ -21,10 +21,15 @@ type peerCall struct {
 // Send implements replica.Host.
 func (l *incarnation) Send(to int, m *wire.Envelope) {
 	encoded, err := m.MarshalVT()
-	if err != nil {
+	isHeartbeat := replica.IsHeartbeat(m)
+	if err != nil || isHeartbeat && l.withholdsHeartbeat(to) {
 		return
 	}
-	peer := l.server.connectionFor(to, m)
+	// A heartbeat overtakes the entries only while those are getting through. Otherwise it shares their fate.
+	peer := l.server.peers[to]
+	if m.Greeting != nil || isHeartbeat && peer.Flowing() {
+		peer = l.server.heartbeats[to]
+	}
 	call := slices.IndexFunc(l.calls, func(c peerCall) bool { return c.from == to })
 	switch {
 	case m.ExpectsAnswer:
@@ -39,15 +44,6 @@ func (l *incarnation) Send(to int, m *wire.Envelope) {
 	default:
 		peer.Send(wire.MethodEnvelope, encoded)
 	}
-}
-
-// connectionFor lets a heartbeat overtake the entries only while those are getting through. Otherwise it shares
-// their fate, so that a leader which can't reach a majority with entries is replaced.
-func (s *server) connectionFor(to int, m *wire.Envelope) *transport.Peer {
-	if m.Greeting != nil || replica.IsHeartbeat(m) && s.peers[to].Flowing() {
-		return s.heartbeats[to]
-	}
-	return s.peers[to]
 }
 
 // endCalls replies to the calls that Raft had no answer to.

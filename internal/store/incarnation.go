@@ -25,6 +25,8 @@ type incarnation struct {
 	idleWorker chan func()
 	// calls has the peers' calls that the loop has taken and not yet answered, oldest first.
 	calls []peerCall
+	// reaches has one for each voter. Only the loop uses them.
+	reaches []reach
 
 	mu     sync.Mutex
 	inputs []func() // bounded by the server's budgets
@@ -35,6 +37,7 @@ type incarnation struct {
 // live runs one incarnation, until ctx ends or the disk fails.
 func (s *server) live(ctx context.Context) (err error) {
 	l := &incarnation{server: s, faults: make(chan error, 1), wake: make(chan struct{}, 1)}
+	l.reaches = make([]reach, len(s.cfg.Voters))
 	if err := disk.CheckWhole(s.fs, s.dataDir()); err != nil {
 		return err
 	}

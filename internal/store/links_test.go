@@ -131,3 +131,35 @@ func TestALeaderWhoseEntriesDoNotArriveIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// Handshakes and heartbeats always pass, so some follower would have heartbeats at any time.
+func TestALeaderIsReplacedThoughItsConnectionsCanBeMadeAgain(t *testing.T) {
+	t.Parallel()
+	for name, swallowing := range map[string]int{"both links reset": 0, "one link resets and one sticks": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, 3, 0)
+			var faulty, sticking atomic.Value
+			g.route = func(from, addr string) string {
+				return proxy(t, addr, func(to io.Writer, caller io.Reader) {
+					for buffer := make([]byte, 32<<10); ; {
+						n, err := caller.Read(buffer)
+						if err != nil || faulty.Load() == from && n > 8<<10 {
+							break
+						}
+						_, _ = to.Write(buffer[:n])
+					}
+					if sticking.Load() == addr {
+						_, _ = io.Copy(io.Discard, caller)
+					}
+				})
+			}
+			g.startAll()
+			g.write(set("a", "small"))
+			leader := g.leader()
+			sticking.Store(g.member((leader + swallowing) % 3).addr.Load())
+			faulty.Store(g.names[leader])
+			g.insist(set("a", strings.Repeat("x", 100<<10)))
+		})
+	}
+}

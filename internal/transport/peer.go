@@ -37,6 +37,7 @@ type Peer struct {
 	lastID   uint64
 	downErr  error
 	redialAt time.Time
+	losses   Losses
 	// expiry runs expire at expiresAt, which no call's deadline is before. That is zero while it isn't set.
 	// Most calls are answered in time, and this way they cost no timer.
 	expiry    *time.Timer
@@ -112,6 +113,19 @@ func (p *Peer) Flowing() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.link != nil && p.link.life != nil && !p.link.life.stuck.Load()
+}
+
+// Losses counts a peer's connections that were made, and ended while in use.
+type Losses struct {
+	// Stuck are those on which nothing arrived any more, and Reset the others.
+	Stuck, Reset int
+}
+
+// Losses returns the counts so far.
+func (p *Peer) Losses() Losses {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.losses
 }
 
 // Close fails all calls, now and later.
@@ -333,6 +347,11 @@ func (p *Peer) run(ctx context.Context, l *dialled) {
 	}
 	if p.link == l {
 		p.link, p.downErr, p.redialAt = nil, err, time.Now().Add(pause)
+		if connected && l.life.stuck.Load() {
+			p.losses.Stuck++
+		} else if connected {
+			p.losses.Reset++
+		}
 	}
 	p.mu.Unlock()
 	for _, c := range failed {

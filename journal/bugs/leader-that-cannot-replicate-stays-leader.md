@@ -7,5 +7,5 @@
   speaks every two seconds while it gets any. Otherwise the heartbeat shares the entries' fate, and Raft elects another leader.
   A time limit on commits was not chosen: it would depose each leader in turn on a slow link or a slow disk. This rule depends on neither.
 - **Test.** `TestALeaderWhoseEntriesDoNotArriveIsReplaced`, `TestALinkIsStuckOnlyIfNothingArrives`.
-- **Cost.** Such a leader is replaced in about five seconds, not one. A fault that resets the connection at each large message, and lets a new one
-  be made at once, still deposes nobody.
+- **Cost.** Such a leader is replaced in about five seconds, not one. A fault that lets new connections be made
+  needed [a second rule](leader-with-staggered-stuck-links-stays.md).

@@ -3,7 +3,9 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/wire"
@@ -168,4 +170,21 @@ func IsHeartbeat(m *wire.Envelope) bool {
 	}
 	var inner raftpb.Message
 	return proto.Unmarshal(m.Raft, &inner) == nil && inner.GetType() == raftpb.MsgHeartbeat
+}
+
+// Progress is how much of its leader's log a follower has stored, in a term.
+type Progress struct {
+	Term, Stored uint64
+	Behind       bool
+}
+
+// Followers returns each other voter's progress, by its place. Only a leader may call it.
+func (r *Replica) Followers() map[int]Progress {
+	followers, last := map[int]Progress{}, r.log.Last().Index
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id != raftID(r.cfg.Self) {
+			followers[r.peer(id).index] = Progress{Term: r.leading, Stored: p.Match, Behind: p.Match < last}
+		}
+	})
+	return followers
 }
