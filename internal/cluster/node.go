@@ -137,18 +137,18 @@ func (c *Config) LocalNodes(ctx context.Context) ([]Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	isOwn := func(ip net.IP) bool {
+	return c.where(func(node Node) bool { return isLocal(ctx, node.Host(), own) }), ctx.Err()
+}
+
+// isLocal reports whether a host is this machine, which has those addresses.
+func isLocal(ctx context.Context, host string, own []net.Addr) bool {
+	ips, _ := net.DefaultResolver.LookupIP(ctx, "ip", host) // a name that doesn't resolve here is another machine's
+	return slices.ContainsFunc(ips, func(ip net.IP) bool {
 		return ip.IsLoopback() || slices.ContainsFunc(own, func(addr net.Addr) bool {
 			network, ok := addr.(*net.IPNet)
 			return ok && network.IP.Equal(ip)
 		})
-	}
-	local := c.where(func(node Node) bool {
-		// A name that doesn't resolve here is another machine's.
-		ips, _ := net.DefaultResolver.LookupIP(ctx, "ip", node.Host())
-		return slices.ContainsFunc(ips, isOwn)
 	})
-	return local, ctx.Err()
 }
 
 // LogFile is where a supervised node's output is appended.

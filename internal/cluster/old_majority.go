@@ -4,42 +4,60 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 )
 
-// probeTimeout is how long a host has to say that nothing listens at an address.
+// probeTimeout is how long this machine has to say that nothing listens at an address.
 const probeTimeout = 2 * time.Second
 
 // OldMajority returns the places that the operator must affirm to be off before a node is moved. There are some if,
-// with that move, most replicas of a store will have left places, and could serve from there.
+// with that move, most replicas of a store will have left places, and nothing shows that they can't serve from there.
+// Silence shows nothing, and neither does a refused connection, which may be a firewall's.
 //
 // A majority that runs on, cut off, acknowledges writes that the cluster never has, and can't find that out. One
-// that has stopped must hear the witnesses before it serves again, which holds it back until those have left places too.
+// that has stopped must hear most of each store and shard before it serves again, and those that know of the moves refuse it.
 func (c *Config) OldMajority(ctx context.Context, name string) []Place {
 	node, ok := c.Node(name)
-	if !ok || node.Role == Gateway {
+	stays := func(other string) bool { return other != name && !c.HasMoved(other) }
+	if !ok || node.Role == Gateway || most(c.ByRole(Permissions), stays) && most(c.ByRole(Versions), stays) {
 		return nil
 	}
-	mostStay := func(group []Node) bool {
-		staying := slices.DeleteFunc(Names(group), func(other string) bool { return other == name || c.HasMoved(other) })
-		return 2*len(staying) > len(group)
-	}
 	left := append(slices.Clone(c.Vacated), node.Place())
+	if !c.witnessesWillKnow(ctx, stays) {
+		return left
+	}
+	replicas := c.ByRole(node.Role)
+	if node.Role == Index || most(replicas, stays) {
+		return nil
+	}
+	return mayBeRunning(ctx, slices.DeleteFunc(left, func(place Place) bool { return !slices.Contains(Names(replicas), place.Name) }))
+}
+
+func most(group []Node, are func(name string) bool) bool {
+	return 2*len(slices.DeleteFunc(Names(group), are)) < len(group)
+}
+
+// witnessesWillKnow reports whether most of a store, or of a shard's voters, stay and are sure to learn of the moves.
+// A node is if it answers now, or if it starts from this very directory.
+func (c *Config) witnessesWillKnow(ctx context.Context, stays func(name string) bool) bool {
 	groups := [][]Node{c.ByRole(Permissions), c.ByRole(Versions)}
 	for _, shard := range c.Shards() {
 		groups = append(groups, c.Voters(shard))
 	}
-	if !slices.ContainsFunc(groups, mostStay) {
-		return left
+	knowing, _ := announce(ctx, c) // a failure leaves no evidence, here and below
+	local, _ := c.LocalNodes(ctx)
+	for _, node := range local {
+		if files, _ := os.ReadDir(node.DataDir); len(files) > 0 {
+			knowing = append(knowing, node.Name)
+		}
 	}
-	replicas := c.ByRole(node.Role)
-	if node.Role == Index || mostStay(replicas) {
-		return nil
-	}
-	return mayBeRunning(ctx, slices.DeleteFunc(left, func(place Place) bool { return !slices.Contains(Names(replicas), place.Name) }))
+	return slices.ContainsFunc(groups, func(group []Node) bool {
+		return most(group, func(name string) bool { return stays(name) && slices.Contains(knowing, name) })
+	})
 }
 
 // mayBeRunning takes out the places that are known to be empty.
@@ -56,11 +74,18 @@ func mayBeRunning(ctx context.Context, left []Place) []Place {
 	return slices.DeleteFunc(left, func(place Place) bool { return place == Place{} })
 }
 
-// isEmpty reports whether the place's host says that nothing listens there. Silence proves nothing.
+// isEmpty reports whether the place is on this machine, leads nowhere, and is free to listen at.
 func (p Place) isEmpty(ctx context.Context) bool {
+	if own, _ := net.InterfaceAddrs(); !isLocal(ctx, p.Host(), own) {
+		return false
+	}
 	conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", p.Addr)
 	if err == nil {
 		_ = conn.Close() // nothing was sent
 	}
-	return errors.Is(err, syscall.ECONNREFUSED)
+	if !errors.Is(err, syscall.ECONNREFUSED) {
+		return false
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", p.Addr)
+	return err == nil && listener.Close() == nil
 }

@@ -83,20 +83,29 @@ func encodeRevocations(list []Revocation) *wire.Revocations {
 // Announce tells the nodes of the configuration's revocations. Those that don't
 // answer in time hear of them from the first node that they reach.
 func Announce(ctx context.Context, config *Config) error {
+	_, err := announce(ctx, config)
+	return err
+}
+
+// announce returns the names of the nodes that answered.
+func announce(ctx context.Context, config *Config) ([]string, error) {
 	keyring, err := OpenKeyring(Fixed(config), Admin)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
 	var telling sync.WaitGroup
-	for _, node := range config.Nodes {
+	told := make([]string, len(config.Nodes))
+	for i, node := range config.Nodes {
 		telling.Go(func() {
 			peer := keyring.Peer(node.Name)
 			defer peer.Close()
-			_ = peer.Call(ctx, wire.MethodRevocations, config.Revocations(), &wire.Revocations{})
+			if peer.Call(ctx, wire.MethodRevocations, config.Revocations(), &wire.Revocations{}) == nil {
+				told[i] = node.Name
+			}
 		})
 	}
 	telling.Wait()
-	return nil
+	return slices.DeleteFunc(told, func(name string) bool { return name == "" }), nil
 }

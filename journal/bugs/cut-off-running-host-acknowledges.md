@@ -7,6 +7,6 @@
   The old side itself can't be mended: it sees exactly what it would if the index nodes were paused and nobody had moved anything, and then it must take revocations.
   A lease from the index nodes would stop revocations whenever those are down, and would fail on a host that has one.
   An address that refuses connections needs no affirmation, since what starts there later holds a hearing. That keeps the usual move of a stopped node as it was.
-  **It leaves a hole:** a firewall that rejects, and doesn't drop, looks the same. So does a false affirmation.
+  A firewall that rejects looked the same, which was [mended later](move-takes-reject-for-stopped-node.md). A false affirmation remains a hole.
 - **Test.** `TestAMajorityThatMayStillRunIsMovedOnlyOnceAffirmedOff`. The first script demanded that the move succeed unasked, so it was replaced by one that accepts a refusal.
 - **Cost.** Such a move takes up to 2 s longer, and a script that makes one needs `--hosts-off`.

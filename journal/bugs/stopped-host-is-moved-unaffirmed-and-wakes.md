@@ -7,6 +7,6 @@
   have left always asks, and names every old host. Until then, the old side needs a witness that is still in the cluster.
   Gateways aren't counted, since one can also leave by `gateway remove`, which asks nothing.
   Asking at every move of a stopped majority is simpler, but would break the usual replacement of an only replica, as 0.1.2 documents it.
-  **It leaves a hole:** a witness that is cut off with the old side and never moved, and a shard that is added between the moves.
+  **It leaves a hole:** a shard that is added between the moves. A silent witness was [another](move-counts-stopped-witness-as-staying.md).
 - **Test.** `TestAStoppedMajorityIsAskedAboutOnceItsWitnessesHaveLeftToo`.
 - **Cost.** A script that moves a whole cluster needs `--hosts-off`.
