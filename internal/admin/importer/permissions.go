@@ -20,9 +20,12 @@ import (
 // planRows writes an import's rows at once where it can, and otherwise returns their plan.
 // documents are the ids that come with them, and replacing says that some of those are stored.
 func (l *loader) planRows(
-	ctx context.Context, wanted *rules.Set, documents []string, replacing bool,
+	ctx context.Context, files *rules.Set, documents []string, replacing bool,
 ) (plan rules.Plan, err error) {
-	wanted, warnings, err := l.withoutCutRows(ctx, wanted, nil)
+	if len(files.Malformed()) > 0 || files.CheckFolders(&rules.Set{}) != nil {
+		return plan, l.restrictBesideBadRows(ctx, files)
+	}
+	wanted, warnings, err := l.withoutCutRows(ctx, files, nil)
 	if err != nil {
 		return plan, err
 	}
@@ -56,8 +59,8 @@ func (l *loader) planRows(
 		return plan, err
 	}
 	diff, err := l.series.Compare(current, wanted, l.sourceName(), rules.Keep)
-	if err != nil {
-		return plan, err
+	if err != nil { // a row makes a cycle with the source's stored folders
+		return plan, l.restrictBesideBadRows(ctx, files)
 	}
 	switch stale = withoutRepeats(stale, diff, func(age.Stale) bool { return true }); {
 	case len(stale)+len(l.refused) > 0:

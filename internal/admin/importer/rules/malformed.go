@@ -40,6 +40,9 @@ func (s *Set) Malformed() (problems []string) {
 	return problems
 }
 
+// IsEmpty reports whether the files have no row, not even a bad one.
+func (s *Set) IsEmpty() bool { return s.Len()+len(s.malformed) == 0 }
+
 func (t *table) badRow(err error, cells []string) badRow {
 	bad := badRow{err: err}
 	for i, column := range t.columns {
