@@ -74,3 +74,130 @@ func TestAPurgeBeforeACatchUpCoversOnlyItsOwnFile(t *testing.T) {
 		picketFails(t, "not kept", "audit", "kept", "--dir", c.Dir, "shelf/refilled.md", "--version", "1")
 	}
 }
+
+func TestAUserWhomBothClustersRenamedKeepsTheirAccess(t *testing.T) {
+	t.Parallel()
+	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	var key, cars string
+	type user struct{ name, id, there, here, act, when string }
+	var users []user
+	restrict := func(p provisioner, u user, name, when string) {
+		switch {
+		case u.when != when:
+		case u.act == "deactivated":
+			p.patch("/Users/"+u.id, `{"op": "Replace", "path": "active", "value": false}`)
+		case u.act == "removed":
+			p.patch("/Groups/"+cars, `{"op": "Remove", "path": "members", "value": %s}`, listOf(u.id))
+		case u.act == "suspended":
+			p.permit("suspend user:" + name)
+		case u.act == "walled":
+			p.permit("doc:menu blocked user:" + name)
+		case u.act == "revoked":
+			p.permit("-group:cars member user:" + name)
+		}
+	}
+	rename := func(p provisioner, u user, suffixes, where string) string {
+		name := u.name
+		restrict(p, u, name, "first-"+where)
+		for _, suffix := range suffixes {
+			name = strings.TrimSuffix(u.name+"."+string(suffix), ".0") // 0 is the first name again
+			p.patch("/Users/"+u.id, `{"op": "Replace", "path": "userName", "value": %q}`, name)
+		}
+		restrict(p, u, name, "last-"+where)
+		restrict(p, u, u.name, "old-name-"+where)
+		return name
+	}
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
+		s := open(t, c)
+		key = strings.TrimSpace(mustRun(t, "key", "create", "--dir", c.Dir, "--scope", "permissions,lift", "directory"))
+		p := provisioner{s, c.URL(0) + "/scim/v2", key}
+		var ids []string
+		for _, names := range [][2]string{{"a", "a"}, {"a", "b"}, {"a", "ab"}, {"ab", "b"}, {"ab", "a"}, {"a", "a0"}, {"a0", "b"}} {
+			add := func(act, when string) {
+				u := user{name: strings.Join([]string{names[0], names[1], act, when}, "-"), there: names[0], here: names[1], act: act, when: when}
+				u.id = p.user(u.name)
+				users, ids = append(users, u), append(ids, u.id)
+			}
+			add("none", "ever")
+			for _, act := range []string{"deactivated", "removed", "suspended", "walled", "revoked"} {
+				for _, when := range []string{"first-there", "last-there", "old-name-there", "first-here", "last-here"} {
+					add(act, when)
+				}
+			}
+		}
+		cars = p.group("cars", ids...)
+		s.share("ana", doc("menu", "soup"))
+		s.permit("doc:menu viewer group:cars")
+		mustRun(t, "backup", "--dir", c.Dir, backup)
+		for _, u := range users {
+			rename(p, u, u.there, "there")
+		}
+		c.WaitReady()
+		retire(t, c, old)
+	}))
+	c, s := restoredFrom(t, backup)
+	serveAgain(t, c)
+	p, present := provisioner{s, c.URL(0) + "/scim/v2", key}, map[user]string{}
+	for _, u := range users {
+		present[u] = rename(p, u, u.here, "here")
+	}
+	for range 2 {
+		picketFails(t, `"user:a-b-none-ever.a"`, "catch-up", "--dir", c.Dir, old)
+	}
+	for _, u := range users {
+		for _, name := range []string{u.name, u.name + ".a", u.name + ".b"} {
+			assert.Equal(t, u.act == "none" && name == present[u], len(p.reads(name, "menu")) > 0, name)
+		}
+		name := rename(p, u, u.there[len(u.there)-1:], "later")
+		assert.Equal(t, u.act == "none", len(p.reads(name, "menu")) > 0, "provisioned again as "+name)
+	}
+}
+
+func TestACatchUpAfterWritesRecoversTheVersionsThatTheyDontBearOn(t *testing.T) {
+	t.Parallel()
+	backup, old, r := filepath.Join(t.TempDir(), "backup"), t.TempDir(), rand.New(rand.NewPCG(19, 20))
+	section := func() string { return "# Part\n\n" + randomParagraph(r) + "\n\n" }
+	backedUp, lost := map[string]string{}, map[string]string{"new.md": section()}
+	for _, act := range []string{"none", "retract", "expire", "wall", "folder"} {
+		cut, rest, fixture := section(), section()+section(), section()
+		backedUp[act+"/giver.md"], backedUp[act+"/fixture.md"] = cut+rest, fixture
+		lost[act+"/giver.md"], lost[act+"/fixture.md"], lost[act+".md"] = rest, fixture, cut
+	}
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		c, shelf := rig.Start(t, smallClusterWith(cluster.Embedding{})), filepath.Join(t.TempDir(), "shelf")
+		s := open(t, c)
+		loadTree(t, c, shelf, backedUp)
+		s.permit("folder:shelf viewer user:ana")
+		s.share("ana", doc("claim", "first claim"), doc("struck", "a clause", "the rest"))
+		mustRun(t, "backup", "--dir", c.Dir, backup)
+		loadTree(t, c, shelf, lost)
+		s.put(doc("claim", "second claim"), doc("struck", "more", "a clause"))
+		c.WaitReady()
+		retire(t, c, old)
+	}))
+	c, s := restoredFrom(t, backup)
+	serveAgain(t, c)
+	s.share("ana", doc("menu", "soup"))
+	s.strike("struck", 0)
+	loadTree(t, c, filepath.Join(t.TempDir(), "attic"), map[string]string{"moved.md": lost["new.md"] + section()})
+	s.retract("shelf/retract/giver.md", "attic/moved.md")
+	mustRun(t, "expire", "--dir", c.Dir, "--at", "2020-01-01T00:00:00Z", "shelf/expire/giver.md")
+	s.permit("doc:shelf/wall/giver.md blocked user:ana", "folder:shelf/folder blocked user:ana")
+	unkept := []string{"struck", "shelf/new.md", "shelf/retract.md", "shelf/expire.md", "shelf/expire/giver.md", "shelf/wall.md", "shelf/folder.md"}
+	for range 2 {
+		_, err := rig.Run(t, "catch-up", "--dir", c.Dir, old)
+		for _, id := range unkept {
+			assert.ErrorContains(t, err, `"`+id+`"`)
+		}
+	}
+	for _, id := range append(unkept, "shelf/none.md") {
+		s.permit("doc:" + id + " viewer user:ana")
+		assert.Equal(t, id == "shelf/none.md", s.get("ana", id) != nil, id)
+	}
+	assert.Contains(t, s.texts("ana"), "second claim")
+	assert.NotNil(t, s.get("ana", "shelf/none/giver.md"))
+	assert.Nil(t, s.get("ana", "shelf/wall/giver.md"))
+	s.retract(append(unkept, "shelf/retract/giver.md")...)
+	mustRun(t, "catch-up", "--dir", c.Dir, old)
+}

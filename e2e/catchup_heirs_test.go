@@ -93,13 +93,13 @@ func TestALateCatchUpFollowsSplitsCopiesAndMerges(t *testing.T) {
 			if serveAgain(t, c); importsFirst {
 				loadTexts(t, c, shelf, present)
 			}
-			s.permit("folder:shelf viewer user:zed") // after any write, both leave the newer versions to the import
-			if said, err := rig.Run(t, "catch-up", "--dir", c.Dir, old); err != nil {
+			s.permit("folder:shelf viewer user:zed") // after a change to their folder, both leave the moved files to the import
+			if said, err := rig.Run(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old); err != nil {
 				require.ErrorContains(t, err, "were put in this cluster", said)
 				complaint = err.Error()
 			}
 			loadTexts(t, c, shelf, present)
-			mustRun(t, "catch-up", "--dir", c.Dir, old)
+			mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
 			held, outcome := map[string]bool{}, map[string]string{}
 			for _, hold := range holdsOf(s) {
 				held[hold.GetDocumentId()] = true

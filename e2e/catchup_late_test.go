@@ -212,7 +212,7 @@ func TestALateCatchUpKeepsOrNamesEveryWrite(t *testing.T) {
 	s.put(correction("there"))
 	s.retract("unaware")
 	mustRun(t, "hold", "--dir", c.Dir, "held", "--release")
-	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
 
 	t.Run("a hold that is placed again before the release", func(t *testing.T) {
 		c := rig.Start(t, keeping)

@@ -244,7 +244,7 @@ func TestARetractionUnderTheOldClustersNameReachesAPastedSection(t *testing.T) {
 	c, s := restoredFrom(t, backup)
 	serveAgain(t, c)
 	loadTexts(t, c, filepath.Join(t.TempDir(), "shelf"), map[string]string{"third.md": rest, "host.md": host + pasted})
-	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
 	served := strings.Join(s.texts("ana", s.retract("shelf/final.md")), " ")
 	require.Equal(t, strings.Count(host, "."), strings.Count(served, "."), served)
 }

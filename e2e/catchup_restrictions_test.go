@@ -210,7 +210,7 @@ func TestCatchUpRepeatsHoldsReleasesAndPurges(t *testing.T) {
 
 		release(s, "purged", "matter 1")
 		release(s, "purged", "matter 9")
-		mustRun(t, "catch-up", "--dir", c.Dir, old)
+		mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
 		require.NoError(t, errorOf(receiptOf(s, "purged")))
 		awaitErased(t, c, "first purged")
 	})
@@ -349,7 +349,7 @@ func TestRestrictionsInTheNewClusterFollowTheOldOnesMoves(t *testing.T) {
 	mustRun(t, "expire", "--dir", c.Dir, "--at", "2020-01-01T00:00:00Z", "shelf/expired-1.md")
 	mustRun(t, "hold", "--dir", c.Dir, "shelf/held-1.md", "--reason", "matter 1")
 	mustRun(t, "purge", "--dir", c.Dir, "shelf/purged-1.md")
-	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
 
 	loadRestricted(t, c, shelf, named("-3.md"))
 	require.Equal(t, []string{texts["held"], strings.TrimSpace(strings.Repeat("This part is new. ", 8))}, s.texts("fay"))

@@ -79,7 +79,7 @@ func TestCatchUp(t *testing.T) {
 		require.Empty(t, s.texts("joiner"))
 
 		mustRun(t, "catch-up", "--dir", c.Dir, old)
-		require.Equal(t, []string{"kept clause"}, s.texts("ana"))
+		require.Equal(t, []string{"kept clause", "names removed"}, s.texts("ana"))
 
 		regrant := changes("group:staff member user:short-stay")
 		regrant.Source = "hr"
@@ -100,7 +100,7 @@ func TestCatchUp(t *testing.T) {
 		mustRun(t, "release", "--dir", c.Dir)
 		c.WaitReady()
 		s.share("newcomer", doc("fresh", "made here"))
-		mustRun(t, "catch-up", "--dir", c.Dir, earlier, old)
+		mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, earlier, old)
 		require.Equal(t, []string{"kept clause"}, s.texts("ana"))
 		require.Empty(t, s.texts("leaver"))
 		require.NotNil(t, s.get("newcomer", "fresh"))

@@ -51,14 +51,21 @@ An interrupted restore goes on from where it was when it is run again.`,
 }
 
 func catchUpCommand() *cobra.Command {
-	return withSession(&cobra.Command{
+	var allowUnrecovered bool
+	cmd := withSession(&cobra.Command{
 		Use:   "catch-up --dir DIR OLD...",
 		Short: "Give a restored cluster the later revocations and retractions, from what is left of the old stores",
 		Long: `Reads the data directories of the old cluster's nodes, at or under each OLD, and applies what
 was restricted, held or purged after the backup. The old nodes must be stopped. It exits with 1
-if it can tell that part of their history is missing, or text that a legal hold has kept.`,
+if it can tell that part of their history is missing, or text that a legal hold has kept, or if it
+is given index nodes' directories and can't recover a newer version from them.`,
 		Args: cobra.MinimumNArgs(1),
-	}, backup.CatchUp)
+	}, func(ctx context.Context, s *operator.Session, paths []string) error {
+		return backup.CatchUp(ctx, s, paths, allowUnrecovered)
+	})
+	cmd.Flags().BoolVar(&allowUnrecovered, "allow-unrecovered", false,
+		"only list the versions that are newer than the backup and can't be recovered, and don't fail for them")
+	return cmd
 }
 
 func releaseCommand() *cobra.Command {

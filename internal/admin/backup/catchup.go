@@ -34,6 +34,8 @@ type catchUp struct {
 	best [2][]*survivor
 	// contentDirs are where the old index nodes kept their content.
 	contentDirs []string
+	// allowUnrecovered says that the operator accepts the loss of the newer versions that are listed.
+	allowUnrecovered bool
 	// witnessDirs are where the old nodes kept what the stores had shown them.
 	witnessDirs []string
 	// moves are those of every history of the version store, which is brought in first.
@@ -46,7 +48,7 @@ var errEarlierRun = errors.New("an interrupted catch-up had other replicas of th
 
 // CatchUp reads the replicas at or under the paths, and changes none of their files. It can be repeated,
 // before or after the release. It fails if part of the old cluster's history is unaccounted for.
-func CatchUp(ctx context.Context, s *operator.Session, paths []string) error {
+func CatchUp(ctx context.Context, s *operator.Session, paths []string, allowUnrecovered bool) error {
 	o, err := readOrigin(ctx, s)
 	if err != nil {
 		return err
@@ -63,7 +65,7 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string) error {
 		return err
 	}
 	defer os.RemoveAll(scratch) //nolint:errcheck // it is in the system's temporary directory
-	c := &catchUp{Session: s, origin: o, closed: gate(closed)}
+	c := &catchUp{Session: s, origin: o, closed: gate(closed), allowUnrecovered: allowUnrecovered}
 	defer c.close()
 	if err := c.open(paths, scratch); err != nil {
 		return err

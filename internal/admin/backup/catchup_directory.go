@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -67,6 +66,7 @@ func (c *catchUp) directory(ctx context.Context, old *survivor, edited *edits) e
 // A resource is part of SCIM's record of a user or group.
 type resource struct {
 	Names    []string  `json:"names"`
+	Former   []string  `json:"former"`
 	Modified time.Time `json:"modified"`
 	// Groups has the names of those that it is directly in, by their ids.
 	Groups     map[string]string `json:"groups"`
@@ -83,7 +83,7 @@ func (r *resource) isInactive() bool {
 // lostUnderOtherName returns what a user who has been renamed here has lost in the old cluster, since their record was
 // as it is given. The facts don't show it: the rename has closed the old name here just as far.
 func (r *resource) lostUnderOtherName(was, theirs *resource) (lost []restriction) {
-	if len(r.Names) == 0 || !strings.HasPrefix(r.Names[0], "user:") || slices.Equal(r.Names, cmp.Or(theirs, was).Names) {
+	if !r.isRenamedSince(was) && !r.isRenamedSince(theirs) {
 		return nil
 	}
 	if theirs.isInactive() && !was.isInactive() && !r.isInactive() {

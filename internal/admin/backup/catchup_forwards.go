@@ -47,11 +47,12 @@ type renames struct {
 	madeHere map[string]bool
 	// entries bring in theirs.
 	entries []*wire.RawWrite_Entry
+	users   renamedUsers
 }
 
 // readRenames leaves the links from an id as they are if this cluster has since given that id to something else.
-func (c *catchUp) readRenames(ctx context.Context, old *survivor, edited *edits) (*renames, error) {
-	r := &renames{ours: forwards{}, theirs: forwards{}, madeHere: map[string]bool{}}
+func (c *catchUp) readRenames(ctx context.Context, old *survivor, edited *edits, users renamedUsers) (*renames, error) {
+	r := &renames{ours: forwards{}, theirs: forwards{}, madeHere: map[string]bool{}, users: users}
 	return r, compare(ctx, c.Session, old, keys.NewSet(keys.Derived), func(p pair) error {
 		if !permissions.IsAboutNames(p.key) {
 			return nil
@@ -67,6 +68,7 @@ func (c *catchUp) readRenames(ctx context.Context, old *survivor, edited *edits)
 			}
 		}
 		switch {
+		case isForward && users[f.From] == f.From: // a name that is in use starts no link
 		case p.ours == nil && !edited.areOursAlone(p) && isForward:
 			r.entries = append(r.entries, p.set(f.WithoutGrants(p.theirs.Value)))
 			if key := f.OldNameKey(); key != nil {
@@ -126,7 +128,7 @@ func (c *catchUp) carryRenames(ctx context.Context, old *survivor, r *renames, e
 			return err
 		}
 	}
-	if err := c.repeatUnderNewNames(ctx, old, edited, func(name string) bool { return len(r.theirs[name]) > 0 }); err != nil {
+	if err := c.repeatUnderNewNames(ctx, old, edited, r); err != nil {
 		return err
 	}
 	return c.forwardToTakers(ctx)
@@ -254,8 +256,12 @@ func except(names, others []string) []string {
 }
 
 // repeatUnderNewNames writes again what was closed here under a name that is now forwarded, and so forwards it.
-func (c *catchUp) repeatUnderNewNames(ctx context.Context, old *survivor, edited *edits, isForwarded func(name string) bool) error {
+func (c *catchUp) repeatUnderNewNames(ctx context.Context, old *survivor, edited *edits, r *renames) error {
+	isForwarded := func(name string) bool { return len(r.theirs[name]) > 0 }
 	out := batcher[restriction]{send: func(batch []restriction) error { return c.restrict(ctx, batch) }}
+	if err := out.add(r.users.suspensions()...); err != nil {
+		return err
+	}
 	changed := map[string]bool{}
 	for key := range edited.before {
 		changed[strings.TrimPrefix(key, string(keys.PinKey(nil)))] = true // a revocation may leave nothing but a pin
@@ -288,8 +294,11 @@ func (c *catchUp) repeatUnderNewNames(ctx context.Context, old *survivor, edited
 		isPinned := pin.Closed && !pin.Reopened && len(pin.Agreed) == 0
 		isRevoked := !present && (edited.before[key] != nil || isPinned) && (fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf)
 		isLowered := isPinned && fact.Relation == keys.Level && !fact.Restricts()
-		if isRevoked || isLowered || present && fact.Restricts() {
-			err = out.add(restriction{change: fact.Change(present), unless: &wire.Op{Key: []byte(key), Value: value}})
+		now := &wire.Op{Key: []byte(key), Value: value}
+		isByRename := present && r.users.isDirectorys(now.Key, now, keys.Suspended) ||
+			!isPinned && r.users.isDirectorys(now.Key, edited.before[key], keys.MemberOf)
+		if !isByRename && (isRevoked || isLowered || present && fact.Restricts()) {
+			err = out.add(restriction{change: fact.Change(present), unless: now})
 		}
 		if err != nil {
 			return err

@@ -24,14 +24,18 @@ type newerVersion struct {
 
 // recoverNewer serves the versions that are newer than the backup, as far as the old index nodes' disks have them.
 func (c *catchUp) recoverNewer(ctx context.Context) error {
-	if may, err := c.mayServeNewer(ctx); err != nil || !may {
+	if !c.mayServeNewer() {
+		return nil
+	}
+	touched, err := c.readTouched(ctx)
+	if err != nil || touched == nil {
 		return err
 	}
 	wanted := map[blobstore.Slot]newerVersion{}
-	err := compare(ctx, c.Session, c.best[token.Versions][0], keys.Through(keys.Partitions-1), func(p pair) error {
+	err = compare(ctx, c.Session, c.best[token.Versions][0], keys.Through(keys.Partitions-1), func(p pair) error {
 		ours, theirs, err := parsePair[wire.Version](p)
-		if ours.Withdrawn && !theirs.Retracted && ours.Number == theirs.Number && isSameText(ours, theirs) {
-			key := content.Key{Doc: string(keys.Name(p.key)), ID: theirs.Content}
+		key := content.Key{Doc: string(keys.Name(p.key)), ID: theirs.Content}
+		if ours.Withdrawn && !theirs.Retracted && ours.Number == theirs.Number && isSameText(ours, theirs) && !touched.has(key.Doc, theirs) {
 			wanted[blobstore.SlotOf(key)] = newerVersion{p.clone(), ours, theirs}
 		}
 		return err
@@ -60,22 +64,10 @@ func (c *catchUp) recoverNewer(ctx context.Context) error {
 }
 
 // mayServeNewer reports whether every restriction that such a version can depend on is known, and its vectors are of use.
-// What a client has closed here may be in its text, which only a put or an import can tell.
-func (c *catchUp) mayServeNewer(ctx context.Context) (bool, error) {
+func (c *catchUp) mayServeNewer() bool {
 	isSameEmbedding := c.origin.Backup.Embedding.WithDefaults() == c.Cluster.Config().Settings.Embedding.Space
-	if len(c.contentDirs) == 0 || !isSameEmbedding || !c.hasOneHistory() {
-		return false, nil
-	}
-	for _, of := range token.Stores {
-		if !slices.ContainsFunc(c.best[of], c.isWhole) {
-			return false, nil
-		}
-		edited, err := c.readEdits(ctx, of)
-		if err != nil || edited.before == nil || edited.data {
-			return false, err
-		}
-	}
-	return true, nil
+	return len(c.contentDirs) > 0 && isSameEmbedding && c.hasOneHistory() &&
+		slices.ContainsFunc(c.best[token.Permissions], c.isWhole) && slices.ContainsFunc(c.best[token.Versions], c.isWhole)
 }
 
 // isWhole reports whether a survivor has every write that its store acknowledged.

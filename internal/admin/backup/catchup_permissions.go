@@ -43,9 +43,13 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 	if err != nil {
 		return err
 	}
-	n, err := c.restrictPermissions(ctx, old, ours)
+	users, err := c.readRenamedUsers(ctx, old, ours)
+	if err != nil {
+		return err
+	}
+	n, err := c.restrictPermissions(ctx, old, ours, users)
 	if err == nil {
-		err = c.followChangesHere(ctx, old)
+		err = c.followChangesHere(ctx, old, users)
 	}
 	if err == nil {
 		err = c.directory(ctx, old, ours)
@@ -64,7 +68,7 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 }
 
 // followChangesHere extends the survivor's restrictions to what has been moved or renamed in this cluster.
-func (c *catchUp) followChangesHere(ctx context.Context, old *survivor) error {
+func (c *catchUp) followChangesHere(ctx context.Context, old *survivor, users renamedUsers) error {
 	edited, err := c.readEdits(ctx, token.Permissions)
 	if err == nil {
 		err = edited.noteRepeats(old)
@@ -72,7 +76,7 @@ func (c *catchUp) followChangesHere(ctx context.Context, old *survivor) error {
 	if err != nil {
 		return err
 	}
-	renamed, err := c.readRenames(ctx, old, edited)
+	renamed, err := c.readRenames(ctx, old, edited, users)
 	if err != nil {
 		return err
 	}
@@ -198,7 +202,7 @@ func (c *catchUp) endCopy(ctx context.Context, old *survivor) error {
 }
 
 // restrictPermissions writes restrictions as a person without the right to lift any would, so that later loads respect them.
-func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *edits) (int, error) {
+func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *edits, users renamedUsers) (int, error) {
 	pins, err := c.laterPins(ctx, old, ours)
 	if err != nil {
 		return 0, err
@@ -213,7 +217,10 @@ func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *
 	}
 	plan.eachFact = func(take func(pair) error) error {
 		return compare(ctx, c.Session, old, keys.Through(keys.Principals), func(p pair) error {
-			if ours.areOursAlone(p) && pins[string(keys.PinKey(p.key))] == nil {
+			if users.isDirectorys(p.key, p.theirs, keys.Suspended) {
+				return nil
+			}
+			if (ours.areOursAlone(p) || users.hasLeftThere(p)) && pins[string(keys.PinKey(p.key))] == nil {
 				p.theirs = p.ours
 			}
 			return take(p)

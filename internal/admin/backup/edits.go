@@ -30,6 +30,8 @@ type edits struct {
 	pinned map[string]bool
 	// replaced has, by document, the records that puts have replaced: the one that was restored, and any with a retraction.
 	replaced map[string][]*wire.Version
+	// written has the documents whose records they have changed.
+	written map[string]bool
 	// linked has, by giver and taker, the revision at which they first wrote a link between two documents.
 	linked map[[2]string]uint64
 	// brought has the keys that a catch-up has added to the version store's bucket keys.Retention. It is nil until the restore ends.
@@ -77,7 +79,7 @@ func isClients(change *wire.Change, nodes []string) bool {
 func newEdits() *edits {
 	return &edits{
 		before: map[string]*wire.Op{}, restored: map[string]*wire.Op{}, caughtUp: map[string]bool{}, replaced: map[string][]*wire.Version{},
-		pinned: map[string]bool{}, linked: map[[2]string]uint64{},
+		pinned: map[string]bool{}, linked: map[[2]string]uint64{}, written: map[string]bool{},
 	}
 }
 
@@ -90,6 +92,7 @@ func (e *edits) add(of token.Store, change *wire.Change, isClients bool, version
 		}
 		switch {
 		case isClients && of == token.Versions && isDocument(op.Key):
+			e.written[string(keys.Name(op.Key))] = true
 			e.notePut(op, versionsUsed)
 		case isClients:
 			noteFirst(e.before, op)

@@ -156,7 +156,7 @@ func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	for _, n := range old.role(cluster.Index) {
 		disks = append(disks, n.DataDir)
 	}
-	return t.picket.Insist(t.ctx, t.r, done, "catch-up", disks...)
+	return t.picket.Insist(t.ctx, t.r, done, "catch-up", append(disks, "--allow-unrecovered")...)
 }
 
 // namesOnlyCorrections reports whether a catch-up's one complaint is of documents that the clients retracted,
