@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -158,6 +160,7 @@ func TestACatchUpAfterWritesRecoversTheVersionsThatTheyDontBearOn(t *testing.T) 
 	t.Parallel()
 	backup, old, r := filepath.Join(t.TempDir(), "backup"), t.TempDir(), rand.New(rand.NewPCG(19, 20))
 	section := func() string { return "# Part\n\n" + randomParagraph(r) + "\n\n" }
+	shelf := filepath.Join(t.TempDir(), "shelf")
 	backedUp, lost := map[string]string{}, map[string]string{"new.md": section()}
 	for _, act := range []string{"none", "retract", "expire", "wall", "folder"} {
 		cut, rest, fixture := section(), section()+section(), section()
@@ -165,11 +168,12 @@ func TestACatchUpAfterWritesRecoversTheVersionsThatTheyDontBearOn(t *testing.T) 
 		lost[act+"/giver.md"], lost[act+"/fixture.md"], lost[act+".md"] = rest, fixture, cut
 	}
 	require.True(t, t.Run("the old cluster", func(t *testing.T) {
-		c, shelf := rig.Start(t, smallClusterWith(cluster.Embedding{})), filepath.Join(t.TempDir(), "shelf")
+		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
 		s := open(t, c)
 		loadTree(t, c, shelf, backedUp)
 		s.permit("folder:shelf viewer user:ana")
 		s.share("ana", doc("claim", "first claim"), doc("struck", "a clause", "the rest"))
+		s.permit("doc:claim blocked user:ana")
 		mustRun(t, "backup", "--dir", c.Dir, backup)
 		loadTree(t, c, shelf, lost)
 		s.put(doc("claim", "second claim"), doc("struck", "more", "a clause"))
@@ -180,7 +184,10 @@ func TestACatchUpAfterWritesRecoversTheVersionsThatTheyDontBearOn(t *testing.T) 
 	serveAgain(t, c)
 	s.share("ana", doc("menu", "soup"))
 	s.strike("struck", 0)
-	loadTree(t, c, filepath.Join(t.TempDir(), "attic"), map[string]string{"moved.md": lost["new.md"] + section()})
+	attic := filepath.Join(t.TempDir(), "attic")
+	require.NoError(t, os.CopyFS(attic, fstest.MapFS{"moved.md": {Data: []byte(lost["new.md"] + section())}}))
+	mustRun(t, "import", "--dir", c.Dir, "--folders", attic)
+	s.permit("-doc:claim blocked user:ana")
 	s.retract("shelf/retract/giver.md", "attic/moved.md")
 	mustRun(t, "expire", "--dir", c.Dir, "--at", "2020-01-01T00:00:00Z", "shelf/expire/giver.md")
 	s.permit("doc:shelf/wall/giver.md blocked user:ana", "folder:shelf/folder blocked user:ana")

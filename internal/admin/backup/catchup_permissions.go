@@ -217,8 +217,8 @@ func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *
 	}
 	plan.eachFact = func(take func(pair) error) error {
 		return compare(ctx, c.Session, old, keys.Through(keys.Principals), func(p pair) error {
-			if users.isDirectorys(p.key, p.theirs, keys.Suspended) {
-				return nil
+			if isLifted, err := c.isLiftedHere(ctx, old, ours, p); err != nil || isLifted || users.isDirectorys(p.key, p.theirs, keys.Suspended) {
+				return err
 			}
 			if (ours.areOursAlone(p) || users.hasLeftThere(p)) && pins[string(keys.PinKey(p.key))] == nil {
 				p.theirs = p.ours
@@ -231,6 +231,28 @@ func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *
 		err = c.copyPins(ctx, old, ours)
 	}
 	return count, err
+}
+
+// isLiftedHere reports whether a client has lifted a restriction that the old cluster left exactly as the backup has it.
+// Another source or pin there might have kept that client from lifting it.
+func (c *catchUp) isLiftedHere(ctx context.Context, old *survivor, ours *edits, p pair) (bool, error) {
+	before := ours.before[string(p.key)]
+	if p.ours != nil || before == nil || !bytes.Equal(before.Value, p.theirs.Value) {
+		return false, nil
+	}
+	if fact, err := keys.ParseFact(p.key, before.Value); err != nil || !fact.Restricts() {
+		return false, err
+	}
+	pin := pair{key: keys.PinKey(p.key)}
+	found, err := old.Get([][]byte{pin.key}, nil)
+	if len(found) > 0 {
+		pin.theirs = found[0]
+	}
+	if err != nil || ours.mayHaveChanged(pin.key) {
+		return ours.areOursAlone(pin), err
+	}
+	value, err := readRecord(ctx, c.Session, token.Permissions, pin.key)
+	return value == string(pin.theirs.GetValue()), err
 }
 
 // restrict writes a batch. Its stand-ins need a command of their own.
