@@ -181,7 +181,7 @@ func TestALateCatchUpKeepsOrNamesEveryWrite(t *testing.T) {
 	c := rig.Start(t, keeping)
 	s := open(t, c)
 	mustRun(t, "restore", "--dir", c.Dir, backup)
-	s.retract("here")
+	s.retract("here", "there")
 	s.put(correction("here"), doc("unaware", "second unaware"))
 	s.permit("doc:here viewer user:kim", "doc:there viewer user:lee", "-doc:here viewer user:lee")
 	require.NoError(t, errorOf(s.SetExpiry(s.ctx(), &pb.SetExpiryRequest{DocumentIds: []string{"renewed"}, NeverExpires: true})))

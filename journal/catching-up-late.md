@@ -21,8 +21,9 @@ corrections, which share sentences with what they replace. The store's history s
 
 ## What is listed, and the exit status
 
-The lists are keys in the version store. `origin` is one record, and a night's documents would not fit. A newer version and a later grant still give exit 0:
-the manual promises that, and the next import mends both. Everything else gives 1.
+The lists are keys in the version store. `origin` is one record, and a night's documents would not fit. A later grant gives exit 0, and so does a newer version if no
+index disk was named, as 0.1.2's manual allowed. Everything else gives 1. A file that has moved since stays listed under its old id, and retracting that id
+would retract the file, so `--allow-unrecovered` is the way to finish.
 
 `status` does not fail for missing held text. Operators wait on it after a release, before the index disks turn up.
 
@@ -38,7 +39,7 @@ through the links that an earlier run had brought in, and took a cut for a copy,
 
 ## Newer versions
 
-They are recovered only into a cluster that no client has written to. Screening them against what was retracted or walled here is an import's work.
+They are recovered unless a client's write bears on them (`catchup_touched.go`). Screening those against what was retracted or walled here is an import's work.
 A recovered file is served, so a later copy of it is a plain copy, as in the old cluster. If the import comes first, it can't tell the file from its copy, and walls both.
 
 ## Suspensions under other names

@@ -10,4 +10,4 @@
 
 **Test.** `TestALateCatchUpFollowsRenamedLeaversAndKeepsPlacements`.
 
-**Cost.** It counts as done by hand, so a person must undo it. A user whom both clusters have renamed is still reported by the first run only.
+**Cost.** It counts as done by hand, so a person must undo it.

@@ -73,7 +73,9 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string, allowUnre
 	if err := c.forgetLostProgress(ctx); err != nil {
 		return err
 	}
-	c.hearWitnesses()
+	if err := o.update(ctx, s, c.hearWitnesses); err != nil {
+		return err
+	}
 	if c.closed != "" && !slices.ContainsFunc(c.best[token.Permissions], c.isNews) {
 		return errEarlierRun
 	}
@@ -216,7 +218,8 @@ func (c *catchUp) noteCaughtUp(ctx context.Context, old *survivor) error {
 		}
 		made.Into = now.History
 	}
-	return c.origin.update(ctx, c.Session, func() { c.origin.CaughtUp[old.history()] = made })
+	lineage, _ := old.state.Lineage().MarshalVT() // numbers always encode
+	return c.origin.update(ctx, c.Session, func() { c.origin.CaughtUp[old.history()], c.origin.Lineages[old.history()] = made, lineage })
 }
 
 // lostWrites names what an operator must repeat if a store's end is lost.
@@ -238,6 +241,9 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 			until += ", of " + old.lastEntry.Format(time.RFC3339)
 		}
 		switch {
+		case old.diverged:
+			problems = errors.Join(problems, fmt.Errorf("the old %s lost acknowledged writes, and wrote on: repeat the %s made since %s",
+				of, lost, backup.Taken.Format(time.RFC3339)))
 		case old.outrun || slices.ContainsFunc(c.best[of.Other()], func(other *survivor) bool { return c.wentPast(old, other) }):
 			problems = errors.Join(problems, fmt.Errorf(
 				"the %s went on past what survives of it: repeat the %s made after %s", of, lost, until))

@@ -281,6 +281,9 @@ func mergeVersions(doc string, ours, theirs *wire.Version, versionsUsed uint64) 
 	switch {
 	case keys.WhollyRetracted(ours) || keys.WhollyRetracted(theirs):
 		v.Retracted, v.Withdrawn = true, false
+		if v.Number > ours.Number && !theirs.Retracted { // a correction, of which we have no text to mark
+			v.Marked = keys.RetractedExtent(v)
+		}
 	case sameText && !ours.Retracted && !theirs.Retracted:
 	default:
 		v.Retracted, v.Withdrawn = true, true

@@ -16,7 +16,8 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-// A newerVersion is a survivor's that this cluster has withdrawn for want of its text.
+// A newerVersion is a survivor's that this cluster has withdrawn for want of its text, or has left retracted
+// since it corrects a version that was.
 type newerVersion struct {
 	stored       pair
 	ours, theirs *wire.Version
@@ -35,7 +36,8 @@ func (c *catchUp) recoverNewer(ctx context.Context) error {
 	err = compare(ctx, c.Session, c.best[token.Versions][0], keys.Through(keys.Partitions-1), func(p pair) error {
 		ours, theirs, err := parsePair[wire.Version](p)
 		key := content.Key{Doc: string(keys.Name(p.key)), ID: theirs.Content}
-		if ours.Withdrawn && !theirs.Retracted && ours.Number == theirs.Number && isSameText(ours, theirs) && !touched.has(key.Doc, theirs) {
+		isClosed := ours.Withdrawn || ours.Retracted && theirs.RetractedAt > 0
+		if isClosed && !theirs.Retracted && ours.Number == theirs.Number && isSameText(ours, theirs) && !touched.has(key.Doc, theirs) {
 			wanted[blobstore.SlotOf(key)] = newerVersion{p.clone(), ours, theirs}
 		}
 		return err

@@ -84,7 +84,7 @@ func (u *unkept) add(name, value []byte, now map[string][]byte, versionsUsed uin
 	var was, is wire.Version
 	err, doc := cmp.Or(was.UnmarshalVT(value), is.UnmarshalVT(now[string(evidence[0])])), strconv.Quote(string(keys.Name(evidence[0])))
 	switch {
-	case is.Number != was.Number || is.Withdrawn != was.Withdrawn || is.MovedTo != "":
+	case is.Number != was.Number || !is.Retracted || is.Withdrawn != was.Withdrawn || is.MovedTo != "":
 		return false, err
 	case !is.Withdrawn && is.RetractedAt > was.RetractedAt: // somebody has said that it should stay retracted
 		return false, err

@@ -33,5 +33,22 @@ func TestASurvivorIsOutrunOnlyByAWriteOfItsStoreThatItLacks(t *testing.T) {
 		c.hear(token.Permissions, "file", test.seen)
 		require.Equal(t, test.outrun, len(c.problems) > 0, name)
 		require.Equal(t, test.outrun, !old.isMajority(), name)
+		if test.outrun && test.seen.History == history {
+			advice := map[bool]string{true: "made since", false: "made after revision"}[test.seen.Revision <= last.Index]
+			require.ErrorContains(t, c.reach(token.Permissions), advice, name)
+		}
+
+		c.problems = nil
+		c.hearWitnesses()
+		require.Equal(t, test.outrun, len(c.problems) > 0, "%s, in a later run without the witness", name)
+
+		lineage, err := f.Lineage().MarshalVT()
+		require.NoError(t, err)
+		c = &catchUp{origin: &origin{
+			Backup: c.origin.Backup, Lineages: map[uint64][]byte{history: lineage},
+			CaughtUp: map[uint64]progress{history: {End: old.end, Committed: last.Index}},
+		}}
+		c.hear(token.Permissions, "file", test.seen)
+		require.Equal(t, test.outrun, len(c.problems) > 0, "%s, in a later run with the witness alone", name)
 	}
 }

@@ -20,6 +20,10 @@ type origin struct {
 	VersionsUsed uint64 `json:"versions_used"`
 	// CaughtUp says how far a catch-up has used each history of the old stores.
 	CaughtUp map[uint64]progress `json:"caught_up,omitempty"`
+	// Lineages has an encoded wire.Lineage for each of those histories.
+	Lineages map[uint64][]byte `json:"lineages,omitempty"`
+	// Missing has the writes that witnesses have shown to a catch-up, and no survivor has had.
+	Missing []witnessed `json:"missing,omitempty"`
 	// CatchingUp says that a catch-up has begun and not finished.
 	CatchingUp bool `json:"catching_up,omitempty"`
 
@@ -43,7 +47,7 @@ func readOrigin(ctx context.Context, s *operator.Session) (*origin, error) {
 	if value == "" {
 		return nil, err
 	}
-	o := &origin{CaughtUp: map[uint64]progress{}, shared: map[uint64]uint64{}}
+	o := &origin{CaughtUp: map[uint64]progress{}, Lineages: map[uint64][]byte{}, shared: map[uint64]uint64{}}
 	return o, json.Unmarshal([]byte(value), o)
 }
 

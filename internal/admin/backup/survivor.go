@@ -60,6 +60,8 @@ type survivor struct {
 	loss string
 	// outrun says that another node has seen a write of the store that no survivor has.
 	outrun bool
+	// diverged says that the store lost that write and wrote on, so that it may be from any time.
+	diverged bool
 	// committed is a revision up to which the log is certainly the store's.
 	committed uint64
 	// lastEntry is when the leader made the last entry, or zero if the log doesn't say.
