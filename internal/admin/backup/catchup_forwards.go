@@ -262,24 +262,11 @@ func (c *catchUp) repeatUnderNewNames(ctx context.Context, old *survivor, edited
 	if err := out.add(r.users.suspensions()...); err != nil {
 		return err
 	}
-	changed := map[string]bool{}
-	for key := range edited.before {
-		changed[strings.TrimPrefix(key, string(keys.PinKey(nil)))] = true // a revocation may leave nothing but a pin
+	changed, err := c.changedFacts(ctx, old, edited)
+	if err != nil {
+		return err
 	}
-	if edited.before == nil { // whatever the survivor lacks may have been closed here
-		buckets := keys.Through(keys.Principals)
-		buckets.Add(keys.Pinned)
-		err := compare(ctx, c.Session, old, buckets, func(p pair) error {
-			if p.differs() {
-				changed[strings.TrimPrefix(string(p.key), string(keys.PinKey(nil)))] = true
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	for _, key := range slices.Sorted(maps.Keys(changed)) {
+	for _, key := range changed {
 		fact, err := keys.ParseFact([]byte(key), nil)
 		if err != nil || !isForwarded(fact.Name()) && !isForwarded(string(fact.Target)) {
 			continue // it is no fact, or is about other names
@@ -305,4 +292,23 @@ func (c *catchUp) repeatUnderNewNames(ctx context.Context, old *survivor, edited
 		}
 	}
 	return out.flush()
+}
+
+// changedFacts returns, in order, keys that include those of all facts which clients have changed or pinned here.
+func (c *catchUp) changedFacts(ctx context.Context, old *survivor, edited *edits) (_ []string, err error) {
+	changed := map[string]bool{}
+	for key := range edited.before {
+		changed[strings.TrimPrefix(key, string(keys.PinKey(nil)))] = true // a revocation may leave nothing but a pin
+	}
+	if edited.before == nil { // whatever the survivor lacks may have been closed here
+		buckets := keys.Through(keys.Principals)
+		buckets.Add(keys.Pinned)
+		err = compare(ctx, c.Session, old, buckets, func(p pair) error {
+			if p.differs() {
+				changed[strings.TrimPrefix(string(p.key), string(keys.PinKey(nil)))] = true
+			}
+			return nil
+		})
+	}
+	return slices.Sorted(maps.Keys(changed)), err
 }
