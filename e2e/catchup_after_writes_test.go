@@ -37,9 +37,10 @@ func TestAPurgeBeforeACatchUpCoversOnlyItsOwnFile(t *testing.T) {
 	}
 	require.True(t, t.Run("the old cluster", func(t *testing.T) {
 		c, shelf := rig.Start(t, keeping), filepath.Join(t.TempDir(), "shelf")
-		fill("a.md", "b.md", "refilled.md", "late.md")
+		fill("a.md", "b.md", "e.md", "refilled.md", "late.md")
 		loadTexts(t, c, shelf, files)
 		rename("a.md", "exact.md")
+		rename("e.md", "saved-over.md")
 		rename("b.md", "guessed.md")
 		edit("guessed.md")
 		rename("refilled.md", "c.md")
@@ -48,6 +49,7 @@ func TestAPurgeBeforeACatchUpCoversOnlyItsOwnFile(t *testing.T) {
 		edit("guessed.md")
 		loadTexts(t, c, shelf, files)
 		mustRun(t, "backup", "--dir", c.Dir, backup)
+		fill("saved-over.md")
 		for range 3 {
 			edit("exact.md", "guessed.md", "refilled.md", "late.md")
 			loadTexts(t, c, shelf, files)
@@ -58,6 +60,7 @@ func TestAPurgeBeforeACatchUpCoversOnlyItsOwnFile(t *testing.T) {
 	c, shelf := rig.Start(t, keeping), filepath.Join(t.TempDir(), "shelf")
 	mustRun(t, "restore", "--dir", c.Dir, backup)
 	serveAgain(t, c)
+	mustRun(t, "purge", "--dir", c.Dir, "shelf/e.md")
 	rename("late.md", "d.md")
 	loadTexts(t, c, shelf, files)
 	fill("late.md")
@@ -67,7 +70,7 @@ func TestAPurgeBeforeACatchUpCoversOnlyItsOwnFile(t *testing.T) {
 	mustRun(t, "purge", "--dir", c.Dir, "shelf/c.md")
 	mustRun(t, "purge", "--dir", c.Dir, "shelf/d.md")
 	for range 2 {
-		mustRun(t, "catch-up", "--dir", c.Dir, old)
+		picketFails(t, `reinstate: "shelf/saved-over.md";`, "catch-up", "--dir", c.Dir, old)
 		for name, isKept := range map[string]bool{"exact.md": true, "guessed.md": true, "refilled.md": true, "late.md": false} {
 			_, err := rig.Run(t, "audit", "kept", "--dir", c.Dir, "shelf/"+name, "--version", "3")
 			assert.Equal(t, isKept, err == nil, "%s: %v", name, err)

@@ -218,7 +218,7 @@ func TestALateCatchUpKeepsOrNamesEveryWrite(t *testing.T) {
 		c := rig.Start(t, keeping)
 		mustRun(t, "restore", "--dir", c.Dir, backup)
 		mustRun(t, "hold", "--dir", c.Dir, "freed", "--reason", "matter 2")
-		picketFails(t, "reinstate", "catch-up", "--dir", c.Dir, old)
+		require.Regexp(t, `Recovered .*"there"`, mustRun(t, "catch-up", "--dir", c.Dir, old))
 		serveAgain(t, c)
 		require.Contains(t, mustRun(t, "audit", "kept", "--dir", c.Dir), "matter 2")
 	})

@@ -142,7 +142,8 @@ func (m *merger) mergeAll(ctx context.Context) error {
 		if m.holds.purgedHere[doc] && !merged.Held && merged.Number > ours.Number { // its receipt stays true
 			err = m.out.add(&wire.RawWrite_Entry{Key: keys.Under(keys.PurgedPrefix, doc), Value: binary.AppendUvarint(nil, merged.Number)})
 		}
-		return cmp.Or(err, m.save(p, ours, merged, isUnkept && !m.holds.purgedHere[doc]))
+		mayBeOtherFile := theirs.Origin == wire.Version_ORIGIN_FILE && m.holds.ourPurges[doc] == nil // than the purged one
+		return cmp.Or(err, m.save(p, ours, merged, isUnkept && (!m.holds.purgedHere[doc] || mayBeOtherFile)))
 	})
 	err = cmp.Or(err, m.flush(), m.old.files.Err())
 	for doc, ours := range moved {

@@ -422,7 +422,8 @@ func (m *merger) restrictTheirPlaces(ctx context.Context, doc string, ours *wire
 		}
 		expiry := &wire.Version{Expires: ours.Expires}
 		command.Notes = append(command.Notes, &wire.VersionCommand_Note{Id: place, Number: v.Number, Learned: expiry, Inherits: []string{doc}})
-		if keys.WhollyRetracted(ours) {
+		// To retract a version again would take it off the list of what isn't kept.
+		if isListed := keys.WhollyRetracted(v) && !m.old.files.Record(place).Retracted; keys.WhollyRetracted(ours) && !isListed {
 			command.Retracts = append(command.Retracts, &wire.VersionCommand_Retract{Id: place})
 		}
 	}
