@@ -5,22 +5,22 @@ So a clause of 100 letters looks the same as a row whose remark has 90. A new se
 no rule can both keep the one out and serve the other.
 
 Today's marks have kinds of their own. An earlier one is in doubt until a load brings its text, or an operator says `--reinstate-unknown`.
-Until then, these are held back, unless the document serves them already:
+Until then, loads and puts have one rule: every sentence or cell that the document doesn't serve already is doubted, but for figures and states.
+So is a bare vector, unless another has stayed the same. If only the mark of a chunk is left, and its sentences have been learned, only short sentences are.
 
-- a cell or a labelled line that is shorter than such a mark;
-- prose that is 1 to 24 letters shorter than one, unless it begins the same and is over four shorter, as a correction is;
-- a short sentence, if the chunk had several; and a bare vector, unless another has stayed the same.
-
-A plain put is refused whole, and has no way to end the doubt. So of prose it doubts only what may be another spelling of a marked sentence.
+The import lists these documents apart, with the way to end the doubt. A put's `reinstate` doesn't end it, since every correction says that.
 
 | option | verdict |
 | --- | --- |
 | One mark for the document, which says that its marks have their parts | Replaced. A merge with any newer retraction ended the doubt |
 | Doubt every guess at a part | Replaced. It held back 400 of 1,160 real clauses, and missed plain sentences |
-| Doubt all shorter prose | Not built. That is about half of all new sentences |
+| Doubt prose within a label's length, and in loads only | Replaced. It held back 989 of 7,180 real clauses, and missed long rows, other spellings and puts |
+| Doubt all shorter prose | Not built. That is about half of all new sentences, and misses a cell with words added around it |
+| Spare a sentence that begins as the marked one does, as a correction | Not built. So does another spelling, or a row with another state |
 | Doubt no prose | Not built. It serves retracted text, which is worse than listing innocent text |
-| Guess the other cells, and confirm them by the digest | Not built. An id and a state are too many guesses |
-| Doubt prose within a label's length | Chosen for loads. It refused 133 of 440 honest puts |
+| Guess the other cells or the accents, and confirm them by the digest | Not built. There are too many guesses |
+| Learn the parts from a version that a hold has kept | Not built. It would spare only those documents one check |
+| Doubt all new text | Chosen. It is the rule for a retraction without fingerprints, and is ended in the same way |
 
-With the second clause of each real contract marked as 0.1.2 did, and the later ones taken for new, 106 of 1,123 are doubted in the first 60
-contracts, and 989 of 7,180 in all. Each further retracted sentence adds to that. An unchanged import after the upgrade, while the source has the text, brings it to none.
+An unchanged import after the upgrade, while the source has the text, ends the doubt with no operator, even for a document that is retracted
+as a whole. Any other document with such a mark needs one check, when it first gains text.

@@ -9,14 +9,7 @@ import (
 
 // Releases up to 0.1.2 marked no parts, short sentences or spaces, and 0.1.1 no other spellings. They have erased the text,
 // so the rest can be learned only when a load brings it again. Their marks have kinds of their own, and each is in doubt
-// until the set also has a mark of today for the same text. Till then, new text that could be part of it is doubted.
-
-const (
-	// longestLabel is by how many folded bytes plain prose may fall short of a marked sentence, and be doubted.
-	longestLabel = 24
-	// mostRespelt is how many bytes a sentence may have lost with its accents, note letters and footnote marks.
-	mostRespelt = 4
-)
+// until the set also has a mark of today for the same text. Till then, its document's new text is doubted.
 
 // current returns a mark as it is made today.
 func (m mark) current() mark {
@@ -34,8 +27,12 @@ func (m mark) current() mark {
 // inDoubt returns the earlier releases' marks whose parts are unknown.
 func (m Marks) inDoubt() []mark {
 	return slices.DeleteFunc(m.list(), func(each mark) bool {
-		return each == each.current() || m.hasAs(each, anywhere, sentence, figures, wholeChunk)
+		return each == each.current() || m.hasCurrent(each)
 	})
+}
+
+func (m Marks) hasCurrent(text mark) bool {
+	return m.hasAs(text, anywhere, sentence, figures, wholeChunk)
 }
 
 // hasAs reports whether the set has a mark's text in one of some kinds.
@@ -49,9 +46,22 @@ func (m Marks) hasAs(text mark, kinds ...byte) bool {
 // LackParts reports whether some marks are in doubt.
 func (m Marks) LackParts() bool { return len(m.inDoubt()) > 0 }
 
-// Settled returns the marks that would end all doubt.
-func (m Marks) Settled() Marks {
-	marks := m.inDoubt()
+// Settled returns the marks that would end all doubt. They take a vector for one of the present space.
+func (m Marks) Settled(space Space) Marks {
+	if m.newDoubt().vectors {
+		return Union(asCurrent(m.inDoubt()), space.marks())
+	}
+	return asCurrent(m.inDoubt())
+}
+
+// SettledBy returns the marks that end the doubt about text which is served again. Reinstating it has left those of its
+// marks in whose spelling no text is looked for.
+func (m Marks) SettledBy(served []*picketv1.Chunk) Marks {
+	own := Mark(served, nil)
+	return asCurrent(slices.DeleteFunc(m.inDoubt(), func(each mark) bool { return !own.hasCurrent(each) }))
+}
+
+func asCurrent(marks []mark) Marks {
 	for i, each := range marks {
 		marks[i] = each.current()
 	}
@@ -83,7 +93,7 @@ func (m Marks) Missing(chunks []*picketv1.Chunk, space Space) Marks {
 		return setOf(missing).Without(m)
 	}
 	_, elsewhere := doubted.Find(whole)
-	return Join(setOf(missing), Mark(whole, nil), space.Mark(whole), doubted.Without(elsewhere).Settled()).Without(m)
+	return Join(setOf(missing), Mark(whole, nil), space.Mark(whole), asCurrent(doubted.Without(elsewhere).list())).Without(m)
 }
 
 // NotServed returns the marks whose text some chunks lack.
@@ -92,123 +102,77 @@ func (m Marks) NotServed(served []*picketv1.Chunk) Marks {
 	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return found[each] }))
 }
 
-// Doubted returns the positions of the chunks with something that may be part of a mark in doubt, and isn't served already.
+// Doubted returns the positions of the chunks that may have text of a mark in doubt. A mark doesn't tell a sentence from
+// a row, nor its spelling, and a cell is retracted whatever words are added around it. So only what is served is beyond doubt.
 func (m Marks) Doubted(chunks, served []*picketv1.Chunk) []uint32 {
-	return m.doubted(chunks, served, true)
-}
-
-// DoubtedInPut is Doubted for a plain put, which is refused whole and can never end the doubt. It doubts prose only if
-// that may be another spelling of a marked sentence.
-func (m Marks) DoubtedInPut(chunks, served []*picketv1.Chunk) []uint32 {
-	return m.doubted(chunks, served, false)
-}
-
-func (m Marks) doubted(chunks, served []*picketv1.Chunk, anyProse bool) []uint32 {
-	d := m.newDoubt()
-	if d == nil {
+	if !m.LackParts() {
 		return nil
 	}
-	d.anyProse = anyProse
-	novel := Novel(chunks, served)
-	isSameSpace := false
+	d, novel := m.newDoubt(), Novel(chunks, served)
 	for i, chunk := range chunks {
-		_, isNew := slices.BinarySearch(novel, uint32(i))
-		isSameSpace = isSameSpace || !isNew && isOnlyAVector(chunk)
+		if _, isNew := slices.BinarySearch(novel, uint32(i)); !isNew && isOnlyAVector(chunk) {
+			d.vectors = false // the space is the same
+		}
 	}
 	var all []mark
 	parts := map[uint32][]mark{}
 	for _, i := range novel {
-		for text := range sentencesOf(headingLine.ReplaceAllString(chunks[i].GetText(), "")) {
-			parts[i] = append(parts[i], d.partsOf(text)...)
-		}
+		parts[i] = d.partsOf(chunks[i].GetText())
 		all = append(all, parts[i]...)
 	}
 	harmless := servedAmong(all, served)
+	for _, chunk := range served {
+		for _, part := range d.partsOf(chunk.GetText()) {
+			harmless[part] = true
+		}
+	}
 	return slices.DeleteFunc(novel, func(i uint32) bool {
 		if isOnlyAVector(chunks[i]) {
-			return !d.mayBeVector || isSameSpace
+			return !d.vectors
 		}
 		return !slices.ContainsFunc(parts[i], func(part mark) bool { return !harmless[part] })
 	})
 }
 
-// A doubt is what the marks in doubt still tell of their text.
-type doubt struct {
-	// sentences is the marks that may be those of a sentence or a row, shortest first.
-	sentences []mark
-	// mayHaveShort says that some chunk was more than one sentence.
-	mayHaveShort, mayBeVector bool
-	// anyProse says that prose is doubted by its length alone.
-	anyProse bool
-}
+// A doubt says what the marks in doubt may fail to find.
+type doubt struct{ anyText, shortSentences, vectors bool }
 
-// newDoubt returns nil if no mark is in doubt.
-func (m Marks) newDoubt() *doubt {
-	marks := m.inDoubt()
-	if len(marks) == 0 {
-		return nil
-	}
+func (m Marks) newDoubt() (d doubt) {
 	firstSentence := map[int]int{} // lengths, by their openings
 	for _, each := range slices.Backward(m.ofKind(earlierSentence).list()) {
 		firstSentence[each.opening()] = each.length()
 	}
-	d := &doubt{}
-	for _, each := range marks {
-		first := firstSentence[each.opening()]
-		switch {
+	for _, each := range m.inDoubt() {
+		switch first := firstSentence[each.opening()]; {
 		case each.kind() == earlierChunk:
-			d.mayBeVector = true
-		case each.kind() == earlierSentence:
-			d.sentences = append(d.sentences, each)
-		case first == 0 || first > each.length():
-			d.sentences, d.mayHaveShort = append(d.sentences, each), true
-		case first < each.length(): // a chunk, whose sentences have marks of their own
-			d.mayHaveShort = true
+			d.vectors = true
+		case each.kind() == earlierAnywhere && 0 < first && first < each.length():
+			d.shortSentences = true // a chunk, whose other sentences have marks of their own
+		default:
+			d.anyText = true
 		}
 	}
 	return d
 }
 
-// between returns the sentences whose lengths are in a range.
-func (d *doubt) between(shortest, longest int) []mark {
-	byLength := func(m mark, length int) int { return m.length() - length }
-	from, _ := slices.BinarySearchFunc(d.sentences, shortest, byLength)
-	to, _ := slices.BinarySearchFunc(d.sentences, longest+1, byLength)
-	return d.sentences[from:to]
-}
-
-// partsOf returns what of a new sentence could have been in a marked one. A row's cell could if it is shorter. Prose must
-// also make up all but a label of it, and not be its correction: that begins and ends as it does, so it has lost no label.
-func (d *doubt) partsOf(text string) (parts []mark) {
-	whole := markPassage(text, kindOf(text))
-	if d.mayHaveShort && d.anyProse {
+// partsOf marks the sentences and cells of a text that the doubt covers. A short one isn't looked for inside others.
+func (d doubt) partsOf(text string) (parts []mark) {
+	if d.shortSentences {
 		parts = setOf(markShortSentences(text)).ofKind(wholeSentence).list()
 	}
-	if len(d.sentences) == 0 || whole.length() < shortSentence {
+	if !d.anyText {
 		return parts
 	}
-	fields := markFields(text)
-	if longest := d.sentences[len(d.sentences)-1].length(); len(fields) > 0 && hasFields(text) {
-		return append(parts, slices.DeleteFunc(fields, func(field mark) bool { return field.length() >= longest })...)
-	}
-	for _, part := range append(fields, whole) {
-		fits := func(old mark) bool {
-			isCorrection := old.kind() == earlierSentence && whole.kind() == sentence && old.opening() == whole.opening()
-			if !isCorrection {
-				return d.anyProse
+	for whole := range sentencesOf(text) {
+		for cell := range strings.FieldsFuncSeq(whole[len(numberingOf(whole)):], isCellBreak) {
+			switch part := markPassage(cell, anywhere); {
+			case !hasOwnWords(cell) && (len(cell) < len(whole) || countWords(cell) < 2): // a figure or a state
+			case part.length() < shortSentence:
+				parts = append(parts, part.as(wholeValue))
+			default:
+				parts = append(parts, part)
 			}
-			return part == whole && old.length()-whole.length() <= mostRespelt
-		}
-		if slices.ContainsFunc(d.between(part.length()+1, part.length()+longestLabel), fits) {
-			parts = append(parts, part)
 		}
 	}
 	return parts
-}
-
-// hasFields reports whether a sentence is plainly a row, or has a label on a line of its own.
-func hasFields(text string) bool {
-	text = strings.TrimSpace(text[len(numberingOf(text)):])
-	at := labelLine.FindStringSubmatch(text)
-	return strings.ContainsFunc(text, isCellBreak) || namedLine.MatchString(text) || at != nil && !goesOn(at[1])
 }

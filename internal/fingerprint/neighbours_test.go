@@ -77,7 +77,7 @@ func TestARowIsCorrectedBesideANameOrAState(t *testing.T) {
 }
 
 // An earlier release's marks can't find a remark in another row, so it must be doubted. Once a load has brought the row,
-// the twin is exact again. What is served, and prose that is too long to be part of it, is never doubted.
+// the twin is exact again. What is served is never doubted.
 func TestARemarkThatAnEarlierReleaseMarkedStaysOutInAnyLayout(t *testing.T) {
 	r := rand.New(rand.NewPCG(5, 6))
 	innocent := texts(
@@ -93,7 +93,10 @@ func TestARemarkThatAnEarlierReleaseMarkedStaysOutInAnyLayout(t *testing.T) {
 		}
 		found, _ := marks.Find(texts(later, "So is hail."))
 		require.NotEmpty(t, append(found, marks.Doubted(texts(later), innocent)...), "%q as %q", retracted, later)
-		require.Empty(t, marks.Doubted(innocent, nil), retracted)
+		require.NotEmpty(t, marks.Doubted(texts(strings.Repeat("we are told again that ", 9)+secret), innocent), retracted)
+		words := strings.SplitAfter(innocent[0].Text, " ")
+		cut := 5 + len(retracted)%(len(words)-10)
+		require.Empty(t, marks.Doubted(texts(strings.Join(words[:cut], ""), strings.Join(words[cut:], "")), innocent), retracted)
 		if !strings.Contains(other, strings.TrimSuffix(secret, ".")) {
 			require.Empty(t, marks.Doubted(texts("Open | "+other), texts("Shut | "+other)))
 		}
@@ -115,9 +118,12 @@ func TestASpellingThatAnEarlierReleaseDidNotMarkIsDoubted(t *testing.T) {
 	} {
 		marks := markAsEarlier(marked)
 		require.Equal(t, []uint32{0}, marks.Doubted(texts(plain), nil), marked)
-		require.Empty(t, Union(marks, marks.Settled()).Doubted(texts(plain), nil))
+		require.Empty(t, Union(marks, marks.Settled("")).Doubted(texts(plain), nil))
 	}
-	require.Empty(t, markAsEarlier(plain).Doubted(texts("The adjuster Zoe Muller admits that it was bad."), nil), "a correction")
+	for marked, respelt := range map[string]string{"Müller": "Mueller", "Éloïse Bénédicte Lefèvre": "Eloise Benedicte Lefevre"} {
+		const text = "The adjuster of the claim in question was %s."
+		require.NotEmpty(t, markAsEarlier(fmt.Sprintf(text, marked)).Doubted(texts(fmt.Sprintf(text, respelt)), nil), marked)
+	}
 }
 
 func TestOnlyAnUnfinishedLastSentenceIsTakenForOneCutOff(t *testing.T) {

@@ -9,4 +9,4 @@ Open. It is mended only for a file that is on legal hold.
 - **Why it stays.** A backup by 0.1.2 of the script's cluster has one record for the file, with a digest of the whole, a sketch of 144 bytes and no content. A paragraph outside the sample can't be told from a new one, so only walling all new text would close it.
 - **Test.** `TestAHeldFileThatAnEarlierReleaseDeletedIsKnownByAllOfItsText`.
 - **Cost.** An import with new text asks for the records of the long files that earlier releases deleted. It is refused while the shard of a copy that it has yet to read is down, as it is for a file that is deleted now.
-- **Left.** The copy of a file with retracted text isn't read, nor are a file's earlier kept versions.
+- **Left.** A file's earlier kept versions aren't read.

@@ -5,4 +5,4 @@
 - **Cause.** The doubt belonged to a version that held chunks back, and only loads and chunks with parts met it.
 - **Fix.** It belongs to each mark, and every write meets it: see [the doubt about earlier marks](../doubt-about-earlier-marks.md).
 - **Test.** `TestARemarkThatAnEarlierReleaseMarkedStaysOutInAnyLayout`, `TestTheDoubtStaysWithOldMarksInEveryVersionAndPlace`.
-- **Cost.** New kinds of mark. Doubted text needs `reinstate`, in puts too. A remark is still missed as plain prose if the rest of its row had over 24 letters.
+- **Cost.** New kinds of mark. Doubted text needs `reinstate`, in puts too.

@@ -3,7 +3,6 @@
 - **Found by:** The journal's own list of gaps; a model wrote the script.
 - **It showed:** The sentence was served once it lost its accents, a bracketed letter or two footnote marks.
 - **Cause.** Release 0.1.1 marked one spelling, and erased the text.
-- **Fix.** Such a sentence is a little shorter than its mark, and so is doubted: see [the doubt about earlier marks](../doubt-about-earlier-marks.md).
+- **Fix.** Such a sentence is new to its document, and so is doubted: see [the doubt about earlier marks](../doubt-about-earlier-marks.md).
 - **Test.** `TestASpellingThatAnEarlierReleaseDidNotMarkIsDoubted`.
-- **Cost.** A correction that is up to four letters shorter is held back. Still missed: a spelling of the same length, such as "ue" for "ü", and
-  one that begins alike and loses more than four.
+- **Cost.** So is a correction.

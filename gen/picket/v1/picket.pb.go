@@ -1146,7 +1146,8 @@ type Load struct {
 	OnlyExpiries bool `protobuf:"varint,4,opt,name=only_expiries,json=onlyExpiries,proto3" json:"only_expiries,omitempty"`
 	// The documents are older than some that the source has loaded, so they postpone no expiry.
 	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
-	// With reinstate_through, also lifts for good the retractions whose text was erased without fingerprints.
+	// With reinstate_through, also lifts for good the retractions whose text was erased without fingerprints,
+	// and stops holding back new text for the weaker fingerprints of releases up to 0.1.2.
 	ReinstateUnknown bool `protobuf:"varint,6,opt,name=reinstate_unknown,json=reinstateUnknown,proto3" json:"reinstate_unknown,omitempty"`
 	// The SHA-256 of the source's history by which the documents were dated. If that is no longer the source's
 	// history, another load has overtaken this one, and it counts as stale.
@@ -1253,7 +1254,9 @@ type LoadOutcome struct {
 	// The document asked for a later expiry, or none, and did not get it.
 	ExpiryKept bool `protobuf:"varint,3,opt,name=expiry_kept,json=expiryKept,proto3" json:"expiry_kept,omitempty"`
 	// It would have got it, if the load weren't stale.
-	Stale         bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Some of held_chunks only might have text that a release up to 0.1.2 retracted. Load.reinstate_unknown ends that.
+	Doubted       bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1315,13 @@ func (x *LoadOutcome) GetExpiryKept() bool {
 func (x *LoadOutcome) GetStale() bool {
 	if x != nil {
 		return x.Stale
+	}
+	return false
+}
+
+func (x *LoadOutcome) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
 	}
 	return false
 }
@@ -3223,14 +3233,15 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x0ehistory_digest\x18\a \x01(\fR\rhistoryDigest\x12\x1e\n" +
 	"\n" +
 	"rerunnable\x18\b \x01(\bR\n" +
-	"rerunnable\"\x92\x02\n" +
+	"rerunnable\"\xac\x02\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +
 	"\vheld_chunks\x18\x02 \x03(\rR\n" +
 	"heldChunks\x12\x1f\n" +
 	"\vexpiry_kept\x18\x03 \x01(\bR\n" +
 	"expiryKept\x12\x14\n" +
-	"\x05stale\x18\x04 \x01(\bR\x05stale\"z\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\x12\x18\n" +
+	"\adoubted\x18\x05 \x01(\bR\adoubted\"z\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

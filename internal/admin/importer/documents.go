@@ -250,6 +250,7 @@ func (l *loader) count(entries []entry, outcomes []*picketv1.LoadOutcome) {
 			Retracted:  kind == picketv1.LoadOutcome_KIND_RETRACTED,
 			Chunks:     held,
 			ExpiryKept: outcomes[i].GetExpiryKept(),
+			Doubted:    outcomes[i].GetDoubted(),
 		}
 		if doc.Retracted || len(held) > 0 || doc.ExpiryKept {
 			l.report.HeldDocuments = append(l.report.HeldDocuments, doc)

@@ -47,8 +47,23 @@ func (b withCopy) Content(ctx context.Context, id string, v *wire.Version) (*pic
 }
 
 func TestAHeldFileThatAnEarlierReleaseDeletedIsKnownByAllOfItsText(t *testing.T) {
+	for name, meanwhile := range map[string]func(*site){
+		"untouched": func(*site) {},
+		"retracted": func(s *site) { require.NoError(s.t, s.Retract("hb/advice.md")) },
+		"retracted, and found gone": func(s *site) {
+			require.NoError(s.t, s.Retract("hb/advice.md"))
+			s.remove("hb/other.md")
+			s.load("hb")
+		},
+	} {
+		t.Run(name, func(t *testing.T) { pasteFromHeldFile(t, meanwhile) })
+	}
+}
+
+func pasteFromHeldFile(t *testing.T, meanwhile func(*site)) {
 	s, secrets, hosts := newSite(t), paragraphs("secret", 100), paragraphs("hb/open", 10)
 	s.write("hb/advice.md", secrets...)
+	s.write("hb/other.md", paragraphs("other", 2)...)
 	for _, host := range hosts {
 		s.write(host+".md", paragraphs(host+"-", 4)...)
 	}
@@ -59,6 +74,7 @@ func TestAHeldFileThatAnEarlierReleaseDeletedIsKnownByAllOfItsText(t *testing.T)
 	s.load("hb")
 	s.Rewrite("hb/advice.md", func(v *wire.Version) { v.Transfers = nil }) // that release recorded no cut
 	s.Backend = withCopy{plain, keys.KeptKey("hb/advice.md", 1), content}
+	meanwhile(s)
 	for i, host := range hosts[1:] {
 		s.write(host+".md", append(paragraphs(host+"-", 4), secrets[i])...)
 		s.load("hb")

@@ -39,14 +39,19 @@ type HeldDocument struct {
 	Retracted  bool     `json:"retracted,omitempty"`
 	Chunks     []uint32 `json:"chunks,omitempty"`
 	ExpiryKept bool     `json:"expiry_kept,omitempty"`
+	// Doubted says that some of Chunks only might have text that an earlier release retracted.
+	Doubted bool `json:"doubted,omitempty"`
 }
 
 func describeHeld(held []HeldDocument) string {
-	var retracted, expiring []string
+	var retracted, doubted, expiring []string
 	for _, doc := range held {
-		if doc.Retracted {
+		switch {
+		case doc.Retracted:
 			retracted = append(retracted, fmt.Sprintf("%q", doc.ID))
-		} else if len(doc.Chunks) > 0 {
+		case doc.Doubted:
+			doubted = append(doubted, fmt.Sprintf("%q, chunks %v", doc.ID, doc.Chunks))
+		case len(doc.Chunks) > 0:
 			retracted = append(retracted, fmt.Sprintf("%q, chunks %v", doc.ID, doc.Chunks))
 		}
 		if doc.ExpiryKept {
@@ -54,6 +59,8 @@ func describeHeld(held []HeldDocument) string {
 		}
 	}
 	return listUnder("Held back, for retracted text. To serve it again, import the file with --reinstate:", retracted) +
+		listUnder("Held back: new text that can't be told from what an earlier release retracted. "+
+			"Check that the file has none of that, and import it once with --reinstate-unknown:", doubted) +
 		listUnder("Held back: a later expiry, or none. To give it, use picket expire:", expiring)
 }
 

@@ -15,13 +15,13 @@ type holder struct {
 }
 
 // findHolders says where each document's text is: in the document if it is served, and else in the copy that a hold
-// has kept of a deleted file. It leaves out such a file if any of its text was retracted, which a copy still has.
+// has kept of a deleted file. A retracted record no longer says whether its file was deleted.
 func (s Service) findHolders(ctx context.Context, found records) (map[string]holder, error) {
 	holders, req := map[string]holder{}, &wire.GetRequest{}
 	for id, v := range found.of {
 		if !v.Retracted {
 			holders[id] = holder{id, v}
-		} else if v.Withdrawn && !keys.HasRetractions(v) {
+		} else {
 			req.Keys = append(req.Keys, keys.KeptKey(id, v.Number))
 		}
 	}

@@ -126,10 +126,12 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		next.Retracted = false
 		l.past.reinstate(slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)))
 		if l.GetReinstateUnknown() {
-			next.Marks = l.past.marks.Settled()
+			next.Marks = l.past.marks.Settled(l.past.space)
 		}
 	case !next.Retracted:
 		next.RetractedChunks, err = l.heldChunks(ctx)
+	default:
+		l.learnParts()
 	}
 	if err != nil {
 		return err

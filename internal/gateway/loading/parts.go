@@ -29,17 +29,27 @@ func (l *load) holdUnmarkedParts(ctx context.Context, held []uint32) ([]uint32, 
 	if err != nil {
 		return nil, err
 	}
-	learned := missing.NotServed(served)
-	l.next.Marks = fingerprint.Union(l.next.Marks, learned)
+	learned, settled := missing.NotServed(served), marks.SettledBy(served)
+	l.next.Marks = fingerprint.Join(l.next.Marks, learned, settled)
 	parts, _ := learned.Find(chunks)
-	return union(held, slices.Concat(parts, marks.Doubted(chunks, served))), nil
+	known := union(held, parts)
+	held = union(known, fingerprint.Union(marks, settled).Doubted(chunks, served))
+	l.outcome.Doubted = len(held) > len(known)
+	return held, nil
+}
+
+// learnParts is for a document that stays retracted as a whole. The doubt would pass to any file that takes some of its text.
+func (l *load) learnParts() {
+	if l.past.marks.LackParts() {
+		l.next.Marks = l.past.marks.Missing(slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)), l.past.space)
+	}
 }
 
 // mayHaveUnmarkedParts is the same doubt for a plain put.
 func (p *past) mayHaveUnmarkedParts(ctx context.Context, doc *picketv1.Document) bool {
-	if len(p.marks.DoubtedInPut(doc.GetChunks(), nil)) == 0 {
+	if len(p.marks.Doubted(doc.GetChunks(), nil)) == 0 {
 		return false
 	}
 	served, err := p.served(ctx, doc, nil, lacksParts)
-	return err != nil || len(p.marks.DoubtedInPut(doc.GetChunks(), served)) > 0
+	return err != nil || len(fingerprint.Union(p.marks, p.marks.SettledBy(served)).Doubted(doc.GetChunks(), served)) > 0
 }

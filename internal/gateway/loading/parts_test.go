@@ -35,7 +35,7 @@ func TestWhatOldMarksMightMissIsHeldBackUntilTheyAreLearned(t *testing.T) {
 	const before, after = "We met on Monday. Quillon lied. The file is open.", "We met on Friday. Quillon lied. The file is shut."
 	f := newFeed(t)
 	retractAsEarlier(f, document("claim", intro, before), after)
-	require.Equal(t, []uint32{1}, f.load(document("claim", intro, after, prose)).HeldChunks)
+	require.Equal(t, []uint32{1, 2}, f.load(document("claim", intro, after, prose)).HeldChunks)
 
 	f.load(document("claim", intro, before))
 	require.Equal(t, []uint32{1}, f.load(document("claim", intro, after, "Hail | The shed has no damage.")).HeldChunks)
@@ -45,14 +45,16 @@ func TestTheDoubtStaysWithOldMarksInEveryVersionAndPlace(t *testing.T) {
 	const row, edited = "Claim 17 | Open | " + remark, "Claim 17 | Closed | " + remark
 	f := newFeed(t)
 	retractAsEarlier(f, document("claim", intro, row), remark)
-	require.Equal(t, []uint32{1}, f.load(document("claim", intro, remark, prose)).HeldChunks)
-	require.Empty(t, f.load(document("claim", intro, prose)).HeldChunks)
+	require.Equal(t, []uint32{1, 2}, f.load(document("claim", intro, remark, prose)).HeldChunks)
+	require.Empty(t, f.load(document("claim", intro)).HeldChunks)
 	require.Equal(t, []uint32{1}, f.load(document("claim", intro, edited)).HeldChunks)
 
 	f.load(document("claim", intro))
-	_, err := f.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("claim", intro, edited)}})
-	require.ErrorContains(t, err, "needs reinstate")
-	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("claim", intro, prose)}})
+	for _, text := range []string{edited, remark} {
+		_, err := f.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("claim", intro, text)}})
+		require.ErrorContains(t, err, "needs reinstate")
+	}
+	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("claim", intro)}})
 
 	f.load(document("host", flood, theft))
 	require.NoError(t, f.Retract("host", 1))
@@ -65,12 +67,31 @@ func TestAnOperatorEndsTheDoubtButNotTheRetraction(t *testing.T) {
 	const row, innocent = "Claim 17 | Open | " + remark, "Hail | The shed has no damage."
 	f := newFeed(t)
 	retractAsEarlier(f, document("claim", intro, row), remark)
-	require.Equal(t, []uint32{1}, f.load(document("claim", intro, innocent)).HeldChunks)
-	req := loadOf("feed", document("claim", intro, innocent))
+	outcome := f.load(document("claim", intro, innocent))
+	require.Equal(t, []uint32{1}, outcome.HeldChunks)
+	require.True(t, outcome.Doubted)
+	require.Empty(t, endDoubt(f, document("claim", intro, innocent)).HeldChunks)
+	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("claim", intro, prose)}})
+	outcome = f.load(document("claim", intro, innocent, "Rot | The barn must come down.", row))
+	require.Equal(t, []uint32{3}, outcome.HeldChunks)
+	require.False(t, outcome.Doubted)
+}
+
+func endDoubt(f feed, doc *picketv1.Document) *picketv1.LoadOutcome {
+	req := loadOf("feed", doc)
 	_, req.Load.ReinstateThrough = f.now()
 	req.Load.ReinstateUnknown = true
-	require.Empty(t, f.send(req).Outcomes[0].HeldChunks)
-	require.Equal(t, []uint32{3}, f.load(document("claim", intro, innocent, "Rot | The barn must come down.", row)).HeldChunks)
+	return f.send(req).Outcomes[0]
+}
+
+func TestALoadEndsTheDoubtOfADocumentThatStaysRetracted(t *testing.T) {
+	const row = "Claim 17 | Open | " + remark
+	f := newFeed(t)
+	retractAsEarlier(f, document("claim", intro, row), remark)
+	require.NoError(t, f.Retract("claim"))
+	require.Equal(t, picketv1.LoadOutcome_KIND_RETRACTED, f.load(document("claim", intro, row)).Kind)
+	f.put(document("claim", flood))
+	require.Equal(t, []uint32{2}, f.load(document("claim", flood, prose, remark)).HeldChunks)
 }
 
 func TestAnOldMarkOfAVectorGainsItsSpace(t *testing.T) {
@@ -92,5 +113,13 @@ func TestAnOldMarkOfAVectorGainsItsSpace(t *testing.T) {
 
 	f = newFeed(t)
 	retractAsEarlier(f, photos(1, 2), prose)
+	require.Equal(t, []uint32{0, 1}, f.load(photos(6, 7)).HeldChunks)
+
+	f = newFeed(t)
+	f.Space = "first"
+	retractAsEarlier(f, photos(1, 2), prose)
+	endDoubt(f, photos(1))
+	require.Empty(t, f.load(photos(4, 5)).HeldChunks)
+	f.Space = "second"
 	require.Equal(t, []uint32{0, 1}, f.load(photos(6, 7)).HeldChunks)
 }

@@ -8,7 +8,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
-func TestAPutOfNewProseIsNotDoubtedAndAReinstateForADoubtLiftsNoTitle(t *testing.T) {
+func TestAReinstateForADoubtLiftsNoTitle(t *testing.T) {
 	const later, row = "The roof has been mended since the great storm.", "Hail | The shed has no damage."
 	titled := func(texts ...string) *picketv1.Document {
 		doc := document("claim", texts...)
@@ -18,12 +18,12 @@ func TestAPutOfNewProseIsNotDoubtedAndAReinstateForADoubtLiftsNoTitle(t *testing
 	f := newFeed(t)
 	retractAsEarlier(f, titled(intro, remark), prose)
 	f.put(titled(intro))
-	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{titled(intro, later)}})
-
-	_, err := f.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{titled(intro, row)}})
-	require.ErrorContains(t, err, "needs reinstate")
-	f.put(titled(intro, row))
-	require.True(t, f.record("claim").TitleCheck.GetRetracted())
+	for _, text := range []string{later, row} {
+		_, err := f.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{titled(intro, text)}})
+		require.ErrorContains(t, err, "needs reinstate")
+		f.put(titled(intro, text))
+		require.True(t, f.record("claim").TitleCheck.GetRetracted())
+	}
 }
 
 func TestAnExcerptStaysWithheldAcrossAnyVersions(t *testing.T) {

@@ -43,8 +43,14 @@ func (m *matcher) readSentences(ctx context.Context, plan *Plan) error {
 // lacksCut reports whether only a sample is known of a deleted file, which is still gone.
 func (m *matcher) lacksCut(id string) bool {
 	doc := m.stored[id]
-	isDeleted := doc.GetWithdrawn() && doc.GetMovedTo() == "" && m.movedTo[id] == "" && !m.isUnchanged(id)
-	return isDeleted && m.isSampled(id) && len(cutFrom(doc)) == 0
+	if isServed(doc) || doc.GetMovedTo() != "" || m.movedTo[id] != "" || m.isUnchanged(id) || !m.isSampled(id) {
+		return false
+	}
+	if doc.GetWithdrawn() {
+		return len(cutFrom(doc)) == 0
+	}
+	// Of a retracted file, an import without new text has recorded the sample as cut.
+	return len(cutFrom(doc).Without(m.had(id).all)) == 0 && m.HasLeft(id)
 }
 
 // isCovered reports whether the import knows what has become of a document's file.
