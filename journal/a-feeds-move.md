@@ -17,6 +17,20 @@ A date on the old id may be meant for the document that moved, or for a newcomer
 Likeness counts only between texts with the same names and numbers (`internal/wording`). An old id where those have changed, beyond a note
 at either end, is taken for a newcomer. `SetExpiry` on it reaches both.
 
+## Which text it means
+
+If a load also replaces the old id, the new id may have the text from before or after that.
+
+| option | why not, or why |
+| --- | --- |
+| Always the stored one | In a chain, the last id sheds all that the first had |
+| Always the new one | In a shift, one expired document would expire all that follow it |
+| Order the batches in the importer only | Programs load through the API too |
+| **The new one, unless the old id's text has left it and is what the new id has** | It closes where it can't tell. Importer and gateway share `internal/succession` |
+
+A move that was named before passes on more only if the new id gains text of the old id's own givers. Otherwise a footer that
+is added to all documents would run down every old shift. A shift in a feed's very first load can't be told from a chain.
+
 ## Who may read the new id
 
 | option | why not, or why |

@@ -43,6 +43,20 @@ func ParseLinkKey(key []byte) (doc, other string, first uint64) {
 	return doc, other, KeptNumber(key)
 }
 
+// IsExpectedKey says that there are keys under an id's ExpectedPrefix, which saves every other put a scan.
+func IsExpectedKey(doc string) []byte { return ofDocument("w/", doc) }
+
+// ExpectedPrefix begins the ExpectedKeys of an old id.
+func ExpectedPrefix(from string) []byte { return ofDocument("a/", from) }
+
+// ExpectedByPrefix begins those of one new id.
+func ExpectedByPrefix(from, to string) []byte { return withDocument(ExpectedPrefix(from), to) }
+
+// ExpectedKey says that a version has named an old id that has no document yet. ParseLinkKey reads it.
+func ExpectedKey(from, to string, first uint64) []byte {
+	return binary.BigEndian.AppendUint64(ExpectedByPrefix(from, to), first)
+}
+
 // ParseMoveKey returns the ids in a key under a MovesPrefix.
 func ParseMoveKey(key []byte) (from, to string) {
 	to, rest := cutDocument(key[len(AllMovesPrefix):])

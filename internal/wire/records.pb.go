@@ -1770,6 +1770,8 @@ type MoveRecord struct {
 	Inherited uint64 `protobuf:"varint,13,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// Of a part: a feed moved a document to the old id, and then to the new one without naming the old.
 	Skipped bool `protobuf:"varint,14,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// Of a feed's move: the old id was first put after the new one had named it, and no load has named it since.
+	Belated bool `protobuf:"varint,30,opt,name=belated,proto3" json:"belated,omitempty"`
 	// If set, no later version of the new document has the text. Release 0.1.2 recorded no deletions, which would say so.
 	Through       uint64 `protobuf:"varint,20,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1872,6 +1874,13 @@ func (x *MoveRecord) GetInherited() uint64 {
 func (x *MoveRecord) GetSkipped() bool {
 	if x != nil {
 		return x.Skipped
+	}
+	return false
+}
+
+func (x *MoveRecord) GetBelated() bool {
+	if x != nil {
+		return x.Belated
 	}
 	return false
 }
@@ -2170,6 +2179,13 @@ type VersionCommand_Put struct {
 	MadeFrom []string `protobuf:"bytes,17,rep,name=made_from,json=madeFrom,proto3" json:"made_from,omitempty"`
 	// The documents that have given it some text.
 	TextFrom []string `protobuf:"bytes,18,rep,name=text_from,json=textFrom,proto3" json:"text_from,omitempty"`
+	// These two count even if the put has no version, and a note names the givers.
+	// The givers whose text it has as this command leaves them.
+	GiversPutFirst []string `protobuf:"bytes,50,rep,name=givers_put_first,json=giversPutFirst,proto3" json:"givers_put_first,omitempty"`
+	// The ids in its moved_from that have no document yet.
+	AbsentGivers []string `protobuf:"bytes,51,rep,name=absent_givers,json=absentGivers,proto3" json:"absent_givers,omitempty"`
+	// The documents that have named this id in moved_from for text that it gets only now.
+	EarlierTakers []string `protobuf:"bytes,52,rep,name=earlier_takers,json=earlierTakers,proto3" json:"earlier_takers,omitempty"`
 	// The expiry that a document names, and its load's source, if any. They also bind the ids that it has moved to.
 	NamedExpiry *int64 `protobuf:"varint,30,opt,name=named_expiry,json=namedExpiry,proto3,oneof" json:"named_expiry,omitempty"`
 	NamedBy     string `protobuf:"bytes,31,opt,name=named_by,json=namedBy,proto3" json:"named_by,omitempty"`
@@ -2331,6 +2347,27 @@ func (x *VersionCommand_Put) GetMadeFrom() []string {
 func (x *VersionCommand_Put) GetTextFrom() []string {
 	if x != nil {
 		return x.TextFrom
+	}
+	return nil
+}
+
+func (x *VersionCommand_Put) GetGiversPutFirst() []string {
+	if x != nil {
+		return x.GiversPutFirst
+	}
+	return nil
+}
+
+func (x *VersionCommand_Put) GetAbsentGivers() []string {
+	if x != nil {
+		return x.AbsentGivers
+	}
+	return nil
+}
+
+func (x *VersionCommand_Put) GetEarlierTakers() []string {
+	if x != nil {
+		return x.EarlierTakers
 	}
 	return nil
 }
@@ -3030,7 +3067,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\fR\x06target\x12\x1a\n" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
-	"\trestricts\x18\x06 \x01(\bR\trestricts\"\x84\x14\n" +
+	"\trestricts\x18\x06 \x01(\bR\trestricts\"\xfa\x14\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -3044,7 +3081,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
 	"\adry_run\x18> \x01(\bR\x06dryRun\x12\x12\n" +
 	"\x04also\x18F \x03(\tR\x04also\x12\x14\n" +
-	"\x05spare\x18G \x03(\tR\x05spare\x1a\xef\x05\n" +
+	"\x05spare\x18G \x03(\tR\x05spare\x1a\xe5\x06\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -3067,7 +3104,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18\x10 \x03(\tR\tmovedFrom\x12\x1b\n" +
 	"\tmade_from\x18\x11 \x03(\tR\bmadeFrom\x12\x1b\n" +
-	"\ttext_from\x18\x12 \x03(\tR\btextFrom\x12&\n" +
+	"\ttext_from\x18\x12 \x03(\tR\btextFrom\x12(\n" +
+	"\x10givers_put_first\x182 \x03(\tR\x0egiversPutFirst\x12#\n" +
+	"\rabsent_givers\x183 \x03(\tR\fabsentGivers\x12%\n" +
+	"\x0eearlier_takers\x184 \x03(\tR\rearlierTakers\x12&\n" +
 	"\fnamed_expiry\x18\x1e \x01(\x03H\x01R\vnamedExpiry\x88\x01\x01\x12\x19\n" +
 	"\bnamed_by\x18\x1f \x01(\tR\anamedBy\x12#\n" +
 	"\rshorter_texts\x18( \x03(\fR\fshorterTextsB\x13\n" +
@@ -3158,7 +3198,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\boutlived\x18\t \x03(\tR\boutlived\x12)\n" +
 	"\x10spared_documents\x18\n" +
 	" \x03(\tR\x0fsparedDocumentsB\x10\n" +
-	"\x0e_first_written\"\xcb\x03\n" +
+	"\x0e_first_written\"\xe5\x03\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
@@ -3173,6 +3213,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"may_repeat\x18\f \x01(\bR\tmayRepeat\x12\x1c\n" +
 	"\tinherited\x18\r \x01(\x04R\tinherited\x12\x18\n" +
 	"\askipped\x18\x0e \x01(\bR\askipped\x12\x18\n" +
+	"\abelated\x18\x1e \x01(\bR\abelated\x12\x18\n" +
 	"\athrough\x18\x14 \x01(\x04R\athrough\"}\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_UNKNOWN\x10\x00\x12\x0e\n" +

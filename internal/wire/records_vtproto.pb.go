@@ -1226,6 +1226,39 @@ func (m *VersionCommand_Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EarlierTakers) > 0 {
+		for iNdEx := len(m.EarlierTakers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EarlierTakers[iNdEx])
+			copy(dAtA[i:], m.EarlierTakers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierTakers[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
+	if len(m.AbsentGivers) > 0 {
+		for iNdEx := len(m.AbsentGivers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AbsentGivers[iNdEx])
+			copy(dAtA[i:], m.AbsentGivers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbsentGivers[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if len(m.GiversPutFirst) > 0 {
+		for iNdEx := len(m.GiversPutFirst) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GiversPutFirst[iNdEx])
+			copy(dAtA[i:], m.GiversPutFirst[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GiversPutFirst[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if len(m.ShorterTexts) > 0 {
 		for iNdEx := len(m.ShorterTexts) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ShorterTexts[iNdEx])
@@ -2560,6 +2593,18 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Belated {
+		i--
+		if m.Belated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Through != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Through))
 		i--
@@ -3243,6 +3288,24 @@ func (m *VersionCommand_Put) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.GiversPutFirst) > 0 {
+		for _, s := range m.GiversPutFirst {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AbsentGivers) > 0 {
+		for _, s := range m.AbsentGivers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.EarlierTakers) > 0 {
+		for _, s := range m.EarlierTakers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3753,6 +3816,9 @@ func (m *MoveRecord) SizeVT() (n int) {
 	}
 	if m.Through != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Through))
+	}
+	if m.Belated {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7422,6 +7488,102 @@ func (m *VersionCommand_Put) UnmarshalVT(dAtA []byte) error {
 			m.ShorterTexts = append(m.ShorterTexts, make([]byte, postIndex-iNdEx))
 			copy(m.ShorterTexts[len(m.ShorterTexts)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GiversPutFirst", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GiversPutFirst = append(m.GiversPutFirst, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentGivers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbsentGivers = append(m.AbsentGivers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierTakers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierTakers = append(m.EarlierTakers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10704,6 +10866,26 @@ func (m *MoveRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Belated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Belated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,56 +1,78 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/tree"
 	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/succession"
 )
 
 // A textChange is the sentences that a document has in the store, and in the input.
 type textChange struct {
-	before, after             fingerprint.Passages
-	sketchBefore, sketchAfter fingerprint.Sketch
-	// isUnread says that the stored text is in service, and that no index node gave it.
-	isUnread bool
+	succession.Change
+	// isUnreachable says that the stored text is in service, and that no index node gave it.
+	isUnreachable bool
 }
 
-func (c textChange) gains() fingerprint.Passages { return c.after.Without(c.before) }
+// movesWithin returns the moves between two documents of the input, but for finished ones whose new id is unchanged.
+func (l *loader) movesWithin(stored map[string]*picketv1.StoredDocument, inInput map[string]bool, found []renumbering) (within []tree.Move) {
+	unfinished := map[string]bool{}
+	for _, r := range found {
+		unfinished[r.To] = true
+	}
+	for _, to := range slices.Sorted(maps.Keys(l.input.digests)) {
+		if unfinished[to] || !bytes.Equal(stored[to].GetDigest(), l.input.digests[to]) {
+			for _, from := range l.input.giversOf(to) {
+				if from != to && inInput[from] {
+					within = append(within, tree.Move{From: from, To: to})
+				}
+			}
+		}
+	}
+	return within
+}
+
+// readChanges reads the documents of some moves, and those that their old ids take text from.
+func (l *loader) readChanges(ctx context.Context, moves []tree.Move) (*succession.Load, error) {
+	involved, changes := map[string]bool{}, map[string]succession.Change{}
+	if len(moves) == 0 {
+		return succession.New(changes), nil
+	}
+	for _, m := range moves {
+		for _, id := range slices.Concat([]string{m.From, m.To}, l.input.giversOf(m.From), l.unnamed[m.From]) {
+			involved[id] = true
+		}
+	}
+	texts, err := l.textChanges(ctx, involved)
+	for id, text := range texts {
+		text.Givers = slices.Concat(l.input.giversOf(id), l.unnamed[id])
+		changes[id] = text.Change
+	}
+	return succession.New(changes), err
+}
 
 // findChained returns the moves that two or more of an import's make together: a's text comes to b, and from there to
 // c, which is in service. Comparing c with b won't do, since b still has the readers that it is about to lose. Ids
 // that are only shifted or swapped make no such move, as each then gets the text that the other had before.
-func (l *loader) findChained(ctx context.Context, found []renumbering) (chained []renumbering, err error) {
+func findChained(found []renumbering, changes *succession.Load) (chained []renumbering) {
 	onward, known := map[string][]string{}, map[tree.Move]bool{}
 	for _, r := range found {
 		if known[r.Move] = true; r.needsComparing() {
 			onward[r.From] = append(onward[r.From], r.To)
 		}
 	}
-	involved := map[string]bool{}
-	for _, r := range found {
-		if r.needsComparing() {
-			for _, next := range onward[r.To] {
-				involved[r.To], involved[next] = true, true
-			}
-		}
-	}
-	if len(involved) == 0 {
-		return nil, nil
-	}
-	texts, err := l.textChanges(ctx, involved)
-	if err != nil {
-		return nil, err
-	}
 	for rest := slices.Clone(found); len(rest) > 0; rest = rest[1:] {
 		r := rest[0]
 		for _, next := range onward[r.To] {
 			move := tree.Move{From: r.From, To: next}
-			if !r.needsComparing() || next == r.From || known[move] || texts[next].gains().Count(texts[r.To].gains()) == 0 {
+			if !r.needsComparing() || next == r.From || known[move] || !changes.Brings(r.From, r.To, next) {
 				continue
 			}
 			further := r
@@ -58,7 +80,7 @@ func (l *loader) findChained(ctx context.Context, found []renumbering) (chained 
 			chained, rest = append(chained, further), append(rest, further)
 		}
 	}
-	return chained, nil
+	return chained
 }
 
 // textChanges reads some stored documents, and the input again. A text that can't be read seems to gain more than it does.
@@ -69,9 +91,12 @@ func (l *loader) textChanges(ctx context.Context, ids map[string]bool) (map[stri
 	}
 	texts := map[string]textChange{}
 	for _, doc := range stored {
+		before := succession.Text{
+			Passages: fingerprint.ParsePassages(doc.GetSketch()), Sketch: fingerprint.ParseSketch(doc.GetSketch()), Digest: doc.GetDigest(),
+		}
 		texts[doc.GetId()] = textChange{
-			before: fingerprint.ParsePassages(doc.GetSketch()), sketchBefore: fingerprint.ParseSketch(doc.GetSketch()),
-			isUnread: doc.GetUnread() && (doc.GetExpiresAt() == nil || doc.GetExpiresAt().AsTime().After(time.Now())),
+			Change:        succession.Change{Before: before, IsUnread: doc.GetUnread() || doc.GetRetracted() || len(doc.GetRetractedChunks()) > 0},
+			isUnreachable: doc.GetUnread() && (doc.GetExpiresAt() == nil || doc.GetExpiresAt().AsTime().After(time.Now())),
 		}
 	}
 	var mu sync.Mutex
@@ -88,10 +113,10 @@ func (l *loader) textChanges(ctx context.Context, ids map[string]bool) (map[stri
 			if err != nil {
 				return err
 			}
-			sketch, after := fingerprint.Outline(doc.GetChunks())
+			after := succession.TextOf(doc)
 			mu.Lock()
 			text := texts[id]
-			text.after, text.sketchAfter = after, sketch
+			text.After = after
 			texts[id] = text
 			mu.Unlock()
 		}

@@ -29,9 +29,9 @@ type input struct {
 	ids []string
 	// movedFrom has the earlier ids of the documents that name some.
 	movedFrom map[string][]string
-	// merged has those of them that also name other documents as givers of their text.
-	merged map[string]bool
-	// digests has the fingerprint.Digest of each document in movedFrom.
+	// textFrom has the other documents that any names as givers of its text.
+	textFrom map[string][]string
+	// digests has the fingerprint.Digest of each document in those two.
 	digests map[string][]byte
 
 	// texts is the paths of text files and folders, and tree what is in them.
@@ -44,6 +44,10 @@ type input struct {
 	textless []error
 	// waiting has the files that aren't loaded until a damaged one can be read.
 	waiting map[string]bool
+}
+
+func (in *input) giversOf(id string) []string {
+	return slices.Concat(in.movedFrom[id], in.textFrom[id])
 }
 
 // maxDocument leaves room in a request for its id and expected version.
@@ -60,12 +64,9 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	if err := s.openTexts(ctx, in, options); err != nil {
 		return nil, err
 	}
-	if len(in.rules.Malformed()) > 0 || in.rules.CheckFolders(&rules.Set{}) != nil {
-		return nil, s.restrictBesideBadRows(ctx, in.rules)
-	}
 	c := &census{
 		places: map[string]place{}, textless: map[string]error{},
-		movedFrom: map[string][]string{}, merged: map[string]bool{}, digests: map[string][]byte{},
+		movedFrom: map[string][]string{}, textFrom: map[string][]string{}, digests: map[string][]byte{},
 	}
 	err := eachBatch(ctx, in.sources, runtime.GOMAXPROCS(0), func(b batch) error {
 		defer advance(len(b.items))
@@ -90,7 +91,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		return nil, err
 	}
 	in.ids = make([]string, len(c.places)+len(c.empty)+len(c.textless))
-	in.movedFrom, in.merged, in.digests = c.movedFrom, c.merged, c.digests
+	in.movedFrom, in.textFrom, in.digests = c.movedFrom, c.textFrom, c.digests
 	in.noteTextless(c.textless)
 	for id, p := range c.places {
 		in.ids[p.ordinal] = id
@@ -172,9 +173,9 @@ type census struct {
 	empty    []string
 	doubts   []string
 	textless map[string]error
-	// movedFrom, merged and digests are as in input.
+	// movedFrom, textFrom and digests are as in input.
 	movedFrom map[string][]string
-	merged    map[string]bool
+	textFrom  map[string][]string
 	digests   map[string][]byte
 }
 
@@ -207,7 +208,10 @@ func (c *census) add(doc *picketv1.Document, p place) error {
 		c.places[doc.GetId()] = p
 		if len(doc.GetMovedFrom()) > 0 {
 			c.movedFrom[doc.GetId()], c.digests[doc.GetId()] = doc.GetMovedFrom(), fingerprint.Digest(doc)
-			c.merged[doc.GetId()] = slices.ContainsFunc(doc.GetTextFrom(), func(id string) bool { return !slices.Contains(doc.GetMovedFrom(), id) })
+		}
+		others := slices.DeleteFunc(slices.Clone(doc.GetTextFrom()), func(id string) bool { return slices.Contains(doc.GetMovedFrom(), id) })
+		if len(others) > 0 {
+			c.textFrom[doc.GetId()], c.digests[doc.GetId()] = others, fingerprint.Digest(doc)
 		}
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/source"
 	"larkmoor.example/picket/internal/admin/importer/textfile"
 	"larkmoor.example/picket/internal/validate"
 )
@@ -36,6 +37,8 @@ type loader struct {
 
 	mu     sync.Mutex
 	report Report
+	// queue has the documents that the present pass has left to be put in order.
+	queue []queued
 }
 
 // A selection says which documents a pass deals with.
@@ -90,6 +93,7 @@ func (l *loader) putDocuments(ctx context.Context, stage string, which selection
 	}
 	advance := l.progress.begin(stage, len(l.input.ids))
 	var seen atomic.Int64
+	l.queue = nil
 	err := eachBatch(ctx, l.input.sources, parallelPuts, func(b batch) error {
 		defer advance(len(b.items))
 		seen.Add(int64(len(b.items)))
@@ -99,10 +103,12 @@ func (l *loader) putDocuments(ctx context.Context, stage string, which selection
 		}
 		return l.putByKind(ctx, entries)
 	})
-	if err == nil && int(seen.Load()) != len(l.input.ids) {
+	if err != nil {
+		return err
+	} else if int(seen.Load()) != len(l.input.ids) {
 		return errFileChanged
 	}
-	return err
+	return l.putInOrder(ctx, l.queue)
 }
 
 // putByKind makes one request of each run of entries that can share a load.
@@ -156,21 +162,34 @@ func (l *loader) entriesOf(ctx context.Context, b batch, which selection) (entri
 		ordinal := b.first + i
 		id := l.input.ids[ordinal]
 		isForLater := which == onlyStored && !served[id] || which != all && l.successors[id]
-		if id == "" || l.done[ordinal] || l.stranded[id] || l.input.waiting[id] || isForLater {
+		if id == "" || l.done[ordinal] || l.stranded[id] || l.input.waiting[id] {
 			continue
 		}
-		doc, err := l.decode(ctx, item)
+		if turn, ok := l.turns[id]; ok && !l.onlyExpiries && !l.isTextFile(ordinal) {
+			l.mu.Lock()
+			l.queue = append(l.queue, queued{turn: turn, ordinal: ordinal, size: item.Size, isDue: !isForLater})
+			l.mu.Unlock()
+			continue
+		} else if isForLater {
+			continue
+		}
+		e, err := l.entryOf(ctx, ordinal, item)
 		if err != nil {
 			return nil, err
 		}
-		if doc.GetId() != id || !l.isAsChecked(ordinal, doc) {
-			return nil, item.At.Wrap(errFileChanged)
-		}
-		if !l.onlyExpiries || doc.GetExpiresAt() != nil {
-			entries = append(entries, entry{ordinal, item.At, doc})
+		if !l.onlyExpiries || e.doc.GetExpiresAt() != nil {
+			entries = append(entries, e)
 		}
 	}
 	return entries, nil
+}
+
+func (l *loader) entryOf(ctx context.Context, ordinal int, item source.Item) (entry, error) {
+	doc, err := l.decode(ctx, item)
+	if err == nil && (doc.GetId() != l.input.ids[ordinal] || !l.isAsChecked(ordinal, doc)) {
+		err = item.At.Wrap(errFileChanged)
+	}
+	return entry{ordinal, item.At, doc}, err
 }
 
 // isAsChecked reports whether a document still has all that its moves were planned by.

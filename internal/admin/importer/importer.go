@@ -162,7 +162,7 @@ func (l *loader) load(ctx context.Context) error {
 // planPermissions writes the rows at once where it can, and otherwise returns their plan.
 func (l *loader) planPermissions(ctx context.Context) (plan rules.Plan, replacing bool, err error) {
 	wanted := l.input.rules
-	if wanted.Len() > 0 {
+	if !wanted.IsEmpty() {
 		if replacing, err = l.anyStored(ctx); err != nil {
 			return plan, false, err
 		}

@@ -41,10 +41,10 @@ func (l *loader) findFreshText(ctx context.Context, stored map[string]*picketv1.
 
 // takesFrom reports true where it can't tell.
 func (c textChange) takesFrom(old textChange) bool {
-	gains := c.gains()
-	if len(gains) == 0 && len(c.after) < len(c.before) || c.sketchAfter == c.sketchBefore {
+	gains, before, after := c.Gains(), c.Before, c.After
+	if len(gains) == 0 && len(after.Passages) < len(before.Passages) || after.Sketch == before.Sketch {
 		return false
 	}
-	return old.isUnread || gains.Count(old.before) > 0 ||
-		c.sketchAfter.Likeness(old.sketchBefore)-c.sketchBefore.Likeness(old.sketchBefore) >= closer
+	return old.isUnreachable || gains.Count(old.Before.Passages) > 0 ||
+		after.Sketch.Likeness(old.Before.Sketch)-before.Sketch.Likeness(old.Before.Sketch) >= closer
 }

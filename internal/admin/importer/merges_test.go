@@ -101,7 +101,7 @@ func TestAnOldIDThatIsFirstLoadedWithItsHostCountsWithItsRows(t *testing.T) {
 
 func TestMergesThatFollowEachOtherInOneImportOpenNothing(t *testing.T) {
 	const advice, memo, leaflet = "Counsel advises settling for two million. ", "The office is shut on Friday. ", "Complain within six months. "
-	const footer = "All rights are reserved by the firm."
+	const header, footer = "This policy is underwritten by another company. ", "All rights are reserved by the firm."
 	nights := map[string]struct {
 		lines  []string
 		closed []string
@@ -113,6 +113,12 @@ func TestMergesThatFollowEachOtherInOneImportOpenNothing(t *testing.T) {
 		}, []string{"b", "c", "d"}},
 		"the advice stays in the memo": {
 			[]string{feedLine("b", memo+advice+footer, "a"), feedLine("c", leaflet+memo+footer, "b")}, []string{"b"},
+		},
+		"the memo is left as a stub": {
+			[]string{feedLine("b", "Merged into c.", "a"), feedLine("c", leaflet+memo+advice+footer, "b")}, []string{"b", "c"},
+		},
+		"ids shift, with a new header": {
+			[]string{feedLine("b", header+advice+footer, "a"), feedLine("c", header+memo+footer, "b")}, []string{"b"},
 		},
 		"ids shift": {
 			[]string{feedLine("b", advice+footer, "a"), feedLine("c", memo+footer, "b"), feedLine("d", leaflet+footer, "c")}, []string{"b"},

@@ -202,6 +202,9 @@ func (s *session) planInSteps(ctx context.Context, diff *rules.Diff) (rules.Plan
 	if connect.CodeOf(err) == connect.CodePermissionDenied { // so any document may have content
 		stored, err = diff.Documents(), nil
 	}
+	for id := range s.turns { // a new one may be put with the stored ones of its group
+		stored = append(stored, "doc:"+id)
+	}
 	return diff.Plan(stored), err
 }
 

@@ -66,7 +66,7 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 			isFresh := fresh[tree.Move{From: from, To: to}]
 			if from != to && (stored[to] == nil || !isLinked || isFresh) {
 				next := stored[from].GetMovedTo()
-				isSole := slices.Equal(latest, []string{from}) && (next == "" || next == to) && !l.input.merged[to]
+				isSole := slices.Equal(latest, []string{from}) && (next == "" || next == to) && len(l.input.textFrom[to]) == 0
 				bringsText := isFresh || (stored[from] != nil || inInput[from]) && !hasComeFrom(stored, from, to)
 				isInService := stored[to] != nil && (!stored[to].GetRetracted() || bringsText)
 				awaitsRows := bringsText && isInService && stored[from] == nil
@@ -79,15 +79,24 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		}
 		found = append(found, l.findUnnamed(stored, inInput, unfinished, to)...)
 	}
-	chained, err := l.findChained(ctx, found)
-	return append(found, chained...), err
+	return l.joinMoves(ctx, found, l.movesWithin(stored, inInput, found))
+}
+
+// joinMoves orders the moves within the input, and adds to those that were found what they make together.
+func (l *loader) joinMoves(ctx context.Context, found []renumbering, within []tree.Move) ([]renumbering, error) {
+	changes, err := l.readChanges(ctx, within)
+	if err != nil {
+		return nil, err
+	}
+	l.turns = orderOf(within, changes)
+	return append(found, findChained(found, changes)...), nil
 }
 
 func (l *loader) idsInMoves() map[string]bool {
 	named := map[string]bool{}
-	for id, earlier := range l.input.movedFrom {
+	for id := range l.input.digests {
 		named[id] = true
-		for _, from := range earlier {
+		for _, from := range l.input.giversOf(id) {
 			named[from] = true
 		}
 	}

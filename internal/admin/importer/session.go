@@ -48,6 +48,8 @@ type session struct {
 	asOf  time.Time
 	wrote atomic.Bool
 	permissionWrites
+	// turns has the documents that an import puts in order. See ordered.go.
+	turns map[string]turn
 }
 
 func newSession(cluster Cluster, progress Progress) *session {

@@ -53,10 +53,15 @@ func (l *load) inheritExpiry() (kept bool) {
 // It is a source's to postpone only if all their dates are.
 func (l *load) joinedExpiry() *wire.Version {
 	joined := cmp.Or(l.latest, &wire.Version{})
+	var givers []*wire.Version
 	for _, id := range l.movedFrom {
-		v := l.stored.of[id]
+		if givers = append(givers, l.stored.of[id]); l.first[id] != nil {
+			givers = append(givers, l.first[id].next)
+		}
+	}
+	for _, v := range givers {
 		switch {
-		case v.Expires == nil:
+		case v == nil || v.Expires == nil:
 		case joined.Expires == nil:
 			joined = v
 		default:

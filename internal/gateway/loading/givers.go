@@ -22,6 +22,11 @@ func giversOf(doc *picketv1.Document) []string {
 	return slices.Concat(doc.GetMovedFrom(), doc.GetTextFrom())
 }
 
+// isTakenMove reports whether a load of a link's new id has named the old one, and found it.
+func isTakenMove(link *wire.MoveRecord) bool {
+	return link.Kind == wire.MoveRecord_KIND_NAMED && !link.Belated
+}
+
 // readLinks returns the links that stored documents have from their givers.
 func (s Service) readLinks(ctx context.Context, docs []*picketv1.Document, stored records) (links, error) {
 	req := &wire.GetRequest{}
@@ -58,9 +63,11 @@ func (l *load) findGivers() {
 	// take returns the givers that count. saysAsMuch reports whether a stored link makes the new one needless.
 	take := func(givers []string, saysAsMuch func(wire.MoveRecord_Kind) bool) (counted []string) {
 		for _, from := range givers {
-			linked := slices.ContainsFunc(l.stored.links[pair{from, id}], func(link *wire.MoveRecord) bool { return saysAsMuch(link.Kind) })
+			linked := slices.ContainsFunc(l.stored.links[pair{from, id}], func(link *wire.MoveRecord) bool {
+				return saysAsMuch(link.Kind) && !link.Belated
+			})
 			isRepeat := linked && (unchanged || l.hasAllOf(from))
-			if l.stored.of[from] != nil && !taken[from] && !isRepeat {
+			if l.giver(from) != nil && !taken[from] && !isRepeat {
 				counted, taken[from] = append(counted, from), true
 			}
 		}
@@ -74,13 +81,39 @@ func (l *load) findGivers() {
 	l.put.TextFrom = take(l.doc.GetTextFrom(), func(wire.MoveRecord_Kind) bool { return true })
 	l.movedFrom = slices.Concat(l.put.MovedFrom, l.put.MadeFrom)
 	l.put.Inherits = slices.Concat(l.movedFrom, l.put.TextFrom)
+	for _, from := range l.put.Inherits {
+		if giver := l.first[from]; giver != nil {
+			l.put.GiversPutFirst = append(l.put.GiversPutFirst, from)
+			for _, earlier := range giver.ids {
+				if !taken[earlier] && l.stored.hasRetractions(earlier) {
+					l.put.Inherits, taken[earlier] = append(l.put.Inherits, earlier), true
+				}
+			}
+		}
+	}
+	if !l.GetFiles() && !l.GetOnlyExpiries() {
+		l.put.AbsentGivers = slices.DeleteFunc(slices.Clone(l.doc.GetMovedFrom()), func(from string) bool {
+			return from == id || l.giver(from) != nil
+		})
+	}
 	l.ids = append([]string{id}, l.put.Inherits...)
+}
+
+// giver returns the record that a giver has by the time that the document is put, or nil.
+func (l *load) giver(id string) *wire.Version {
+	if first := l.first[id]; first != nil && first.writes {
+		return first.next
+	}
+	return l.stored.of[id]
 }
 
 // hasAllOf reports whether a feed has moved an id to the document, and that has not been put or closed since the
 // document last was. Only a load that names the old id takes its retractions, so for those no other write counts.
 func (l *load) hasAllOf(from string) bool {
 	old, latest := l.stored.of[from], l.latest
+	if first := l.first[from]; first != nil && (first.writes || len(first.ids) > 1) {
+		return false
+	}
 	changed := max(old.Written, old.RetractedAt)
 	hasInherited := slices.ContainsFunc(l.stored.links[pair{from, l.doc.GetId()}], func(link *wire.MoveRecord) bool {
 		return link.Kind == wire.MoveRecord_KIND_NAMED && (!keys.HasRetractions(old) || changed <= link.Inherited)

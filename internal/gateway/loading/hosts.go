@@ -41,10 +41,7 @@ func (s Service) RetractionsOfParts(ctx context.Context, req *picketv1.RetractDo
 	group.SetLimit(parallelDocuments)
 	for i, id := range ids {
 		group.Go(func() error {
-			tracer := versions.NewTracer(func(keys, prefixes [][]byte) ([]*wire.Op, error) {
-				resp, err := s.Backend.Read(ctx, &wire.GetRequest{Keys: keys, Prefixes: prefixes})
-				return resp.GetOps(), err
-			})
+			tracer := s.tracer(ctx)
 			hosts, given := tracer.Hosts(id)
 			var doubted []string
 			for _, host := range hosts {

@@ -21,10 +21,12 @@ type load struct {
 	doc    *picketv1.Document
 	put    *wire.VersionCommand_Put
 	stored records
+	// first has the plans of its givers that the request puts first. See together.go.
+	first map[string]*load
 
 	// latest is the document's record, or nil. next is the record that the load would give it.
 	latest, next *wire.Version
-	// movedFrom is the stored documents that it has been, and takes every restriction from.
+	// movedFrom is the documents that it has been, and takes every restriction from.
 	movedFrom []string
 	// ids is the document's id, then movedFrom, and then the documents that have only given it some text.
 	ids     []string
@@ -32,6 +34,8 @@ type load struct {
 	outcome *picketv1.LoadOutcome
 	// reinstates is what mayReinstate has found.
 	reinstates bool
+	// writes says that the plan makes a version.
+	writes bool
 }
 
 func (l *load) plan(ctx context.Context) (step, error) {
@@ -61,7 +65,9 @@ func (l *load) plan(ctx context.Context) (step, error) {
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_OUTDATED), nil
 	}
-	return l.write(), nil
+	written := l.write()
+	err := l.findEarlierTakers(ctx, &written)
+	return written, err
 }
 
 // isOutdated reports whether both have a source_version, and the document's is no higher.
@@ -115,6 +121,9 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		if v.RetractedAt >= next.RetractedAt {
 			next.RetractedAt, next.RetractedSketch = v.RetractedAt, v.RetractedSketch
 		}
+	}
+	for _, id := range l.movedFrom {
+		next.Retracted = next.Retracted || l.first[id] != nil && l.first[id].next.Retracted && !l.staysItself()
 	}
 	l.past = l.recall(ctx, l.stored, l.ids)
 	l.put.Debts = l.past.debts()
@@ -262,6 +271,7 @@ func (l *load) confirm() step {
 	}
 	put := &wire.VersionCommand_Put{
 		Id: l.doc.GetId(), NamedExpiry: l.put.NamedExpiry, NamedBy: l.put.NamedBy, ShorterTexts: l.put.ShorterTexts,
+		GiversPutFirst: l.put.GiversPutFirst, AbsentGivers: l.put.AbsentGivers,
 	}
 	return step{put: put, outcome: l.outcome, read: l.named(), confirmed: seen}
 }
@@ -289,13 +299,13 @@ func (l *load) identify() {
 // write makes a version.
 func (l *load) write() step {
 	l.identify()
-	l.next.FirstId = l.latest.GetFirstId()
+	l.next.FirstId, l.writes = l.latest.GetFirstId(), true
 	switch {
 	case len(l.movedFrom) == 0 || l.staysItself():
-	case l.isPartOf(l.stored.of[l.movedFrom[0]]), l.hasLittleOf(l.stored.of[l.movedFrom[0]]):
+	case l.isPartOf(l.giver(l.movedFrom[0])), l.hasLittleOf(l.giver(l.movedFrom[0])):
 		l.next.RetractedSketch = nil // that of the whole would match the other parts
 	default:
-		l.next.FirstId = cmp.Or(l.stored.of[l.movedFrom[0]].GetFirstId(), l.movedFrom[0])
+		l.next.FirstId = cmp.Or(l.giver(l.movedFrom[0]).GetFirstId(), l.movedFrom[0])
 	}
 	l.put.WholeRecord, l.put.Reinstate = true, true
 	if l.doc.GetExpectedVersion() == l.latest.GetNumber() {

@@ -142,4 +142,6 @@ func unreadable(id string) error {
 		"%q has retracted text that isn't marked, and no index node gave the version to compare the new one with", id)
 }
 
+func (r records) hasRetractions(id string) bool { return keys.HasRetractions(r.of[id]) }
+
 func (r records) seen(id string) *wire.VersionCommand_Seen { return keys.AsSeen(id, r.of[id]) }

@@ -79,7 +79,7 @@ func shorterTexts(doc *picketv1.Document) (digests [][]byte) {
 func (l *load) noteMovedText(ctx context.Context) error {
 	for _, id := range l.put.MovedFrom {
 		v := l.stored.of[id]
-		if len(v.TextDigest) > 0 || v.Retracted || bytes.Equal(v.Digest, l.next.Digest) {
+		if v == nil || len(v.TextDigest) > 0 || v.Retracted || bytes.Equal(v.Digest, l.next.Digest) {
 			continue
 		}
 		old, err := l.Backend.Content(ctx, id, v)

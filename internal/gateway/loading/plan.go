@@ -11,6 +11,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/wire"
 	"larkmoor.example/picket/internal/wording"
 )
@@ -52,6 +53,9 @@ type step struct {
 	read []string
 	// confirmed is set if a load makes no version. It is the document's own record, with the request's conditions.
 	confirmed *wire.VersionCommand_Seen
+	// load is nil for a plain put. takers is what its findEarlierTakers has found.
+	load   *load
+	takers []versions.Place
 }
 
 // Plan works out a validated request. Most documents have no retractions, so a plain put is
@@ -82,23 +86,49 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 		return nil, err
 	}
 	stored.stale = overtaken || req.GetLoad().GetStale()
-	steps := make([]step, len(docs))
-	group, ctx := errgroup.WithContext(ctx)
-	for worker := range min(parallelDocuments, len(docs)) {
-		group.Go(func() (err error) {
-			for i := worker; i < len(docs) && err == nil; i += parallelDocuments {
-				steps[i], err = s.planDocument(ctx, req, docs[i], stored)
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	first, err := s.giversPutFirst(ctx, req, stored)
+	if err != nil {
 		return nil, err
+	}
+	steps := make([]step, len(docs))
+	for _, round := range inRounds(len(docs), first) {
+		if err := s.planRound(ctx, req, stored, round, first, steps); err != nil {
+			return nil, err
+		}
 	}
 	if readsFirst {
 		keepOutUnwritten(steps, stored)
 	}
-	return assemble(steps, stored)
+	plan, err := assemble(steps, stored)
+	if err != nil {
+		return nil, err
+	}
+	return plan, retractFromTakers(ctx, steps, plan.Command)
+}
+
+// planRound fills in the steps at some positions.
+func (s Service) planRound(
+	ctx context.Context, req *picketv1.PutDocumentsRequest, stored records, round []int, first map[int][]int, steps []step,
+) error {
+	docs, givers := req.GetDocuments(), make([]map[string]*load, len(round))
+	for n, i := range round {
+		if len(first[i]) > 0 {
+			givers[n] = map[string]*load{}
+		}
+		for _, j := range first[i] {
+			givers[n][docs[j].GetId()] = steps[j].load
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for worker := range min(parallelDocuments, len(round)) {
+		group.Go(func() (err error) {
+			for n := worker; n < len(round) && err == nil; n += parallelDocuments {
+				steps[round[n]], err = s.planDocument(ctx, req, docs[round[n]], stored, givers[n])
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // manyPages is how many retractions a document may have had before a plain put stops reading its marks.
@@ -126,7 +156,7 @@ func labelMayRepeat(doc *picketv1.Document) bool {
 }
 
 func (s Service) planDocument(
-	ctx context.Context, req *picketv1.PutDocumentsRequest, doc *picketv1.Document, stored records,
+	ctx context.Context, req *picketv1.PutDocumentsRequest, doc *picketv1.Document, stored records, first map[string]*load,
 ) (step, error) {
 	put := &wire.VersionCommand_Put{
 		Id:              doc.GetId(),
@@ -152,7 +182,10 @@ func (s Service) planDocument(
 		put.BasedOn = basis.Wire()
 	}
 	if req.GetLoad() != nil {
-		return (&load{Service: s, Load: req.GetLoad(), doc: doc, put: put, stored: stored}).plan(ctx)
+		l := &load{Service: s, Load: req.GetLoad(), doc: doc, put: put, stored: stored, first: first}
+		planned, err := l.plan(ctx)
+		planned.load = l
+		return planned, err
 	}
 	return s.planPut(ctx, doc, put, stored)
 }
@@ -187,6 +220,9 @@ func assemble(steps []step, stored records) (_ *Plan, err error) {
 		cmd.Puts, cmd.Notes = append(cmd.Puts, step.put), append(cmd.Notes, step.notes...)
 		if step.outcome != nil {
 			answer.Outcomes = append(answer.Outcomes, step.outcome)
+		}
+		for _, p := range step.takers {
+			cmd.Seen = append(cmd.Seen, keys.AsSeen(p.ID, p.Record))
 		}
 		for _, id := range step.read {
 			if id == step.confirmed.GetId() {

@@ -141,7 +141,7 @@ func (s Service) addNamedMoves(ctx context.Context, found records) (skippedBy, w
 			return nil, nil, fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
 		}
 		from, to, _ := keys.ParseLinkKey(op.GetKey())
-		if v := found.of[from]; link.Kind == wire.MoveRecord_KIND_NAMED && link.Last == v.Number {
+		if v := found.of[from]; isTakenMove(&link) && link.Last == v.Number {
 			if v.MovedTo != "" {
 				v.AlsoMovedTo = append(v.AlsoMovedTo, v.MovedTo)
 			}

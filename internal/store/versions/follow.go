@@ -21,6 +21,8 @@ type linking struct {
 	// others is the served documents that the command retracts text from, though its request doesn't name them.
 	others []string
 	giver  decodedGiver
+	// putFirst has the coming records of some givers of the document whose links are being recorded.
+	putFirst map[string]*wire.Version
 }
 
 // followLinks comes before a command's other work. It records the links that the command names, and extends its
@@ -54,26 +56,83 @@ type taker interface {
 	GetTextFrom() []string
 }
 
-// recordLinks goes by the givers' versions before the command, as its gateway did.
+// recordLinks goes by the givers' versions as its gateway did: those before the command, unless they are put first.
 func (w *writer) recordLinks(cmd *wire.VersionCommand) {
+	puts, notes, done := map[string]*wire.VersionCommand_Put{}, map[string][]*wire.VersionCommand_Note{}, map[string]bool{}
+	for _, p := range cmd.Puts {
+		puts[p.Id] = p
+	}
 	for _, n := range cmd.Notes {
 		if n.Transfer.GetTo() != "" {
 			w.linkTransfer(n.Id, n.Transfer)
 		}
-		if namesGivers(n) {
-			if v := w.load(n.Id); v.Number > 0 {
-				if len(v.Digest) == 0 { // no load has written it
-					v.Digest = n.Learned.GetDigest()
-				}
-				w.receiveAll(n, v.Number, v)
-			}
+		if len(puts[n.Id].GetGiversPutFirst()) > 0 {
+			notes[n.Id] = append(notes[n.Id], n)
+		} else {
+			w.linkNote(n)
 		}
+	}
+	var record func(p *wire.VersionCommand_Put)
+	record = func(p *wire.VersionCommand_Put) {
+		if p == nil || p.CopyOf != nil || done[p.Id] {
+			return
+		}
+		done[p.Id] = true
+		for _, from := range p.GiversPutFirst {
+			record(puts[from])
+		}
+		w.linkPut(p, notes[p.Id], puts)
+	}
+	w.linking.putFirst = map[string]*wire.Version{}
+	for _, p := range cmd.Puts {
+		record(p)
 	}
 	for _, p := range cmd.Puts {
-		if p.Version != nil && namesGivers(p) {
-			w.receiveAll(p, w.load(p.Id).Number+1, p.Version)
+		if p.Version != nil && p.CopyOf == nil {
+			w.linkBelated(p)
 		}
 	}
+}
+
+func (w *writer) linkPut(p *wire.VersionCommand_Put, notes []*wire.VersionCommand_Note, puts map[string]*wire.VersionCommand_Put) {
+	defer clear(w.linking.putFirst)
+	for _, from := range p.GiversPutFirst {
+		if puts[from].GetVersion() != nil {
+			w.linking.putFirst[from] = w.afterPut(puts[from])
+		}
+	}
+	for _, n := range notes {
+		w.linkNote(n)
+	}
+	if p.Version != nil && namesGivers(p) {
+		w.receiveAll(p, w.load(p.Id).Number+1, p.Version)
+	}
+}
+
+func (w *writer) linkNote(n *wire.VersionCommand_Note) {
+	if !namesGivers(n) {
+		return
+	}
+	if v := w.load(n.Id); v.Number > 0 {
+		if len(v.Digest) == 0 { // no load has written it
+			v.Digest = n.Learned.GetDigest()
+		}
+		w.receiveAll(n, v.Number, v)
+	}
+}
+
+// afterPut returns what a link needs of the record that a put is about to make.
+func (w *writer) afterPut(p *wire.VersionCommand_Put) *wire.Version {
+	latest := w.load(p.Id)
+	return &wire.Version{Number: max(latest.Number, w.usedThrough) + 1, Digest: p.Version.Digest, ReplacedDigest: latest.Digest}
+}
+
+// loadGiver returns the version that a new link starts from.
+func (w *writer) loadGiver(id string) *wire.Version {
+	if v := w.linking.putFirst[id]; v != nil {
+		return v
+	}
+	return w.load(id)
 }
 
 // linkSample is more sentences than the sample in a document's record, which those of a link are compared with.

@@ -185,7 +185,7 @@ func (w *writer) settle(l link, first uint64, arrived *wire.Version) {
 
 // receiveNamed is receive for a feed's old id, which may be another document's by now. others is all of its moved_from.
 func (w *writer) receiveNamed(from, to string, others []string, number uint64, arrived *wire.Version) {
-	giver := w.load(from)
+	giver := w.loadGiver(from)
 	l := link{from, to, &wire.MoveRecord{Kind: named, Last: giver.Number, First: number, Inherited: w.tx.Revision()}}
 	switch {
 	case isSameDigest(giver, arrived):
@@ -206,14 +206,14 @@ func (w *writer) receiveNamed(from, to string, others []string, number uint64, a
 
 // receiveText is receive for the kinds of link that leave the giver in its place.
 func (w *writer) receiveText(from, to string, kind wire.MoveRecord_Kind, number uint64, arrived *wire.Version) {
-	w.receive(link{from, to, &wire.MoveRecord{Kind: kind, Last: w.load(from).Number, First: number}}, arrived)
+	w.receive(link{from, to, &wire.MoveRecord{Kind: kind, Last: w.loadGiver(from).Number, First: number}}, arrived)
 }
 
 // receive records that a version of a document has text from another, and passes on that one's holds.
 // The version is the latest, or the one that the command is about to put.
 func (w *writer) receive(told link, arrived *wire.Version) {
 	from, to, kind := told.from, told.to, told.Kind
-	giver, taker := w.load(from), w.load(to)
+	giver, taker := w.loadGiver(from), w.load(to)
 	if giver.Number == 0 || from == to {
 		return
 	}
@@ -230,7 +230,7 @@ func (w *writer) receive(told link, arrived *wire.Version) {
 		known, moved = true, moved || l.isMove()
 		w.changeLink(l, func() {
 			before := l.Kind
-			l.Inherited = max(l.Inherited, told.Inherited)
+			l.Inherited, l.Belated = max(l.Inherited, told.Inherited), l.Belated && kind != named
 			if l.strengthen(kind); l.Kind != before {
 				l.Doubted = told.Doubted
 			}

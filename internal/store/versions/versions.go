@@ -60,6 +60,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 			result.Versions[i] = w.put(put)
 		}
 	}
+	w.expectGivers(&cmd)
 	w.markProvisional(&cmd, result.Versions)
 	w.retractAll(cmd.Retracts)
 	w.noteAll(cmd.Notes)

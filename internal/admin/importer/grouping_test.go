@@ -1,0 +1,181 @@
+package importer_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+// A record is a line of a feed, with the names of its paragraphs.
+type record struct {
+	id         string
+	text, from []string
+	hasExpired bool
+}
+
+func (r record) document() *picketv1.Document {
+	doc := &picketv1.Document{Id: r.id, MovedFrom: r.from}
+	for _, name := range r.text {
+		doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: prose(name)})
+	}
+	if r.hasExpired {
+		doc.ExpiresAt = &timestamppb.Timestamp{Seconds: 1e9}
+	}
+	return doc
+}
+
+func (s *site) importRecords(rows string, records ...record) {
+	s.t.Helper()
+	var lines []byte
+	for _, r := range records {
+		line, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(r.document())
+		require.NoError(s.t, err)
+		lines = append(append(lines, line...), '\n')
+	}
+	var files []string
+	for name, text := range map[string]string{"feed.jsonl": string(lines), "acl.csv": rows} {
+		if text != "" {
+			s.writeText(name, text)
+			files = append(files, name)
+		}
+	}
+	s.load(files...)
+}
+
+func (s *site) putRecords(records ...record) {
+	s.t.Helper()
+	req := &picketv1.PutDocumentsRequest{Load: &picketv1.Load{}}
+	for _, r := range records {
+		req.Documents = append(req.Documents, r.document())
+	}
+	_, err := s.PutDocuments(s.t.Context(), req)
+	require.NoError(s.t, err)
+}
+
+// paragraphs lists what is served, as "id paragraph". Every expiry has passed.
+func (s *site) paragraphs() (served []string) {
+	for id, doc := range s.live() {
+		for _, chunk := range doc.GetContent().GetChunks() {
+			if name, _, ok := strings.Cut(chunk.GetText(), " "); ok && doc.GetExpiresAt() == nil {
+				served = append(served, id+" "+name)
+			}
+		}
+	}
+	slices.Sort(served)
+	return served
+}
+
+func (s *site) closeSomehow(way int, id string) {
+	switch way {
+	case 0:
+		require.NoError(s.t, s.Retract(id))
+	case 1:
+		require.NoError(s.t, s.SetExpiry(id, new(int64(1))))
+	case 2:
+		s.relate("doc:"+id, "blocked", "user:ben")
+	case 3:
+		require.NoError(s.t, s.Retract(id, 0))
+	}
+}
+
+// randomNight renumbers and merges some of six ids. Its lines have the givers first.
+func randomNight(r *rand.Rand) (stored, night []record) {
+	texts := map[string][]string{}
+	for i := range 6 {
+		id := fmt.Sprint("id", i)
+		line, isStored := record{id: id}, i == 0 || r.IntN(2) == 0
+		if isStored {
+			line.text = []string{id + "first", id + "second"}
+			stored = append(stored, line)
+		}
+		if i > 0 && r.IntN(5) > 0 {
+			line.from = []string{fmt.Sprint("id", max(0, i-1-r.IntN(4)/3))}
+			line.text = slices.Concat(line.text, texts[line.from[0]])
+		}
+		if i > 0 && (len(line.text) == 0 || r.IntN(4) == 0) {
+			line.text = slices.Concat(line.text, []string{id + "new"})
+		}
+		if texts[id], line.hasExpired = line.text, r.IntN(12) == 0; i > 0 {
+			night = append(night, line)
+		}
+	}
+	return stored, night
+}
+
+// The twin gets the rows, and then one line at a time, givers first. Then both close one more id.
+func TestAFeedEndsNoMoreOpenHoweverItsLinesAreGrouped(t *testing.T) {
+	for seed := range uint64(150) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, s, twin, isImport := rand.New(rand.NewPCG(seed, 0)), newSite(t), newSite(t), seed%2 == 0
+			stored, night := randomNight(r)
+			closed, way := stored[r.IntN(len(stored))].id, r.IntN(6)
+			for _, each := range []*site{s, twin} {
+				each.importRecords("", stored...)
+				each.closeSomehow(way, closed)
+			}
+			for _, line := range night {
+				if isImport {
+					twin.importRecords("", night[:1+slices.IndexFunc(night, func(r record) bool { return r.id == line.id })]...)
+				} else {
+					twin.putRecords(line)
+				}
+			}
+			r.Shuffle(len(night), func(i, j int) { night[i], night[j] = night[j], night[i] })
+			size := 1 + r.IntN(len(night))
+			if isImport {
+				s.importRecords("", night...)
+			} else {
+				for batch := range slices.Chunk(night, size) {
+					s.putRecords(batch...)
+				}
+			}
+			for range 2 {
+				t.Log(stored, "closed", closed, way, "night", night, "in batches of", size)
+				require.Subset(t, twin.paragraphs(), s.paragraphs())
+				require.Subset(t, s.rows(), twin.rows())
+				closed, way = night[r.IntN(len(night))].id, r.IntN(3)
+				s.closeSomehow(way, closed)
+				twin.closeSomehow(way, closed)
+			}
+		})
+	}
+}
+
+// Id 0 is closed, and every text moves up by one. The feed names those moves again on the next night, with a new footer.
+func TestAShiftOfIDsClosesOnlyTheTextThatWasClosed(t *testing.T) {
+	for seed := range uint64(25) {
+		r, s, ids := rand.New(rand.NewPCG(seed, 0)), newSite(t), 5
+		var stored, night []record
+		footer := []string{"footer"}[:seed/4%2]
+		for i := range ids {
+			stored = append(stored, record{id: fmt.Sprint(i), text: []string{fmt.Sprint("text", i)}})
+			night = append(night, record{id: fmt.Sprint(i + 1), text: slices.Concat(stored[i].text, footer), from: []string{stored[i].id}})
+		}
+		s.importRecords("", stored...)
+		s.closeSomehow(int(seed%4), "0")
+		r.Shuffle(len(night), func(i, j int) { night[i], night[j] = night[j], night[i] })
+		for i := 0; i < 1000 && seed < 2; i++ { // which parts the lines into two batches
+			night = slices.Insert(night, 2, record{id: fmt.Sprint("other", i), text: []string{"other"}})
+		}
+		for range 2 {
+			s.importRecords("", night...)
+			served := s.paragraphs()
+			require.Equal(t, seed%4 == 2, slices.Contains(served, "1 text0"), "seed %d", seed)
+			for i := 1; i < ids; i++ {
+				require.True(t, slices.Contains(served, fmt.Sprint(i+1, " text", i)), "seed %d, id %d", seed, i+1)
+			}
+			for i := range night {
+				night[i].text = slices.Concat(night[i].text, []string{"later"})
+			}
+		}
+	}
+}

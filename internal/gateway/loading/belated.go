@@ -1,0 +1,116 @@
+package loading
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/store/versions"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// findEarlierTakers is for an id that gets its text after other documents have named it in moved_from. They get the
+// retractions that it inherits. The store passes on holds and expiry: see versions/belated.go.
+func (l *load) findEarlierTakers(ctx context.Context, s *step) (err error) {
+	id, tracer := l.doc.GetId(), l.tracer(ctx)
+	if l.latest != nil && !l.GetFiles() && slices.ContainsFunc(l.movedFrom, func(from string) bool { return !l.stored.isRepeat(from, id) }) {
+		if l.put.EarlierTakers, err = l.takersOfGains(ctx, tracer); err != nil {
+			return err
+		}
+	}
+	if (l.latest == nil || len(l.put.EarlierTakers) > 0) && slices.ContainsFunc(l.ids, l.stored.hasRetractions) {
+		s.takers = tracer.Expecting(l.put)
+	}
+	return tracer.Err()
+}
+
+// takersOfGains returns the documents that have moved from the stored version, and have text that only the next brings.
+func (l *load) takersOfGains(ctx context.Context, tracer *versions.Tracer) (takers []string, _ error) {
+	id := l.doc.GetId()
+	for _, link := range tracer.Links(id) {
+		if link.Kind == wire.MoveRecord_KIND_NAMED && link.Last == l.latest.Number && !slices.Contains(l.ids, link.To) {
+			takers = append(takers, link.To)
+		}
+	}
+	if len(takers) == 0 {
+		return nil, nil
+	}
+	docs, stored := map[string]*picketv1.Document{}, records{of: map[string]*wire.Version{}}
+	for _, other := range slices.Concat(l.ids, takers) {
+		docs[other] = nil
+		if v := tracer.Record(other); v.Number > 0 {
+			stored.of[other] = v
+		}
+	}
+	docs[id] = l.doc
+	read, err := l.readTexts(ctx, docs, stored)
+	for _, to := range takers { // as if it were put again as it is
+		change := read.changes[to]
+		change.After = change.Before
+		read.changes[to], docs[to] = change, read.old[to]
+	}
+	gains := read.changes[id].Gains()
+	return slices.DeleteFunc(takers, func(to string) bool {
+		return !read.takesNext(id, to) || gains.Count(read.changes[to].Before.Passages) == 0
+	}), err
+}
+
+// retractFromTakers adds what findEarlierTakers has found to a command. The request may be putting those documents too.
+func retractFromTakers(ctx context.Context, steps []step, cmd *wire.VersionCommand) error {
+	for _, s := range steps {
+		for _, p := range s.takers {
+			var own *load
+			if i := slices.IndexFunc(steps, func(other step) bool { return other.put.Id == p.ID }); i >= 0 && steps[i].put.Version != nil {
+				own = steps[i].load
+			}
+			if own != nil && own.first[s.put.Id] != nil {
+				continue
+			}
+			r, err := s.load.retractionFromTaker(ctx, p, own)
+			if err != nil {
+				return err
+			} else if r != nil {
+				cmd.Retracts = append(cmd.Retracts, r)
+			}
+			if !s.load.reinstates {
+				cmd.Notes = append(cmd.Notes, &wire.VersionCommand_Note{Id: p.ID, Inherits: s.put.Inherits})
+			}
+		}
+	}
+	return nil
+}
+
+// retractionFromTaker returns nil if a place serves none of the load's retracted text. own is set if the request replaces it.
+func (l *load) retractionFromTaker(ctx context.Context, p versions.Place, own *load) (*wire.VersionCommand_Retract, error) {
+	if own == nil {
+		own = &load{next: p.Record}
+	}
+	switch {
+	case own.next.Retracted, l.reinstates:
+		return nil, nil
+	case l.next.Retracted:
+		return &wire.VersionCommand_Retract{Id: p.ID}, nil
+	case own.doc == nil:
+		var err error
+		if own.doc, err = l.Backend.Content(ctx, p.ID, p.Record); errors.Is(err, ErrErased) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	marked, _ := l.past.marks.Find(own.doc.GetChunks())
+	suspects, err := l.past.suspects(ctx, own.doc, nil)
+	chunks := slices.DeleteFunc(union(marked, suspects), func(i uint32) bool { return slices.Contains(own.next.RetractedChunks, i) })
+	if len(chunks) == 0 {
+		return nil, err
+	}
+	return &wire.VersionCommand_Retract{Id: p.ID, Chunks: chunks}, err
+}
+
+func (s Service) tracer(ctx context.Context) *versions.Tracer {
+	return versions.NewTracer(func(keys, prefixes [][]byte) ([]*wire.Op, error) {
+		resp, err := s.Backend.Read(ctx, &wire.GetRequest{Keys: keys, Prefixes: prefixes})
+		return resp.GetOps(), err
+	})
+}
