@@ -16,3 +16,7 @@ A sync that closes something is noted, so that yesterday's file can't undo it. O
 Nor is one that lacks only the rules that its bad rows are garbled copies of (`bugs/mended-export-is-stale.md`).
 
 `import` at first wrote nothing, since it removes nobody. But its rows suspend and wall people too, so it applies those. It loads no document, which may depend on the row.
+It does withdraw the files that have left their places, and brings expiries forward, on the same path as beside a misspelt name.
+
+The rule is tested against a twin: nobody keeps access that the same run without the bad row would have ended. Predicting which rows
+the store will hold back would not do, since a pin that this source has never met isn't listed. So only stored grants count for a move.

@@ -17,41 +17,47 @@ type historian interface {
 	ListChanges(context.Context, *picketv1.ListChangesRequest) (*picketv1.ListChangesResponse, error)
 }
 
-// withPast gives the note of a source that release 0.1.1 synced last the files that were replaced under that release.
-// If the history can't be read, it returns a warning: the sync's leavers must not wait for it.
-func (s *session) withPast(ctx context.Context, note rules.Note, own []rules.Rule) (_ rules.Note, warnings []string) {
+// judgeByPast returns the files that seem to have been replaced, though the note has no digest of them.
+// If the history can't be read, it returns a warning: the load's leavers must not wait for it.
+func (s *session) judgeByPast(
+	ctx context.Context, diff *rules.Diff, note rules.Note, load age.Load,
+) (stale []age.Stale, warnings []string) {
 	history, ok := s.cluster.(historian)
-	if !ok || !note.LacksDigests() {
-		return note, nil
+	suspects := diff.Suspects(note, load, time.Now())
+	if !ok || len(suspects) == 0 && !note.LacksDigests() { // the first sync tells of a key that lacks the scope
+		return nil, nil
 	}
-	const warning = "a copy of a file that this source replaced before the upgrade may be taken for a new one, since "
 	past, req := rules.Past{}, &picketv1.ListChangesRequest{From: timestamppb.New(time.Now().Add(-age.Memory))}
 	for more := true; more; more = req.PageToken != "" {
 		page, err := patiently(ctx, history.ListChanges, req)
 		if err != nil {
-			return note, []string{warning + "the history can't be read: " + refusal.Message(err)}
+			return nil, []string{"a copy of a file that this source replaced before the upgrade may be taken for a new one, " +
+				"since the history can't be read: " + refusal.Message(err)}
 		}
 		for _, change := range page.GetChanges() {
 			past.Add(change, s.sourceName())
 		}
 		req.PageToken = page.GetNextPageToken()
 	}
-	if len(past) > rules.MostPastWrites {
-		warnings = append(warnings, warning+"it has written too often to remember them all")
-	}
-	return note.WithPast(past, own), warnings
+	return past.Judge(suspects, diff, note, load), nil
 }
 
-// withPastOnce is withPast for an import, which has not read the rules. The note that it saves has the past from then on.
-func (l *loader) withPastOnce(ctx context.Context, note rules.Note) (rules.Note, error) {
-	if !note.LacksDigests() || len(note.Current) > 0 {
-		return note, nil
+// judgeImportByPast is judgeByPast for an import, which has not read the rules. It upgrades the note.
+func (l *loader) judgeImportByPast(ctx context.Context, wanted *rules.Set, note *rules.Note, load age.Load) ([]age.Stale, error) {
+	now := time.Now()
+	if _, ok := l.cluster.(historian); !ok || len(load.Files) == 0 || !note.Upgraded(true, now).MayLackReplaced(now) {
+		return nil, nil
 	}
 	current, err := l.readPermissions(ctx, withSources)
 	if err != nil {
-		return note, err
+		return nil, err
 	}
-	note, warnings := l.withPast(ctx, note, current.From(l.sourceName()))
+	*note = note.Upgraded(len(current.From(l.sourceName())) > 0, now)
+	diff, _, err := l.compareRows(current, wanted, rules.Keep)
+	if err != nil {
+		return nil, err
+	}
+	stale, warnings := l.judgeByPast(ctx, diff, *note, load)
 	l.report.Warnings = append(l.report.Warnings, warnings...)
-	return note, nil
+	return stale, nil
 }

@@ -3,6 +3,10 @@ package importer_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,4 +70,83 @@ func TestAFileThatWasReplacedUnderRelease011IsStale(t *testing.T) {
 	report, err := sync(recorded{world: upgraded()}, tuesday...)
 	require.NoError(t, err)
 	require.Len(t, report.Warnings, 1)
+}
+
+// The twin remembers every file. People leave, come back and are hired, in one to three files, under one release or several.
+func TestAReplacedFileIsStaleWhicheverReleaseReplacedIt(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random, r := rand.New(rand.NewPCG(seed, 11)), recorded{world: newWorld(t)}
+			files, revision := make([][]string, 1+seed%3), uint64(0)
+			replaced := make([][][]string, len(files))
+			record := func(action, row, maker string) {
+				cells := strings.Split(row, ",")
+				r.changes = append(r.changes, &picketv1.RecordedChange{
+					Time: timestamppb.Now(), Revision: revision, Sources: list("hr"), Source: maker,
+					Action: action, Object: cells[0], Subject: cells[2],
+				})
+			}
+			hire := func(i int) string { return fmt.Sprintf("group:g%d,member,user:u%d", i%2, random.Uint32()) }
+			sync := func(files [][]string) error {
+				var paths []string
+				for i, rows := range files {
+					rows = append(slices.Clone(rows), fmt.Sprintf("user:boss%d,suspended,false", i))
+					paths = append(paths, r.named(fmt.Sprint(i, ".csv"), 0, rows...))
+				}
+				_, err := importer.Sync(t.Context(), r, paths, importer.SyncOptions{Source: "hr", MaxRemovals: new(100)})
+				return err
+			}
+			night := func(next [][]string, maker string) {
+				revision++
+				for i := range files {
+					for _, row := range slices.Concat(files[i], next[i]) {
+						if !slices.Contains(next[i], row) {
+							record("left", row, maker)
+						} else if !slices.Contains(files[i], row) {
+							record("joined", row, maker)
+						}
+					}
+					replaced[i] = append(replaced[i], files[i])
+				}
+				files = next
+			}
+			changed := func() (next [][]string) {
+				for i, rows := range files {
+					rows = slices.DeleteFunc(slices.Clone(rows), func(string) bool { return random.IntN(4) == 0 })
+					for len(rows) < 3 || random.IntN(3) == 0 {
+						rows = append(rows, hire(i))
+						if old := slices.Concat(replaced[i]...); len(old) > 0 && !slices.Contains(rows, old[0]) {
+							rows = append(rows, old[0])
+						}
+					}
+					next = append(next, rows)
+				}
+				return next
+			}
+			for range 4 {
+				night(changed(), "")
+			}
+			last := strings.Repeat(`,{"file": "f.csv"}`, len(files))[1:]
+			note := list(`{"format": 1, "last": [%s]}`, `{"format": 2, "current": ["0"], "whole": ["0"], "last": [%s]}`)[random.IntN(2)]
+			_, err := r.try(&picketv1.WritePermissionsRequest{Source: "hr", SourceNote: fmt.Appendf(nil, note, last)}, slices.Concat(files...)...)
+			require.NoError(t, err)
+			for range random.IntN(3) {
+				next := changed()
+				require.NoError(t, sync(next), "an honest night")
+				night(next, "hr")
+			}
+
+			r.write = func(*picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error) {
+				return &picketv1.WritePermissionsResponse{}, nil // so each copy meets the same store
+			}
+			for i := range files {
+				for _, old := range replaced[i] {
+					if next := changed(); slices.ContainsFunc(old, func(row string) bool { return !slices.Contains(files[i], row) }) {
+						next[i] = old
+						require.ErrorContains(t, sync(next), fmt.Sprint(i, ".csv is stale"))
+					}
+				}
+			}
+		})
+	}
 }

@@ -114,14 +114,15 @@ func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set, inSteps boo
 		return nil, err
 	}
 	note, err := l.noteIn(current)
-	if err == nil {
-		note, err = l.withPastOnce(ctx, note)
-	}
 	if err != nil {
 		return nil, err
 	}
 	now, load := time.Now(), wanted.Load(note, l.asOf, rules.Keep)
-	stale := note.Judge(load, now)
+	undigested, err := l.judgeImportByPast(ctx, wanted, &note, load)
+	if err != nil {
+		return nil, err
+	}
+	stale := append(note.Judge(load, now), undigested...)
 	if load = load.Without(stale); len(load.Files) == 0 && len(stale) == 0 {
 		return nil, nil
 	} else if len(load.Files) == 0 { // they may yet turn out to be repeats, whose rows the note confirms
@@ -182,8 +183,16 @@ func (s *session) restrictOnly(ctx context.Context, diff *rules.Diff, problems [
 	if err := s.apply(ctx, "restrictions", diff.Restrictions()); err != nil {
 		return err
 	}
+	applied := s.changed
+	if s.heldFolder {
+		for _, visits := range diff.FolderVisits() {
+			if err := s.apply(ctx, "restrictions of folders", visits); err != nil {
+				return err
+			}
+		}
+	}
 	return &MisspeltError{Problems: problems, Outcome: fmt.Sprintf(
-		"Nothing was granted, and no document loaded. Other restrictions applied: %d.", s.changed)}
+		"Nothing was granted, and no document loaded. Other restrictions applied: %d.", applied)}
 }
 
 // plan needs no order and no holds if one write can do it all, and nothing must happen halfway.

@@ -144,11 +144,11 @@ type Stale struct {
 
 // Judge returns the load's stale files. The files of the last load are never stale, however old they are.
 func (h History) Judge(load Load, now time.Time) (stale []Stale) {
-	if slices.Contains(h.Current, load.Digest) || h.isOverruledBy(load, now) {
+	if h.Vouches(load, now) {
 		return nil
 	}
 	for _, file := range load.Files {
-		if slices.Contains(h.Current, file.Digest) || file.Damaged && slices.Contains(h.Current, file.Digest.damaged()) {
+		if h.IsCurrent(file) {
 			continue
 		}
 		why := h.whyReplaced(file.Digest, now)
@@ -168,6 +168,16 @@ func (h History) Judge(load Load, now time.Time) (stale []Stale) {
 		stale = append(stale, Stale{Amended: slices.Contains(h.Whole, load.Digest), Why: why})
 	}
 	return stale
+}
+
+// Vouches reports whether a load is the last one again, or newer by the operator's word.
+func (h History) Vouches(load Load, now time.Time) bool {
+	return slices.Contains(h.Current, load.Digest) || h.isOverruledBy(load, now)
+}
+
+// IsCurrent reports whether a file was part of the last load.
+func (h History) IsCurrent(file File) bool {
+	return slices.Contains(h.Current, file.Digest) || file.Damaged && slices.Contains(h.Current, file.Digest.damaged())
 }
 
 // isOverruledBy reports whether the operator has said that the load is newer than any other.

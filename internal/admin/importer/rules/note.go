@@ -25,6 +25,8 @@ type Note struct {
 	Syncs int `json:"syncs,omitempty"`
 	// Series has the files that were imported since the last sync, the latest last.
 	Series []Series `json:"series,omitempty"`
+	// DigestsSince is the latest time at which a file that has no digest may have been replaced.
+	DigestsSince time.Time `json:"digests_since,omitzero"`
 }
 
 // ErrForeignNote is about a note that this release can't read.
@@ -49,6 +51,23 @@ func ParseNote(stored []byte) (Note, error) {
 // LacksDigests reports whether the source last synced under a release that kept no digests of its files.
 func (n Note) LacksDigests() bool { return len(n.Whole) == 0 && len(n.Last) > 0 }
 
+// Upgraded returns the note with its DigestsSince, if an earlier release wrote it, or left rules of the source and no note.
+func (n Note) Upgraded(hasRules bool, now time.Time) Note {
+	if n.Format == noteFormat || n.Format == 0 && !hasRules {
+		return n
+	}
+	n.DigestsSince = now
+	for _, replaced := range n.Replaced {
+		if len(n.Whole) > 0 && replaced < n.DigestsSince.Unix() {
+			n.DigestsSince = time.Unix(replaced, 0)
+		}
+	}
+	return n
+}
+
+// MayLackReplaced reports whether a file that has no digest may still be stale.
+func (n Note) MayLackReplaced(now time.Time) bool { return now.Sub(n.DigestsSince) <= age.Memory }
+
 // Encode returns the note as it is stored.
 func (n Note) Encode() ([]byte, error) {
 	n.Format = noteFormat
@@ -62,8 +81,12 @@ func MergeNotes(ours, theirs []byte, now time.Time) ([]byte, error) {
 	if err := errors.Join(ourErr, theirErr); err != nil {
 		return nil, err
 	}
+	merged, other = merged.Upgraded(false, now), other.Upgraded(false, now)
 	if !merged.Newest.After(other.Newest) {
 		merged, other = other, merged
+	}
+	if other.DigestsSince.After(merged.DigestsSince) {
+		merged.DigestsSince = other.DigestsSince
 	}
 	merged.Syncs = max(merged.Syncs, other.Syncs)
 	merged.History = age.Merge(merged.History, other.History, now)

@@ -57,7 +57,7 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 	folderGrants := reach(granted, d.both(Parent, func(r Rule) (string, string) { return r.Subject, r.Object }))
 	restricts := restricting(&d.current.Set, d.wanted)
 
-	viewers := d.lastingViewers()
+	viewers, parents := d.lasting()
 
 	var pairs, steps []Step
 	moves, rest := splitMoves(d.Steps)
@@ -75,9 +75,10 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 		case mayEnter && s.Relation == Member && restricts[place] && !memberGrants[place],
 			s.Relation == Parent && placed && !folderGrants[place] && strings.HasPrefix(name, "doc:"):
 			steps = push(steps, s)
-		case restricts[place] && (s.Relation == Member || !d.current.isInside(place, name)):
-			pairs = append(pairs, s, Step{Rule: s.Rule, Remove: true, Missing: true})
-		case d.losesViewers(now, s, viewers):
+		case restricts[place]:
+			steps = append(steps, d.makeWay(name, place)...)
+			pairs = append(pairs, visit(s)...)
+		case d.losesViewers(now, s, viewers, parents):
 			steps = push(steps, Step{Rule: now.withSource(s.Source), Remove: true, Missing: true})
 		}
 	}
@@ -88,52 +89,82 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 	return append(steps, pairs...)
 }
 
-// lastingViewers returns each folder's viewers once all the steps are taken.
-func (d *Diff) lastingViewers() map[string][]string {
-	removed := map[slot]bool{}
-	for _, s := range d.Steps {
-		if s.Relation == Viewer && s.Remove {
-			removed[s.slot()] = true
+// FolderVisits returns the pairs among Restrictions that enter a folder and leave it, a list for each depth from the top.
+// A folder whose move is held back gets its walls only as the write ends, so what visits it in that write has to come again.
+func (d *Diff) FolderVisits() (visits [][]Step) {
+	var entries []Step
+	for pair := range slices.Chunk(d.Restrictions(), 2) {
+		if len(pair) == 2 && pair[0].Relation == Parent && pair[0].Rule == pair[1].Rule && !pair[0].Remove && pair[1].Remove {
+			entries = append(entries, pair[0])
 		}
 	}
-	return d.both(Viewer, func(r Rule) (string, string) {
-		if removed[r.slot()] || !strings.HasPrefix(r.Object, "folder:") {
-			return "", ""
+	folders, documents := split(entries, func(s Step) bool { return strings.HasPrefix(s.Object, "folder:") })
+	for _, sameDepth := range append(d.byDepth(folders), documents) {
+		var pairs []Step
+		for _, s := range sameDepth {
+			pairs = append(pairs, visit(s)...)
 		}
-		return r.Object, r.Subject
-	})
+		visits = append(visits, pairs)
+	}
+	return visits
 }
 
-// losesViewers reports whether a step is a move, and the stored parent gives a viewer that the wanted one doesn't.
-func (d *Diff) losesViewers(now Rule, wanted Step, viewers map[string][]string) bool {
-	if now.Relation != Parent || now.isWallsOnly() || d.HoldsBack(wanted) {
+func visit(entry Step) []Step { return []Step{entry, {Rule: entry.Rule, Remove: true, Missing: true}} }
+
+// lasting returns the stored rules of folders that grant, and that no step ends. A row that is yet to be stored
+// counts for nothing, since only the store knows whether it would be held back.
+func (d *Diff) lasting() (viewers map[string][]string, parents map[string]string) {
+	ending := map[slot]bool{}
+	for _, s := range d.Steps {
+		if strings.HasPrefix(s.Object, "folder:") {
+			ending[s.slot()] = s.isWallsOnly() || !d.HoldsBack(s)
+		}
+	}
+	viewers, parents = map[string][]string{}, map[string]string{}
+	for r := range d.current.All() {
+		switch {
+		case !strings.HasPrefix(r.Object, "folder:") || ending[r.slot()]:
+		case r.Relation == Viewer:
+			viewers[r.Object] = append(viewers[r.Object], r.Subject)
+		case r.Relation == Parent && !r.isWallsOnly():
+			parents[r.Object] = r.Subject
+		}
+	}
+	return viewers, parents
+}
+
+// losesViewers reports whether a step is a move, and the stored parent gives a viewer that the wanted one may not.
+func (d *Diff) losesViewers(now Rule, wanted Step, viewers map[string][]string, parents map[string]string) bool {
+	if now.Relation != Parent || d.HoldsBack(wanted) {
 		return false
 	}
 	var chain []string
-	for folder := wanted.Subject; folder != "" && !wanted.isWallsOnly(); folder = d.wanted.grantingParentOver(d.final, folder) {
+	for folder := wanted.Subject; folder != "" && !wanted.isWallsOnly(); folder = parents[folder] {
 		chain = append(chain, folder)
 	}
-	for left := now.Subject; left != "" && !slices.Contains(chain, left); left = d.current.grantingParentOver(&d.current.Set, left) {
-		for _, viewer := range viewers[left] {
+	for now.Subject != "" && !now.isWallsOnly() && !slices.Contains(chain, now.Subject) {
+		for _, viewer := range viewers[now.Subject] {
 			if !slices.ContainsFunc(chain, func(folder string) bool { return slices.Contains(viewers[folder], viewer) }) {
 				return true
 			}
 		}
+		now, _ = d.current.Get(Rule{Object: now.Subject, Relation: Parent})
 	}
 	return false
 }
 
-// grantingParentOver is parentOver, or "" if that parent passes on only its walls.
-func (s *Set) grantingParentOver(base *Set, object string) string {
-	link := Rule{Object: object, Relation: Parent}
-	r, _ := s.Get(link)
-	if r.Subject == "" {
-		r, _ = base.Get(link)
+// makeWay is for a folder that is to enter one below it. The folders between them that move too leave first.
+func (d *Diff) makeWay(folder, place string) (steps []Step) {
+	if !d.current.isInside(place, folder) {
+		return nil
 	}
-	if r.isWallsOnly() {
-		return ""
+	for ; place != folder; place = d.current.parentOf(place) {
+		now, _ := d.current.Get(Rule{Object: place, Relation: Parent})
+		if row, wanted := d.wanted.Get(now); wanted && row.Subject != now.Subject {
+			steps = append(steps, Step{Rule: now.withSource(row.Source), Remove: true, Missing: true})
+		}
 	}
-	return r.Subject
+	return steps
 }
 
 // closingClaims joins the source in others' restrictions, and takes it out of their grants, which then end at their word.
