@@ -150,3 +150,21 @@ func TestAReplacedFileIsStaleWhicheverReleaseReplacedIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAReturnThatNoReplacedFileExplainsNeedsNoOperator(t *testing.T) {
+	for _, command := range list("sync", "import") {
+		others := numbered(3, "group:staff,member,user:u%d")
+		r := recorded{newWorld(t), []*picketv1.RecordedChange{
+			{Revision: 2, Sources: list("hr"), Action: "left", Object: "group:staff", Subject: "user:ben"},
+		}}
+		_, err := r.try(&picketv1.WritePermissionsRequest{Source: "hr", SourceNote: []byte(`{"format": 1, "last": [{}]}`)}, others...)
+		require.NoError(t, err)
+		if command == "sync" {
+			_, err = importer.Sync(t.Context(), r, r.file(bensRow, others[1], others[2]), importer.SyncOptions{Source: "hr"})
+		} else {
+			_, err = importer.Import(t.Context(), r, r.file(bensRow), importer.Options{Source: "hr"})
+		}
+		require.NoError(t, err)
+		require.True(t, r.has(bensRow))
+	}
+}

@@ -78,33 +78,35 @@ func (l *loader) planRows(
 }
 
 // restrictBesideBadRows applies what an import's other rows close, and returns the error that ends it.
-func (s *session) restrictBesideBadRows(ctx context.Context, files *rules.Set) error {
-	current, err := s.readPermissions(ctx, withSources)
+func (l *loader) restrictBesideBadRows(ctx context.Context, files *rules.Set) error {
+	current, err := l.readPermissions(ctx, withSources)
 	if err != nil {
 		return errors.Join(errMalformed(files.Malformed()), err)
 	}
-	wanted, _, err := s.withoutCutRows(ctx, files.WithMended(current, s.sourceName()), current)
+	wanted, _, err := l.withoutCutRows(ctx, files.WithMended(current, l.sourceName()), current)
 	if err != nil {
 		return err
 	}
-	problems, wanted, err := s.checkNames(ctx, wanted, current, nil, rules.Keep)
+	problems, wanted, err := l.checkNames(ctx, wanted, current, nil, rules.Keep)
 	if err != nil {
 		return err
 	}
-	diff, malformed, err := s.compareRows(current, wanted, rules.Keep)
+	diff, malformed, err := l.compareRows(current, wanted, rules.Keep)
 	badRows := cmp.Or(errMalformed(malformed), files.CheckFolders(&rules.Set{}))
 	if err != nil || len(diff.Restrictions()) == 0 {
-		return badRows
+		if len(l.input.ids) == 0 {
+			return badRows
+		}
+		return errors.Join(badRows, &MisspeltError{Outcome: "Nothing was granted, and no document loaded."})
 	}
-	l := &loader{session: s}
 	stale, err := untilNoteHolds(func() ([]age.Stale, error) { return l.recordFiles(ctx, files, false) })
-	switch {
+	switch stale = append(withoutRepeats(stale, diff, func(age.Stale) bool { return true }), l.refused...); {
 	case err != nil:
 		return errors.Join(badRows, err)
 	case len(stale) > 0:
-		return errors.Join(badRows, s.closeOnly(ctx, diff, stale))
+		return errors.Join(badRows, l.closeOnly(ctx, diff, stale))
 	}
-	return errors.Join(badRows, s.restrictOnly(ctx, diff, problems))
+	return errors.Join(badRows, l.restrictOnly(ctx, diff, problems))
 }
 
 // recordFiles returns an import's stale files of permissions, and adds the others to their source's note.
@@ -184,11 +186,9 @@ func (s *session) restrictOnly(ctx context.Context, diff *rules.Diff, problems [
 		return err
 	}
 	applied := s.changed
-	if s.heldFolder {
-		for _, visits := range diff.FolderVisits() {
-			if err := s.apply(ctx, "restrictions of folders", visits); err != nil {
-				return err
-			}
+	for _, visits := range diff.FolderVisits() {
+		if err := s.apply(ctx, "restrictions of folders", visits); err != nil {
+			return err
 		}
 	}
 	return &MisspeltError{Problems: problems, Outcome: fmt.Sprintf(

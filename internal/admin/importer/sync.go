@@ -87,9 +87,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	}
 	now, own, load := time.Now(), current.From(s.sourceName()), files.Load(note, s.asOf, rules.Drop)
 	load.Complete = options.Complete
-	if note = note.Upgraded(len(own) > 0, now); note.LacksDigests() {
-		note.DigestsSince = now
-	}
+	note = note.UpgradedBySync(len(own) > 0, now)
 	undigested, unread := s.judgeByPast(ctx, diff, note, load)
 	stale := withoutRepeats(note.Judge(load, now), diff, func(s age.Stale) bool { return s.Amended || s.Cut || note.LacksDigests() })
 	stale = append(stale, undigested...)

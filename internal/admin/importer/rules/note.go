@@ -65,6 +65,14 @@ func (n Note) Upgraded(hasRules bool, now time.Time) Note {
 	return n
 }
 
+// UpgradedBySync is Upgraded for a sync, which may be the one to replace files that have no digest, though imports came before it.
+func (n Note) UpgradedBySync(hasRules bool, now time.Time) Note {
+	if n = n.Upgraded(hasRules, now); n.LacksDigests() {
+		n.DigestsSince = now
+	}
+	return n
+}
+
 // MayLackReplaced reports whether a file that has no digest may still be stale.
 func (n Note) MayLackReplaced(now time.Time) bool { return now.Sub(n.DigestsSince) <= age.Memory }
 

@@ -90,7 +90,7 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 }
 
 // FolderVisits returns the pairs among Restrictions that enter a folder and leave it, a list for each depth from the top.
-// A folder whose move is held back gets its walls only as the write ends, so what visits it in that write has to come again.
+// A folder that visits may get its walls only as the write ends, so the others have to come again. With no such folder, it is empty.
 func (d *Diff) FolderVisits() (visits [][]Step) {
 	var entries []Step
 	for pair := range slices.Chunk(d.Restrictions(), 2) {
@@ -99,6 +99,9 @@ func (d *Diff) FolderVisits() (visits [][]Step) {
 		}
 	}
 	folders, documents := split(entries, func(s Step) bool { return strings.HasPrefix(s.Object, "folder:") })
+	if len(folders) == 0 || len(entries) == 1 {
+		return nil
+	}
 	for _, sameDepth := range append(d.byDepth(folders), documents) {
 		var pairs []Step
 		for _, s := range sameDepth {
