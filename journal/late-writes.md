@@ -25,7 +25,7 @@ These were compared on paper, not built. Only the last was timed.
 | **One record a revision, of the hashes that it closed** | One sequential write of 8 bytes a key. A check reads only what was closed since the basis. A collision can only refuse a safe write. Chosen for permissions and settings |
 | **The revision in the document's own record** | It is read and written anyway, and has no horizon. An editor's `based_on` may be hours old, so documents use this |
 
-Closings are kept for 100,000 revisions, and a check reads 8 MiB at most. Past either, the basis counts as stale, which
+Closings are kept for 100,000 revisions, and a check reads 16 MiB at most. Past either, the basis counts as stale, which
 costs a waiting caller one round trip.
 
 A trap found while designing it: replicas flush at different points, so after the upgrade they replay different stretches of
@@ -41,8 +41,9 @@ the old log. Had replayed entries recorded closings or revisions, replicas would
   stand still in a stall, and the gateway raises it only if the kernel says that the caller is still connected *after* the newer
   revision was learned. After a stall of over 500 ms it doesn't believe the connection either, since a proxy may hide a hang-up.
 
-What this leaves: a bare caller that gives up without closing its connection, at a gateway that has not stalled, looks like one
-that is waiting, unless [its write is held up](confirming-a-document.md#a-bare-write-behind-a-proxy). `based_on` covers that.
+A bare caller that gives up without closing its connection looks like one that is waiting. So the basis is raised
+[no further than the request's arrival](bugs/quickly-abandoned-grant-undoes-revocation.md), except for
+[puts that take turns](confirming-a-document.md#a-bare-write-behind-a-proxy). `based_on` covers those.
 
 The refusal of a stale basis is not remembered under the request id, since the repeat has the same id. A refusal for
 `based_on` is remembered: otherwise a copy could succeed later, once its change to the contested key had become a no-op.

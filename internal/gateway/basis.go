@@ -26,8 +26,9 @@ import (
 //   - For a bare request, what the gateway knew shortly before it read the request. The
 //     gateway tries a newer one only if the caller is still connected after that was learned.
 //
-// A proxy may keep the connection of a caller that has gone. So a write that has been held up for longer than a
-// caller would surely wait gets no newer basis than what the gateway knew as it read the request.
+// A proxy may keep the connection of a caller that has gone. So a bare write gets no newer basis than the store's point
+// when the request reached this host. Only writes that replace whole records may, or of concurrent ones all but one would fail.
+// If such a write has been held up for longer than a caller would surely wait, it gets what the gateway knew as it read the request.
 // However quick it is, it gets none that would let it lift an expiry or a retraction made since (basis_documents.go).
 //
 // A request may have lain unread through a stall of the gateway, and its caller may have
@@ -122,6 +123,10 @@ type arrival struct {
 	// read is when that was. known is what the gateway knew then, or a moment later. It is nil if there is a header.
 	read  time.Time
 	known *atomic.Pointer[token.Pair]
+	// landed is a time by which a bare request had reached this host.
+	landed time.Time
+	// onlyRecords says that the write replaces the directory's records, and changes no permission.
+	onlyRecords bool
 	// steps has the revisions of the request's writes so far, if it makes several. It is not late for those.
 	steps []uint64
 }
@@ -134,12 +139,23 @@ func (g *gateway) noteArrival(next http.Handler) http.Handler {
 		if !calls.Of(r.URL.Path).Is(calls.ForUser) {
 			arrived := arrival{before: g.past.oldest(), header: r.Header.Get(header.Basis), read: time.Now()}
 			if arrived.header == "" {
+				arrived.land(layUnread(r.Context()))
 				defer g.listen(&arrived).Stop()
 			}
 			r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrived))
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// land takes how long the request has lain unread by now.
+func (a *arrival) land(lay time.Duration) {
+	if a.landed = time.Now().Add(-lay); a.landed.After(a.read) {
+		a.landed = a.read
+	}
+	if a.before.at.After(a.landed) {
+		a.before.pair = token.Pair{}
+	}
 }
 
 // listen sets an arrival's known, and sets it again after hearingDelay.
@@ -208,6 +224,9 @@ func (w *write) renewBasis(ctx context.Context, stale error) error {
 	case hungUp(ctx) || w.past.stalledSince(w.arrival.before, time.Now()):
 		return refusal.Unavailable(refusal.CatchingUp, "this gateway has stalled, and %s: send it again", refusal.Message(stale))
 	}
+	if !w.takesTurns() {
+		return w.baseOnLanding(ctx, stale)
+	}
 	if w.past.noteTurn(began, time.Now()); w.slow || w.past.turnHeldUpSince(w.arrival.read) {
 		if latest = w.arrival.known.Load()[w.store].Wire(); latest.GetRevision() <= w.command.Basis.GetRevision() {
 			return refusal.Unavailable(refusal.CatchingUp, "the write was held up, and %s: send it again", refusal.Message(stale))
@@ -217,5 +236,23 @@ func (w *write) renewBasis(ctx context.Context, stale error) error {
 		return err
 	}
 	w.command.Basis = latest
+	return nil
+}
+
+// takesTurns reports whether the write replaces whole records, so that whatever competes with it counts as a restriction.
+func (w *write) takesTurns() bool {
+	return w.arrival.onlyRecords || w.versions != nil && w.versions.Expire == nil && w.versions.Retention == nil
+}
+
+// baseOnLanding gives a bare write the newest basis that it can have.
+func (w *write) baseOnLanding(ctx context.Context, stale error) error {
+	landed, err := w.Stores[w.store].PointAt(ctx, w.arrival.landed)
+	if err != nil {
+		return err
+	}
+	if landed == nil || token.PointOf(w.command.Basis).Covers(token.PointOf(landed)) {
+		return refusal.Unavailable(refusal.CatchingUp, "another write overtook it, and %s: send it again", refusal.Message(stale))
+	}
+	w.command.Basis = landed
 	return nil
 }

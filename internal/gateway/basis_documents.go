@@ -43,7 +43,7 @@ func (w *write) refuseToLift(ctx context.Context, basis token.Point) error {
 	if len(req.Keys) == 0 {
 		return nil
 	}
-	arrived, err := w.stamp(ctx, token.Versions)
+	arrived, err := w.Stores[token.Versions].PointAt(ctx, w.arrival.landed)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (w *write) refuseToLift(ctx context.Context, basis token.Point) error {
 		l := liftings[id]
 		postpones := l.namesExpiry && keys.Postpones(v.Expires, l.expires)
 		dated := max(v.ExpiryWritten, v.Written) // a put may bring a date, and keeps no earlier ExpiryWritten
-		if postpones && dated > arrived.Revision || l.reinstates && v.RetractedAt > arrived.Revision {
+		if postpones && dated > arrived.GetRevision() || l.reinstates && v.RetractedAt > arrived.GetRevision() {
 			return refusal.Unavailable(refusal.CatchingUp,
 				"%q has been retracted, or given an earlier expiry, since the write arrived: send it again to lift that", id)
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,4 +22,20 @@ func hungUp(ctx context.Context) bool {
 		}
 	})
 	return err != nil || pollErr != nil || events > 0 || ctx.Err() != nil
+}
+
+// layUnread returns for how long, at least, the kernel has had all that has come on a request's connection.
+func layUnread(ctx context.Context) (lay time.Duration) {
+	conn, err := ctx.Value(corkKey{}).(*cork).SyscallConn()
+	if err != nil {
+		return 0
+	}
+	_ = conn.Control(func(fd uintptr) { // hungUp reports a closed connection
+		var tick unix.Timespec // the kernel counts in these, and its count may be one behind
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.Last_data_recv > 0 && unix.ClockGetres(unix.CLOCK_MONOTONIC_COARSE, &tick) == nil {
+			lay = max(0, time.Duration(info.Last_data_recv)*time.Millisecond-2*time.Duration(tick.Nano()))
+		}
+	})
+	return lay
 }

@@ -2,6 +2,11 @@
 
 package gateway
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 func hungUp(ctx context.Context) bool { return ctx.Err() != nil }
+
+func layUnread(context.Context) time.Duration { return 0 }

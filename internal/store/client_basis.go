@@ -1,10 +1,55 @@
 package store
 
-import "larkmoor.example/picket/internal/wire"
+import (
+	"context"
+	"slices"
+	"time"
+
+	"larkmoor.example/picket/internal/wire"
+)
+
+const (
+	// pastSlack is how much later than the time asked for PointAt's answer may have been applied.
+	pastSlack = 2 * time.Millisecond
+	// pastTries is how often PointAt asks, while slow replies leave it unsure.
+	pastTries = 20
+)
 
 // Newest returns the newest point that any poll has shown, or nil. It asks nobody.
 func (c *Client) Newest() *wire.Point {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.newest
+}
+
+// PointAt returns the latest point that the leader can show it had applied by a recent time, or nil.
+// The leader says how old its revisions are, so no two clocks are compared. A reply that is slow
+// makes them look younger, and so can only make the point older.
+func (c *Client) PointAt(ctx context.Context, at time.Time) (shown *wire.Point, _ error) {
+	for range pastTries {
+		leader, _, _ := c.knownLeader()
+		var exact bool
+		point, err := awaitPoint(ctx, func(done func(*wire.Point, error)) {
+			req := &wire.PollRequest{AgoUs: uint64(max(1, time.Since(at).Microseconds()))}
+			c.Poll(leader, req, pollTimeout, func(resp *wire.PollResponse, err error) {
+				ages, needed := resp.GetAges(), (time.Since(at) - pastSlack).Microseconds()
+				i := slices.IndexFunc(ages, func(a *wire.RevisionAge) bool { return int64(a.AgeUs) >= needed })
+				if exact = i == 0 || len(ages) == 0; i < 0 {
+					done(nil, err)
+				} else {
+					done(&wire.Point{History: resp.Point.GetHistory(), Revision: ages[i].Revision}, nil)
+				}
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+		if point.GetRevision() > shown.GetRevision() {
+			shown = point
+		}
+		if exact {
+			break
+		}
+	}
+	return shown, nil
 }

@@ -56,7 +56,7 @@ func (w *Witness) Attest(req *wire.PollRequest) (*wire.PollRequest, func(*wire.P
 	w.mu.Lock()
 	named, testified := w.seen, w.testified
 	w.mu.Unlock()
-	attested := &wire.PollRequest{BringAfter: req.BringAfter, Await: req.Await, AwaitRequest: req.AwaitRequest}
+	attested := &wire.PollRequest{BringAfter: req.BringAfter, Await: req.Await, AwaitRequest: req.AwaitRequest, AgoUs: req.AgoUs}
 	if attested.Witnessed = append(attested.Witnessed, req.Witnessed...); named != nil {
 		attested.Witnessed = append(attested.Witnessed, named)
 	}

@@ -735,7 +735,9 @@ type PollRequest struct {
 	// applied. It only times the reply, whose point says what is applied.
 	AwaitRequest string `protobuf:"bytes,3,opt,name=await_request,json=awaitRequest,proto3" json:"await_request,omitempty"`
 	// Points that the store is known to have committed. If it has lost one, it goes on hold.
-	Witnessed     []*Point `protobuf:"bytes,4,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
+	Witnessed []*Point `protobuf:"bytes,4,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// Asks for the latest revisions that the replica had applied so many microseconds ago.
+	AgoUs         uint64 `protobuf:"varint,5,opt,name=ago_us,json=agoUs,proto3" json:"ago_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +800,13 @@ func (x *PollRequest) GetWitnessed() []*Point {
 	return nil
 }
 
+func (x *PollRequest) GetAgoUs() uint64 {
+	if x != nil {
+		return x.AgoUs
+	}
+	return 0
+}
+
 type PollResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replica's applied revision.
@@ -816,7 +825,9 @@ type PollResponse struct {
 	// The replica's own place in the roster.
 	Replica uint32 `protobuf:"varint,9,opt,name=replica,proto3" json:"replica,omitempty"`
 	// How far apart it asks a gateway's rounds to be, in microseconds. It only times them.
-	PaceUs        uint32 `protobuf:"varint,10,opt,name=pace_us,json=paceUs,proto3" json:"pace_us,omitempty"`
+	PaceUs uint32 `protobuf:"varint,10,opt,name=pace_us,json=paceUs,proto3" json:"pace_us,omitempty"`
+	// The answer to ago_us, newest first.
+	Ages          []*RevisionAge `protobuf:"bytes,11,rep,name=ages,proto3" json:"ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +932,66 @@ func (x *PollResponse) GetPaceUs() uint32 {
 	return 0
 }
 
+func (x *PollResponse) GetAges() []*RevisionAge {
+	if x != nil {
+		return x.Ages
+	}
+	return nil
+}
+
+// For how long a replica has had every change through a revision.
+type RevisionAge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	AgeUs         uint64                 `protobuf:"varint,2,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevisionAge) Reset() {
+	*x = RevisionAge{}
+	mi := &file_picket_wire_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevisionAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevisionAge) ProtoMessage() {}
+
+func (x *RevisionAge) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevisionAge.ProtoReflect.Descriptor instead.
+func (*RevisionAge) Descriptor() ([]byte, []int) {
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RevisionAge) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RevisionAge) GetAgeUs() uint64 {
+	if x != nil {
+		return x.AgeUs
+	}
+	return 0
+}
+
 // What a witness tells a store that may have gone back.
 type Testimony struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -934,7 +1005,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_picket_wire_store_proto_msgTypes[11]
+	mi := &file_picket_wire_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1017,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[11]
+	mi := &file_picket_wire_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1030,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Testimony) GetSeen() *Point {
@@ -993,7 +1064,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[12]
+	mi := &file_picket_wire_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1076,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[12]
+	mi := &file_picket_wire_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1089,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FollowRequest) GetAfter() *Point {
@@ -1076,7 +1147,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_picket_wire_store_proto_msgTypes[13]
+	mi := &file_picket_wire_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1159,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[13]
+	mi := &file_picket_wire_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1172,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Position) GetPoint() *Point {
@@ -1171,7 +1242,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[14]
+	mi := &file_picket_wire_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1254,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[14]
+	mi := &file_picket_wire_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1267,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanRequest) GetBuckets() []byte {
@@ -1254,7 +1325,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_picket_wire_store_proto_msgTypes[15]
+	mi := &file_picket_wire_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1337,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[15]
+	mi := &file_picket_wire_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1350,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanResponse) GetPosition() *Position {
@@ -1328,7 +1399,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[16]
+	mi := &file_picket_wire_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1411,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[16]
+	mi := &file_picket_wire_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1424,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{16}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetRequest) GetKeys() [][]byte {
@@ -1409,7 +1480,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_picket_wire_store_proto_msgTypes[17]
+	mi := &file_picket_wire_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1492,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[17]
+	mi := &file_picket_wire_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1505,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{17}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetResponse) GetPosition() *Position {
@@ -1514,13 +1585,14 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12-\n" +
 	"\achanges\x18\x04 \x03(\v2\x13.picket.wire.ChangeR\achanges\x12\x12\n" +
 	"\x04gone\x18\x05 \x01(\bR\x04gone\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"\xaf\x01\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"\xc6\x01\n" +
 	"\vPollRequest\x123\n" +
 	"\vbring_after\x18\x01 \x01(\v2\x12.picket.wire.PointR\n" +
 	"bringAfter\x12\x14\n" +
 	"\x05await\x18\x02 \x01(\x04R\x05await\x12#\n" +
 	"\rawait_request\x18\x03 \x01(\tR\fawaitRequest\x120\n" +
-	"\twitnessed\x18\x04 \x03(\v2\x12.picket.wire.PointR\twitnessed\"\xbb\x02\n" +
+	"\twitnessed\x18\x04 \x03(\v2\x12.picket.wire.PointR\twitnessed\x12\x15\n" +
+	"\x06ago_us\x18\x05 \x01(\x04R\x05agoUs\"\xe9\x02\n" +
 	"\fPollResponse\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12(\n" +
@@ -1533,7 +1605,11 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x06unsure\x18\b \x01(\bR\x06unsure\x12\x18\n" +
 	"\areplica\x18\t \x01(\rR\areplica\x12\x17\n" +
 	"\apace_us\x18\n" +
-	" \x01(\rR\x06paceUs\"O\n" +
+	" \x01(\rR\x06paceUs\x12,\n" +
+	"\x04ages\x18\v \x03(\v2\x18.picket.wire.RevisionAgeR\x04ages\"@\n" +
+	"\vRevisionAge\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x15\n" +
+	"\x06age_us\x18\x02 \x01(\x04R\x05ageUs\"O\n" +
 	"\tTestimony\x12&\n" +
 	"\x04seen\x18\x01 \x01(\v2\x12.picket.wire.PointR\x04seen\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\"\xa4\x01\n" +
@@ -1591,7 +1667,7 @@ func file_picket_wire_store_proto_rawDescGZIP() []byte {
 	return file_picket_wire_store_proto_rawDescData
 }
 
-var file_picket_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_picket_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_picket_wire_store_proto_goTypes = []any{
 	(*Point)(nil),         // 0: picket.wire.Point
 	(*Roster)(nil),        // 1: picket.wire.Roster
@@ -1604,13 +1680,14 @@ var file_picket_wire_store_proto_goTypes = []any{
 	(*Batch)(nil),         // 8: picket.wire.Batch
 	(*PollRequest)(nil),   // 9: picket.wire.PollRequest
 	(*PollResponse)(nil),  // 10: picket.wire.PollResponse
-	(*Testimony)(nil),     // 11: picket.wire.Testimony
-	(*FollowRequest)(nil), // 12: picket.wire.FollowRequest
-	(*Position)(nil),      // 13: picket.wire.Position
-	(*ScanRequest)(nil),   // 14: picket.wire.ScanRequest
-	(*ScanResponse)(nil),  // 15: picket.wire.ScanResponse
-	(*GetRequest)(nil),    // 16: picket.wire.GetRequest
-	(*GetResponse)(nil),   // 17: picket.wire.GetResponse
+	(*RevisionAge)(nil),   // 11: picket.wire.RevisionAge
+	(*Testimony)(nil),     // 12: picket.wire.Testimony
+	(*FollowRequest)(nil), // 13: picket.wire.FollowRequest
+	(*Position)(nil),      // 14: picket.wire.Position
+	(*ScanRequest)(nil),   // 15: picket.wire.ScanRequest
+	(*ScanResponse)(nil),  // 16: picket.wire.ScanResponse
+	(*GetRequest)(nil),    // 17: picket.wire.GetRequest
+	(*GetResponse)(nil),   // 18: picket.wire.GetResponse
 }
 var file_picket_wire_store_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Command.stamp:type_name -> picket.wire.Point
@@ -1627,20 +1704,21 @@ var file_picket_wire_store_proto_depIdxs = []int32{
 	0,  // 11: picket.wire.PollResponse.point:type_name -> picket.wire.Point
 	8,  // 12: picket.wire.PollResponse.batch:type_name -> picket.wire.Batch
 	1,  // 13: picket.wire.PollResponse.roster:type_name -> picket.wire.Roster
-	0,  // 14: picket.wire.Testimony.seen:type_name -> picket.wire.Point
-	0,  // 15: picket.wire.FollowRequest.after:type_name -> picket.wire.Point
-	0,  // 16: picket.wire.Position.point:type_name -> picket.wire.Point
-	0,  // 17: picket.wire.Position.highest_stamp:type_name -> picket.wire.Point
-	0,  // 18: picket.wire.Position.announced:type_name -> picket.wire.Point
-	13, // 19: picket.wire.ScanResponse.position:type_name -> picket.wire.Position
-	6,  // 20: picket.wire.ScanResponse.ops:type_name -> picket.wire.Op
-	13, // 21: picket.wire.GetResponse.position:type_name -> picket.wire.Position
-	6,  // 22: picket.wire.GetResponse.ops:type_name -> picket.wire.Op
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	11, // 14: picket.wire.PollResponse.ages:type_name -> picket.wire.RevisionAge
+	0,  // 15: picket.wire.Testimony.seen:type_name -> picket.wire.Point
+	0,  // 16: picket.wire.FollowRequest.after:type_name -> picket.wire.Point
+	0,  // 17: picket.wire.Position.point:type_name -> picket.wire.Point
+	0,  // 18: picket.wire.Position.highest_stamp:type_name -> picket.wire.Point
+	0,  // 19: picket.wire.Position.announced:type_name -> picket.wire.Point
+	14, // 20: picket.wire.ScanResponse.position:type_name -> picket.wire.Position
+	6,  // 21: picket.wire.ScanResponse.ops:type_name -> picket.wire.Op
+	14, // 22: picket.wire.GetResponse.position:type_name -> picket.wire.Position
+	6,  // 23: picket.wire.GetResponse.ops:type_name -> picket.wire.Op
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_store_proto_init() }
@@ -1654,7 +1732,7 @@ func file_picket_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_store_proto_rawDesc), len(file_picket_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -197,6 +197,7 @@ func (*memory) OpensSince(*wire.Point, []byte, string) {}
 func (*memory) Basis() *wire.Point                     { return nil }
 func (*memory) Closes([]byte)                          {}
 func (*memory) Opens([]byte, string)                   {}
+func (*memory) Sets([]byte, []byte, string, bool)      {}
 func (*memory) OpensAfter(uint64, string)              {}
 func (*memory) Covers(*wire.Point, uint64) bool        { return true }
 func (m *memory) Protocol() uint32                     { return wire.Protocol }

@@ -31,6 +31,7 @@ type recent struct {
 	change *wire.Change // shared with readers, so never changed
 	total  int          // encoded bytes of all changes so far, this one included
 	size   int
+	at     time.Time // when it was applied
 }
 
 func (r recent) memory() int { return r.size + opMemory*(1+len(r.change.Ops)) }
@@ -57,6 +58,8 @@ type Feed struct {
 	total   int
 	dropped int // from recent's array
 	waiters waiters
+	// afterAt is when the replica reached after, and historyAt when it came to its history.
+	afterAt, historyAt time.Time
 	// served and servedBefore hold the latest request ids, for a poll that its command has overtaken.
 	served, servedBefore map[string]bool
 }
@@ -84,6 +87,7 @@ func (f *Feed) update(change func()) {
 func (f *Feed) Reset(lineage *wire.Lineage, applied uint64) {
 	f.update(func() {
 		f.lineage, f.applied, f.after, f.recent, f.memory = lineage, applied, applied, nil, 0
+		f.historyAt = time.Now()
 	})
 }
 
@@ -92,9 +96,12 @@ func (f *Feed) Publish(lineage *wire.Lineage, revision uint64, change *wire.Chan
 	var next recent
 	if change != nil {
 		next.change = Plain(change)
-		next.size = next.change.SizeVT()
+		next.size, next.at = next.change.SizeVT(), time.Now()
 	}
 	f.update(func() {
+		if lineage.GetHistory() != f.lineage.GetHistory() {
+			f.historyAt = time.Now()
+		}
 		f.lineage, f.applied = lineage, revision
 		if change != nil {
 			f.remember(next)
@@ -108,7 +115,7 @@ func (f *Feed) remember(next recent) {
 	f.recent, f.memory = append(f.recent, next), f.memory+next.memory()
 	for len(f.recent) > maxChanges || f.memory > maxMemory {
 		oldest := f.recent[0]
-		f.recent, f.after = f.recent[1:], oldest.change.Revision
+		f.recent, f.after, f.afterAt = f.recent[1:], oldest.change.Revision, oldest.at
 		f.memory, f.dropped = f.memory-oldest.memory(), f.dropped+oldest.memory()
 	}
 	if f.dropped > maxMemory/8 {
@@ -182,6 +189,9 @@ func (f *Feed) poll(req *wire.PollRequest) (*wire.PollResponse, error) {
 	since, ok := f.since(req.BringAfter)
 	if ok && req.BringAfter.Revision < f.applied && fitting(since, maxBrought) == len(since) {
 		resp.Batch = batchOf(req.BringAfter, f.applied, since)
+	}
+	if req.AgoUs > 0 {
+		resp.Ages = f.ages(time.Duration(req.AgoUs) * time.Microsecond)
 	}
 	return resp, nil
 }

@@ -20,6 +20,18 @@ func guard(tx store.Txn, change *picketv1.PermissionChange, changed bool) {
 	}
 }
 
+// guardChange is guard, except that two sources which ask for the very same thing don't make each other late.
+func (w *writer) guardChange(change *picketv1.PermissionChange, changed bool) {
+	key, name, opens, closes := direction(change)
+	if w.protocol3 || w.req.Lift || !opens || !closes {
+		guard(w.tx, change, changed)
+		return
+	}
+	asked, err := (&picketv1.PermissionChange{Change: change.Change, Missing: change.Missing}).MarshalVT()
+	w.fail(err)
+	w.tx.Sets(key, asked, name, changed)
+}
+
 // A load sends only the rows that differ, yet it confirms them all. So its note closes one key for its source, and
 // whatever weakens a row opens the key of each source that has the row.
 func confirmedKey(source string) []byte { return []byte("confirmed by " + source) }

@@ -156,7 +156,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	}
 	isHeldMove := deferred && e.present && after.fact.Relation == keys.Parent && after.followsFolder(before, e)
 	saved := w.save(before, after, source)
-	guard(w.tx, change, saved)
+	w.guardChange(change, saved)
 	w.guardSources(before, after)
 	if isHeldMove || placesWallsOnly && !bytes.Equal(after.target, target) {
 		w.heldMoves = append(w.heldMoves, heldMove{key: key, wanted: target, source: source})

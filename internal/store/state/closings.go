@@ -30,6 +30,9 @@ type Guard interface {
 	Closes(key []byte)
 	// Opens notes that the command's change to the key could give more access. The name is for messages.
 	Opens(key []byte, name string)
+	// Sets is Closes, and Opens too if the command changed something, for a key that it gives a value.
+	// Commands that set the same value are not late for each other.
+	Sets(key, value []byte, name string, changed bool)
 	// OpensSince is Opens for a part of the command that names a basis of its own. A refusal is final.
 	OpensSince(basis *wire.Point, key []byte, name string)
 
@@ -54,7 +57,7 @@ const (
 	// keptClosings is how many revisions' closings are remembered, at least.
 	keptClosings = 100_000
 	// maxClosingsRead bounds the bytes of closings that one command is checked against.
-	maxClosingsRead   = 8 << 20
+	maxClosingsRead   = 16 << 20
 	maxRecentClosings = 4096
 	hashSize          = 8
 )
@@ -78,6 +81,8 @@ type guard struct {
 	// opened has the names of the keys that it could open, and bases those of their bases that aren't the command's.
 	opened map[uint64]string
 	bases  map[uint64]*wire.Point
+	// values has the hashes of the values of those keys that only Sets opened. In closed, one follows its key's.
+	values map[uint64]uint64
 	closed []byte
 	late   []string
 	// final says that a newer basis for the command would not help.
@@ -119,8 +124,34 @@ func (g *guard) Closes(key []byte) {
 
 func (g *guard) Opens(key []byte, name string) {
 	if g.basis != nil {
-		g.opened[keys.HashBytes(key)] = name
+		hash := keys.HashBytes(key)
+		g.opened[hash] = name
+		delete(g.values, hash)
 	}
+}
+
+func (g *guard) Sets(key, value []byte, name string, changed bool) {
+	hash, setting := keys.HashBytes(key), slices.Concat([]byte("set to "), value, key)
+	g.Closes(key)
+	g.Closes(setting)
+	if !changed {
+		return
+	}
+	_, opened := g.opened[hash]
+	agrees := !opened || g.values[hash] == keys.HashBytes(setting)
+	g.Opens(key, name)
+	if agrees {
+		if g.values == nil {
+			g.values = map[uint64]uint64{}
+		}
+		g.values[hash] = keys.HashBytes(setting)
+	}
+}
+
+// agrees reports whether a closing set an opened key to the command's own value. It takes the hashes that follow the key's.
+func (g *guard) agrees(hash uint64, following []byte) bool {
+	value, ok := g.values[hash]
+	return ok && g.bases[hash] == nil && len(following) > 0 && binary.LittleEndian.Uint64(following) == value
 }
 
 func (g *guard) OpensSince(basis *wire.Point, key []byte, name string) {
@@ -162,13 +193,16 @@ func (g *guard) findLate(s *State) error {
 		}
 	}
 	unread := maxClosingsRead
+	if g.protocol < 4 {
+		unread /= 2 // no closing had a value
+	}
 	err := s.closingsAfter(oldest, func(c closingRecord) bool {
 		if _, isOwn := slices.BinarySearch(g.own, c.revision); isOwn {
 			return true
 		}
-		for encoded := range slices.Chunk(c.hashes, hashSize) {
-			hash := binary.LittleEndian.Uint64(encoded)
-			if _, ok := g.opened[hash]; ok && c.revision > g.basisOf(hash).Revision {
+		for rest := c.hashes; len(rest) > 0; rest = rest[hashSize:] {
+			hash := binary.LittleEndian.Uint64(rest)
+			if _, ok := g.opened[hash]; ok && c.revision > g.basisOf(hash).Revision && !g.agrees(hash, rest[hashSize:]) {
 				g.noteLate(hash)
 			}
 		}

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -96,5 +97,33 @@ func TestReceiptsBelongToTheirAuthors(t *testing.T) {
 		first := f.apply(setKey, &wire.LogEntry{Protocol: protocol}, by("hr")).Outcome.Point.Revision
 		require.Greater(t, f.write(setKey, by("legal")).Outcome.Point.Revision, first)
 		require.Equal(t, first, f.write(setKey, by("hr")).Outcome.Point.Revision)
+	}
+}
+
+// Each letter of a command sets the one key to that value, except that "x" opens and closes it without one.
+func TestASettingIsLateExactlyIfSomethingElseWasAskedSinceItsBasis(t *testing.T) {
+	key := []byte("key")
+	setting := machineFunc(func(tx Txn, values []byte) ([]byte, error) {
+		for _, value := range values {
+			if value == 'x' {
+				tx.Opens(key, "key")
+				tx.Closes(key)
+			} else {
+				tx.Sets(key, []byte{value}, "key", true)
+			}
+		}
+		return nil, tx.Set(key, values)
+	})
+	f, r := newFixture(t), rand.New(rand.NewPCG(9, 9))
+	saved, bases := []string{}, []*wire.Point{f.now()}
+	for range 1000 {
+		body := []string{"a", "a", "a", "aa", "b", "ab", "ba", "x", "ax", "xa"}[r.IntN(10)]
+		since := max(0, len(saved)-r.IntN(3))
+		asked := strings.Join(saved[since:], "") + body
+		late := since < len(saved) && strings.Trim(asked, "a") != "" && strings.Trim(asked, "b") != ""
+		require.Equal(t, late, f.write(setting, &wire.Command{Body: []byte(body), Basis: bases[since]}).Rejection != nil, asked)
+		if !late {
+			saved, bases = append(saved, body), append(bases, f.now())
+		}
 	}
 }
