@@ -77,6 +77,11 @@ func (l *Load) Brings(origin, via, to string) bool {
 	return l.TakesNext(via, to) && (gains.Count(given) > 0 || first.IsUnread && len(gains) > 0)
 }
 
+// GainsNext reports whether a document takes its giver's next text, and gains a sentence of that.
+func (l *Load) GainsNext(from, to string) bool {
+	return l.TakesNext(from, to) && l.changes[to].Gains().Count(l.changes[from].After.Passages) > 0
+}
+
 // Relays reports whether a document gains text that the load brings to its giver from others, and whether it may.
 func (l *Load) Relays(from, to string) (does, may bool) {
 	gains := l.changes[to].Gains().Without(l.changes[from].Before.Passages)

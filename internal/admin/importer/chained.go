@@ -59,12 +59,12 @@ func (l *loader) readChanges(ctx context.Context, moves []tree.Move) (*successio
 }
 
 // findChained returns the moves that two or more of an import's make together: a's text comes to b, and from there to
-// c, which is in service. Comparing c with b won't do, since b still has the readers that it is about to lose. Ids
+// c, perhaps a new id. Comparing c with b won't do, since b still has the readers that it is about to lose. Ids
 // that are only shifted or swapped make no such move, as each then gets the text that the other had before.
 func findChained(found []renumbering, changes *succession.Load) (chained []renumbering) {
 	onward, known := map[string][]string{}, map[tree.Move]bool{}
 	for _, r := range found {
-		if known[r.Move] = true; r.needsComparing() {
+		if known[r.Move] = true; r.needsComparing() || r.gainsNext && !r.isInService {
 			onward[r.From] = append(onward[r.From], r.To)
 		}
 	}

@@ -110,17 +110,41 @@ func randomNight(r *rand.Rand) (stored, night []record) {
 	return stored, night
 }
 
+// randomFolders returns the rows of two nights. The second may file more ids under legal.
+func randomFolders(r *rand.Rand) (before, after string) {
+	rows := [2]string{folderViewers, folderViewers}
+	for i := range 6 {
+		closedFrom := r.IntN(8)
+		for night := range rows {
+			folder := "intranet"
+			if night >= closedFrom {
+				folder = "legal"
+			}
+			rows[night] += fmt.Sprintf("doc:id%d,parent,folder:%s\n", i, folder)
+		}
+	}
+	return rows[0], rows[1]
+}
+
 // The twin gets the rows, and then one line at a time, givers first. Then both close one more id.
 func TestAFeedEndsNoMoreOpenHoweverItsLinesAreGrouped(t *testing.T) {
+	seeds := []uint64{249, 444, 499, 566, 1315, 1402} // rare shapes
 	for seed := range uint64(150) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, s, twin, isImport := rand.New(rand.NewPCG(seed, 0)), newSite(t), newSite(t), seed%2 == 0
 			stored, night := randomNight(r)
 			closed, way := stored[r.IntN(len(stored))].id, r.IntN(6)
+			before, after := randomFolders(r)
 			for _, each := range []*site{s, twin} {
-				each.importRecords("", stored...)
+				each.importRecords(before, stored...)
 				each.closeSomehow(way, closed)
+			}
+			if isImport {
+				twin.importRecords(after)
 			}
 			for _, line := range night {
 				if isImport {
@@ -132,7 +156,7 @@ func TestAFeedEndsNoMoreOpenHoweverItsLinesAreGrouped(t *testing.T) {
 			r.Shuffle(len(night), func(i, j int) { night[i], night[j] = night[j], night[i] })
 			size := 1 + r.IntN(len(night))
 			if isImport {
-				s.importRecords("", night...)
+				s.importRecords(after, night...)
 			} else {
 				for batch := range slices.Chunk(night, size) {
 					s.putRecords(batch...)
@@ -141,7 +165,13 @@ func TestAFeedEndsNoMoreOpenHoweverItsLinesAreGrouped(t *testing.T) {
 			for range 2 {
 				t.Log(stored, "closed", closed, way, "night", night, "in batches of", size)
 				require.Subset(t, twin.paragraphs(), s.paragraphs())
-				require.Subset(t, s.rows(), twin.rows())
+				for id := range s.live() {
+					// Lee may read both folders, and so all the text, even where the twin has closed an id to everybody.
+					require.Subset(t, append(twin.readersOf(id), "lee"), s.readersOf(id), "%s\n%s\n%s", id, before, after)
+					if wall := "doc:" + id + ",blocked,user:ben"; slices.Contains(twin.rows(), wall) {
+						require.Contains(t, s.rows(), wall)
+					}
+				}
 				closed, way = night[r.IntN(len(night))].id, r.IntN(3)
 				s.closeSomehow(way, closed)
 				twin.closeSomehow(way, closed)
@@ -160,7 +190,7 @@ func TestAShiftOfIDsClosesOnlyTheTextThatWasClosed(t *testing.T) {
 			stored = append(stored, record{id: fmt.Sprint(i), text: []string{fmt.Sprint("text", i)}})
 			night = append(night, record{id: fmt.Sprint(i + 1), text: slices.Concat(stored[i].text, footer), from: []string{stored[i].id}})
 		}
-		s.importRecords("", stored...)
+		s.importRecords("doc:0,viewer,user:lee\ndoc:1,viewer,user:ana\ndoc:2,viewer,user:ana\n", stored...)
 		s.closeSomehow(int(seed%4), "0")
 		r.Shuffle(len(night), func(i, j int) { night[i], night[j] = night[j], night[i] })
 		for i := 0; i < 1000 && seed < 2; i++ { // which parts the lines into two batches
@@ -172,6 +202,9 @@ func TestAShiftOfIDsClosesOnlyTheTextThatWasClosed(t *testing.T) {
 			require.Equal(t, seed%4 == 2, slices.Contains(served, "1 text0"), "seed %d", seed)
 			for i := 1; i < ids; i++ {
 				require.True(t, slices.Contains(served, fmt.Sprint(i+1, " text", i)), "seed %d, id %d", seed, i+1)
+			}
+			if seed%4 == 2 {
+				require.Equal(t, []string{"ana"}, s.readersOf("2"), "seed %d", seed)
 			}
 			for i := range night {
 				night[i].text = slices.Concat(night[i].text, []string{"later"})

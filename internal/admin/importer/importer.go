@@ -129,6 +129,9 @@ func (l *loader) load(ctx context.Context) error {
 	if err := l.apply(ctx, "restrictions", plan.Close); err != nil {
 		return err
 	}
+	if err := l.closeHostsOfRefiled(ctx, plan.Close); err != nil {
+		return err
+	}
 	if replacing && len(plan.Open) > 0 {
 		if plan.Open, err = l.placeNewOldIDs(ctx, plan.Open); err != nil {
 			return err

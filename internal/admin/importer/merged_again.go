@@ -34,16 +34,22 @@ func (l *loader) findFreshText(ctx context.Context, stored map[string]*picketv1.
 	}
 	texts, err := l.textChanges(ctx, involved)
 	for move := range fresh {
-		fresh[move] = texts[move.To].takesFrom(texts[move.From])
+		first, hostsFirst := stored[move.From].GetFirstId(), stored[move.To].GetFirstId()
+		isReused := first != "" && hostsFirst != "" && first != hostsFirst // ids have been shifted
+		fresh[move] = texts[move.To].takesFrom(texts[move.From], isReused)
 	}
 	return fresh, err
 }
 
 // takesFrom reports true where it can't tell.
-func (c textChange) takesFrom(old textChange) bool {
+func (c textChange) takesFrom(old textChange, isReused bool) bool {
 	gains, before, after := c.Gains(), c.Before, c.After
 	if len(gains) == 0 && len(after.Passages) < len(before.Passages) || after.Sketch == before.Sketch {
 		return false
+	}
+	// An old id that keeps its document may get the text in this very import.
+	if 2*old.After.Passages.Count(old.Before.Passages) > len(old.Before.Passages) && !isReused && gains.Count(old.After.Passages) > 0 {
+		return true
 	}
 	return old.isUnreachable || gains.Count(old.Before.Passages) > 0 ||
 		after.Sketch.Likeness(old.Before.Sketch)-before.Sketch.Likeness(old.Before.Sketch) >= closer

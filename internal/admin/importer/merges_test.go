@@ -184,6 +184,33 @@ func TestAMergeIsComparedWheneverItBringsTextFromTheOldID(t *testing.T) {
 	}
 }
 
+// A claim gets more text, and is merged into a summary, perhaps not for the first time. The twin gets the rows first.
+func TestAMergeIsComparedWithTheRowsAndTheTextThatComeWithIt(t *testing.T) {
+	folders := []string{"legal", "intranet"}
+	for way := range 32 {
+		s, twin := newSite(t), newSite(t)
+		rows := func(claim int) string {
+			return folderViewers + "doc:summary,parent,folder:intranet\ndoc:claim,parent,folder:" + folders[claim%2] + "\n"
+		}
+		claim := record{id: "claim", text: []string{"facts", "advice"}}
+		summary := record{id: "summary", text: []string{"own", "advice", "facts"}[:2+way/4%2], from: []string{"claim"}}
+		for _, each := range []*site{s, twin} {
+			each.importRecords(rows(way), record{id: "claim", text: claim.text[:1+way/16]})
+			each.importRecords("", record{id: "summary", text: summary.text[:1], from: summary.from[:way/8%2]})
+		}
+		twin.importRecords(rows(way / 2))
+		twin.importRecords("", claim)
+		twin.importRecords("", summary)
+		for range 2 {
+			s.importRecords(rows(way/2), summary, claim)
+			require.Subset(t, twin.readersOf("summary"), s.readersOf("summary"), "way %d", way)
+			if way%4 == 3 {
+				require.Equal(t, []string{"ana", "lee"}, s.readersOf("summary"), "way %d", way)
+			}
+		}
+	}
+}
+
 func TestARenumberedDocumentMayGetItsOwnTextBack(t *testing.T) {
 	const first, second = "Complain within six months of the letter. ", "The office is shut on Friday."
 	s := newSite(t)

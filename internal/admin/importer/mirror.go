@@ -253,9 +253,7 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 		}
 	}
 	for _, r := range l.renumbered {
-		add("doc:", tree.Carry{Move: r.Move, Exact: r.isSole && !r.isInService, Vacated: !r.isRefilled}, placed || r.isInService)
-		copies[len(copies)-1].Named = r.bringsText
-		copies[len(copies)-1].Anew = r.isFresh && !placed // the rows that come in between are for the new text
+		copies = append(copies, r.copy(placed))
 	}
 	return copies
 }

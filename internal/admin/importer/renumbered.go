@@ -29,6 +29,11 @@ type renumbering struct {
 	isUnnamed bool
 	// awaitsRows stands for bringsText until the rows of an old id that this import first loads have been written.
 	awaitsRows bool
+	// awaitsRefiling says that the readers are compared once this import's rows have put the old id in its folder.
+	// If the move is fresh, they are compared before that too.
+	awaitsRefiling bool
+	// gainsNext says that the new id gains text that the input has at the old one.
+	gainsNext bool
 }
 
 // needsComparing reports whether a move brings text to an id whose readers were chosen for other text.
@@ -89,6 +94,11 @@ func (l *loader) joinMoves(ctx context.Context, found []renumbering, within []tr
 		return nil, err
 	}
 	l.turns = orderOf(within, changes)
+	for i, r := range found {
+		found[i].gainsNext = r.isRefilled && changes.GainsNext(r.From, r.To)
+		rowsAreForItsText := !r.isRefilled || found[i].gainsNext
+		found[i].awaitsRefiling = r.isInService && r.bringsText && rowsAreForItsText && l.input.rules.Len() > 0
+	}
 	return append(found, findChained(found, changes)...), nil
 }
 
@@ -111,11 +121,59 @@ func (l *loader) findUnnamed(
 	for _, from := range laterIDs(stored, unfinished, possibleNextIDs) {
 		if !inInput[from] && !slices.Contains(l.input.movedFrom[to], from) {
 			isServed := stored[to] != nil && !stored[to].GetRetracted()
-			found = append(found, renumbering{Move: tree.Move{From: from, To: to}, isInService: isServed, isUnnamed: true})
+			found = append(found, renumbering{
+				Move: tree.Move{From: from, To: to}, isInService: isServed, isUnnamed: true,
+				bringsText: isServed && !slices.Contains(laterIDs(stored, []string{from}, possibleNextIDs), to),
+			})
 			l.unnamed[to] = append(l.unnamed[to], from)
 		}
 	}
 	return found
+}
+
+// closeHostsOfRefiled follows the rows that restrict, among which are all changes of folders, and comes before any text.
+func (l *loader) closeHostsOfRefiled(ctx context.Context, written []rules.Step) error {
+	copies := l.copiesToLeftBehind(written)
+	for i := range l.renumbered {
+		if r := &l.renumbered[i]; r.awaitsRefiling && !l.stranded[r.To] {
+			r.awaitsRefiling = false
+			copies = append(copies, r.copy(false))
+		}
+	}
+	return l.closeHosts(ctx, copies)
+}
+
+// copiesToLeftBehind treats a new id like a host if the rows have refiled its old id, and have left its own folder as it was.
+// The store forwards nothing from an id that the input has, since that may be another document's.
+func (l *loader) copiesToLeftBehind(written []rules.Step) (copies []*picketv1.CopyRestrictions) {
+	refiled, onward := map[string]bool{}, map[string][]string{}
+	for _, step := range written {
+		if id, ok := strings.CutPrefix(step.Object, "doc:"); ok && step.Relation == rules.Parent {
+			refiled[id] = true
+		}
+	}
+	for _, r := range l.renumbered {
+		if r.gainsNext && !r.isInService && !refiled[r.To] && !l.stranded[r.To] {
+			onward[r.From] = append(onward[r.From], r.To)
+		}
+	}
+	for _, from := range slices.Sorted(maps.Keys(onward)) {
+		if refiled[from] {
+			for _, to := range postorder(onward[from], onward) {
+				copies = append(copies, renumbering{Move: tree.Move{From: from, To: to}, isRefilled: true, bringsText: true}.copy(true))
+			}
+		}
+	}
+	return copies
+}
+
+// copy says what the permission store must learn of a move. placed is as in carryRestrictions.
+func (r renumbering) copy(placed bool) *picketv1.CopyRestrictions {
+	return &picketv1.CopyRestrictions{
+		From: "doc:" + r.From, To: "doc:" + r.To, Placed: placed || r.isInService, Guessed: !r.isSole || r.isInService,
+		Vacated: !r.isRefilled, Refilled: r.isRefilled, Named: r.bringsText && (r.isFresh || !r.awaitsRefiling),
+		Anew: r.isFresh && !placed, // the grants that come in between are for the new text
+	}
 }
 
 // placeNewOldIDs writes the rows that moves await, which show nothing since those ids have no documents yet. So their
@@ -150,11 +208,13 @@ func (l *loader) closeWaitingHosts(ctx context.Context) error {
 	for i := range l.renumbered {
 		if r := &l.renumbered[i]; r.awaitsRows && !l.stranded[r.To] {
 			r.awaitsRows, r.bringsText = false, true
-			copies = append(copies, &picketv1.CopyRestrictions{
-				From: "doc:" + r.From, To: "doc:" + r.To, Placed: true, Guessed: true, Refilled: true, Named: true,
-			})
+			copies = append(copies, r.copy(true))
 		}
 	}
+	return l.closeHosts(ctx, copies)
+}
+
+func (l *loader) closeHosts(ctx context.Context, copies []*picketv1.CopyRestrictions) error {
 	changed, err := l.copyRestrictions(ctx, copies)
 	var closed []string
 	for i, c := range copies[:len(changed)] {
@@ -224,12 +284,13 @@ func (l *loader) warnOfRenumbered() {
 	for _, r := range l.renumbered {
 		if r.isUnnamed {
 			guessed = append(guessed, r.To+" (from "+r.From+")")
-		} else if r.isInService && l.closed[tree.Move{From: "doc:" + r.From, To: "doc:" + r.To}] {
+		}
+		if r.isInService && l.closed[tree.Move{From: "doc:" + r.From, To: "doc:" + r.To}] {
 			closed = append(closed, r.To)
 		}
 	}
-	l.warn("these documents name an id that has since moved to another, and get that one's walls, level, holds and "+
-		"retracted text too; picket revoke takes a wall down", guessed)
+	l.warn("these documents name an id that has since moved to another, and get that one's walls, level, holds, expiry and "+
+		"retracted text too; picket revoke takes a wall down, and picket expire changes a date", guessed)
 	l.warnOfClosedHosts(closed)
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -36,6 +37,22 @@ func TestANewIDGetsTheRestrictionsOfIDsThatItsFeedLeavesOut(t *testing.T) {
 		s.loadLines(line)
 		require.Empty(t, s.restrictionsOf("doc:4"), "seed %d", seed)
 		require.Equal(t, squeeze(prose("good")), servedText(s.live()["4"]), "seed %d", seed)
+	}
+}
+
+func TestASkippedIDPassesOnItsExpiryAndClosesAHost(t *testing.T) {
+	for _, reader := range []string{"ana", "lee"} {
+		s := newSite(t)
+		s.syncRows("doc:a,viewer,user:ana\ndoc:host,viewer,user:ana\ndoc:b,viewer,user:" + reader + "\n")
+		s.loadLines(claimLine("a"), feedLine("host", "Complain."))
+		s.loadLines(claimLine("b", "a"))
+		require.NoError(t, s.SetExpiry("b", new(int64(1))))
+		require.Contains(t, fmt.Sprint(s.loadLines(claimLine("host", "a")).Warnings), "host (from b)")
+		assert.NotNil(t, s.live()["host"].GetExpiresAt())
+		require.Equal(t, reader == "lee", len(s.readersOf("host")) == 0)
+		require.NoError(t, s.SetExpiry("host", nil))
+		s.loadLines(claimLine("host", "a"))
+		require.Nil(t, s.live()["host"].GetExpiresAt())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -14,7 +15,8 @@ import (
 // retractions that it inherits. The store passes on holds and expiry: see versions/belated.go.
 func (l *load) findEarlierTakers(ctx context.Context, s *step) (err error) {
 	id, tracer := l.doc.GetId(), l.tracer(ctx)
-	if l.latest != nil && !l.GetFiles() && slices.ContainsFunc(l.movedFrom, func(from string) bool { return !l.stored.isRepeat(from, id) }) {
+	isNew := func(from string) bool { return !l.stored.isRepeat(from, id) }
+	if l.latest != nil && !l.GetFiles() && slices.ContainsFunc(l.doc.GetMovedFrom(), isNew) {
 		if l.put.EarlierTakers, err = l.takersOfGains(ctx, tracer); err != nil {
 			return err
 		}
@@ -58,11 +60,34 @@ func (l *load) takersOfGains(ctx context.Context, tracer *versions.Tracer) (take
 
 // retractFromTakers adds what findEarlierTakers has found to a command. The request may be putting those documents too.
 func retractFromTakers(ctx context.Context, steps []step, cmd *wire.VersionCommand) error {
+	if !slices.ContainsFunc(steps, func(s step) bool { return len(s.takers) > 0 }) {
+		return nil
+	}
+	written, heirs := map[string]*load{}, map[string][]versions.Place{}
 	for _, s := range steps {
-		for _, p := range s.takers {
-			var own *load
-			if i := slices.IndexFunc(steps, func(other step) bool { return other.put.Id == p.ID }); i >= 0 && steps[i].put.Version != nil {
-				own = steps[i].load
+		if s.load.writes {
+			written[s.put.Id] = s.load
+		}
+		for _, from := range s.load.put.Inherits {
+			heirs[from] = append(heirs[from], versions.Place{ID: s.put.Id, Record: s.load.latest})
+		}
+	}
+	for _, s := range steps {
+		seen := map[string]bool{s.put.Id: true}
+		for rest := slices.Clone(s.takers); len(rest) > 0; rest = rest[1:] {
+			p, own := rest[0], written[rest[0].ID]
+			if seen[p.ID] {
+				continue
+			}
+			seen[p.ID], rest = true, append(rest, heirs[p.ID]...)
+			if own != nil {
+				tracer := own.tracer(ctx)
+				for _, further := range tracer.Expecting(own.put) {
+					rest, cmd.Seen = append(rest, further), append(cmd.Seen, keys.AsSeen(further.ID, further.Record))
+				}
+				if err := tracer.Err(); err != nil {
+					return err
+				}
 			}
 			if own != nil && own.first[s.put.Id] != nil {
 				continue

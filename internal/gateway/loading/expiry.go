@@ -54,7 +54,7 @@ func (l *load) inheritExpiry() (kept bool) {
 func (l *load) joinedExpiry() *wire.Version {
 	joined := cmp.Or(l.latest, &wire.Version{})
 	var givers []*wire.Version
-	for _, id := range l.movedFrom {
+	for _, id := range slices.Concat(l.movedFrom, l.skipped) {
 		if givers = append(givers, l.stored.of[id]); l.first[id] != nil {
 			givers = append(givers, l.first[id].next)
 		}

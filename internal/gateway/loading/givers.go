@@ -99,6 +99,18 @@ func (l *load) findGivers() {
 	l.ids = append([]string{id}, l.put.Inherits...)
 }
 
+// findSkipped looks among the givers of text for those with an expiry to which one of the document's old ids has moved.
+func (l *load) findSkipped(ctx context.Context) error {
+	expiring := slices.DeleteFunc(slices.Clone(l.put.TextFrom), func(from string) bool { return l.giver(from).Expires == nil })
+	if l.GetFiles() || len(expiring) == 0 {
+		return nil
+	}
+	tracer := l.tracer(ctx)
+	later := tracer.LaterIDs(l.doc.GetMovedFrom(), l.doc.GetId())
+	l.skipped = slices.DeleteFunc(expiring, func(from string) bool { return !later[from] })
+	return tracer.Err()
+}
+
 // giver returns the record that a giver has by the time that the document is put, or nil.
 func (l *load) giver(id string) *wire.Version {
 	if first := l.first[id]; first != nil && first.writes {

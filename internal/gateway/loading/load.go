@@ -28,6 +28,8 @@ type load struct {
 	latest, next *wire.Version
 	// movedFrom is the documents that it has been, and takes every restriction from.
 	movedFrom []string
+	// skipped is the givers of text that it has probably been too. It takes their expiry.
+	skipped []string
 	// ids is the document's id, then movedFrom, and then the documents that have only given it some text.
 	ids     []string
 	past    *past
@@ -42,6 +44,9 @@ func (l *load) plan(ctx context.Context) (step, error) {
 	l.latest, l.next = l.stored.of[l.doc.GetId()], l.put.Version
 	l.outcome, l.next.Digest = &picketv1.LoadOutcome{}, fingerprint.Digest(l.doc)
 	l.findGivers()
+	if err := l.findSkipped(ctx); err != nil {
+		return step{}, err
+	}
 	l.outcome.ExpiryKept = l.inheritExpiry()
 	if l.GetOnlyExpiries() {
 		return l.shorten(), nil

@@ -21,6 +21,8 @@ type linking struct {
 	// others is the served documents that the command retracts text from, though its request doesn't name them.
 	others []string
 	giver  decodedGiver
+	// isLoad says that a gateway has worked out the retractions, and has looked at every later place for that.
+	isLoad bool
 	// putFirst has the coming records of some givers of the document whose links are being recorded.
 	putFirst map[string]*wire.Version
 }
@@ -31,6 +33,7 @@ func (w *writer) followLinks(cmd *wire.VersionCommand) {
 	if w.protocol3 {
 		return
 	}
+	w.linking.isLoad = len(cmd.Outcomes) > 0
 	w.noticeRawMoves(cmd.Raw)
 	w.recordLinks(cmd)
 	for _, p := range cmd.Puts {
@@ -182,14 +185,7 @@ func (w *writer) noteSkipped(t taker) {
 	if len(t.GetTextFrom()) == 0 {
 		return
 	}
-	later := map[string]bool{}
-	for rest := slices.Clone(t.GetMovedFrom()); len(rest) > 0; rest = rest[1:] {
-		for _, l := range w.linksFrom(rest[0]) {
-			if (l.Kind == named || l.Skipped) && l.to != t.GetId() && !later[l.to] {
-				later[l.to], rest = true, append(rest, l.to)
-			}
-		}
-	}
+	later := w.laterIDs(t.GetMovedFrom(), t.GetId())
 	for _, from := range t.GetTextFrom() {
 		if later[from] {
 			for _, l := range w.linksBetween(from, t.GetId()) {
@@ -198,6 +194,24 @@ func (w *writer) noteSkipped(t taker) {
 			}
 		}
 	}
+}
+
+// laterIDs returns the ids, other than its own, to which a feed has moved any of a document's old ones.
+func (w *writer) laterIDs(movedFrom []string, id string) map[string]bool {
+	later := map[string]bool{}
+	for rest := slices.Clone(movedFrom); len(rest) > 0; rest = rest[1:] {
+		for _, l := range w.linksFrom(rest[0]) {
+			if (l.Kind == named || l.Skipped) && l.to != id && !later[l.to] {
+				later[l.to], rest = true, append(rest, l.to)
+			}
+		}
+	}
+	return later
+}
+
+// LaterIDs returns the ids that a document's moved_from may have skipped.
+func (t *Tracer) LaterIDs(movedFrom []string, id string) map[string]bool {
+	return t.w.laterIDs(movedFrom, id)
 }
 
 // laterRetractions returns the retractions that others imply for the later places of their files.
@@ -256,7 +270,7 @@ func (w *writer) sameChunks(
 		case isVacant(v) || !p.isLive():
 		case isSameDigest(v, p.latest):
 			same = append(same, &wire.VersionCommand_Retract{Id: p.id, Chunks: r.Chunks})
-		case !asked[p.id]:
+		case !asked[p.id] && !w.linking.isLoad:
 			w.conflicts = append(w.conflicts, fmt.Sprintf(
 				"%q has become %q, whose chunks may differ: retract the text from both in one request", r.Id, p.id))
 		}
