@@ -99,28 +99,34 @@ func (l *loader) textChanges(ctx context.Context, ids map[string]bool) (map[stri
 			isUnreachable: doc.GetUnread() && (doc.GetExpiresAt() == nil || doc.GetExpiresAt().AsTime().After(time.Now())),
 		}
 	}
+	return texts, l.eachText(ctx, func(id string) bool { return ids[id] }, func(id string, after succession.Text) {
+		text := texts[id]
+		text.After = after
+		texts[id] = text
+	})
+}
+
+// eachText reads the input again, and visits the wanted documents one at a time.
+func (l *loader) eachText(ctx context.Context, wanted func(id string) bool, visit func(id string, text succession.Text)) error {
 	var mu sync.Mutex
-	err = eachBatch(ctx, l.input.sources, parallelPuts, func(b batch) error {
+	return eachBatch(ctx, l.input.sources, parallelPuts, func(b batch) error {
 		for i, item := range b.items {
 			if b.first+i >= len(l.input.ids) {
 				return item.At.Wrap(errFileChanged)
 			}
 			id := l.input.ids[b.first+i]
-			if !ids[id] {
+			if id == "" || !wanted(id) {
 				continue
 			}
 			doc, err := l.decode(ctx, item)
 			if err != nil {
 				return err
 			}
-			after := succession.TextOf(doc)
+			text := succession.TextOf(doc)
 			mu.Lock()
-			text := texts[id]
-			text.After = after
-			texts[id] = text
+			visit(id, text)
 			mu.Unlock()
 		}
 		return nil
 	})
-	return texts, err
 }

@@ -7,6 +7,8 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/tree"
+	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/succession"
 )
 
 // A feed may name an old id every night, long after another document has taken it. So naming it again says nothing, and
@@ -38,7 +40,46 @@ func (l *loader) findFreshText(ctx context.Context, stored map[string]*picketv1.
 		isReused := first != "" && hostsFirst != "" && first != hostsFirst // ids have been shifted
 		fresh[move] = texts[move.To].takesFrom(texts[move.From], isReused)
 	}
-	return fresh, err
+	if err != nil {
+		return nil, err
+	}
+	return fresh, l.dropStockSentences(ctx, fresh, texts)
+}
+
+// stockAmong is how many other documents of the input must have a sentence for it to say nothing of where it came from.
+const stockAmong = 5
+
+// dropStockSentences judges some fresh moves again, without the sentences that many documents have.
+func (l *loader) dropStockSentences(ctx context.Context, fresh map[tree.Move]bool, texts map[string]textChange) error {
+	shared, others := map[tree.Move]fingerprint.Passages{}, map[uint32]int{}
+	for move, isFresh := range fresh {
+		old := texts[move.From]
+		has := old.Before.Passages.Union(old.After.Passages)
+		// Most of a document is no stock sentence, however many copies it has.
+		if taken := texts[move.To].Gains().Among(has); isFresh && !old.isUnreachable && len(taken) > 0 && 2*len(taken) <= len(has) {
+			shared[move] = taken
+			for _, sentence := range taken {
+				others[sentence] = 0
+			}
+		}
+	}
+	if len(shared) == 0 {
+		return nil
+	}
+	isOther := func(id string) bool { _, isInvolved := texts[id]; return !isInvolved }
+	err := l.eachText(ctx, isOther, func(_ string, text succession.Text) {
+		for _, sentence := range text.Passages {
+			if _, ok := others[sentence]; ok {
+				others[sentence]++
+			}
+		}
+	})
+	for move, taken := range shared {
+		host := texts[move.To]
+		fresh[move] = slices.ContainsFunc(taken, func(sentence uint32) bool { return others[sentence] < stockAmong }) ||
+			len(host.Gains()) > len(taken) && host.comesCloserTo(texts[move.From])
+	}
+	return err
 }
 
 // takesFrom reports true where it can't tell.
@@ -51,6 +92,9 @@ func (c textChange) takesFrom(old textChange, isReused bool) bool {
 	if 2*old.After.Passages.Count(old.Before.Passages) > len(old.Before.Passages) && !isReused && gains.Count(old.After.Passages) > 0 {
 		return true
 	}
-	return old.isUnreachable || gains.Count(old.Before.Passages) > 0 ||
-		after.Sketch.Likeness(old.Before.Sketch)-before.Sketch.Likeness(old.Before.Sketch) >= closer
+	return old.isUnreachable || gains.Count(old.Before.Passages) > 0 || c.comesCloserTo(old)
+}
+
+func (c textChange) comesCloserTo(old textChange) bool {
+	return c.After.Sketch.Likeness(old.Before.Sketch)-c.Before.Sketch.Likeness(old.Before.Sketch) >= closer
 }

@@ -211,6 +211,23 @@ func TestAMergeIsComparedWithTheRowsAndTheTextThatComeWithIt(t *testing.T) {
 	}
 }
 
+func TestAStockSentenceIsNoSecondMerge(t *testing.T) {
+	for gained, closes := range map[string]bool{"stock": false, "stock own": false, "rare": true, "stock theft": true} {
+		s := newSite(t)
+		claim := record{id: "claim", text: []string{"flood", "pipe", "floor", "valve"}, from: []string{"intake"}}
+		s.importRecords("doc:intake,viewer,user:lee\ndoc:claim,viewer,user:ana\n", record{id: "intake", text: claim.text})
+		s.importRecords("", claim)
+		others := []record{{id: "intake", text: []string{"theft", "van", "rare", "stock"}}, {id: "copy", text: []string{"rare"}}}
+		for i := range 5 {
+			others = append(others, record{id: fmt.Sprint(i), text: []string{"hail", "stock"}})
+		}
+		s.importRecords("", append(others, claim)...)
+		claim.text = append(claim.text, strings.Fields(gained)...)
+		s.importRecords("", append(others, claim)...)
+		require.Equal(t, closes, len(s.readersOf("claim")) == 0, gained)
+	}
+}
+
 func TestARenumberedDocumentMayGetItsOwnTextBack(t *testing.T) {
 	const first, second = "Complain within six months of the letter. ", "The office is shut on Friday."
 	s := newSite(t)
