@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -21,10 +24,24 @@ const (
 	readLimit = 10 * time.Second
 )
 
+// withLimit ends a read after a limit, which starts again if a reply is arriving then. Asking anew would only queue
+// another copy behind that one, and an answer that is large for its link would never be had.
+func (c *Client) withLimit(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	read, cancel := context.WithCancel(ctx)
+	go func() {
+		for clock.Sleep(read, limit) {
+			if !slices.ContainsFunc(c.bulk, (*transport.Peer).Receiving) {
+				cancel()
+			}
+		}
+	}()
+	return read, cancel
+}
+
 // hedged asks one replica after another, without giving up on the earlier ones,
 // until one answers. It moves on after a failure or a pause.
 func hedged[T any](ctx context.Context, c *Client, pause, limit time.Duration, ask func(context.Context, int) (T, error)) (value T, replica int, err error) {
-	attempts, cancel := context.WithTimeout(ctx, limit)
+	attempts, cancel := c.withLimit(ctx, limit)
 	defer cancel()
 	type reply struct {
 		answer[T]
@@ -192,7 +209,7 @@ func (c *Client) fetchPage(ctx context.Context, replica int, req *wire.ScanReque
 	if replica < 0 || replica >= c.Replicas() {
 		return nil, 0, refusal.Invalid("the store has no replica %d", replica)
 	}
-	attempt, cancel := context.WithTimeout(ctx, readLimit)
+	attempt, cancel := c.withLimit(ctx, readLimit)
 	defer cancel()
 	page, err := ask(attempt, replica)
 	if err != nil {

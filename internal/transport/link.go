@@ -115,6 +115,8 @@ type link struct {
 	conn   io.ReadWriter // TLS, over socket
 	// heard and spoke say that bytes have come and gone since the last pulse.
 	heard, spoke atomic.Bool
+	// receiving is set from a frame's first byte to its last.
+	receiving atomic.Bool
 	// corked is set while the reader works through frames that came together. It flushes after the last, so
 	// what they cause to be sent leaves together too.
 	corked atomic.Bool
@@ -217,8 +219,12 @@ func (l *link) run(under *socket, conn io.ReadWriter, life liveness, receive fun
 	go l.watch(life, done)
 	reader := bufio.NewReaderSize(noticingReader{conn, &l.heard}, 32<<10)
 	for {
+		if _, err := reader.Peek(1); err != nil {
+			return err
+		}
+		l.receiving.Store(true)
 		f, err := readFrame(reader)
-		if err != nil {
+		if l.receiving.Store(false); err != nil {
 			return err
 		}
 		more := hasWholeFrame(reader)
@@ -233,6 +239,13 @@ func (l *link) run(under *socket, conn io.ReadWriter, life liveness, receive fun
 			l.flush()
 		}
 	}
+}
+
+// Receiving reports whether part of a message has come from the peer, and the rest is awaited.
+func (p *Peer) Receiving() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.link != nil && p.link.receiving.Load()
 }
 
 // A noticingReader notes every byte heard, so that a long frame on a slow link is not taken for silence.
