@@ -80,7 +80,7 @@ func TestWordLeavesOutAValueThatIsOutOfDate(t *testing.T) {
 		{`<checkbox><checked val="1"/><uncheckedState val="004E"/></checkbox>`, "N", nil, []string{"true"}},
 		{
 			`<date fullDate="2031-06-30T00:00:00Z"/>`, "30 June 2031",
-			[]string{"2031-06-30", "2031-06-30T00:00:00", "2031-06-29T22:00:00+00:00", "2031-06-30T07:00:00Z", "30 June 2031"},
+			[]string{"2031-06-30", "2031-06-30T00:00:00", "2031-06-29T22:00:00+00:00", "2031-06-30T15:30:00Z", "2031-06-30+02:00", "30 June 2031"},
 			[]string{"2031-06-29", "2031-07-01T00:00:00Z", "2026-01-31T00:00:00", "31 January 2026", ""},
 		},
 		{`<date/>`, "on renewal", []string{"on renewal"}, []string{"2026-01-31"}},

@@ -99,12 +99,13 @@ func showsTick(box *element, text, value string) bool {
 func isSameDay(a, b string) bool {
 	const farthestZone = 14 * time.Hour
 	first, second := storedTime(a), storedTime(b)
-	return !first.IsZero() && first.Sub(second).Abs() <= farthestZone
+	isWrittenAlike := first.Format(time.DateOnly) == second.Format(time.DateOnly)
+	return !first.IsZero() && (isWrittenAlike || first.Sub(second).Abs() <= farthestZone)
 }
 
 // storedTime returns the zero time for text that is none.
 func storedTime(text string) time.Time {
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", time.DateOnly} {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02Z07:00", time.DateOnly} {
 		if t, err := time.Parse(layout, strings.TrimSpace(text)); err == nil {
 			return t
 		}
