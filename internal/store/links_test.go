@@ -17,6 +17,12 @@ import (
 
 // proxy returns the address of a proxy for target. forward carries what each caller sends, and the connection ends with it.
 func proxy(t testing.TB, target string, forward func(to io.Writer, from io.Reader)) string {
+	return proxyBothWays(t, target, forward, copyAll)
+}
+
+func copyAll(to io.Writer, from io.Reader) { _, _ = io.Copy(to, from) }
+
+func proxyBothWays(t testing.TB, target string, forward, back func(to io.Writer, from io.Reader)) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if !assert.NoError(t, err) {
 		return target
@@ -26,7 +32,7 @@ func proxy(t testing.TB, target string, forward func(to io.Writer, from io.Reade
 		defer caller.Close()
 		if replica, err := net.Dial("tcp", target); err == nil {
 			defer replica.Close()
-			go func() { _, _ = io.Copy(caller, replica) }()
+			go back(caller, replica)
 			forward(replica, caller)
 		}
 	}
