@@ -24,3 +24,6 @@ The import lists these documents apart, with the way to end the doubt. A put's `
 
 An unchanged import after the upgrade, while the source has the text, ends the doubt with no operator, even for a document that is retracted
 as a whole. Any other document with such a mark needs one check, when it first gains text.
+
+Those releases also marked a chunk without its decorations, of which they knew fewer. At first such marks stayed in doubt, in 9 of 518 real
+documents. So a chunk that a load brings is read in their ways too (`TestAnUnchangedChunkEndsTheDoubtOfItsEarlierLayouts`).

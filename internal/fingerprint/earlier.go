@@ -1,6 +1,7 @@
 package fingerprint
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -92,8 +93,36 @@ func (m Marks) Missing(chunks []*picketv1.Chunk, space Space) Marks {
 	if len(whole) == 0 {
 		return setOf(missing).Without(m)
 	}
-	_, elsewhere := doubted.Find(whole)
+	_, elsewhere := doubted.Find(slices.Concat(whole, earlierLayouts(whole)))
 	return Join(setOf(missing), Mark(whole, nil), space.Mark(whole), asCurrent(doubted.Without(elsewhere).list())).Without(m)
+}
+
+var earlierNoteLetter = regexp.MustCompile(`(\pL+\p{Ll}{2}[.,;:!?"'”’]*)(?: ?\((?:[a-z]|[ivx]{2,4})\)| ?\[[a-z]\]|\(\d{1,2}\)|[ᵃᵇᶜᵈᵉᶠᵍʰ])`)
+
+// earlierDecorations differ in their Roman numerals.
+var earlierDecorations = func() (earlier []decoration) {
+	numerals := strings.NewReplacer("[a-z]|"+roman, "[a-z]|[ivx]{1,5}", roman, "[ivx]{1,5}|[IVX]{1,5}")
+	for _, d := range decorations {
+		earlier = append(earlier, decoration{d.mayMatch, regexp.MustCompile(numerals.Replace(d.pattern.String()))})
+	}
+	return earlier
+}()
+
+// earlierLayouts returns some chunks as 0.1.1 and 0.1.2 also marked them. Each knew fewer decorations than the next.
+func earlierLayouts(chunks []*picketv1.Chunk) (layouts []*picketv1.Chunk) {
+	for _, chunk := range chunks {
+		unnoted := plainMark.ReplaceAllStringFunc(chunk.GetText(), withoutPlainMark)
+		unnoted = earlierNoteLetter.ReplaceAllStringFunc(unnoted, func(found string) string {
+			if cited.MatchString(found) {
+				return found
+			}
+			return earlierNoteLetter.ReplaceAllString(found, "$1")
+		})
+		for _, text := range []string{chunk.GetText(), unnoted} {
+			layouts = append(layouts, &picketv1.Chunk{Text: withoutDecorations(text, earlierDecorations)})
+		}
+	}
+	return layouts
 }
 
 // NotServed returns the marks whose text some chunks lack.

@@ -41,3 +41,14 @@ func TestTextThatIsServedAgainLeavesNoDoubt(t *testing.T) {
 	require.False(t, Union(left, left.SettledBy(texts("The excess is £250 for each claim."))).LackParts())
 	require.Empty(t, left.SettledBy(texts("The excess is £500 for each claim.")))
 }
+
+func TestAnUnchangedChunkEndsTheDoubtOfItsEarlierLayouts(t *testing.T) {
+	const clause = "This Agreement shall terminate (i) on the next day, (ii) at noon or (iii) on the removal of the Agent."
+	for release, bare := range map[string]string{
+		"0.1.1": "This Agreement shall terminate (i) on the next day, at noon or (iii) on the removal of the Agent.",
+		"0.1.2": "This Agreement shall terminate on the next day, at noon or (iii) on the removal of the Agent.",
+	} {
+		marks := Union(markAsEarlier(clause), markAsEarlier(bare))
+		require.False(t, Union(marks, marks.Missing(texts(clause), "")).LackParts(), release)
+	}
+}

@@ -14,11 +14,7 @@ import (
 
 // Some of a passage's letters and digits belong to its format: another format leaves them out, or writes others.
 // So a sentence is marked, and looked for, both with and without them. Each pattern's groups are what stays.
-var decorations = []struct {
-	// A text that fails this test is spared the pattern, which is slow.
-	mayMatch func(text string) bool
-	pattern  *regexp.Regexp
-}{
+var decorations = []decoration{
 	// Markdown's pictures, the targets of its links, its raised numbers and its tags.
 	{has("]"), regexp.MustCompile(`!\[[^\]\n]*\]\([^)\n]*\)|\]\((?:[^()\n]|\([^()\n]*\))*\)|\]\[[^\]\n]*\]`)},
 	{has("<"), regexp.MustCompile(`(?i:<sup>\s*(?:<a [^<>]*>)?[\[(]?\d{1,3}(?:, ?\d{1,3})*[\])]?(?:</a>)?\s*</sup>)|</?[a-zA-Z]+(?:\s[^<>]*)?/?>`)},
@@ -29,6 +25,12 @@ var decorations = []struct {
 	{has(")"), regexp.MustCompile(`([:;,] (?:and |or )?)\(?(?:[a-z]|` + roman + `|\d{1,2})\)\s`)},
 	{mayHaveClauseAfterStop, regexp.MustCompile(`(\. )` + clauseNumber)},
 	{mayHaveClauseOnALine, regexp.MustCompile(`(\n[ \t>*_|+-]*)` + clauseNumber)},
+}
+
+type decoration struct {
+	// A text that fails this test is spared the pattern, which is slow.
+	mayMatch func(text string) bool
+	pattern  *regexp.Regexp
 }
 
 // A number without a bracket or a full stop is that of a clause only if a capital follows it.
@@ -69,7 +71,11 @@ func undecorated(text string) string { return withoutMarkup(withoutPlainMarks(te
 
 // withoutMarkup leaves out all decorations but plain digits.
 func withoutMarkup(text string) string {
-	text = "\n" + withoutNoteLetters(text)
+	return withoutDecorations(withoutNoteLetters(text), decorations)
+}
+
+func withoutDecorations(text string, decorations []decoration) string {
+	text = "\n" + text
 	for _, d := range decorations {
 		if d.mayMatch(text) {
 			text = d.pattern.ReplaceAllString(text, "$1$2")

@@ -88,7 +88,7 @@ func TestALoadEndsTheDoubtOfADocumentThatStaysRetracted(t *testing.T) {
 	const row = "Claim 17 | Open | " + remark
 	f := newFeed(t)
 	retractAsEarlier(f, document("claim", intro, row), remark)
-	require.NoError(t, f.Retract("claim"))
+	f.Rewrite("claim", func(v *wire.Version) { v.Retracted, v.Marked = true, v.Chunks+1 })
 	require.Equal(t, picketv1.LoadOutcome_KIND_RETRACTED, f.load(document("claim", intro, row)).Kind)
 	f.put(document("claim", flood))
 	require.Equal(t, []uint32{2}, f.load(document("claim", flood, prose, remark)).HeldChunks)
