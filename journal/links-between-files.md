@@ -55,7 +55,7 @@ past the limit of a write, and read and decoded it several times for each. Each 
 - A retracted chunk is remembered as cut even if it was corrected, so its old text is held back in an unrelated new file.
   Forgetting it whenever its file gained text was tried, and served a clause that moved over two nights.
 - Of a file that an earlier release withdrew, only 24 sentences are known, unless a hold has kept it.
-- Text from another host that a file of this host keeps too counts as copied from that one.
+- Text from another host that a file of this host keeps too counts as copied from that one, until the other host imports.
 - Marks that reach a file outside the import wait for its next import if it has changed, or is on another host.
 - Hashes have 32 bits, so with 100,000 sentences lost and as many gained in a night, two or three links are false. They only close.
 - `alike`, `rivals`, `margin` and `mostPerBand` still choose which file succeeds another. They no longer decide whether restrictions follow.

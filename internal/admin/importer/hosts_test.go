@@ -107,3 +107,69 @@ func TestOnlyTheFirstCopyFromAnotherHostIsClosedAndItStaysLifted(t *testing.T) {
 	require.Empty(t, s.restrictionsOf("doc:share/c.md"))
 	require.True(t, s.servesFlood("legal/a.md"))
 }
+
+func TestAStaleFileWithAnotherHostsTextIsRefusedAsOnOneHost(t *testing.T) {
+	advice := paragraphs("advice", 6)
+	for name, stale := range map[string][]string{"clause": {"x", "y", "z", advice[0]}, "whole": advice} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			s.write("legal/advice.md", advice...)
+			s.write("share/handbook.md", "x", "y", "z")
+			s.loadFromOwnHosts("share", "legal", "share")
+			s.write("share/handbook.md", stale...)
+			s.backdate("share/handbook.md")
+			_, err := importer.Import(t.Context(), host{s, "share"}, []string{s.path("share")}, importer.Options{Folders: true})
+			require.ErrorContains(t, err, `text that is in "legal/advice.md"`)
+			_, onOneHost := s.try(importer.Options{Folders: true}, "share")
+			require.ErrorContains(t, onOneHost, `text that is in "legal/advice.md"`)
+			require.Len(t, servedParagraphs(s)["share/handbook.md"], 3)
+		})
+	}
+}
+
+// withTemplateOnBothHosts walls the folder that has the other host's copy.
+func withTemplateOnBothHosts(t *testing.T) (s *site, terms []string) {
+	s, terms = newSite(t), paragraphs("terms", 4)
+	s.write("share/templates/terms.md", terms...)
+	s.write("legal/index.md", "index")
+	s.write("legal/readme.md", "readme")
+	s.write("legal/smith/terms.md", terms...)
+	s.loadFromOwnHosts("share", "legal")
+	s.relate("folder:legal/smith", "blocked", "user:ben")
+	return s, terms
+}
+
+func TestACopyOfALocalTemplateIsWalledOnlyOnceTheOtherHostsIsGone(t *testing.T) {
+	s, terms := withTemplateOnBothHosts(t)
+	s.write("share/jones/terms.md", terms...)
+	s.write("share/jones/letter.md", "letter")
+	s.loadFromOwnHosts("share", "legal")
+	require.Empty(t, s.restrictionsOf("folder:share/jones"))
+	require.Empty(t, s.restrictionsOf("doc:share/jones/terms.md"))
+
+	s.remove("legal/smith/terms.md")
+	s.loadFromOwnHosts("legal")
+	s.requireWalled("share/jones/terms.md")
+	require.Empty(t, s.restrictionsOf("folder:share/jones"))
+}
+
+func TestATemplateMovesBetweenHostsWithItsFolder(t *testing.T) {
+	s, _ := withTemplateOnBothHosts(t)
+	s.write("legal/smith/advice.md", paragraphs("advice", 4)...)
+	s.loadFromOwnHosts("legal")
+	s.move("legal/smith", "share/matter")
+	s.loadFromOwnHosts("share")
+	require.Contains(t, s.rows(), "folder:share/matter,blocked,user:ben")
+}
+
+func TestAClauseThatBothHostsHadIsWalledByTheImportThatSeesItLeave(t *testing.T) {
+	s := newSite(t)
+	s.writeWith("legal/a.md", floodClause)
+	s.writeWith("share/b.md", floodClause)
+	s.loadFromOwnHosts("legal", "share")
+	s.relate("doc:legal/a.md", "blocked", "user:ben")
+	s.writeWith("legal/a.md", "")
+	s.writeWith("share/c.md", floodClause)
+	s.loadFromOwnHosts("share", "share", "legal")
+	s.requireWalled("share/c.md")
+}

@@ -17,6 +17,8 @@ func (t *Tree) isOnOtherHost(id string) bool {
 
 // doubtOtherHosts marks the copies that may be moves. Text that a file of this host keeps is taken to be from that one.
 func (x *ledger) doubtOtherHosts() {
+	var templated []*link
+	movingFolders := map[Move]bool{}
 	for _, l := range x.links {
 		if l.is(left) || !x.hasText(l.To) || !x.isOnOtherHost(l.From) || isVacant(x.stored[l.From]) {
 			continue
@@ -27,10 +29,32 @@ func (x *ledger) doubtOtherHosts() {
 		}
 		passages := slices.DeleteFunc(x.gained[l.To].Among(x.had(l.From).all), func(hash uint32) bool { return !isOnlyThere(hash) })
 		isTwin := x.gained[l.To] != nil && x.files[l.To].sketch == sketchOf(x.stored[l.From])
-		if isTwin || x.linksAcrossImports(l.From, l.To, passages) {
+		switch {
+		case isTwin && x.hasLocalTwin(l.To):
+			templated = append(templated, l)
+		case isTwin || x.linksAcrossImports(l.From, l.To, passages):
+			l.bond |= mayHaveLeft
+			for _, pair := range x.above(l.Move) {
+				movingFolders[pair] = movingFolders[pair] || l.is(derives)
+			}
+		}
+	}
+	for _, l := range templated { // one that keeps its place among files that may have moved has come with them
+		if slices.ContainsFunc(x.above(l.Move), func(pair Move) bool {
+			return movingFolders[pair] && l.From[len(pair.From):] == l.To[len(pair.To):]
+		}) {
 			l.bond |= mayHaveLeft
 		}
 	}
+}
+
+// hasLocalTwin reports whether a file of this host was stored with an arrival's very text.
+func (x *ledger) hasLocalTwin(id string) bool {
+	return slices.ContainsFunc(x.gained[id], func(hash uint32) bool {
+		return slices.ContainsFunc(x.of[hash].keepers, func(keeper string) bool {
+			return !x.isOnOtherHost(keeper) && sketchOf(x.stored[keeper]) == x.files[id].sketch
+		})
+	})
 }
 
 // matchOtherHosts closes the new files that have the bytes or pages of a file without text on another host.

@@ -67,7 +67,10 @@ func (t *Tree) PathOf(id string) string { return t.files[id].path }
 func (t *Tree) Doubts(ctx context.Context, plan *Plan, stale []string) (map[string]string, error) {
 	sources := map[string][]string{}
 	for _, move := range plan.Moves {
-		sources[move.To] = append(sources[move.To], move.From)
+		// A file on another host may be unchanged, and closed by grants alone. A guess that it has moved excuses nothing.
+		if move.Vacated || !t.isOnOtherHost(move.From) {
+			sources[move.To] = append(sources[move.To], move.From)
+		}
 	}
 	// A file that is as it was stored, here or at the place that it moves from, brings no text.
 	stale = slices.DeleteFunc(slices.Clone(stale), func(id string) bool {
