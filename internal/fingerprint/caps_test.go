@@ -61,3 +61,25 @@ func TestASentenceIsFoundOnceALongFootnoteOnItsAmountChanges(t *testing.T) {
 	positions, _ := Mark(texts(clause+"12 Hail is covered too."), nil).Find(texts(clause+"12", clause+"13", clause, clause+"50."))
 	require.Equal(t, []uint32{0, 1, 2}, positions)
 }
+
+// The twin holds a statement back only if its figure is the same.
+func TestAWrongRateCanBeCorrected(t *testing.T) {
+	rates := []string{"4.25", "4.75", "4.5", "4.7", "4.125", "1250.50", "1250.75"}
+	for _, form := range []string{
+		"- The annual interest rate on arrears is %s", "The exchange rate for this settlement is %s\nAsk us for more.",
+		"| 7 | The charge for each further page is %s | Ask us |", "The charge for each further page is %s Euros.",
+		"The annual interest rate on arrears is %s %%", "The charge for each further page is %s GBP", "The rate for all of this year is %s (fixed)",
+	} {
+		for _, wrong := range rates {
+			marks := Mark(texts(fmt.Sprintf(form, wrong)), texts("Ask us for more.", "1 | Ask us"))
+			for _, right := range rates {
+				positions, _ := marks.Find(texts(fmt.Sprintf(form, right)))
+				require.Equal(t, wrong == right, len(positions) > 0, "%s for %s in %q", right, wrong, form)
+			}
+		}
+	}
+	for _, form := range []string{"The charge for each further page is £1,250.%d", "The charge for each page is 1250.%d Swiss francs in all."} {
+		positions, _ := Mark(texts(fmt.Sprintf(form, 25)), nil).Find(texts(fmt.Sprintf(form, 75)))
+		require.Empty(t, positions, form)
+	}
+}

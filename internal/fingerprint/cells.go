@@ -2,6 +2,7 @@ package fingerprint
 
 import (
 	"iter"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,7 +20,18 @@ var (
 	stockAnswers = wordSet(`yes no y n x na none nil true false ok tbc tbd unknown other new open closed shut pending active inactive`)
 	// headerRule is the line under the header of a table in Markdown.
 	headerRule = regexp.MustCompile(`^[ :|]*-[ :-]*\|[ :|-]*\s*$`)
+	// vagueKey is a row's position, a date, or words that may be a category. Other people's rows have the same.
+	vagueKey = regexp.MustCompile(`^(?:\d{1,3}[.)]?|\d{4}[-/.]\d\d?[-/.]\d\d?|` +
+		`(?:\d\d?[-/.]\d\d?[-/.]|\d\d?[ -]` + month + `[ -]|` + month + ` \d\d?,? )(?:\d\d){1,2}|\pL+(?: \p{Ll}+)*)$`)
 )
+
+const month = `(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*\.?`
+
+// Under a vague key, a row that names somebody else is another row, unless it shares more than one word. So the word is
+// marked as loose, and the row's other cells as witnesses, which hold nothing back by themselves.
+const loose, witness = "|loose", "|witness"
+
+func tagged(cell []byte, tag string) []byte { return slices.Concat(cell, []byte(tag)) }
 
 // rowsOf gives the cells of each line that has several, but for headers.
 func rowsOf(text string) iter.Seq[[]string] {
@@ -81,6 +93,11 @@ func isTerse(cell string) bool {
 		!capitalised.MatchString(words[1])
 }
 
+func isFullName(cell string) bool {
+	words := strings.Fields(cell)
+	return len(words) == 2 && capitalised.MatchString(words[0]) && capitalised.MatchString(words[1])
+}
+
 // cellsOf returns the folded cells of some chunks, in all of their spellings.
 func cellsOf(chunks []*picketv1.Chunk) map[string]bool {
 	cells := map[string]bool{}
@@ -102,23 +119,50 @@ func markRows(text string, served func() map[string]bool) (marks []mark) {
 		if named < 0 || len(fold(strings.Join(row, " "))) < shortSentence {
 			continue
 		}
-		name, number := foldKey(row[named]), foldKey(row[0])
-		isNumbered := len(number) > 0 && countWords(row[0]) == 0
 		if isTerse(row[0]) {
-			marks = append(marks, keyedMark(name, nil))
+			marks = append(marks, keyedMark(foldKey(row[0]), nil))
 		}
-		for i, cell := range row {
-			own := foldCell(cell)
-			if countWords(cell) >= cellWords && len(own) >= shortSentence || !hasOwnWords(cell) || !isTerse(cell) && served()[string(own)] {
-				continue
-			}
-			if i > named {
-				marks = append(marks, keyedMark(name, own))
-			}
-			if isNumbered {
-				marks = append(marks, keyedMark(number, own))
-			}
+		marks = append(marks, markUnderKey(row[named], row[named+1:], named == 0, served)...)
+		if len(foldKey(row[0])) > 0 && countWords(row[0]) == 0 {
+			marks = append(marks, markUnderKey(row[0], row[1:], true, served)...)
 		}
+	}
+	return marks
+}
+
+func markUnderKey(keyCell string, cells []string, isFirst bool, served func() map[string]bool) (marks []mark) {
+	key := foldKey(keyCell)
+	var witnesses, words []mark
+	if isFirst && vagueKey.MatchString(strings.TrimSpace(keyCell)) {
+		witnesses = markWitnesses(key, cells, served())
+	}
+	for _, cell := range cells {
+		switch own := foldCell(cell); {
+		case countWords(cell) >= cellWords && len(own) >= shortSentence || !hasOwnWords(cell) || !isTerse(cell) && served()[string(own)]:
+		case len(witnesses) > 0 && countWords(cell) == 1:
+			words = append(words, keyedMark(key, tagged(own, loose)))
+		default:
+			marks = append(marks, keyedMark(key, own))
+		}
+	}
+	if len(words) == 0 {
+		return marks
+	}
+	return slices.Concat(marks, words, witnesses)
+}
+
+// markWitnesses returns none unless the row has a name and a figure of its own, so that no one change makes it another row.
+func markWitnesses(key []byte, cells []string, served map[string]bool) (marks []mark) {
+	var hasName, hasFigure bool
+	for _, cell := range cells {
+		own := foldCell(cell)
+		if isFigure := len(own) > 0 && countWords(cell) == 0; !served[string(own)] && (isFigure || hasOwnWords(cell)) {
+			marks = append(marks, keyedMark(key, tagged(own, witness)))
+			hasName, hasFigure = hasName || isFullName(cell), hasFigure || isFigure
+		}
+	}
+	if !hasName || !hasFigure {
+		return nil
 	}
 	return marks
 }
@@ -150,9 +194,24 @@ func (f *finder) tryRow(chunk int, row []string) {
 	}
 	whole := span{f.ends[chunk] - len(f.chunk(chunk)), f.ends[chunk]}
 	for key, column := range keys {
+		var words []mark
+		witnesses, hasName := map[mark]bool{}, false
 		for i, cell := range cells {
-			if i != column && len(cell) > 0 && f.affords(len(key)+len(cell), whole) {
-				try(keyedMark([]byte(key), cell))
+			if i == column || len(cell) == 0 || !f.affords(len(key)+len(cell), whole) {
+				continue
+			}
+			try(keyedMark([]byte(key), cell))
+			if m := keyedMark([]byte(key), tagged(cell, loose)); f.wanted[m] {
+				words = append(words, m)
+			}
+			if m := keyedMark([]byte(key), tagged(cell, witness)); f.wanted[m] {
+				witnesses[m] = true
+			}
+			hasName = hasName || isFullName(row[i])
+		}
+		if len(words) > 0 && (!hasName || len(witnesses) > 1) { // the word is one of them
+			for _, m := range slices.AppendSeq(words, maps.Keys(witnesses)) {
+				try(m)
 			}
 		}
 	}

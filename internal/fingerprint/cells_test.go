@@ -123,3 +123,29 @@ func TestASentenceWithANameInItCanBeCorrected(t *testing.T) {
 		require.Empty(t, positions, form)
 	}
 }
+
+// The twin serves a row with the same first cell and word only if that cell tells no rows apart, and the name and the amount are others.
+func TestAnotherPersonsRowMayShareAVagueKeyAndAWord(t *testing.T) {
+	r := rand.New(rand.NewPCG(13, 14))
+	vague := []string{"2026-03-01", "1/3/26", "1 March 2026", "Mar 1, 2026", "3", "12.", "Household"}
+	for range 1000 {
+		first := pick(r, append(vague, "Claim 17", "40017", "user12", "Ada Quillon", "2026/114")...)
+		retracted := strings.Join([]string{first, "John Smith", "Flood", "1200", "Zürich", "open"}, " | ")
+		name, amount := pick(r, "John Smith", "Mary Jones", "Mary Jones", "none"), pick(r, "1200", "900")
+		table := inATable(r, first, name, "Flood", amount, "Zürich", pick(r, "open", "closed"))
+		positions, _ := Mark(texts(retracted), texts("Claim 2 | Zürich")).Find(texts(table))
+		isAnother := slices.Contains(vague, first) && name == "Mary Jones" && amount == "900"
+		require.Equal(t, isAnother, len(positions) == 0, "%q as %q", retracted, table)
+	}
+}
+
+func TestARowWithANewHandlerIsStillTheSameRow(t *testing.T) {
+	for retracted, later := range map[string]string{
+		"Quillon | John Smith | Fraud":      "Quillon | Mary Jones | Fraud",
+		"Quillon | Jane Doe | Fraud | 1200": "Quillon | Mary Jones | Fraud | 900",
+		"17 | John Smith | Fraud | 500":     "17 | Mary Jones | Fraud | 500",
+	} {
+		positions, _ := Mark(texts(retracted), texts("Able | Jane Doe | Hail | 500")).Find(texts(later))
+		require.NotEmpty(t, positions, retracted)
+	}
+}

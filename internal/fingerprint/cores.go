@@ -25,7 +25,7 @@ func coresIn(chunks []*picketv1.Chunk) iter.Seq[core] {
 			var cores []core
 			for _, whole := range writtenSentences(unaccented(withoutMarkup(withoutMarksWhere(chunk.GetText(), isLikelyMark)))) {
 				cores = append(cores, coresOf(whole)...)
-				if parted := withoutMarksOnFigures(whole); parted != whole {
+				if parted := withoutMarksOnFigures(whole, endsAStatement); parted != whole {
 					for _, part := range writtenSentences(parted) {
 						cores = append(cores, coresOf(part)...)
 					}

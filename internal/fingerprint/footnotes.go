@@ -87,6 +87,53 @@ func withoutNoteLetters(text string) string {
 	}
 }
 
+// statementBytes is enough for the words of a statement.
+const statementBytes = 128
+
+// withoutMarksOnFigures leaves out the decimals that may end a sentence and pass a test, which gets the text around them too.
+func withoutMarksOnFigures(text string, test func(before, digits, after string) bool) string {
+	if !anyAfter(text, ".", startsWithDigit) {
+		return text
+	}
+	var out strings.Builder
+	copied := 0
+	for _, at := range markOnFigure.FindAllStringSubmatchIndex(text, -1) {
+		before, after := text[max(0, at[0]-statementBytes):at[2]], text[at[3]:]
+		if test(before, text[at[2]:at[3]], after[:min(len(after), statementBytes)]) && beginsAnew(after) {
+			out.WriteString(text[copied:at[2]])
+			copied = at[3]
+		}
+	}
+	return out.String() + text[copied:]
+}
+
+// endsAStatement is the test for comparing files.
+func endsAStatement(before, _, _ string) bool {
+	cells := strings.FieldsFunc(before, isCellBreak)
+	return isStatement(cells[len(cells)-1])
+}
+
+// A figure needsNoUnit if it has a currency's sign or is a year. After any other, a capital may begin "Swiss francs".
+var (
+	needsNoUnit = regexp.MustCompile(`(?:\p{Sc} ?[\d,]+|\b(?:19|20)\d\d)\.$`)
+	hundreds    = regexp.MustCompile(`\d{3}\.$`)
+)
+
+// areUnlikeDecimals is the test for retracted text, in which other decimals are usually the correction. It needs
+// another sentence to follow on the line, or else a lone digit on a sum of money or a large figure.
+func areUnlikeDecimals(before, digits, after string) bool {
+	isLone, isWhole := len(digits) == 1, needsNoUnit.MatchString(before)
+	if isLone && (isWhole || hundreds.MatchString(before)) {
+		return true
+	}
+	if end := strings.IndexFunc(after, func(r rune) bool { return r == '\n' || isCellBreak(r) }); end >= 0 {
+		after = after[:end]
+	}
+	words := strings.Fields(after)
+	return len(words) > 1 && (openers[words[0]] ||
+		(isLone || isWhole) && capitalised.MatchString(words[0]) && (endsWithStop(after) || isStatement(after)))
+}
+
 func withoutPlainMarks(text string) string {
 	return withoutMarksWhere(text, func(_, _ string) bool { return true })
 }
@@ -170,25 +217,6 @@ func beginsAnew(rest string) bool {
 
 // markOnFigure's group is the mark.
 var markOnFigure = regexp.MustCompile(`\d\.(` + markDigits + `)(?:\s|$)`)
-
-// withoutMarksOnFigures leaves out what seem to be the decimals of a figure that ends a statement with no other full stop.
-func withoutMarksOnFigures(text string) string {
-	// reach is enough bytes for the words of a statement.
-	const reach = 128
-	if !anyAfter(text, ".", startsWithDigit) {
-		return text
-	}
-	var out strings.Builder
-	copied := 0
-	for _, at := range markOnFigure.FindAllStringSubmatchIndex(text, -1) {
-		cells := strings.FieldsFunc(text[max(0, at[0]-reach):at[2]], isCellBreak)
-		if isStatement(cells[len(cells)-1]) && beginsAnew(text[at[3]:]) {
-			out.WriteString(text[copied:at[2]])
-			copied = at[3]
-		}
-	}
-	return out.String() + text[copied:]
-}
 
 func withoutPlainMark(word string) string {
 	if code.MatchString(word) {
@@ -384,26 +412,19 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 	}
 }
 
-// Decimals may be a footnote's mark after a full stop, unless another stop or more of their sentence follows.
-// Retracted text is marked without them only if they are one digit or end a statement, since two are usually a price's.
-var (
-	falseDecimals = regexp.MustCompile(`(\d\.)\d{1,3}` + sentenceIsOver)
-	falseTenths   = regexp.MustCompile(`(\d\.)\d` + sentenceIsOver)
-)
+// falseDecimals may be a footnote's mark after a full stop, since no other stop and no more of their sentence follows.
+var falseDecimals = regexp.MustCompile(`(\d\.)\d{1,3}(\s+[^\s\p{Ll}]|\s*$| *\t|\s*\n[^\n|\t]*[|\t])`)
 
-const sentenceIsOver = `(\s+[^\s\p{Ll}]|\s*$| *\t|\s*\n[^\n|\t]*[|\t])`
-
-// withoutDecimals applies one of those patterns, unless no digit follows a point.
-func withoutDecimals(pattern *regexp.Regexp, text string) string {
+func withoutDecimals(text string) string {
 	if !anyAfter(text, ".", startsWithDigit) {
 		return text
 	}
-	return pattern.ReplaceAllString(text, "$1$2")
+	return falseDecimals.ReplaceAllString(text, "$1$2")
 }
 
 // findBeforeDecimals looks for a marked sentence that ends with a number, which its footnote's mark seems to continue.
 func (f *finder) findBeforeDecimals(marks []mark, chunks []*picketv1.Chunk) {
-	parted, changed := rewritten(chunks, func(text string) string { return withoutDecimals(falseDecimals, text) })
+	parted, changed := rewritten(chunks, withoutDecimals)
 	if !changed {
 		return
 	}

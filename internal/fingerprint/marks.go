@@ -229,7 +229,7 @@ func markLayouts(text string) []mark {
 	if bare != text {
 		marks = append(marks, markSentences(bare)...)
 	}
-	if parted := withoutMarksOnFigures(withoutDecimals(falseTenths, bare)); parted != bare {
+	if parted := withoutMarksOnFigures(bare, areUnlikeDecimals); parted != bare {
 		marks = append(marks, markSentences(parted)...)
 	}
 	return marks

@@ -11,5 +11,5 @@
 - **Cost.** Real contracts and policies have 25% more passages, which take twice as long. 70 pairs of them share a passage that no third has, against 64.
   Taking every double space for a gap between columns gave 82% more passages, since justified text is full of them.
   1.7% of their sentences have so many parts that a copy counts as four sentences, and so takes on that text's retraction.
-  A statement that ends with pence and no full stop is the same with other pence.
+  A statement that ends with pence and no full stop links files whatever its pence, but [can be corrected](corrected-rate-is-held-back.md).
   A cell of up to five words and 39 letters with no full stop links no files: nothing tells it from a state such as "Awaiting loss adjuster report".
