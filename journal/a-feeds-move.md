@@ -12,10 +12,15 @@ A date on the old id may be meant for the document that moved, or for a newcomer
 | The gateway compares the chunks with the stored ones | It needs a shard, and the store forgot the answer by the next night |
 | Move the link whenever the words are the same | Purges follow links, and two documents may differ only in their metadata |
 | A likeness of sketches | Two claims on one form are alike, so a newcomer would expire the other |
-| **A digest of the words in each record, and those that moved in the link** | It works for any write, in any order |
+| A digest of the words in each record, and those that moved in the link | Notes and edits each needed a case of their own, and a put with both fell between them |
+| A sketch that shows whether the old names and numbers are all still there | A claim that only adds a name in a form's blank would expire the other |
+| **A put is of the moved document if its text, less a note, is an edit of one that the link knows** | One test for every put, with a date or without |
 
 Likeness counts only between texts with the same names and numbers (`internal/wording`). An old id where those have changed, beyond a note
-at either end, is taken for a newcomer. `SetExpiry` on it reaches both.
+at its ends, is [taken for a newcomer](bugs/expiry-of-old-id-with-other-name-misses-new-id.md). `SetExpiry` on it reaches both.
+
+A repeated date is news only if another document has had a date at the old id in between. The link records that. I first inferred it
+from the record's text, and any text that wasn't recognised then expired a renewal.
 
 ## Which text it means
 

@@ -167,7 +167,7 @@ type Version struct {
 	ReplacedDigest []byte `protobuf:"bytes,33,opt,name=replaced_digest,json=replacedDigest,proto3" json:"replaced_digest,omitempty"`
 	// A digest of the words that any put last sent. Release 0.1.2 stored none.
 	TextDigest []byte `protobuf:"bytes,34,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
-	// What package wording makes of those words, unless a load of files sent them.
+	// What package wording makes of those words.
 	Wording []byte `protobuf:"bytes,45,opt,name=wording,proto3" json:"wording,omitempty"`
 	// A file's fingerprint.Sketch.
 	Sketch []byte `protobuf:"bytes,13,opt,name=sketch,proto3" json:"sketch,omitempty"`
@@ -1760,8 +1760,11 @@ type MoveRecord struct {
 	Awaited bool `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// A feed named the old id, which had other text: it may have been given to another document by then.
 	Doubted bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
-	// Of a feed's move: the text_digest of the version that arrived, and of the one that left once that is replaced.
+	// The text_digest and wording of the version that arrived, of the one that left once that is replaced, and of its edits.
 	TextDigests [][]byte `protobuf:"bytes,10,rep,name=text_digests,json=textDigests,proto3" json:"text_digests,omitempty"`
+	Wordings    [][]byte `protobuf:"bytes,40,rep,name=wordings,proto3" json:"wordings,omitempty"`
+	// The last date that was named for the old id came with another document.
+	Displaced bool `protobuf:"varint,41,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// Of a transfer: the lowest hashes of the sentences that went over this link.
 	Passages []uint32 `protobuf:"fixed32,11,rep,packed,name=passages,proto3" json:"passages,omitempty"`
 	// Release 0.1.2 kept one record for two ids, so this may also stand for moves of the old id's earlier files.
@@ -1848,6 +1851,20 @@ func (x *MoveRecord) GetTextDigests() [][]byte {
 		return x.TextDigests
 	}
 	return nil
+}
+
+func (x *MoveRecord) GetWordings() [][]byte {
+	if x != nil {
+		return x.Wordings
+	}
+	return nil
+}
+
+func (x *MoveRecord) GetDisplaced() bool {
+	if x != nil {
+		return x.Displaced
+	}
+	return false
 }
 
 func (x *MoveRecord) GetPassages() []uint32 {
@@ -2189,8 +2206,10 @@ type VersionCommand_Put struct {
 	// The expiry that a document names, and its load's source, if any. They also bind the ids that it has moved to.
 	NamedExpiry *int64 `protobuf:"varint,30,opt,name=named_expiry,json=namedExpiry,proto3,oneof" json:"named_expiry,omitempty"`
 	NamedBy     string `protobuf:"bytes,31,opt,name=named_by,json=namedBy,proto3" json:"named_by,omitempty"`
-	// With named_expiry: the text digests of the document without the chunks that may have been added to it as a note.
-	ShorterTexts  [][]byte `protobuf:"bytes,40,rep,name=shorter_texts,json=shorterTexts,proto3" json:"shorter_texts,omitempty"`
+	// From wording.Cores, if the document has a date, or may change the words of a stored one.
+	Cores [][]byte `protobuf:"bytes,41,rep,name=cores,proto3" json:"cores,omitempty"`
+	// Those of moved_from that the feed has named before, and whose present text the document gets only now.
+	MergedAgain   []string `protobuf:"bytes,60,rep,name=merged_again,json=mergedAgain,proto3" json:"merged_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2386,9 +2405,16 @@ func (x *VersionCommand_Put) GetNamedBy() string {
 	return ""
 }
 
-func (x *VersionCommand_Put) GetShorterTexts() [][]byte {
+func (x *VersionCommand_Put) GetCores() [][]byte {
 	if x != nil {
-		return x.ShorterTexts
+		return x.Cores
+	}
+	return nil
+}
+
+func (x *VersionCommand_Put) GetMergedAgain() []string {
+	if x != nil {
+		return x.MergedAgain
 	}
 	return nil
 }
@@ -3067,7 +3093,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\fR\x06target\x12\x1a\n" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
-	"\trestricts\x18\x06 \x01(\bR\trestricts\"\xfa\x14\n" +
+	"\trestricts\x18\x06 \x01(\bR\trestricts\"\x8e\x15\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -3081,7 +3107,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
 	"\adry_run\x18> \x01(\bR\x06dryRun\x12\x12\n" +
 	"\x04also\x18F \x03(\tR\x04also\x12\x14\n" +
-	"\x05spare\x18G \x03(\tR\x05spare\x1a\xe5\x06\n" +
+	"\x05spare\x18G \x03(\tR\x05spare\x1a\xf9\x06\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -3109,8 +3135,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\rabsent_givers\x183 \x03(\tR\fabsentGivers\x12%\n" +
 	"\x0eearlier_takers\x184 \x03(\tR\rearlierTakers\x12&\n" +
 	"\fnamed_expiry\x18\x1e \x01(\x03H\x01R\vnamedExpiry\x88\x01\x01\x12\x19\n" +
-	"\bnamed_by\x18\x1f \x01(\tR\anamedBy\x12#\n" +
-	"\rshorter_texts\x18( \x03(\fR\fshorterTextsB\x13\n" +
+	"\bnamed_by\x18\x1f \x01(\tR\anamedBy\x12\x14\n" +
+	"\x05cores\x18) \x03(\fR\x05cores\x12!\n" +
+	"\fmerged_again\x18< \x03(\tR\vmergedAgainB\x13\n" +
 	"\x11_expected_versionB\x0f\n" +
 	"\r_named_expiry\x1ae\n" +
 	"\x06CopyOf\x12\x0e\n" +
@@ -3198,7 +3225,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\boutlived\x18\t \x03(\tR\boutlived\x12)\n" +
 	"\x10spared_documents\x18\n" +
 	" \x03(\tR\x0fsparedDocumentsB\x10\n" +
-	"\x0e_first_written\"\xe5\x03\n" +
+	"\x0e_first_written\"\x9f\x04\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
@@ -3208,6 +3235,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\adoubted\x18\x05 \x01(\bR\adoubted\x12!\n" +
 	"\ftext_digests\x18\n" +
 	" \x03(\fR\vtextDigests\x12\x1a\n" +
+	"\bwordings\x18( \x03(\fR\bwordings\x12\x1c\n" +
+	"\tdisplaced\x18) \x01(\bR\tdisplaced\x12\x1a\n" +
 	"\bpassages\x18\v \x03(\aR\bpassages\x12\x1d\n" +
 	"\n" +
 	"may_repeat\x18\f \x01(\bR\tmayRepeat\x12\x1c\n" +

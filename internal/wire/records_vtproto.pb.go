@@ -1226,6 +1226,17 @@ func (m *VersionCommand_Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MergedAgain) > 0 {
+		for iNdEx := len(m.MergedAgain) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MergedAgain[iNdEx])
+			copy(dAtA[i:], m.MergedAgain[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MergedAgain[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.EarlierTakers) > 0 {
 		for iNdEx := len(m.EarlierTakers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.EarlierTakers[iNdEx])
@@ -1259,15 +1270,15 @@ func (m *VersionCommand_Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
-	if len(m.ShorterTexts) > 0 {
-		for iNdEx := len(m.ShorterTexts) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ShorterTexts[iNdEx])
-			copy(dAtA[i:], m.ShorterTexts[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ShorterTexts[iNdEx])))
+	if len(m.Cores) > 0 {
+		for iNdEx := len(m.Cores) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Cores[iNdEx])
+			copy(dAtA[i:], m.Cores[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Cores[iNdEx])))
 			i--
 			dAtA[i] = 0x2
 			i--
-			dAtA[i] = 0xc2
+			dAtA[i] = 0xca
 		}
 	}
 	if len(m.NamedBy) > 0 {
@@ -2593,6 +2604,29 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Displaced {
+		i--
+		if m.Displaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.Wordings) > 0 {
+		for iNdEx := len(m.Wordings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Wordings[iNdEx])
+			copy(dAtA[i:], m.Wordings[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Wordings[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.Belated {
 		i--
 		if m.Belated {
@@ -3282,8 +3316,8 @@ func (m *VersionCommand_Put) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.ShorterTexts) > 0 {
-		for _, b := range m.ShorterTexts {
+	if len(m.Cores) > 0 {
+		for _, b := range m.Cores {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3302,6 +3336,12 @@ func (m *VersionCommand_Put) SizeVT() (n int) {
 	}
 	if len(m.EarlierTakers) > 0 {
 		for _, s := range m.EarlierTakers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.MergedAgain) > 0 {
+		for _, s := range m.MergedAgain {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3818,6 +3858,15 @@ func (m *MoveRecord) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Through))
 	}
 	if m.Belated {
+		n += 3
+	}
+	if len(m.Wordings) > 0 {
+		for _, b := range m.Wordings {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Displaced {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7456,9 +7505,9 @@ func (m *VersionCommand_Put) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NamedBy = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 40:
+		case 41:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShorterTexts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Cores", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -7485,8 +7534,8 @@ func (m *VersionCommand_Put) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ShorterTexts = append(m.ShorterTexts, make([]byte, postIndex-iNdEx))
-			copy(m.ShorterTexts[len(m.ShorterTexts)-1], dAtA[iNdEx:postIndex])
+			m.Cores = append(m.Cores, make([]byte, postIndex-iNdEx))
+			copy(m.Cores[len(m.Cores)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
@@ -7583,6 +7632,38 @@ func (m *VersionCommand_Put) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.EarlierTakers = append(m.EarlierTakers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedAgain", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MergedAgain = append(m.MergedAgain, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -10886,6 +10967,58 @@ func (m *MoveRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Belated = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wordings", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Wordings = append(m.Wordings, make([]byte, postIndex-iNdEx))
+			copy(m.Wordings[len(m.Wordings)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Displaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

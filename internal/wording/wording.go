@@ -7,9 +7,9 @@ package wording
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -25,36 +25,91 @@ const (
 	size = bins + 4
 )
 
-// Of returns nil for a text without words.
-func Of(chunks []*picketv1.Chunk) []byte {
-	var least [bins]uint64
-	var particulars []uint64
-	var previous, sum uint64
-	wording := make([]byte, bins, size)
+// A word is hashed without the marks around it.
+type word struct {
+	hash uint64
+	// firstFrom is the least position from which a particular is the first of its kind. Other words have math.MaxInt.
+	firstFrom int
+	// before is what divides it from the word before.
+	before gap
+}
+
+func wordsOf(chunks []*picketv1.Chunk) (words []word) {
+	after, next := map[uint64]int{}, space
 	for _, chunk := range chunks {
-		for word := range strings.FieldsSeq(chunk.GetText()) {
-			if word = strings.TrimFunc(word, unicode.IsPunct); word == "" {
-				continue
+		for line := range strings.FieldsFuncSeq(chunk.GetText(), func(r rune) bool { return r == '\n' || r == '\r' }) {
+			for field := range fields(line) {
+				text := strings.TrimLeftFunc(field, unicode.IsPunct)
+				if len(text) < len(field) {
+					next = max(next, pause)
+				}
+				if text = strings.TrimRightFunc(text, unicode.IsPunct); text != "" {
+					w := word{xxh3.HashString(text), math.MaxInt, next}
+					if strings.ContainsFunc(text, isParticular) {
+						w.firstFrom, after[w.hash] = after[w.hash], len(words)+1
+					}
+					words, next = append(words, w), space
+				}
+				next = max(next, gapAfter(field))
 			}
-			hash := xxh3.HashString(word)
-			if strings.ContainsFunc(word, isParticular) {
-				particulars = append(particulars, hash)
-			}
-			pair := hash ^ bits.RotateLeft64(previous, 17)
-			if bin := pair % bins; wording[bin] == 0 || pair < least[bin] {
-				least[bin], wording[bin] = pair, 1+byte(pair/bins%math.MaxUint8)
-			}
-			previous = hash
+			next = stop
 		}
 	}
-	if previous == 0 {
+	return words
+}
+
+// fields splits a line at its spaces, and after the marks that need none.
+func fields(line string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for field := range strings.FieldsSeq(line) {
+			start, ended := 0, false
+			for i, r := range field {
+				if ended {
+					if !yield(field[start:i]) {
+						return
+					}
+					start = i
+				}
+				ended = r > unicode.MaxLatin1 && (r == '—' || unicode.In(r, unicode.Terminal_Punctuation, unicode.Ps, unicode.Pe))
+			}
+			if !yield(field[start:]) {
+				return
+			}
+		}
+	}
+}
+
+// A sketch is the wording of the words from start to end.
+type sketch struct {
+	start, end    int
+	least         [bins]uint64
+	pairs         [bins]byte
+	previous, sum uint64
+}
+
+// extend moves the end on, and returns the wording.
+func (s *sketch) extend(words []word, end int) []byte {
+	for ; s.end < end; s.end++ {
+		w := words[s.end]
+		if w.firstFrom <= s.start {
+			s.sum += w.hash
+		}
+		pair := w.hash ^ bits.RotateLeft64(s.previous, 17)
+		if bin := pair % bins; s.pairs[bin] == 0 || pair < s.least[bin] {
+			s.least[bin], s.pairs[bin] = pair, 1+byte(pair/bins%math.MaxUint8)
+		}
+		s.previous = w.hash
+	}
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, size), s.pairs[:]...), uint32(s.sum))
+}
+
+// Of returns nil for a text without words.
+func Of(chunks []*picketv1.Chunk) []byte {
+	words := wordsOf(chunks)
+	if len(words) == 0 {
 		return nil
 	}
-	slices.Sort(particulars)
-	for _, hash := range slices.Compact(particulars) {
-		sum += hash
-	}
-	return binary.BigEndian.AppendUint32(wording, uint32(sum))
+	return new(sketch).extend(words, len(words))
 }
 
 // isParticular reports whether a word with a character may be a name or a number. In a script without capitals, any may.

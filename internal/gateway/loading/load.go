@@ -43,6 +43,9 @@ type load struct {
 func (l *load) plan(ctx context.Context) (step, error) {
 	l.latest, l.next = l.stored.of[l.doc.GetId()], l.put.Version
 	l.outcome, l.next.Digest = &picketv1.LoadOutcome{}, fingerprint.Digest(l.doc)
+	if err := l.findSecondMerges(ctx); err != nil {
+		return step{}, err
+	}
 	l.findGivers()
 	if err := l.findSkipped(ctx); err != nil {
 		return step{}, err
@@ -275,7 +278,7 @@ func (l *load) confirm() step {
 		}
 	}
 	put := &wire.VersionCommand_Put{
-		Id: l.doc.GetId(), NamedExpiry: l.put.NamedExpiry, NamedBy: l.put.NamedBy, ShorterTexts: l.put.ShorterTexts,
+		Id: l.doc.GetId(), NamedExpiry: l.put.NamedExpiry, NamedBy: l.put.NamedBy, Cores: l.put.Cores,
 		GiversPutFirst: l.put.GiversPutFirst, AbsentGivers: l.put.AbsentGivers,
 	}
 	return step{put: put, outcome: l.outcome, read: l.named(), confirmed: seen}

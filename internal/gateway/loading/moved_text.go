@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"slices"
 	"unicode"
 	"unicode/utf8"
 
@@ -14,36 +13,19 @@ import (
 	"larkmoor.example/picket/internal/wording"
 )
 
-const (
-	// textDigestSize is enough to tell apart the versions of one id.
-	textDigestSize = 8
-	// A note that is added to a document has up to so many phrases, before its text or after it.
-	noteBefore, noteAfter = 8, 24
-)
+// textDigestSize is enough to tell apart the versions of one id.
+const textDigestSize = 8
 
-// wordsOf returns a document's words without the spaces, and the offsets at which its phrases and chunks end.
-func wordsOf(doc *picketv1.Document) (words []byte, ends []int) {
+// wordsOf returns a document's words without the spaces.
+func wordsOf(doc *picketv1.Document) (words []byte) {
 	for _, chunk := range doc.GetChunks() {
-		var last rune
-		for _, r := range chunk.GetText() + "\n" {
-			if len(words) > 0 && endsPhrase(last, r) {
-				ends = append(ends, len(words))
-			}
-			if last = r; !unicode.IsSpace(r) {
+		for _, r := range chunk.GetText() {
+			if !unicode.IsSpace(r) {
 				words = utf8.AppendRune(words, r)
 			}
 		}
 	}
-	return words, slices.Compact(ends)
-}
-
-// endsPhrase reports whether a note may begin or end between two characters: at the end of a line, after a word that
-// ends in any mark but a comma, or after a full stop or a bracket of a script that has no spaces.
-func endsPhrase(last, next rune) bool {
-	if unicode.IsSpace(next) {
-		return next == '\n' || next == '\r' || last != ',' && unicode.IsPunct(last)
-	}
-	return last > unicode.MaxLatin1 && unicode.In(last, unicode.Sentence_Terminal, unicode.Pe)
+	return words
 }
 
 func digestOf(words []byte) []byte {
@@ -54,25 +36,10 @@ func digestOf(words []byte) []byte {
 // textDigest stands for a document's words, whatever its title, metadata, spacing and division into chunks.
 // The store tells by it whether an old id still has the text that has moved. It is nil if there are no words.
 func textDigest(doc *picketv1.Document) []byte {
-	if words, _ := wordsOf(doc); len(words) > 0 {
+	if words := wordsOf(doc); len(words) > 0 {
 		return digestOf(words)
 	}
 	return nil
-}
-
-// shorterTexts returns the digests that a document would have without a note at its start or at its end.
-func shorterTexts(doc *picketv1.Document) (digests [][]byte) {
-	words, ends := wordsOf(doc)
-	ends = ends[:max(len(ends)-1, 0)]
-	for _, end := range ends[:min(len(ends), noteBefore)] {
-		digests = append(digests, digestOf(words[end:]))
-	}
-	hash, hashed := sha256.New(), 0
-	for _, end := range ends[max(len(ends)-noteAfter, 0):] {
-		hash.Write(words[hashed:end])
-		digests, hashed = append(digests, hash.Sum(nil)[:textDigestSize]), end
-	}
-	return digests
 }
 
 // noteMovedText gives a text digest to the earlier ids that release 0.1.2 stored without one.

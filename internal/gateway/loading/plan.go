@@ -165,14 +165,12 @@ func (s Service) planDocument(
 		Reinstate:       doc.GetReinstate(),
 		Version: &wire.Version{
 			Chunks: uint32(len(doc.GetChunks())), Expires: Micros(doc.GetExpiresAt()), SourceVersion: doc.SourceVersion,
-			Origin: wire.Version_ORIGIN_NAMED, TextDigest: textDigest(doc),
+			Origin: wire.Version_ORIGIN_NAMED, TextDigest: textDigest(doc), Wording: wording.Of(doc.GetChunks()),
 		},
 	}
-	if !req.GetLoad().GetFiles() {
-		put.Version.Wording = wording.Of(doc.GetChunks())
-	}
-	if put.Version.Expires != nil {
-		put.ShorterTexts = shorterTexts(doc)
+	latest := stored.of[doc.GetId()] // a plain put may not have read it
+	if req.GetLoad() == nil || put.Version.Expires != nil || latest != nil && !slices.Equal(latest.TextDigest, put.Version.TextDigest) {
+		put.Cores = wording.Cores(doc.GetChunks())
 	}
 	if text := cmp.Or(doc.GetBasedOn(), req.GetBasedOn()); text != "" {
 		basis, err := s.Backend.Point(text)

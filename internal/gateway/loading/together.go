@@ -99,9 +99,9 @@ type texts struct {
 // takesNext also knows a shift that adds the same header or footer to each text, even if the one before can't be read.
 func (t texts) takesNext(from, to string) bool {
 	if givers := giversOf(t.next[from]); len(givers) == 1 && t.changes[givers[0]].IsUnread {
-		left, _ := wordsOf(t.old[from])
-		taken, _ := wordsOf(t.next[to])
-		come, _ := wordsOf(t.next[from])
+		left := wordsOf(t.old[from])
+		taken := wordsOf(t.next[to])
+		come := wordsOf(t.next[from])
 		header, footer, isWhole := bytes.Cut(taken, left)
 		come, hasHeader := bytes.CutPrefix(come, header)
 		come, hasFooter := bytes.CutSuffix(come, footer)

@@ -20,74 +20,81 @@ func (w *writer) shareExpiries(notes []*wire.VersionCommand_Note) {
 	}
 }
 
-// forwardExpiries follows a command's puts. A feed or a program may still know a document by an id that it has moved
-// from, so the date that a put names binds the document's present places too. It postpones none, and confirms them all.
+// A feed or a program may still know a document by an id that it has moved from. One rule says what its date reaches:
+//
+//	A put is of the document that moved if its text, less any note at its ends, is an edit of a text that the link knows.
+//
+// The link learns each such text, whether or not it has a date. Package wording says what notes and edits are.
+
+// isOfMove applies the rule to a put on a link's old id, which has the record latest.
+func (w *writer) isOfMove(p *wire.VersionCommand_Put, latest *wire.Version, l link) bool {
+	matches := wording.IsEdit
+	if l.Kind != named || len(p.MovedFrom) > 0 || !w.hasMovedText(latest, l) && w.isRefilled(l) {
+		matches = bytes.Equal // the file has left, or the feed has said that this text is from elsewhere
+	}
+	return wording.AnyCore(p.Cores, append(slices.Clip(l.Wordings), w.load(l.to).Wording), matches)
+}
+
+// isRefilled reports whether a document has moved to a link's old id since.
+func (w *writer) isRefilled(l link) bool {
+	return slices.ContainsFunc(w.linksTo(l.from), func(in link) bool { return in.First > l.Last })
+}
+
+// forwardExpiries follows a command's puts. The date that one names binds the present places of its document.
+// It postpones none, and confirms them all.
 func (w *writer) forwardExpiries(puts []*wire.VersionCommand_Put) {
 	for _, p := range puts {
 		if p.NamedExpiry == nil || w.protocol3 {
 			continue
 		}
-		old := w.load(p.Id)
-		if old.Written == w.tx.Revision() {
-			w.rememberNotedText(p, old)
+		old, k := w.load(p.Id), w.newWalk()
+		isNews, counts := old.ExpiryWritten == w.tx.Revision(), p.NamedBy != "" || old.Written == w.tx.Revision()
+		for _, l := range w.linksFrom(p.Id) {
+			reaches := l.isMove() && (w.hasMovedText(old, l) || w.isOfMove(p, old, l))
+			if reaches {
+				k.follow(l, true)
+				isNews = isNews || l.Displaced
+			}
+			if l.isMove() && counts && l.Displaced == reaches {
+				w.changeLink(l, func() { l.Displaced = !reaches })
+			}
 		}
-		for _, place := range w.placesOfText(p.Id, p.ShorterTexts) {
-			w.bindExpiry(place.id, p, old)
+		for _, place := range presentAmong(k.onward()) {
+			if place.id == p.Id || k.isNewcomer(place, p.Id) {
+				continue
+			}
+			if counts { // or source_version has kept a plain put out
+				w.bindExpiry(place.id, p, isNews)
+			}
 			w.confirm(place.id)
 		}
 	}
 }
 
-// rememberNotedText tells the links of a put's id that its record has their text with a note. Only the put shows that,
-// and the next one would otherwise take the record for a newcomer's, and the same date for news.
-func (w *writer) rememberNotedText(p *wire.VersionCommand_Put, v *wire.Version) {
-	for _, l := range w.linksFrom(p.Id) {
-		if l.isMove() && !w.hasMovedText(v, l) && w.isAnyMovedText(p.ShorterTexts, l) {
-			w.changeLink(l, func() { l.addTextOf(v) })
-		}
-	}
-}
-
-// placesOfText returns where the text that an id has now has moved to. An id that has got other text since a move
-// may be another document's, unless one of the shorter texts shows that a note has only been added.
-func (w *writer) placesOfText(id string, shorter [][]byte) []place {
-	k := w.newWalk()
-	for _, l := range w.linksFrom(id) {
-		if l.isMove() && (w.hasMovedText(w.load(id), l) || w.isAnyMovedText(shorter, l)) {
-			k.follow(l, true)
-		}
-	}
-	return slices.DeleteFunc(presentAmong(k.onward()), func(p place) bool { return p.id == id || k.isNewcomer(p, id) })
-}
-
-// hasMovedText takes the record of a link's old id.
+// hasMovedText reports whether a record of a link's old id has a text that the link has learned, or that of its new id.
 func (w *writer) hasMovedText(v *wire.Version, l link) bool {
-	return l.Last == v.Number || w.isMovedText(v, l)
+	return l.Last == v.Number || isAmong(l.TextDigests, v.TextDigest) || haveSameWords(v, w.load(l.to))
 }
 
-// isMovedText reports whether a record has a link's text as it left, as it arrived, or as it is now.
-func (w *writer) isMovedText(v *wire.Version, l link) bool {
-	return l.knowsTextOf(v) || haveSameWords(v, w.load(l.to))
+func isAmong(known [][]byte, text []byte) bool {
+	return slices.ContainsFunc(known, func(other []byte) bool { return bytes.Equal(other, text) })
 }
 
-func (w *writer) isAnyMovedText(digests [][]byte, l link) bool {
-	return slices.ContainsFunc(digests, func(text []byte) bool { return w.isMovedText(&wire.Version{TextDigest: text}, l) })
-}
-
-func (l link) knowsTextOf(v *wire.Version) bool {
-	return slices.ContainsFunc(l.TextDigests, func(digest []byte) bool { return bytes.Equal(digest, v.TextDigest) })
+func (l link) addTextOf(v *wire.Version) {
+	l.TextDigests, l.Wordings = withText(l.TextDigests, v.TextDigest), withText(l.Wordings, v.Wording)
 }
 
 // mostTexts bounds a link whose old id is edited without end. It keeps the first texts, and the latest.
-const mostTexts = 128
+const mostTexts = 32
 
-func (l link) addTextOf(v *wire.Version) {
-	if len(v.TextDigest) > 0 && !l.knowsTextOf(v) {
-		l.TextDigests = append(l.TextDigests, v.TextDigest)
+func withText(known [][]byte, text []byte) [][]byte {
+	if len(text) > 0 && !isAmong(known, text) {
+		known = append(known, text)
 	}
-	if len(l.TextDigests) > mostTexts {
-		l.TextDigests = slices.Delete(l.TextDigests, mostTexts/2, mostTexts/2+1)
+	if len(known) > mostTexts {
+		known = slices.Delete(known, mostTexts/2, mostTexts/2+1)
 	}
+	return known
 }
 
 // haveSameWords reports false where it can't tell.
@@ -101,21 +108,21 @@ func (k *walk) isNewcomer(p place, start string) bool {
 		return false
 	}
 	return slices.ContainsFunc(k.of(p.id).links, func(l link) bool {
-		isBack := slices.ContainsFunc(k.linksTo(p.id), func(in link) bool { return in.First > l.Last })
-		return l.Kind == named && !l.Doubted && !isBack && !k.hasMovedText(p.latest, l)
+		return l.Kind == named && !l.Doubted && !k.isRefilled(l) && !k.hasMovedText(p.latest, l)
 	})
 }
 
-// bindExpiry gives a document the date that a put has named for one of its earlier ids, which has the record old.
-func (w *writer) bindExpiry(id string, p *wire.VersionCommand_Put, old *wire.Version) {
+// bindExpiry gives a document the date that a put has named for one of its earlier ids. The date is news unless
+// the document already had it there.
+func (w *writer) bindExpiry(id string, p *wire.VersionCommand_Put, isNews bool) {
 	v := w.load(id)
 	own := v.ExpirySource == p.NamedBy
 	switch {
-	case old.ExpiryWritten == w.tx.Revision(): // the date is news
+	case isNews:
 	case own:
 		return // the source's word on the new id is the later one
-	case p.NamedBy == "" && (old.Written != w.tx.Revision() || keys.Postpones(p.NamedExpiry, v.Expires)):
-		return // source_version has kept a plain put out, or the new id has been renewed since it first named the date
+	case p.NamedBy == "" && keys.Postpones(p.NamedExpiry, v.Expires):
+		return // the new id has been renewed since a plain put first named the date
 	}
 	if keys.Postpones(p.NamedExpiry, v.Expires) || !own && v.ExpirySource != "" {
 		w.joinExpiry(v, &wire.Version{Expires: p.NamedExpiry, ExpirySource: p.NamedBy, ExpiryShortened: p.NamedBy != ""})
@@ -123,22 +130,10 @@ func (w *writer) bindExpiry(id string, p *wire.VersionCommand_Put, old *wire.Ver
 	}
 }
 
-// bringsNewDate reports whether a put brings an expiry forward, or is a plain one with a date that its text didn't have.
-func (w *writer) bringsNewDate(p *wire.VersionCommand_Put, latest *wire.Version, links []link) bool {
-	if keys.Postpones(p.Version.Expires, latest.Expires) {
-		return true
-	}
-	if p.NamedExpiry == nil || p.NamedBy != "" {
-		return false
-	}
-	wasNewcomer := !haveSameWords(latest, p.Version) &&
-		slices.ContainsFunc(links, func(l link) bool { return l.isMove() && !w.hasMovedText(latest, l) })
-	return wasNewcomer || keys.Postpones(latest.Expires, p.NamedExpiry)
-}
-
-// editsMovedText reports whether the next version of a link's old id is an edit of the text that moved, at either id.
-func (w *writer) editsMovedText(l link, latest, next *wire.Version) bool {
-	return wording.IsEdit(latest.Wording, next.Wording) && w.hasMovedText(latest, l) || wording.IsEdit(w.load(l.to).Wording, next.Wording)
+// bringsNewDate reports whether a put brings an expiry forward, or is a plain one that postpones it.
+func bringsNewDate(p *wire.VersionCommand_Put, latest *wire.Version) bool {
+	return keys.Postpones(p.Version.Expires, latest.Expires) ||
+		p.NamedExpiry != nil && p.NamedBy == "" && keys.Postpones(latest.Expires, p.NamedExpiry)
 }
 
 // keepNamedMoves is for a put that replaces a version which a feed has moved. The link remembers that version's text.
@@ -148,22 +143,21 @@ func (w *writer) keepNamedMoves(p *wire.VersionCommand_Put, latest *wire.Version
 		return
 	}
 	links := w.linksFrom(p.Id)
-	if len(links) > 0 && w.bringsNewDate(p, latest, links) {
+	if len(links) > 0 && bringsNewDate(p, latest) {
 		p.Version.ExpiryWritten = w.tx.Revision() // for forwardExpiries
 	}
 	for _, l := range links {
-		if l.Kind == named && len(p.MovedFrom) == 0 && w.editsMovedText(l, latest, p.Version) {
+		if l.Kind == named && l.Last == latest.Number {
+			wasPlainPut := len(latest.Digest) == 0
+			isSame := isSameDigest(latest, p.Version) || wasPlainPut && p.NamedExpiry != nil && isSameDigest(w.load(l.to), p.Version)
+			w.changeLink(l, func() {
+				if l.addTextOf(latest); isSame && len(p.MovedFrom) == 0 {
+					l.Last, l.Doubted = p.Version.Number, l.Doubted || wasPlainPut
+				}
+			})
+		}
+		if l.Kind == named && w.isOfMove(p, latest, l) {
 			w.changeLink(l, func() { l.addTextOf(p.Version) })
 		}
-		if l.Kind != named || l.Last != latest.Number {
-			continue
-		}
-		wasPlainPut := len(latest.Digest) == 0
-		isSame := isSameDigest(latest, p.Version) || wasPlainPut && p.NamedExpiry != nil && isSameDigest(w.load(l.to), p.Version)
-		w.changeLink(l, func() {
-			if l.addTextOf(latest); isSame && len(p.MovedFrom) == 0 {
-				l.Last, l.Doubted = p.Version.Number, l.Doubted || wasPlainPut
-			}
-		})
 	}
 }

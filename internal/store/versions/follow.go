@@ -25,6 +25,8 @@ type linking struct {
 	isLoad bool
 	// putFirst has the coming records of some givers of the document whose links are being recorded.
 	putFirst map[string]*wire.Version
+	// mergedAgain is the merged_again of that document's put.
+	mergedAgain []string
 }
 
 // followLinks comes before a command's other work. It records the links that the command names, and extends its
@@ -108,7 +110,9 @@ func (w *writer) linkPut(p *wire.VersionCommand_Put, notes []*wire.VersionComman
 		w.linkNote(n)
 	}
 	if p.Version != nil && namesGivers(p) {
+		w.linking.mergedAgain = p.MergedAgain
 		w.receiveAll(p, w.load(p.Id).Number+1, p.Version)
+		w.linking.mergedAgain = nil
 	}
 }
 

@@ -196,7 +196,7 @@ func (w *writer) receiveNamed(from, to string, others []string, number uint64, a
 		for _, earlier := range w.linksFrom(from) {
 			isOnTheWay := earlier.to != to && (slices.Contains(others, earlier.to) || isSameDigest(w.load(earlier.to), arrived))
 			if earlier.Kind == named && isOnTheWay {
-				l.Last, l.Doubted, l.TextDigests = earlier.Last, earlier.Doubted, earlier.TextDigests
+				l.Last, l.Doubted, l.TextDigests, l.Wordings = earlier.Last, earlier.Doubted, earlier.TextDigests, earlier.Wordings
 			}
 		}
 	}
@@ -224,7 +224,7 @@ func (w *writer) receive(told link, arrived *wire.Version) {
 		newest := links[len(links)-1]
 		pending := l.isPending(taker) && (l.Last == newest.Last || l.Kind == part && l.First == newest.First)
 		// A feed may repeat its word every night, whatever has come to the old id since.
-		if !pending && l.Last != told.Last && (kind != named || l.Kind != named) {
+		if !pending && l.Last != told.Last && (kind != named || l.Kind != named || slices.Contains(w.linking.mergedAgain, from)) {
 			continue
 		}
 		known, moved = true, moved || l.isMove()

@@ -1,0 +1,47 @@
+package loading
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/succession"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// findSecondMerges finds the old ids that need another link. A feed may name one every night, long after it has got other
+// text. That text has moved too if the document gains most of those of its sentences that it lacked.
+func (l *load) findSecondMerges(ctx context.Context) error {
+	staysRetracted := l.latest.GetRetracted() && !l.doc.GetReinstate() && l.GetReinstateThrough() == ""
+	if l.GetFiles() || l.GetOnlyExpiries() || staysRetracted || bytes.Equal(l.next.Digest, l.latest.GetDigest()) {
+		return nil
+	}
+	givers := slices.DeleteFunc(slices.Clone(l.doc.GetMovedFrom()), func(from string) bool { return !l.hasChangedSinceMove(from) })
+	if len(givers) == 0 {
+		return nil
+	}
+	docs := map[string]*picketv1.Document{l.doc.GetId(): l.doc}
+	for _, from := range givers {
+		docs[from] = nil
+	}
+	read, err := l.readTexts(ctx, docs, l.stored)
+	own := read.changes[l.doc.GetId()]
+	takes := func(text succession.Text) bool {
+		lacked := text.Passages.Without(own.Before.Passages)
+		return 2*own.After.Passages.Count(lacked) > len(lacked)
+	}
+	for _, from := range givers {
+		if takes(read.changes[from].Before) || l.first[from] != nil && takes(succession.TextOf(l.first[from].doc)) {
+			l.put.MergedAgain = append(l.put.MergedAgain, from)
+		}
+	}
+	return err
+}
+
+// hasChangedSinceMove reports whether a feed has moved an id to the document, but not its present version.
+func (l *load) hasChangedSinceMove(from string) bool {
+	isPresent := func(link *wire.MoveRecord) bool { return isTakenMove(link) && link.Last == l.stored.of[from].Number }
+	isReplaced := l.first[from] != nil && l.first[from].writes
+	return l.stored.isRepeat(from, l.doc.GetId()) && (isReplaced || !slices.ContainsFunc(l.stored.links[pair{from, l.doc.GetId()}], isPresent))
+}
