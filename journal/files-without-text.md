@@ -2,12 +2,17 @@
 
 A scan has no document, yet its id can have walls, and an emptied file's has holds too. They must follow it.
 
+When such a file goes, whatever was made from it gets its restrictions. Its heirs are the files with its bytes, its pages or its name, and their heirs.
+Every import adds to them and follows them, and one that comes after the file has gone is closed at once. `tree/heirs.go` has the rule.
+
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | How an import knows them | A register in pages beside the sources' histories, with a hash of each file's size and ends | The rows of `--folders`. They are optional, outlast their files, and can't show that one scan was renamed. Records without versions, which every reader of the version store would have to pass over |
 | A file that no import has registered | In a folder that moves, it takes the restrictions of its name in the old one | |
 | Folders | Such files pair two only if most files move, and are counted apart from the others | One count. A logo would pair unrelated folders, and a leftover picture would keep a folder from moving |
 | Holds, expiry and retractions | The entry names the documents that the file was, and its first text is linked to them | Withdrawing to an id without text, which would hide the old text if that turned up elsewhere |
+| When it has gone | When it is deleted or filed in another folder, or a scan or picture is overwritten | Any new bytes: each edit of a workbook would close its PDF. Any rename: so would that of their folder |
+| How long its name tells after that | Until a document has taken it | For ever, which would close each later file of a scanner |
 | When it is saved | After the restrictions are carried, so an interrupted run repeats the move | |
 | Equal bytes | A guess, which only closes | A certain rename. Logos and blank forms then gave unrelated files and folders the readers of others |
 | A scan after OCR | Hashes of the decoded pixels of up to eight pages that show only pictures. Most pages of one of the two files must match | A hash for each picture, which a logo would match. One of the drawn page, which a stamp changes. A likeness of pictures: one deleted scan of a form might close every later one |

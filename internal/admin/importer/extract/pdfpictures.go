@@ -13,21 +13,31 @@ import (
 
 const mostStampLetters = 8 * mostStampWords
 
-// ScannedPages returns the sorted hashes of those pages of a PDF that show only pictures. A hash covers all of its
-// page's pixels, so it outlasts a layer of text, a rotation and lossless compression. They are stored, and must not change.
-func ScannedPages(data []byte) ([]uint64, error) {
-	return withReader(data, func(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, pages int, progress func()) ([]uint64, error) {
-		var hashes []uint64
+// Scans is the pages of a PDF that show only pictures.
+type Scans struct {
+	// Hashes is sorted. A hash covers all of its page's pixels, so it outlasts a layer of text, a rotation and lossless
+	// compression. They are stored, and must not change.
+	Hashes []uint64
+	// HaveLayer says that one has text that isn't seen, as from OCR. AmongTyped says that other pages are typed.
+	HaveLayer, AmongTyped bool
+}
+
+// ScannedPages finds the scans in a PDF.
+func ScannedPages(data []byte) (Scans, error) {
+	return withReader(data, func(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, pages int, progress func()) (scans Scans, _ error) {
 		for index := range pages {
 			progress()
 			page := requests.Page{ByIndex: &requests.PageByIndex{Document: document, Index: index}}
 			p := &picturePage{pdfPage: &pdfPage{reader: reader, document: document, page: page}}
 			if hash := p.hash(); hash != 0 && p.err == nil {
-				hashes = append(hashes, hash)
+				scans.Hashes, scans.HaveLayer = append(scans.Hashes, hash), scans.HaveLayer || p.texts > len(p.typed)
+			} else if len(p.typed) > 0 {
+				scans.AmongTyped = true
 			}
 		}
-		slices.Sort(hashes)
-		return slices.Compact(hashes), nil
+		slices.Sort(scans.Hashes)
+		scans.Hashes = slices.Compact(scans.Hashes)
+		return scans, nil
 	})
 }
 
@@ -40,6 +50,8 @@ type picturePage struct {
 	// typed is the text objects that are drawn, and not beneath a picture of half the page.
 	typed     []references.FPDF_PAGEOBJECT
 	hasShapes bool
+	// texts counts all text objects.
+	texts int
 }
 
 func areaOf(box image.Rectangle) int { return box.Dx() * box.Dy() }
@@ -80,6 +92,7 @@ func (p *picturePage) add(object references.FPDF_PAGEOBJECT, outer transform) {
 			p.typed = nil
 		}
 	case enums.FPDF_PAGEOBJ_TEXT:
+		p.texts++
 		mode := ask(p.pdfPage, p.reader.FPDFTextObj_GetTextRenderMode, requests.FPDFTextObj_GetTextRenderMode{PageObject: object})
 		if mode.TextRenderMode != enums.FPDF_TEXTRENDERMODE_INVISIBLE {
 			p.typed = append(p.typed, object)

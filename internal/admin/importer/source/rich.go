@@ -80,16 +80,16 @@ func readRich(file TextFile) (extract.Text, error) {
 }
 
 // ScannedPages is extract.ScannedPages. Any other kind of file has none, and nor has one that the import names as unreadable.
-func ScannedPages(name string) []uint64 {
+func ScannedPages(name string) (none extract.Scans) {
 	if kindOf(name, nil) != pdf {
-		return nil
+		return none
 	}
 	if info, err := os.Stat(name); err != nil || info.Size() == 0 || info.Size() > maxRichFile {
-		return nil
+		return none
 	}
 	data, err := os.ReadFile(name)
 	if err != nil {
-		return nil
+		return none
 	}
 	pages, _ := extract.ScannedPages(data)
 	return pages

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // A folder has moved if its files have. Its walls then go with it, so that they also cover the files to come.
@@ -83,10 +84,10 @@ func (m *matcher) folderMoves(plan *Plan, textless *textlessMatcher) []Carry {
 	for _, carry := range moves {
 		paired[carry.Move] = true
 	}
-	// Unrelated folders share logos and blank forms, so files without text pair two only if most files move.
+	// Unrelated folders share logos and blank forms, so files without text pair two only if most files move, or the name does.
 	all := textless.census(c)
 	for _, carry := range m.pairFolders(all) {
-		if !paired[carry.Move] && 2*all.moved[carry.Move] > all.before[carry.From] {
+		if !paired[carry.Move] && (2*all.moved[carry.Move] > all.before[carry.From] || m.keepsName(carry.Move)) {
 			carry.Empty = c.after[carry.To] == 0
 			moves = append(moves, carry)
 		}
@@ -124,6 +125,15 @@ func (t *Tree) isMadeOf(pair Move, moved, files int) bool {
 	from, to := loose(path.Base(pair.From)), loose(path.Base(pair.To))
 	isNamedAfter := from != to && strings.Contains(to, from)
 	return 2*moved > files || 2*moved == files && (isNamedAfter || t.isOffDisk(pair.From))
+}
+
+// keepsName reports whether a folder has gone from one that stays, and another has all the words of its name.
+func (t *Tree) keepsName(pair Move) bool {
+	words := func(folder string) []string {
+		return strings.FieldsFunc(loose(path.Base(folder)), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	}
+	isDropped := func(word string) bool { return !slices.Contains(words(pair.To), word) }
+	return !slices.ContainsFunc(words(pair.From), isDropped) && t.isOffDisk(pair.From) && !t.isOffDisk(path.Dir(pair.From))
 }
 
 // subfolderMoves pairs the subfolders of moved folders from which no file moves. They are known from the files that

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larkmoor.example/picket/internal/admin/importer/extract"
 	"larkmoor.example/picket/internal/admin/importer/source"
 )
 
@@ -23,13 +24,18 @@ func (x *textlessMatcher) readPages() {
 			ids = append(ids, id)
 		}
 	}
+	x.readPagesOf(ids)
+	anyScan := slices.ContainsFunc(ids, func(id string) bool { return len(x.pages[id].Hashes) > 0 })
 	for _, entry := range x.before {
-		if len(entry.Pages) > 0 && !entry.Moved {
-			ids = append(ids, x.newTexts()...)
-			break
-		}
+		anyScan = anyScan || len(entry.Pages) > 0 && (!entry.Moved || entry.Sought)
 	}
-	pages := make([][]uint64, len(ids))
+	if anyScan {
+		x.readPagesOf(x.newTexts())
+	}
+}
+
+func (x *textlessMatcher) readPagesOf(ids []string) {
+	pages := make([]extract.Scans, len(ids))
 	var readers errgroup.Group
 	readers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
 	for i, id := range ids {
@@ -44,37 +50,50 @@ func (x *textlessMatcher) readPages() {
 // pagesToStore returns the Pages of a file's entry.
 func (x *textlessMatcher) pagesToStore(id string) []uint64 {
 	if pages, hasChanged := x.pages[id]; hasChanged {
-		return pages[:min(len(pages), storedPages)]
+		return pages.Hashes[:min(len(pages.Hashes), storedPages)]
 	}
 	return x.before[id].Pages
 }
 
-// findConverted returns, by entry, the changed files that have most of its pages, or little else. One cover sheet is not enough.
-func (x *textlessMatcher) findConverted() map[string][]string {
-	holders, found := map[uint64][]string{}, map[string][]string{}
+// findConverted returns, by entry, the changed files that are made from its pages. One that tooMany have tells nothing.
+func (x *textlessMatcher) findConverted(entries map[string]Textless, tooMany int) map[string][]string {
+	holders, typedHolders, found := map[uint64][]string{}, map[uint64]int{}, map[string][]string{}
 	for id, pages := range x.pages {
-		for _, page := range pages {
-			holders[page] = append(holders[page], id)
+		for _, page := range pages.Hashes {
+			if holders[page] = append(holders[page], id); pages.AmongTyped {
+				typedHolders[page]++
+			}
 		}
 	}
-	for from, entry := range x.before {
-		shared := map[string]int{}
+	maps.DeleteFunc(holders, func(_ uint64, ids []string) bool { return len(ids) >= tooMany })
+	for from, entry := range entries {
+		shared := map[string][]uint64{}
 		for _, page := range entry.Pages {
 			for _, id := range holders[page] {
-				shared[id]++
+				shared[id] = append(shared[id], page)
 			}
 		}
 		for _, id := range slices.Sorted(maps.Keys(shared)) {
-			inRange := len(x.pages[id])
-			if len(entry.Pages) == storedPages {
-				inRange, _ = slices.BinarySearch(x.pages[id], entry.Pages[storedPages-1]+1)
-			}
-			if 2*shared[id] > min(len(entry.Pages), inRange) {
+			anyRare := slices.ContainsFunc(shared[id], func(page uint64) bool { return typedHolders[page] < unrelatedFiles })
+			if isMadeFromPages(x.pages[id], entry.Pages, len(shared[id]), anyRare) {
 				found[from] = append(found[from], id)
 			}
 		}
 	}
 	return found
+}
+
+// isMadeFromPages reports whether a file has most of a scan's pages, or few other scanned ones. But a typed file may just
+// have the same cover. So there, a few pages must both be rare and have been through OCR, and most must be either.
+func isMadeFromPages(file extract.Scans, scan []uint64, shared int, anyRare bool) bool {
+	if 2*shared > len(scan) {
+		return !file.AmongTyped || file.HaveLayer || anyRare
+	}
+	inRange := len(file.Hashes)
+	if len(scan) == storedPages {
+		inRange, _ = slices.BinarySearch(file.Hashes, scan[storedPages-1]+1)
+	}
+	return 2*shared > inRange && (!file.AmongTyped || file.HaveLayer && anyRare)
 }
 
 // matchByPages finds the scans that got other bytes as they moved. The original may have been filed elsewhere too.
@@ -84,7 +103,8 @@ func (x *textlessMatcher) matchByPages(left []string) {
 			continue
 		}
 		for _, to := range x.converted[from] {
-			if x.marks[to] != x.before[from].Mark && !slices.Contains(x.givers[to], from) {
+			hasInherited := x.before[from].Gone && (x.isReceiver[to] || slices.Contains(x.before[from].Heirs, to))
+			if !hasInherited && x.marks[to] != x.before[from].Mark && !slices.Contains(x.givers[to], from) {
 				x.carry(from, to, false)
 			}
 		}

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"path"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"larkmoor.example/picket/internal/admin/importer/extract"
 	"larkmoor.example/picket/internal/admin/importer/source"
 	"larkmoor.example/picket/internal/validate"
 )
@@ -31,13 +33,17 @@ type Textless struct {
 	Origins []string `json:"origins,omitempty"`
 	// Copy says that another file had the mark when this one came.
 	Copy bool `json:"copy,omitempty"`
-	// Heirs is the files with text that seem to be made from this one. They get its restrictions when it is deleted.
+	// Heirs is the files that seem to be made from this one. They get its restrictions when it goes.
 	Heirs []string `json:"heirs,omitempty"`
 	// Owed is the earlier ids whose restrictions have yet to be carried here, since an import's key could not.
 	Owed []string `json:"owed,omitempty"`
 	// Gone says that the file has left the id, and Moved that it was found elsewhere.
 	Gone  bool `json:"gone,omitempty"`
 	Moved bool `json:"moved,omitempty"`
+	// Sought says that what was found is only made from the file, so that more heirs may come.
+	Sought bool `json:"sought,omitempty"`
+	// Folders is the names that the file's folder has got since it went.
+	Folders []string `json:"folders,omitempty"`
 }
 
 // markSize is how much of each end of a file its mark covers.
@@ -67,12 +73,21 @@ func markOf(name string) string {
 
 // isConvertible reports whether a file that no import reads is a document or a picture, and not a link.
 func isConvertible(name string) bool {
-	documents, _ := source.NameUnread([]string{name})
-	if len(documents) == 0 && !slices.Contains([]string{".tif", ".tiff", ".jpg", ".jpeg", ".png", ".xls", ".xlsx"}, loose(path.Ext(name))) {
+	if !isPicture(name) && !isEditable(name) {
 		return false
 	}
 	info, err := os.Lstat(name)
 	return err == nil && info.Mode().IsRegular()
+}
+
+func isPicture(name string) bool {
+	return slices.Contains([]string{".tif", ".tiff", ".jpg", ".jpeg", ".png"}, loose(path.Ext(name)))
+}
+
+// isEditable reports whether a file without text is a workbook, or a document of a kind that isn't read.
+func isEditable(name string) bool {
+	documents, _ := source.NameUnread([]string{name})
+	return len(documents) > 0 || slices.Contains([]string{".xls", ".xlsx"}, loose(path.Ext(name)))
 }
 
 func isValidID(id string) bool { return validate.ID("id", id) == nil }
@@ -86,10 +101,14 @@ type textlessMatcher struct {
 	// marks has the import's files without text.
 	marks map[string]string
 	// pages has all scanned pages of the files that have changed. converted is what findConverted returns.
-	pages     map[string][]uint64
+	pages     map[string]extract.Scans
 	converted map[string][]string
-	// heirs is what findHeirs returns. bequests is the moves to heirs and from other hosts, which tell nothing of folders.
-	heirs    map[string][]string
+	// left is what findLeft returns. renamedTo has the new ids of those that have kept their bytes.
+	left      []string
+	renamedTo map[string][]string
+	// isReceiver is the files that have the bytes of one that has left.
+	isReceiver map[string]bool
+	// bequests is the moves to heirs and from other hosts, which tell nothing of folders.
 	bequests []Carry
 	// carries is the moves that are found. givers has them by their new ids, and hasMoved has their old ones.
 	carries  []Carry
@@ -109,8 +128,9 @@ func (m *matcher) matchTextless(ctx context.Context) (_ *textlessMatcher, err er
 		}
 	}
 	x := &textlessMatcher{
-		matcher: m, before: register, changes: map[string]*Textless{}, marks: map[string]string{}, pages: map[string][]uint64{},
+		matcher: m, before: register, changes: map[string]*Textless{}, marks: map[string]string{}, pages: map[string]extract.Scans{},
 		givers: map[string][]string{}, hasMoved: map[string]bool{}, linkedTo: map[string]bool{}, scopeOf: m.covering(),
+		renamedTo: map[string][]string{}, isReceiver: map[string]bool{},
 	}
 	for id, entry := range register {
 		if m.stored[id].GetVersion() > entry.Version {
@@ -133,17 +153,15 @@ func (m *matcher) matchTextless(ctx context.Context) (_ *textlessMatcher, err er
 		x.linkedTo[l.To] = x.linkedTo[l.To] || l.is(succeeds)
 	}
 	x.readPages()
-	x.converted = x.findConverted()
-	left := x.findLeft()
-	x.matchByMark(left)
-	x.matchByName(left)
-	x.matchByPages(left)
-	x.heirs = x.findHeirs()
-	x.bequeath(left)
+	x.converted = x.findConverted(x.before, math.MaxInt)
+	x.left = x.findLeft()
+	x.matchByMark(x.left)
+	x.matchByName(x.left)
+	x.matchByPages(x.left)
 	x.matchOtherHosts()
-	for _, id := range left {
+	for _, id := range x.left {
 		if entry := x.before[id]; !x.isHere(id) && (!entry.Gone || x.hasMoved[id]) && (x.hasMoved[id] || x.covers(id)) {
-			entry.Gone, entry.Moved = true, x.hasMoved[id]
+			entry.Gone, entry.Moved, entry.Sought = true, x.hasMoved[id], x.hasMoved[id] && x.renamedTo[id] == nil
 			x.changes[id] = &entry
 		}
 	}
@@ -177,10 +195,15 @@ func (x *textlessMatcher) isNew(id string) bool {
 	return !x.wasHere(id) && isVacant(x.stored[id]) && !x.linkedTo[id] && x.givers[id] == nil
 }
 
+// isFirstSeen is like isNew, but allows a file that is only guessed to be made from another.
+func (x *textlessMatcher) isFirstSeen(id string) bool {
+	return x.isHere(id) && !x.wasHere(id) && isVacant(x.stored[id]) && !x.linkedTo[id] && !x.isReceiver[id]
+}
+
 // findLeft returns the entries whose bytes are no longer at their ids, and haven't been found at another.
 func (x *textlessMatcher) findLeft() (ids []string) {
 	for id, entry := range x.before {
-		if !entry.Moved && (x.isHere(id) && x.marks[id] != entry.Mark || !x.isHere(id) && (entry.Gone && x.isOnOtherHost(id) || x.isOffDisk(id))) {
+		if (!entry.Moved || entry.Sought && !x.isHere(id)) && (x.isHere(id) && x.marks[id] != entry.Mark || !x.isHere(id) && (entry.Gone && x.isOnOtherHost(id) || x.isOffDisk(id))) {
 			ids = append(ids, id)
 		}
 	}
@@ -206,10 +229,26 @@ func (x *textlessMatcher) matchByMark(left []string) {
 			copies[mark] = append(copies[mark], id)
 		}
 	}
+	leavers, wasHeld := map[string]int{}, map[string]bool{}
+	for _, entry := range x.before {
+		wasHeld[entry.Mark] = wasHeld[entry.Mark] || !entry.Gone
+	}
+	for _, from := range left {
+		if x.wasHere(from) {
+			leavers[x.before[from].Mark]++
+		}
+	}
 	for _, from := range left {
 		entry := x.before[from]
+		if entry.Moved && wasHeld[entry.Mark] { // a copy has taken over
+			continue
+		}
 		for _, to := range nearestTo(from, arrivals[entry.Mark]) {
 			x.carry(from, to, false)
+			x.isReceiver[to] = true
+			if spare := len(arrivals[entry.Mark]) - leavers[entry.Mark]; spare > 0 || spare == 0 && !entry.Gone { // or else it may be one that is deleted
+				x.renamedTo[from] = append(x.renamedTo[from], to)
+			}
 		}
 		if !x.hasMoved[from] && !entry.Gone && !entry.Copy && !x.isHere(from) && len(copies[entry.Mark]) < manyFiles {
 			for _, to := range copies[entry.Mark] {
@@ -234,9 +273,11 @@ func (x *textlessMatcher) matchByName(left []string) {
 			namesakes[stem(id)]++
 		}
 	}
+	mayBeRenamed := x.mayBeRenamed()
 	for _, from := range left {
+		beside := x.inRenamedFolder(from, arrivals[stem(from)], mayBeRenamed)
 		for _, to := range nearestTo(from, arrivals[stem(from)]) {
-			if namesakes[stem(from)]+x.namesakes[stem(from)] == 1 || commonEnd(from, to) > 1 {
+			if namesakes[stem(from)]+x.namesakes[stem(from)] == 1 || commonEnd(from, to) > 1 || slices.Contains(beside, to) {
 				x.carry(from, to, false)
 			}
 		}
@@ -252,7 +293,7 @@ func (x *textlessMatcher) newFiles() []string {
 // originsOf returns the documents that a file has been, as far as the register tells.
 func (x *textlessMatcher) originsOf(id string) (origins []string) {
 	for _, place := range append([]string{id}, x.givers[id]...) {
-		if entry := x.before[place]; !entry.Moved && (place != id || !x.hasMoved[id]) {
+		if entry := x.before[place]; place != id || !entry.Moved && !x.hasMoved[id] {
 			origins = append(origins, entry.Origins...)
 		}
 		if doc := x.stored[place]; doc != nil && doc.GetMovedTo() == "" && x.movedTo[place] == "" {
@@ -306,7 +347,7 @@ func (x *textlessMatcher) finish(plan *Plan) {
 	known := map[string]bool{}
 	for id, entry := range x.before {
 		known[entry.Mark] = known[entry.Mark] || !entry.Gone && !x.hasMoved[id]
-		if entry.Moved && x.isHere(id) {
+		if (entry.Moved || entry.Gone && len(entry.Heirs) > 0) && x.isHere(id) {
 			plan.Reused = append(plan.Reused, id)
 			x.changes[id] = cmp.Or(x.changes[id], &Textless{Version: x.stored[id].GetVersion()})
 		}
@@ -318,7 +359,7 @@ func (x *textlessMatcher) finish(plan *Plan) {
 			x.changes[id] = &next
 		}
 	}
-	x.noteHeirs()
+	x.inherit(plan.FolderMoves)
 	for _, carry := range slices.Concat(x.owedMoves(), x.carries, x.bequests) {
 		carry.Exact = carry.Exact && len(x.givers[carry.To]) == 1
 		x.noteOwed(&carry)
@@ -332,9 +373,7 @@ func (x *textlessMatcher) finish(plan *Plan) {
 // census adds the files without text to the others'. One that an earlier import found gone speaks only for a folder of the same name.
 func (x *textlessMatcher) census(texts folderCensus) folderCensus {
 	c := folderCensus{before: maps.Clone(texts.before), after: maps.Clone(texts.after), moved: maps.Clone(texts.moved), exact: texts.exact}
-	stays := map[string]bool{}
 	for id, entry := range x.before {
-		stays[entry.Mark] = stays[entry.Mark] || !entry.Gone && !x.hasMoved[id]
 		if !entry.Gone || x.hasMoved[id] {
 			x.count(id, c.before)
 		}
@@ -345,14 +384,45 @@ func (x *textlessMatcher) census(texts folderCensus) folderCensus {
 	for id := range x.unsupported {
 		x.count(id, c.after)
 	}
+	x.countMoves(texts, c.moved)
+	return c
+}
+
+// countMoves passes over bytes that stay beside other text, as a template's, if the folder had text and none of that has
+// moved. They count if the new folder is named after the old, or if there are several files that only one other place has.
+func (x *textlessMatcher) countMoves(texts folderCensus, moved map[Move]int) {
+	keepers := map[string]int{}
+	for id, entry := range x.before {
+		if x.wasHere(id) && !x.hasMoved[id] && texts.before[path.Dir(id)] > 0 {
+			keepers[entry.Mark]++
+		}
+	}
+	rare, counted := map[Move]int{}, map[Move]bool{}
 	for _, carry := range x.carries {
+		kept := keepers[x.before[carry.From].Mark]
 		for _, pair := range x.above(carry.Move) {
-			// Bytes that stay in another file are a template's, if the folder had text and none of that has moved.
-			isTemplate := stays[x.before[carry.From].Mark] && texts.before[pair.From] > 0 && texts.moved[pair] == 0
-			if !isTemplate && (!x.before[carry.From].Gone || stem(pair.From) == stem(pair.To)) {
-				c.moved[pair]++
+			if x.before[carry.From].Gone && stem(pair.From) != stem(pair.To) && !x.keepsName(pair) {
+				continue
+			}
+			leaving, entering := Move{carry.From, pair.To}, Move{pair.From, carry.To}
+			if counted[leaving] || counted[entering] { // files with the same bytes are each paired with all
+				continue
+			}
+			counted[leaving], counted[entering] = true, true
+			switch {
+			case kept == 0 || texts.before[pair.From] == 0 || texts.moved[pair] > 0 || x.keepsName(pair):
+				moved[pair]++
+			case kept == 1:
+				rare[pair]++
 			}
 		}
 	}
-	return c
+	for pair, files := range rare {
+		if files > templateFiles {
+			moved[pair] += files
+		}
+	}
 }
+
+// templateFiles is how many files without text two folders may share by chance: a logo and a blank form.
+const templateFiles = 2

@@ -1,0 +1,228 @@
+package tree
+
+import (
+	"maps"
+	"path"
+	"slices"
+)
+
+// When a file without text goes, whatever was made from it gets its restrictions. Its heirs are the files that have its
+// bytes, its pages or its name, and the heirs of those. Every import adds to them, and follows them as they move. One
+// that comes after the file has gone gets the restrictions at once.
+
+// An original is a file without text that may have heirs.
+type original struct {
+	Textless
+	id string
+	// isFresh says that this import is the first to find its bytes at the id.
+	isFresh bool
+}
+
+// A succession works out one import's heirs. They are named by the ids that they have once it is done.
+type succession struct {
+	*textlessMatcher
+	names *nameIndex
+	// next has the ids that each file, or text of it, goes to in this import.
+	next map[string][]string
+	// holders has the files that there are with each mark.
+	holders map[string][]string
+}
+
+// inherit gives the restrictions of the files that have gone to their heirs, and records the heirs of all.
+func (x *textlessMatcher) inherit(folderMoves []Carry) {
+	s := x.newSuccession(folderMoves)
+	known, found := map[string][]string{}, map[string][]string{}
+	for id, entry := range x.before {
+		if !entry.Moved || entry.Sought {
+			known[id] = s.follow(id)
+			found[id] = s.madeFrom(original{Textless: entry, id: id}, x.converted[id], known[id])
+		}
+	}
+	direct := func(id string) []string {
+		ids := slices.Concat(known[id], found[id])
+		for _, heir := range x.before[id].Heirs { // which may have gone itself
+			ids = append(ids, found[heir]...)
+		}
+		return ids
+	}
+	heirs := s.heirsOfFresh()
+	for id := range known {
+		places := s.placesOfBytes(id)
+		for _, place := range places {
+			if heirs[place] = append(heirs[place], direct(id)...); len(places) < manyFiles { // any may be the others' original
+				heirs[place] = append(heirs[place], places...)
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(known)) {
+		switch entry := x.before[id]; {
+		case x.stays(id):
+		case entry.Gone:
+			s.bequeath(id, slices.DeleteFunc(slices.Clone(found[id]), func(to string) bool { return slices.Contains(known[id], to) }))
+			s.recordGone(id, slices.Concat(entry.Heirs, known[id], found[id]))
+		default:
+			all := slices.DeleteFunc(withTheirHeirs(direct(id), heirs), func(to string) bool { return !s.mayHaveLeftTo(id, to) })
+			s.bequeath(id, all)
+			s.recordGone(id, slices.Concat(all, s.next[id]))
+		}
+	}
+	for id, ids := range heirs {
+		if !x.hasText(id) {
+			s.record(id, withTheirHeirs(ids, heirs))
+		}
+	}
+}
+
+func (x *textlessMatcher) newSuccession(folderMoves []Carry) *succession {
+	s := &succession{textlessMatcher: x, names: x.indexNames(folderMoves), next: map[string][]string{}, holders: map[string][]string{}}
+	for _, carry := range x.carries {
+		s.next[carry.From] = append(s.next[carry.From], carry.To)
+	}
+	for _, l := range x.links {
+		if l.is(derives) || l.is(left) {
+			s.next[l.From] = append(s.next[l.From], l.To)
+		}
+	}
+	for id, mark := range x.marks {
+		s.holders[mark] = append(s.holders[mark], id)
+	}
+	for id, entry := range x.before {
+		if x.stays(id) && !x.isHere(id) {
+			s.holders[entry.Mark] = append(s.holders[entry.Mark], id)
+		}
+	}
+	delete(s.holders, "")
+	return s
+}
+
+// stays reports whether an entry's file is still at its id. With other bytes it is if it keeps its pages, if it is of
+// a kind that people edit, or if it was no scan and can now be read. Any other may have been overwritten.
+func (x *textlessMatcher) stays(id string) bool {
+	if _, hasLeft := slices.BinarySearch(x.left, id); !x.wasHere(id) || !hasLeft {
+		return x.wasHere(id)
+	}
+	return x.isHere(id) && x.renamedTo[id] == nil &&
+		(slices.Contains(x.converted[id], id) || isEditable(id) || x.hasText(id) && len(x.before[id].Pages) == 0)
+}
+
+// placesOfBytes returns the ids that an entry's file may have now.
+func (s *succession) placesOfBytes(id string) []string {
+	if s.stays(id) {
+		return []string{id}
+	}
+	return slices.DeleteFunc(slices.Clone(s.next[id]), func(to string) bool { return !s.isReceiver[to] || s.marks[to] != s.before[id].Mark })
+}
+
+// mayHaveLeftTo reports whether a file that has left its id counts as gone for an heir. In another folder it may be a copy
+// whose original is deleted. And any new file with its bytes may be the one that it became.
+func (s *succession) mayHaveLeftTo(from, heir string) bool {
+	near := append(s.names.foldersOf(from, Textless{}), path.Dir(heir))
+	return s.marks[heir] == s.before[from].Mark && s.isFirstSeen(heir) ||
+		!slices.ContainsFunc(s.renamedTo[from], func(id string) bool { return slices.Contains(near, path.Dir(id)) })
+}
+
+// follow returns where an entry's heirs are now. One that is deleted keeps its id, since it may turn up again.
+func (s *succession) follow(from string) (places []string) {
+	for _, id := range s.before[from].Heirs {
+		for seen := map[string]bool{}; id != "" && !seen[id]; id = s.stored[id].GetMovedTo() {
+			seen[id], places = true, append(places, s.next[id]...)
+			isFilledIn := isEditable(id) && path.Ext(id) == path.Ext(from) && s.isHere(id) && s.hasChanged(id)
+			if !s.isAnothers(id) && !isFilledIn {
+				places = append(places, id)
+			}
+			if s.wasHere(id) {
+				break
+			}
+		}
+	}
+	return places
+}
+
+// isAnothers reports whether the last file at an id has moved away, or was deleted and has an unrelated one in its place.
+func (s *succession) isAnothers(id string) bool {
+	entry, doc := s.before[id], s.stored[id]
+	switch {
+	case s.renamedTo[id] != nil:
+		return true
+	case s.wasHere(id):
+		return false
+	case entry.Gone:
+		return s.isHere(id) && s.marks[id] != entry.Mark && !slices.Contains(s.converted[id], id)
+	}
+	return s.movedTo[id] != "" || doc.GetMovedTo() != "" || isVacant(doc) && s.hasText(id) && s.isNewcomer(id)
+}
+
+// madeFrom returns the files that this import shows to be an original's heirs.
+func (s *succession) madeFrom(o original, withPages, known []string) (ids []string) {
+	holders := s.holders[o.Mark]
+	if !o.Gone || !slices.ContainsFunc(holders, func(id string) bool { return !s.isFirstSeen(id) }) { // or else they are a copy's
+		ids = slices.DeleteFunc(slices.Clone(withPages), func(id string) bool { return s.marks[id] == o.Mark })
+		// Of two that come together, either may be the copy. More are a template's.
+		if len(holders) < manyFiles && (!o.isFresh || len(holders) == 2) {
+			for _, id := range holders {
+				if s.isHere(id) && s.hasChanged(id) && !s.isReceiver[id] {
+					ids = append(ids, id)
+				}
+			}
+		}
+	}
+	return append(ids, s.names.namedAfter(o, slices.Concat(known, ids))...)
+}
+
+// heirsOfFresh returns the heirs of the files without text that are new at their ids.
+func (s *succession) heirsOfFresh() map[string][]string {
+	fresh, heirs := map[string]Textless{}, map[string][]string{}
+	for id, mark := range s.marks {
+		if s.hasChanged(id) {
+			fresh[id] = Textless{Mark: mark, Pages: s.pagesToStore(id)}
+		}
+	}
+	withPages := s.findConverted(fresh, manyFiles)
+	for id, entry := range fresh {
+		heirs[id] = s.madeFrom(original{entry, id, true}, withPages[id], nil)
+	}
+	return heirs
+}
+
+func withTheirHeirs(ids []string, heirs map[string][]string) []string {
+	all := map[string]bool{}
+	for queue := slices.Clone(ids); len(queue) > 0; queue = queue[1:] {
+		if id := queue[0]; !all[id] {
+			all[id], queue = true, append(queue, heirs[id]...)
+		}
+	}
+	return slices.Collect(maps.Keys(all))
+}
+
+// besides returns some ids in order, each once, and without one of them.
+func besides(id string, ids []string) []string {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(other string) bool { return other == id })
+}
+
+func (s *succession) bequeath(from string, heirs []string) {
+	for _, to := range besides(from, heirs) {
+		if !slices.Contains(s.givers[to], from) {
+			s.bequests = append(s.bequests, Carry{Move: Move{from, to}, Vacated: !s.isHere(from)})
+		}
+	}
+}
+
+func (s *succession) record(id string, heirs []string) {
+	if heirs = besides(id, heirs); s.changes[id] != nil || !slices.Equal(heirs, s.before[id].Heirs) {
+		s.change(id).Heirs = heirs
+	}
+}
+
+// recordGone keeps what a later import needs to know the heirs that are still to come.
+func (s *succession) recordGone(id string, heirs []string) {
+	if s.isHere(id) || s.renamedTo[id] != nil {
+		return
+	}
+	s.record(id, heirs)
+	if folders := besides(path.Dir(id), s.names.foldersOf(id, s.before[id])); !slices.Equal(folders, s.before[id].Folders) {
+		s.change(id).Folders = folders
+	}
+	if len(heirs) > 0 && !s.before[id].Gone {
+		s.change(id).Gone = true
+	}
+}

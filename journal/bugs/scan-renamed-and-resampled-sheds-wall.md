@@ -1,0 +1,6 @@
+# A scan that is renamed and resampled sheds its wall
+
+- **Found by** an independent check of moves between files, which a model ran.
+- **It showed** when a rename and an OCR that changes pixels fell between the same two imports.
+- **Cause.** The file keeps neither its name, its bytes nor its pixels.
+- **Open.** The import sees one scan go, and a PDF of another name come with nearly the same picture. It sees just that when one person's form is deleted as another's arrives, and two filled copies of a form can differ less than a page and its straightened self. The script's two pictures differ in one bit. Those of the case "another" in `TestAScanIsKnownByItsPagesAndNotByALogo`, which must stay open, differ in two. Only the words in the old picture would tell, and Picket reads no pictures. No measure of likeness was built or tried on real scans.
