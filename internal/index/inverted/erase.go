@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
+	"runtime"
 	"slices"
 	"time"
 	"unsafe"
@@ -83,31 +84,37 @@ func (u Unwanted) encode(rows int) []byte {
 	return encoded
 }
 
-// Unwanted returns a copy of what is noted in the index's file.
+// Unwanted returns a copy of what is noted in the index's file. It needs a segfile.Guard.
 func (x *Index) Unwanted() Unwanted {
-	encoded := x.file.Array(unwantedArray)
+	encoded := slices.Clone(x.file.Array(unwantedArray))
+	x.file.Verify(x.file.Array(unwantedArray))
 	if le.Uint64(encoded) == 0 {
 		return Unwanted{}
 	}
-	return Unwanted{Rows: slices.Clone(encoded[8:]), Since: time.UnixMicro(int64(le.Uint64(encoded)))}
+	return Unwanted{Rows: encoded[8:], Since: time.UnixMicro(int64(le.Uint64(encoded)))}
 }
 
 // EraseWordings durably blanks some rows' wordings and lots in the index's file, which is at path, and notes there
 // what is unwanted.
 func (x *Index) EraseWordings(path string, runs []Run, unwanted Unwanted) error {
+	return segfile.Guard(func() error { return x.eraseWordings(path, runs, unwanted) })
+}
+
+func (x *Index) eraseWordings(path string, runs []Run, unwanted Unwanted) error {
 	changes := []segfile.Change{{Array: unwantedArray, Bytes: unwanted.encode(x.Rows())}}
 	blank := func(array, start, end int) {
 		changes = append(changes, segfile.Change{Array: array, Offset: start, Bytes: make([]byte, end-start)})
 	}
 	for _, r := range runs {
 		start, end := x.wordingEnds[r.Start], x.wordingEnds[r.End]
+		x.verifyWordingEnds(r)
 		if start > end || end > uint64(len(x.body)) {
 			return fmt.Errorf("%s: %w: a wording lies outside it", path, segfile.ErrDamaged)
 		}
 		blank(bodyArray, int(start), int(end))
 		blank(lotsArray, 4*int(r.Start), 4*int(r.End))
 	}
-	return segfile.Patch(path, changes)
+	return segfile.Patch(path, x.file, changes)
 }
 
 // mostChanges bounds the memory that erasing needs.
@@ -116,13 +123,19 @@ const mostChanges = 1 << 16
 // ErasePostings durably blanks some rows' pairs and postings in the index's file, which is at path, and the terms that only
 // they had. It notes there that nothing is unwanted. It calls rest after every millisecond or so of work.
 func (x *Index) ErasePostings(ctx context.Context, path string, rows RowSet, rest func()) error {
+	return segfile.Guard(func() error { return x.erasePostings(ctx, path, rows, rest) })
+}
+
+func (x *Index) erasePostings(ctx context.Context, path string, rows RowSet, rest func()) error {
 	x.file.ReadAhead(true)
 	defer x.file.ReadAhead(false)
-	e := eraser{path: path, body: x.body, rows: rows, runs: rows.Runs()}
+	e := eraser{path: path, file: x.file, body: x.body, rows: rows, runs: rows.Runs()}
 	if err := e.erasePairs(x); err != nil {
 		return err
 	}
 	var before keyword.Term
+	e.read = len(x.body) - len(x.entries())
+	e.verified = e.read
 	for entries, work := x.entries(), 0; len(entries) > 0; {
 		term, encoded, after := cutEntry(entries)
 		l := openList(encoded, x.Rows())
@@ -133,6 +146,7 @@ func (x *Index) ErasePostings(ctx context.Context, path string, rows RowSet, res
 			before = term
 		}
 		entries, work = after, work+8+min(l.count, 8*len(e.runs))
+		e.read = len(x.body) - len(entries)
 		if work >= 200_000 {
 			work = 0
 			rest()
@@ -154,6 +168,10 @@ type eraser struct {
 	rows    RowSet
 	runs    []Run
 	changes []segfile.Change
+
+	file *segfile.File
+	// The entries have been verified up to one offset in the body, and read up to another.
+	verified, read int
 }
 
 // patchFrom makes the changes so far, if there are at least so many.
@@ -161,9 +179,15 @@ func (e *eraser) patchFrom(least int) error {
 	if len(e.changes) < least {
 		return nil
 	}
+	// A change that follows from a damaged entry may land in a sound piece, whose new checksum would vouch for it.
+	for part := range slices.Chunk(e.body[e.verified:e.read], 1<<20) {
+		e.file.Verify(part)
+		runtime.Gosched() // lets waiting searches run
+	}
+	e.verified = e.read
 	changes := e.changes
 	e.changes = e.changes[:0]
-	return segfile.Patch(e.path, changes)
+	return segfile.Patch(e.path, e.file, changes)
 }
 
 // groups yields each group that has erased rows, with a bit for each of them.

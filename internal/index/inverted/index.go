@@ -31,6 +31,8 @@ const (
 
 const (
 	termSize = 8
+	// mostHeadSize bounds an entry's term, size and count.
+	mostHeadSize = termSize + 2*binary.MaxVarintLen32
 	// termsPerBucket is about how many entries a look-up walks over, at worst.
 	termsPerBucket = 4
 	// MaxRows is the most that an index can have, since a row's number shares four bytes with a posting.
@@ -42,7 +44,7 @@ var le = binary.LittleEndian
 // A Run is the rows from Start up to End.
 type Run = nearest.Run
 
-// An Index is safe for concurrent use.
+// An Index is safe for concurrent use. One that has a file must be searched and counted within a segfile.Guard.
 type Index struct {
 	body []byte
 	// directory has the offset in the body of each bucket's first entry, then that of the end, and last the number of
@@ -51,6 +53,8 @@ type Index struct {
 	columns
 	// shortest has a length for each group that none of its rows is below, but for erased ones.
 	shortest []uint8
+	// These are kept out of the file, like the lengths, so that they need no verifying.
+	pairsStart, terms int
 
 	file *segfile.File // nil if it is in the heap
 	// users counts those that have acquired it, and its maker until the first Release.
@@ -96,6 +100,7 @@ func (c *columns) laterArrays(directory []uint64) [][]byte {
 
 func newIndex(body []byte, directory []uint64, c columns) *Index {
 	x := &Index{body: body, directory: directory, columns: c, shortest: make([]uint8, groupsOf(c.Rows()))}
+	x.pairsStart, x.terms = c.wordingsSize(), int(directory[len(directory)-1])
 	for group := range x.shortest {
 		x.shortest[group] = uint8(slices.Min(c.lengths[group*groupRows:][:groupRows]))
 	}
@@ -112,34 +117,36 @@ func Empty(rows int) *Index {
 	return newIndex(nil, []uint64{0, 0, 0}, c)
 }
 
-// Check reads the whole of a saved index. Its error may wrap segfile.ErrFormat or segfile.ErrDamaged.
-func Check(ctx context.Context, path string) error { return segfile.Check(ctx, path, format) }
-
-// Open checks a saved index and maps it.
-func Open(path string) (*Index, error) {
-	if err := Check(context.Background(), path); err != nil {
-		return nil, err
-	}
-	return Map(path)
-}
-
-// Map maps a saved index that has just been written or checked.
-func Map(path string) (*Index, error) {
-	file, err := segfile.Map(path, format)
+// Open checks a saved index and maps it. Its error may wrap segfile.ErrFormat or segfile.ErrDamaged.
+func Open(ctx context.Context, path string) (x *Index, err error) {
+	file, err := segfile.OpenContext(ctx, path, format)
 	if err != nil {
 		return nil, err
 	}
-	if file.Arrays() != arrays {
-		defer file.Close()
-		return nil, fmt.Errorf("%s: %w: it has %d arrays", path, segfile.ErrDamaged, file.Arrays())
+	if err := segfile.Guard(func() error {
+		if file.Arrays() != arrays {
+			return fmt.Errorf("%s: %w: it has %d arrays", path, segfile.ErrDamaged, file.Arrays())
+		}
+		x = indexIn(file)
+		return nil
+	}); err != nil {
+		file.Close()
+		return nil, err
 	}
+	return x, nil
+}
+
+func indexIn(file *segfile.File) *Index {
 	x := newIndex(file.Array(bodyArray), segfile.Values[uint64](file.Array(directoryArray)), columns{
-		lengths:     segfile.Values[keyword.Length](file.Array(lengthsArray)),
+		lengths:     slices.Clone(segfile.Values[keyword.Length](file.Array(lengthsArray))),
 		lots:        segfile.Values[shortLot](file.Array(lotsArray)),
 		wordingEnds: segfile.Values[uint64](file.Array(wordingEndsArray)),
 	})
 	x.file = file
-	return x, nil
+	file.Verify(file.Array(lengthsArray))
+	file.Verify(segfile.Bytes(x.directory[len(x.directory)-1:]))
+	file.Verify(segfile.Bytes(x.wordingEnds[x.Rows():]))
+	return x
 }
 
 // Save writes the index to a new file, with no row marked as unwanted.
@@ -149,8 +156,10 @@ func (x *Index) Save(path string) error {
 		return err
 	}
 	defer w.Discard()
-	w.Add(append([][]byte{x.body}, x.laterArrays(x.directory)...)...)
-	if err := x.Check(context.Background().Err); err != nil { // new checksums must not vouch for damage
+	if err := segfile.Guard(func() error {
+		w.Add(append([][]byte{x.body}, x.laterArrays(x.directory)...)...)
+		return x.Check(context.Background().Err) // new checksums must not vouch for damage
+	}); err != nil {
 		return err
 	}
 	return w.Commit()
@@ -169,7 +178,7 @@ func (x *Index) SaveAndMap(path string) (*Index, error) {
 	if err := x.Save(path); err != nil {
 		return nil, err
 	}
-	return Map(path)
+	return Open(context.Background(), path)
 }
 
 // InHeap reports whether the index has no file.
@@ -225,8 +234,7 @@ func (x *Index) groupLengths() kernel.Lengths {
 	return kernel.Lengths{Rows: segfile.Values[kernel.RowBytes](segfile.Bytes(x.lengths)), Shortest: x.shortest}
 }
 
-func (x *Index) entries() []byte { return x.body[x.wordingsSize()+pairsSize(x.Rows()):] }
-func (x *Index) terms() int      { return int(x.directory[len(x.directory)-1]) }
+func (x *Index) entries() []byte { return x.body[x.pairsStart+pairsSize(x.Rows()):] }
 func (x *Index) buckets() int    { return len(x.directory) - 2 }
 
 func bucketOf(term keyword.Term, buckets int) int {
@@ -259,19 +267,22 @@ func (x *Index) Postings(terms []keyword.QueryTerm) (postings int) {
 }
 
 // list returns a term's list, which may be empty.
-func (x *Index) list(term keyword.Term) list {
+// It verifies the way to the list and its count, but not its postings.
+func (x *Index) list(term keyword.Term) (l list) {
 	bucket := bucketOf(term, x.buckets())
 	for rest := x.body[x.directory[bucket]:x.directory[bucket+1]]; len(rest) > 0; {
 		found, encoded, after := cutEntry(rest)
 		if found == term {
-			return openList(encoded, x.Rows())
+			l = openList(encoded, x.Rows())
 		}
-		if found > term {
+		x.file.Verify(rest[:min(len(rest), mostHeadSize)])
+		if found >= term {
 			break
 		}
 		rest = after
 	}
-	return list{}
+	x.file.Verify(segfile.Bytes(x.directory[bucket : bucket+2]))
+	return l
 }
 
 func cutEntry(b []byte) (term keyword.Term, encoded, rest []byte) {

@@ -224,7 +224,7 @@ func TestTiersHoldTheLowestLots(t *testing.T) {
 func saved(t *testing.T, chunks []chunk) (x *Index, path string) {
 	path = filepath.Join(t.TempDir(), "postings")
 	require.NoError(t, build(chunks, pieceRecords).Save(path))
-	x, err := Open(path)
+	x, err := Open(t.Context(), path)
 	require.NoError(t, err)
 	t.Cleanup(x.Release)
 	return x, path
@@ -235,7 +235,7 @@ func TestAFileRemembersItsUnwantedRows(t *testing.T) {
 	runs := []Run{{Start: 7, End: 9}, {Start: 49, End: 50}}
 	unwanted := Unwanted{}.With(x, runs)
 	require.NoError(t, x.EraseWordings(path, runs, unwanted))
-	opened, err := Open(path)
+	opened, err := Open(t.Context(), path)
 	require.NoError(t, err)
 	require.Equal(t, runs, opened.Unwanted().Rows.Runs())
 	require.Equal(t, unwanted.Since.UnixMicro(), opened.Unwanted().Since.UnixMicro())
@@ -280,7 +280,7 @@ func TestErasingLeavesNothingOfARowAndAllOfTheOthers(t *testing.T) {
 		hash := segfile.Bytes([]keyword.Term{keyword.Parse(word).Terms[0].Term})
 		require.Equal(t, word == "w2", strings.Contains(string(file), string(hash)), word)
 	}
-	sound, err := Open(path)
+	sound, err := Open(t.Context(), path)
 	require.NoError(t, err)
 	sound.Release()
 }

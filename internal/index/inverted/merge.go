@@ -19,6 +19,7 @@ type Merge struct {
 	inputs []input
 	pieces []piece
 	merged columns
+	err    error // of an Append, for Run to return
 }
 
 // An input is an index to be merged, and where its rows go.
@@ -45,6 +46,15 @@ func NewMerge(inputs []*Index, rows int) *Merge {
 
 // Append makes some rows of an input the next rows. The unwanted ones keep their places, and nothing else.
 func (m *Merge) Append(from int, rows Run, unwanted RowSet) {
+	if m.err == nil {
+		m.err = segfile.Guard(func() error {
+			m.appendRows(from, rows, unwanted)
+			return nil
+		})
+	}
+}
+
+func (m *Merge) appendRows(from int, rows Run, unwanted RowSet) {
 	in := m.inputs[from]
 	for row := rows.Start; row < rows.End; row++ {
 		if unwanted.Has(row) {
@@ -76,13 +86,24 @@ func (m *Merge) wordings(yield func(uint32, keyword.Wording) bool) {
 // Run returns the merged index. Unless path is empty, it is written there as it is made, and mapped. The merge then
 // needs about thirty bytes of memory a row, and two a term, however long the texts are. If an input's file is damaged, its
 // error wraps segfile.ErrDamaged.
-func (m *Merge) Run(ctx context.Context, path string) (*Index, error) {
+func (m *Merge) Run(ctx context.Context, path string) (x *Index, err error) {
+	if m.err != nil {
+		return nil, m.err
+	}
+	err = segfile.Guard(func() (err error) {
+		x, err = m.run(ctx, path)
+		return err
+	})
+	return x, err
+}
+
+func (m *Merge) run(ctx context.Context, path string) (*Index, error) {
 	if m.merged.Rows() > MaxRows {
 		return nil, fmt.Errorf("a segment of %d rows is too large for its postings: use more shards", m.merged.Rows())
 	}
 	terms, size := 0, 0
 	for _, in := range m.inputs {
-		terms, size = terms+in.terms(), size+len(in.body)
+		terms, size = terms+in.terms, size+len(in.body)
 		if in.file != nil { // it is mapped for searches, which want no reading ahead
 			in.file.ReadAhead(true)
 			defer in.file.ReadAhead(false)
@@ -108,7 +129,7 @@ func (m *Merge) Run(ctx context.Context, path string) (*Index, error) {
 	if err := w.commit(); err != nil {
 		return nil, err
 	}
-	return Map(path)
+	return Open(ctx, path)
 }
 
 type merger struct {

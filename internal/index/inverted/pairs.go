@@ -23,7 +23,7 @@ func pairsAt(group uint32, hash keyword.PairHash, groups uint32) uint32 {
 }
 
 func (x *Index) pairs() []uint64 {
-	return segfile.Values[uint64](x.body[x.wordingsSize():][:pairsSize(x.Rows())])
+	return segfile.Values[uint64](x.body[x.pairsStart:][:pairsSize(x.Rows())])
 }
 
 // addPairs writes the pairs, from the rows' wordings in order. It follows the wordings themselves.

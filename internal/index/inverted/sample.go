@@ -3,6 +3,7 @@ package inverted
 import (
 	"math/bits"
 
+	"larkmoor.example/picket/internal/index/segfile"
 	"larkmoor.example/picket/internal/keyword"
 )
 
@@ -51,6 +52,7 @@ func (s *Searcher) AppendTier(
 	to []Drawn, x *Index, term keyword.Term, tier int, slice keyword.Slice, runs []Run,
 ) []Drawn {
 	l := x.list(inTier(term, tier))
+	whole := l.plain
 	s.sampled = s.sampled[:0]
 	for _, r := range runs {
 		l.plain = plainFrom(l.plain, r.Start)
@@ -60,6 +62,14 @@ func (s *Searcher) AppendTier(
 		if lot := x.lots[p.row()]; slice.Has(lot.slice()) {
 			to = append(to, Drawn(lot&^sliceMask)<<32|Drawn(p.row()))
 		}
+	}
+	x.verifyPlain(whole)
+	postings, lots := x.newListVerifier(&l), x.file.Verifier()
+	for _, r := range runs {
+		postings.verifyRun(r)
+	}
+	for _, p := range s.sampled {
+		lots.Verify(segfile.Bytes(x.lots[p.row():][:1]))
 	}
 	return to
 }

@@ -70,7 +70,8 @@ type Searcher struct {
 
 type searchTerm struct {
 	list
-	number int // in the query
+	wholePlain []rowPosting // before any were skipped
+	number     int          // in the query
 	// atMost is what each posting earns at the usual length, and table is that in units.
 	atMost [keyword.Postings]keyword.Points
 	table  kernel.NibbleTable
@@ -99,9 +100,15 @@ func (s *Searcher) Search(
 		s.skipPlainLists()
 		if s.keepRequired() {
 			s.offerPromising(s.keepPromising())
+			for i := range s.terms {
+				x.verifyList(&s.terms[i].list, &s.batch)
+			}
 		}
 	}
 	s.offerPending()
+	for i := range s.terms {
+		x.verifyPlain(s.terms[i].wholePlain)
+	}
 }
 
 // openTerms reports whether any row can match.
@@ -119,6 +126,7 @@ func (s *Searcher) openTerms() bool {
 		if t.count == 0 {
 			continue
 		}
+		t.wholePlain = t.plain
 		for p := range t.atMost {
 			t.atMost[p] = s.scorer.AtMost(i, keyword.Posting(p), s.usual)
 		}
@@ -145,6 +153,7 @@ func (s *Searcher) openTerms() bool {
 func (s *Searcher) finish() {
 	clear(s.terms)
 	clear(s.dense)
+	s.pending = s.pending[:0] // damage may have cut the search short
 	s.index, s.scorer, s.effort, s.collect = nil, nil, nil, nil
 }
 
@@ -164,6 +173,8 @@ func (s *Searcher) withPostings(runs []Run) []Run {
 	s.sampled, s.narrowed = s.sampled[:0], s.narrowed[:0]
 	for i := range s.terms {
 		s.sampled = s.terms[i].appendRun(s.sampled, Run{End: uint32(s.index.Rows())})
+		v := s.index.newListVerifier(&s.terms[i].list)
+		v.verifyRun(Run{End: uint32(s.index.Rows())})
 	}
 	slices.Sort(s.sampled)
 	next := uint32(0)
@@ -188,6 +199,7 @@ func (s *Searcher) skipPlainLists() {
 func (s *Searcher) keepRequired() bool {
 	for _, t := range s.required {
 		s.effort.Spend(s.keepTerm(&t.list) / postingsPerEffort)
+		s.index.verifyList(&t.list, &s.batch)
 		if s.dropEmpty(); len(s.groups) == 0 {
 			return false
 		}
@@ -195,6 +207,7 @@ func (s *Searcher) keepRequired() bool {
 	for _, hash := range s.pairs {
 		s.effort.Spend(len(s.groups) / 2)
 		s.keepPair(s.index, hash)
+		s.index.verifyPairs(hash, &s.batch)
 		if s.dropEmpty(); len(s.groups) == 0 {
 			return false
 		}
@@ -300,16 +313,24 @@ func (s *Searcher) offerPending() {
 		if p.sum.AtMost() < s.least || s.effort.stopped {
 			break
 		}
-		var wording keyword.Wording
-		if s.scorer.NeedsWording(p.sum) {
-			wording = s.index.wording(p.row)
-			s.effort.Spend(20 + len(wording)/16)
-		}
-		if points, ok := s.scorer.Finish(p.sum, wording); ok && points >= s.least {
+		if points, ok := s.finishRow(p); ok && points >= s.least {
 			s.least = s.collect(p.row, points)
 		}
 	}
 	s.pending = s.pending[:0]
+}
+
+// finishRow returns a row's points, and whether it may match.
+func (s *Searcher) finishRow(p pendingRow) (keyword.Points, bool) {
+	if !s.scorer.NeedsWording(p.sum) {
+		return s.scorer.Finish(p.sum, nil)
+	}
+	wording := s.index.wording(p.row)
+	s.index.verifyWordingEnds(Run{Start: p.row, End: p.row + 1})
+	s.effort.Spend(20 + len(wording)/16)
+	points, ok := s.scorer.Finish(p.sum, wording)
+	s.index.file.Verify(wording)
+	return points, ok
 }
 
 // prepare leaves out the rows of a phrase, most of which will lack it.

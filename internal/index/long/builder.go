@@ -10,6 +10,7 @@ import (
 	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/index/nearest"
 	"larkmoor.example/picket/internal/index/pages"
+	"larkmoor.example/picket/internal/index/segfile"
 )
 
 const (
@@ -71,7 +72,7 @@ func (b *Builder) AddFrom(from *Segment, run nearest.Run) {
 // as it goes, and leaves the codes on disk. The builder can't be used again.
 func (b *Builder) Finish(ctx context.Context, path string) (*Segment, error) {
 	seg := b.engine.newSegment()
-	if err := b.build(ctx, seg, path); err != nil {
+	if err := segfile.Guard(func() error { return b.build(ctx, seg, path) }); err != nil {
 		seg.Close()
 		return nil, err
 	}
@@ -104,6 +105,7 @@ func (b *Builder) eachRow(ctx context.Context, do func(row int, from *Segment, a
 			}
 			row := p.first + at - start
 			do(row, p.from, at)
+			p.from.verify(at)
 			if err := pace(ctx, row); err != nil {
 				return err
 			}
@@ -135,6 +137,7 @@ func (b *Builder) origin(row int) (*Segment, int) {
 func (b *Builder) vector(x []float32, row int) {
 	from, at := b.origin(row)
 	from.vector(x, at)
+	from.verify(at)
 }
 
 // sample returns up to count rows that have vectors, at random and in order, and has their codes fetched.

@@ -28,10 +28,10 @@ func (s *Segment) Erase(runs []nearest.Run, path string) error {
 		return nil
 	}
 	// A crash may leave only some of a patch. So rows are marked as erased last, and are otherwise erased again.
-	if err := segfile.Patch(path, e.changes); err != nil {
+	if err := segfile.Patch(path, s.file, e.changes); err != nil {
 		return err
 	}
-	return segfile.Patch(path, e.marks)
+	return segfile.Patch(path, s.file, e.marks)
 }
 
 // An eraser changes a segment's memory, and lists the same changes for its file.

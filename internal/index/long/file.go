@@ -46,7 +46,7 @@ func (s *Segment) Save(path string) error {
 	}
 	b := s.engine.NewBuilder()
 	b.AddFrom(s, nearest.Run{End: uint32(s.Rows())})
-	return b.save(context.Background(), s, path)
+	return segfile.Guard(func() error { return b.save(context.Background(), s, path) })
 }
 
 // save writes a segment, with the builder's rows for its codes.

@@ -34,7 +34,16 @@ func (s *Segment) readCodes(rows []uint32, read func()) {
 	if time.Since(start) > diskWait {
 		s.coldReads.Store(coldReads)
 	}
+	for _, row := range rows {
+		s.verify(int(row))
+	}
 }
+
+// verify follows the reading of a row's code. It needs a segfile.Guard, and so does any search.
+func (s *Segment) verify(row int) { s.file.Verify(segfile.Bytes(s.code(row))) }
+
+// Damage returns what has been found wrong with the file that the codes are read from, if anything.
+func (s *Segment) Damage() error { return s.file.Damage() }
 
 // fetch asks the disk for the codes of the rows from start up to end, and doesn't wait for them.
 func (s *Segment) fetch(start, end int) {

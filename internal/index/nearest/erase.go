@@ -16,6 +16,9 @@ var erasedCode = kernel.Code{0: math.MinInt8}
 func (s *Segment) IsErased(row uint32) bool {
 	st := s.store.Load()
 	defer runtime.KeepAlive(st)
+	if st.file != nil {
+		return st.erased.has(row)
+	}
 	return st.codes[row][0] == erasedCode[0]
 }
 
@@ -36,7 +39,7 @@ func (s *Segment) Erase(runs []Run, path string) error {
 	erased := make(rowBits, s.rows/64+1)
 	for _, r := range runs {
 		for row := r.Start; row < r.End; row++ {
-			erased[row/64] |= 1 << (row % 64)
+			erased.add(row)
 			st.codes[row] = erasedCode
 			s.signs.set(row, 0)
 		}
@@ -62,11 +65,16 @@ func (s *Segment) Erase(runs []Run, path string) error {
 	if path == "" {
 		return nil
 	}
+	var mapped *segfile.File // a search that began before Warm may still read it
+	if cold := s.cold.Value(); cold != nil {
+		defer runtime.KeepAlive(cold)
+		mapped = cold.file
+	}
 	// The codes go last, since after a crash they are what says that nothing is left of a row.
-	if err := segfile.PatchFrom(path, s.arrays(st), changes); err != nil {
+	if err := segfile.PatchFrom(path, mapped, s.arrays(st), changes); err != nil {
 		return err
 	}
-	return segfile.PatchFrom(path, s.arrays(st), codeChanges)
+	return segfile.PatchFrom(path, mapped, s.arrays(st), codeChanges)
 }
 
 // changeOf is the change that makes part of a file's array the same as it is in memory.
@@ -78,10 +86,13 @@ func changeOf[T any](array int, values []T, start, end int) segfile.Change {
 // rowBits has a bit for each row of a segment.
 type rowBits []uint64
 
+func (b rowBits) add(row uint32)      { b[row/64] |= 1 << (row % 64) }
+func (b rowBits) has(row uint32) bool { return b[row/64]>>(row%64)&1 != 0 }
+
 // erase blanks the signs of some rows, wherever they are, and returns the tiles that it has changed.
 func (s *sheet) erase(erased rowBits) (tiles []int) {
 	for position, row := range s.rows {
-		if erased[row/64]>>(row%64)&1 != 0 {
+		if erased.has(row) {
 			s.set(uint32(position), 0)
 			tiles = append(tiles, position/tileRows)
 		}

@@ -3,8 +3,6 @@ package nearest
 import (
 	"runtime"
 	"slices"
-
-	"larkmoor.example/picket/internal/index/kernel"
 )
 
 // AppendEstimates appends the score of each of a segment's rows, by its code and the query of the last Start.
@@ -12,7 +10,7 @@ func (s *Searcher) AppendEstimates(to []float32, seg *Segment, rows []uint32) []
 	st := seg.store.Load()
 	defer runtime.KeepAlive(st)
 	for part := range slices.Chunk(rows, scoreRows) {
-		kernel.Dots(st.codes, part, &s.query.words, s.dots[:])
+		st.dots(part, &s.query, s.dots[:])
 		for _, product := range s.dots[:len(part)] {
 			to = append(to, float32(product)*(1.0/dotScale))
 		}

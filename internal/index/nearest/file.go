@@ -49,6 +49,9 @@ func (s *Segment) Save(path string) error {
 	if path == s.path {
 		return nil
 	}
+	if err := s.Warm(); err != nil { // new checksums must not vouch for damage
+		return err
+	}
 	st := s.store.Load()
 	defer runtime.KeepAlive(s)
 	defer runtime.KeepAlive(st)
@@ -68,7 +71,7 @@ func Load(path string) (*Segment, error) {
 	st := storeIn(file)
 	seg := newSegment(len(st.codes))
 	seg.store.Store(st)
-	if err := seg.readIndex(file); err != nil {
+	if err := cmp.Or(st.findErased(), seg.readIndex(file)); err != nil {
 		seg.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -1,11 +1,15 @@
 package nearest
 
 import (
+	"cmp"
 	"context"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larkmoor.example/picket/internal/index/segfile"
 )
 
 // A job is long work that must not hold up searches.
@@ -49,11 +53,17 @@ func (j job) inParallel(n, step int, do func(start, end int)) error {
 			}
 		}
 	}
-	var helpers sync.WaitGroup
-	for i := 0; j.idle != nil && i < min(mostHelpers, runtime.NumCPU()-1); i++ {
-		helpers.Go(func() { work(j.idle) })
+	guarded := func(mayGoOn func() bool) error {
+		defer next.Store(int64(n)) // the others end too
+		return segfile.Guard(func() error {
+			work(mayGoOn)
+			return nil
+		})
 	}
-	work(func() bool { return true })
-	helpers.Wait()
-	return j.ctx.Err()
+	var helpers errgroup.Group
+	for i := 0; j.idle != nil && i < min(mostHelpers, runtime.NumCPU()-1); i++ {
+		helpers.Go(func() error { return guarded(j.idle) })
+	}
+	err := guarded(func() bool { return true })
+	return cmp.Or(err, helpers.Wait(), j.ctx.Err())
 }

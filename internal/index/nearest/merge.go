@@ -36,7 +36,7 @@ func (m Merge) Run(ctx context.Context) (*Segment, error) {
 	if m.Path != "" {
 		fill = m.onDisk
 	}
-	if err := fill(job{ctx, m.Idle}, seg); err != nil {
+	if err := segfile.Guard(func() error { return fill(job{ctx, m.Idle}, seg) }); err != nil {
 		seg.Close()
 		return nil, err
 	}
@@ -76,9 +76,13 @@ func (m Merge) onDisk(j job, seg *Segment) error {
 	if err != nil {
 		return err
 	}
-	seg.store.Store(storeIn(file))
+	st := storeIn(file)
+	seg.store.Store(st)
 	file.ReadAhead(true)
 	if err := seg.index(j, m.signs); err != nil {
+		return err
+	}
+	if err := st.findErased(); err != nil { // this also verifies the codes that the index was made from
 		return err
 	}
 	file.ReadAhead(false)
@@ -97,6 +101,7 @@ func (m Merge) eachPiece(j job, visit func([]kernel.Code, []tail)) error {
 		for at := o.Rows.Start; at < o.Rows.End; at += step {
 			end := min(at+step, o.Rows.End)
 			visit(st.codes[at:end], st.tails[at:end])
+			st.verify(at, end)
 			if sincePause += int(end - at); sincePause < step {
 				continue
 			}

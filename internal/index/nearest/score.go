@@ -1,10 +1,6 @@
 package nearest
 
-import (
-	"slices"
-
-	"larkmoor.example/picket/internal/index/kernel"
-)
+import "slices"
 
 const (
 	// scoreRows is how many codes are fetched from memory together.
@@ -27,7 +23,7 @@ func (s *Searcher) score(rows []uint32) {
 		if s.stopped {
 			break
 		}
-		kernel.Dots(s.store.codes, part, &s.query.words, s.dots[:])
+		s.store.dots(part, &s.query, s.dots[:])
 		least := s.top.least()
 		for i, product := range s.dots[:len(part)] {
 			if product < least {

@@ -1,6 +1,7 @@
 package nearest
 
 import (
+	"context"
 	"runtime"
 	"weak"
 
@@ -21,6 +22,8 @@ type store struct {
 	// One of these holds them.
 	memory *pages.Arena
 	file   *segfile.File
+	// erased spares IsErased the file, if they are in one.
+	erased rowBits
 }
 
 func newStore(rows int) (*store, error) {
@@ -38,6 +41,40 @@ func storeIn(file *segfile.File) *store {
 	st.tails = segfile.Values[tail](file.Array(tailsArray))
 	return st
 }
+
+// findErased follows storeIn.
+func (st *store) findErased() error {
+	st.erased = make(rowBits, len(st.codes)/64+1)
+	return segfile.Guard(func() error {
+		return job{ctx: context.Background()}.inSteps(len(st.codes), 1024, func(start, end int) {
+			for row := start; row < end; row++ {
+				if st.codes[row][0] == erasedCode[0] {
+					st.erased.add(uint32(row))
+				}
+			}
+			st.file.Verify(segfile.Bytes(st.codes[start:end]))
+		})
+	})
+}
+
+// dots sets the products of some rows' codes with a query. Like verify, it needs a segfile.Guard, and so does any search.
+func (st *store) dots(rows []uint32, q *query, products []int32) {
+	kernel.Dots(st.codes, rows, &q.words, products)
+	if st.file != nil {
+		for _, row := range rows {
+			st.file.Verify(segfile.Bytes(st.codes[row : row+1]))
+		}
+	}
+}
+
+// verify follows the reading of some rows' codes and tails.
+func (st *store) verify(start, end uint32) {
+	st.file.Verify(segfile.Bytes(st.codes[start:end]))
+	st.file.Verify(segfile.Bytes(st.tails[start:end]))
+}
+
+// Damage returns what has been found wrong with the segment's file, if it still reads from that.
+func (s *Segment) Damage() error { return s.store.Load().file.Damage() }
 
 func (st *store) free() {
 	if st.file != nil {

@@ -100,6 +100,7 @@ func (t *top) settle(q *query, st *store) {
 				x := decode(&st.codes[h.Row], &near[i])
 				h.Score /= sqrt(dot(&x, &x))
 			}
+			st.verify(h.Row, h.Row+1)
 		}
 	}
 	t.pool = t.pool[:t.settled+len(fresh)]

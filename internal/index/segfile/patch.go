@@ -27,11 +27,14 @@ const patchPieces = 512
 
 // Patch makes changes in a saved file, durably. A crash meanwhile may leave the file damaged, or sound with only some
 // of the changes. So a change that says that the others are done needs a later call of its own.
-func Patch(path string, changes []Change) error { return PatchFrom(path, nil, changes) }
+// If the file is mapped, that File must be given, or it will take the changes for damage.
+func Patch(path string, mapped *File, changes []Change) error {
+	return PatchFrom(path, mapped, nil, changes)
+}
 
 // PatchFrom is Patch for a caller that has the file's arrays in memory, with the changes made. It reads nothing but
 // the header from the disk. The file may count as damaged until it has all of the changes that the arrays have.
-func PatchFrom(path string, arrays [][]byte, changes []Change) (err error) {
+func PatchFrom(path string, mapped *File, arrays [][]byte, changes []Change) (err error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
@@ -40,6 +43,9 @@ func PatchFrom(path string, arrays [][]byte, changes []Change) (err error) {
 	h, err := readHeader(file)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	if mapped != nil && !isSame(file, mapped.file) {
+		mapped = nil
 	}
 	sameSize := func(array []byte, size int64) bool { return int64(len(array)) == size }
 	if arrays != nil && !slices.EqualFunc(arrays, h.Sizes[:h.Arrays], sameSize) {
@@ -51,9 +57,9 @@ func PatchFrom(path string, arrays [][]byte, changes []Change) (err error) {
 	}
 	for pieces := range slices.Chunk(slices.Sorted(maps.Keys(writes)), patchPieces) {
 		if arrays != nil {
-			err = patchFrom(file, &h, arrays, pieces, writes)
+			err = patchFrom(file, mapped, &h, arrays, pieces, writes)
 		} else {
-			err = patch(file, &h, pieces, writes)
+			err = patch(file, mapped, &h, pieces, writes)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
@@ -62,9 +68,25 @@ func PatchFrom(path string, arrays [][]byte, changes []Change) (err error) {
 	return nil
 }
 
+func isSame(a, b *os.File) bool {
+	first, errFirst := a.Stat()
+	second, errSecond := b.Stat()
+	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
+}
+
+// writeAll makes some writes in a piece.
+func writeAll(file *os.File, piece int64, writes ...write) error {
+	for _, w := range writes {
+		if _, err := file.WriteAt(w.bytes, piece*pieceBytes+w.offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // patch works out the new checksums first, to keep short the time in which a crash would leave damage.
-func patch(file *os.File, h *header, pieces []int64, writes map[int64][]write) error {
-	sums := make([]uint32, len(pieces))
+func patch(file *os.File, mapped *File, h *header, pieces []int64, writes map[int64][]write) error {
+	sums, blockSums := make([]uint32, len(pieces)), make([][]uint32, len(pieces))
 	buffer := make([]byte, pieceBytes)
 	for i, piece := range pieces {
 		// The old checksum is checked, so that the new one can't vouch for earlier damage.
@@ -75,14 +97,14 @@ func patch(file *os.File, h *header, pieces []int64, writes map[int64][]write) e
 		for _, w := range writes[piece] {
 			copy(b[w.offset:], w.bytes)
 		}
-		sums[i] = crc32.Checksum(b, castagnoli)
+		sums[i], blockSums[i] = crc32.Checksum(b, castagnoli), appendBlockSums(nil, b)
 		runtime.Gosched() // lets waiting searches run
 	}
 	for i, piece := range pieces {
-		for _, w := range writes[piece] {
-			if _, err := file.WriteAt(w.bytes, piece*pieceBytes+w.offset); err != nil {
-				return err
-			}
+		if err := mapped.follow(piece*pieceBytes, blockSums[i], func() error {
+			return writeAll(file, piece, writes[piece]...)
+		}); err != nil {
+			return err
 		}
 		if _, err := file.WriteAt(Bytes(sums[i:i+1]), h.bodySize()+piece*sumBytes); err != nil {
 			return err
@@ -92,14 +114,16 @@ func patch(file *os.File, h *header, pieces []int64, writes map[int64][]write) e
 }
 
 // patchFrom writes whole pages, since the system would have to read a page that it was given only part of.
-func patchFrom(file *os.File, h *header, arrays [][]byte, pieces []int64, writes map[int64][]write) error {
+func patchFrom(file *os.File, mapped *File, h *header, arrays [][]byte, pieces []int64, writes map[int64][]write) error {
 	buffer := make([]byte, pieceBytes)
 	for _, piece := range pieces {
 		b := h.image(arrays, piece, buffer)
 		sum := []uint32{crc32.Checksum(b, castagnoli)}
 		for _, w := range writes[piece] {
 			start, end := w.offset/pageBytes*pageBytes, (w.offset+int64(len(w.bytes))+pageBytes-1)/pageBytes*pageBytes
-			if _, err := file.WriteAt(b[start:end], piece*pieceBytes+start); err != nil {
+			if err := mapped.follow(piece*pieceBytes+start, appendBlockSums(nil, b[start:end]), func() error {
+				return writeAll(file, piece, write{start, b[start:end]})
+			}); err != nil {
 				return err
 			}
 		}

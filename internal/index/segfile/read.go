@@ -6,8 +6,9 @@ import (
 	"hash/crc32"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,37 +18,33 @@ type File struct {
 	file   *os.File
 	header header
 	mapped []byte
+
+	// blockSums are what Verify goes by. They are read and written atomically.
+	blockSums []uint32
+	// patching is held from a write to the file until blockSums agree with it.
+	patching sync.Mutex
+	damage   atomic.Pointer[error]
 }
 
-// Open checks the whole of a file, and maps it.
-func Open(path, format string) (*File, error) {
-	if err := Check(context.Background(), path, format); err != nil {
-		return nil, err
-	}
-	return Map(path, format)
-}
+// Open checks the whole of a file, which also brings it into the page cache, and maps it. It also syncs the file: a
+// patch that a killed process left in the page cache would otherwise count as done.
+func Open(path, format string) (*File, error) { return OpenContext(context.Background(), path, format) }
 
-// Map maps a file that has just been written or checked.
-func Map(path, format string) (*File, error) {
+// OpenContext is Open, but ends with the context.
+func OpenContext(ctx context.Context, path, format string) (*File, error) {
 	file, h, err := openAs(path, format)
 	if err != nil {
 		return nil, err
 	}
-	return mapFile(file, h)
-}
-
-// Check reads the whole of a file, which also brings it into the page cache. It also syncs the file: a patch that a
-// killed process left in the page cache would otherwise count as done.
-func Check(ctx context.Context, path, format string) error {
-	f, err := Map(path, format)
+	sums, err := readSums(file, &h)
+	if err == nil {
+		err = syncFile(file)
+	}
 	if err != nil {
-		return err
+		_ = file.Close()
+		return nil, err
 	}
-	defer f.Close()
-	if err := f.Check(ctx.Err); err != nil {
-		return err
-	}
-	return syncFile(f.file)
+	return mapFile(ctx, file, h, sums)
 }
 
 // Scrub is File.Check for the file at a path.
@@ -67,11 +64,31 @@ func Scrub(path string, pause func() error) error {
 // Check compares the whole file with its checksums, even if it has been removed. A patch that runs meanwhile may look
 // like damage. It calls pause after every 2 MiB, and ends with any error of that.
 func (f *File) Check(pause func() error) error {
+	if err := f.Damage(); err != nil {
+		return err
+	}
+	sums, err := readSums(f.file, &f.header)
+	if err != nil {
+		return err
+	}
+	return f.check(sums, func([]byte) {}, pause)
+}
+
+func readSums(file *os.File, h *header) ([]uint32, error) {
+	sums := make([]uint32, h.pieces())
+	if _, err := file.ReadAt(Bytes(sums), h.bodySize()); err != nil {
+		return nil, fmt.Errorf("%s: %w: reading its checksums: %w", file.Name(), ErrDamaged, err)
+	}
+	return sums, nil
+}
+
+// check compares each piece with its checksum, after visit has had it.
+func (f *File) check(sums []uint32, visit func(piece []byte), pause func() error) error {
 	// Searches may be reading the file's own mapping, and want none of this one's advice.
 	mapped, err := unix.Mmap(int(f.file.Fd()), 0, int(f.header.bodySize()), unix.PROT_READ, unix.MAP_SHARED)
 	if err == nil {
 		defer func() { _ = unix.Munmap(mapped) }() // as in Close
-		err = f.check(mapped, pause)
+		err = Guard(func() error { return checkPieces(mapped, sums, visit, pause) })
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.file.Name(), err)
@@ -79,26 +96,12 @@ func (f *File) Check(pause func() error) error {
 	return nil
 }
 
-func (f *File) check(mapped []byte, pause func() error) (err error) {
-	sums := make([]uint32, f.header.pieces())
-	if _, err := f.file.ReadAt(Bytes(sums), f.header.bodySize()); err != nil {
-		return fmt.Errorf("%w: reading its checksums: %w", ErrDamaged, err)
-	}
-	// A bad disk shows as a memory fault.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			if _, fault := cause.(interface{ Addr() uintptr }); !fault {
-				panic(cause)
-			}
-			err = fmt.Errorf("%w: it can't be read", ErrDamaged)
-		}
-	}()
+func checkPieces(mapped []byte, sums []uint32, visit func(piece []byte), pause func() error) error {
 	piece := 0
 	for stretch := range slices.Chunk(mapped, bufferBytes) {
 		load(stretch)
 		for b := range slices.Chunk(stretch, pieceBytes) {
-			if sums[piece] != crc32.Checksum(b, castagnoli) {
+			if visit(b); sums[piece] != crc32.Checksum(b, castagnoli) {
 				return fmt.Errorf("%w: wrong checksum at byte %d", ErrDamaged, piece*pieceBytes)
 			}
 			piece++
@@ -129,14 +132,18 @@ func openAs(path, format string) (*os.File, header, error) {
 	return file, h, nil
 }
 
-// mapFile takes charge of an open file.
-func mapFile(file *os.File, h header) (*File, error) {
+// mapFile takes charge of an open file, and checks that its pieces have these checksums.
+func mapFile(ctx context.Context, file *os.File, h header, sums []uint32) (*File, error) {
 	mapped, err := unix.Mmap(int(file.Fd()), 0, int(h.bodySize()), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
 		_ = file.Close()
 		return nil, fmt.Errorf("mapping %s: %w", file.Name(), err)
 	}
-	f := &File{file: file, header: h, mapped: mapped}
+	f := &File{file: file, header: h, mapped: mapped, blockSums: make([]uint32, 0, len(mapped)/blockBytes)}
+	if err := f.check(sums, func(piece []byte) { f.blockSums = appendBlockSums(f.blockSums, piece) }, ctx.Err); err != nil {
+		f.Close()
+		return nil, err
+	}
 	f.ReadAhead(false)
 	return f, nil
 }
@@ -150,18 +157,25 @@ func (f *File) ReadAhead(on bool) {
 	_ = unix.Madvise(f.mapped, advice) // only advice
 }
 
-// Copy reads an array into memory of the same size, and lets the system take back the mapping's pages.
+// Copy reads an array into memory of the same size, verifies it, and lets the system take back the mapping's pages.
 func (f *File) Copy(i int, into []byte) error {
-	offset := f.header.offset(i)
-	for piece := range slices.Chunk(into, bufferBytes) {
-		if _, err := f.file.ReadAt(piece, offset); err != nil {
-			return err
+	err := Guard(func() error {
+		for stretch := range slices.Chunk(f.Array(i)[:len(into)], bufferBytes) {
+			for piece := range slices.Chunk(stretch, pieceBytes) {
+				_ = unix.Madvise(piece, unix.MADV_WILLNEED) // only advice, so that the disk reads them side by side
+			}
+			load(stretch)
+			into = into[copy(into, stretch):]
+			f.Verify(stretch)
+			_ = unix.Madvise(stretch, unix.MADV_DONTNEED) // only advice
+			runtime.Gosched()                             // lets waiting searches run
 		}
-		offset += int64(len(piece))
-		runtime.Gosched() // lets waiting searches run
+		return nil
+	})
+	if err != nil && f.Damage() == nil {
+		return f.condemn(err)
 	}
-	_ = unix.Madvise(f.Array(i), unix.MADV_DONTNEED) // only advice
-	return nil
+	return err
 }
 
 // Arrays returns the number of arrays.

@@ -67,7 +67,8 @@ func TestAPartlyZeroedFileIsNeverSound(t *testing.T) {
 			zeroed := slices.Clone(data)
 			if clear(zeroed[at:end]); !slices.Equal(zeroed, data) {
 				require.NoError(t, os.WriteFile(path, zeroed, 0o600))
-				require.Error(t, Check(t.Context(), path, "test 1"))
+				_, unsound := Open(path, "test 1")
+				require.Error(t, unsound)
 			}
 		}
 	}
@@ -76,7 +77,7 @@ func TestAPartlyZeroedFileIsNeverSound(t *testing.T) {
 func TestAPatchThatARestartFindsIsDurable(t *testing.T) {
 	path, _ := saved(t)
 	syncFile = func(*os.File) error { return nil } // the process is killed before it
-	require.NoError(t, Patch(path, []Change{{1, 0, []byte("x")}}))
+	require.NoError(t, Patch(path, nil, []Change{{1, 0, []byte("x")}}))
 	synced := watchSyncs(t)
 	f, err := Open(path, "test 1")
 	require.NoError(t, err)

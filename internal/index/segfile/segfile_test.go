@@ -31,7 +31,7 @@ func TestPatchShowsInOpenFilesAndLaterOnes(t *testing.T) {
 	requireArrays(t, before, arrays)
 
 	changes := []Change{{1, 4, []byte("x")}, {2, 50_000, make([]byte, 3*pieceBytes)}, {2, 1, []byte("a")}}
-	require.NoError(t, Patch(path, changes))
+	require.NoError(t, Patch(path, nil, changes))
 	for _, c := range changes {
 		copy(arrays[c.Array][c.Offset:], c.Bytes)
 	}
@@ -49,14 +49,14 @@ func TestPatchFromMemoryGivesTheFileThatSaveWould(t *testing.T) {
 	for _, c := range changes {
 		copy(arrays[c.Array][c.Offset:], c.Bytes)
 	}
-	require.NoError(t, PatchFrom(path, arrays, changes))
+	require.NoError(t, PatchFrom(path, nil, arrays, changes))
 	require.NoError(t, Save(path+"2", "test 1", arrays...))
 	patched, err := os.ReadFile(path)
 	require.NoError(t, err)
 	want, err := os.ReadFile(path + "2")
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(want, patched))
-	require.ErrorIs(t, PatchFrom(path, arrays[1:], nil), ErrDamaged)
+	require.ErrorIs(t, PatchFrom(path, nil, arrays[1:], nil), ErrDamaged)
 }
 
 func TestAnotherVersionIsRefused(t *testing.T) {
@@ -73,7 +73,7 @@ func TestDamageIsFoundAndNoPatchHidesIt(t *testing.T) {
 		damaged := bytes.Clone(data)
 		damaged[at] ^= 1
 		require.NoError(t, os.WriteFile(path, damaged, 0o600))
-		_ = Patch(path, []Change{{1, 1, []byte("x")}})
+		_ = Patch(path, nil, []Change{{1, 1, []byte("x")}})
 		_, err = Open(path, "test 1")
 		require.ErrorIs(t, err, ErrDamaged, "byte %d", at)
 	}

@@ -2,6 +2,7 @@ package segfile
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -104,7 +105,7 @@ func (w *Writer) Map() (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return mapFile(file, w.header)
+	return mapFile(context.Background(), file, w.header, w.sumsWithBuffer())
 }
 
 // endArrays pads a full array, and moves on to the next one that has room.
@@ -128,13 +129,20 @@ func (w *Writer) put(b []byte) {
 	}
 }
 
+// sumsWithBuffer returns the checksums of what has been flushed, and then those of the buffer.
+func (w *Writer) sumsWithBuffer() []uint32 {
+	sums := w.sums
+	for piece := range slices.Chunk(w.buffer, pieceBytes) {
+		sums = append(sums, crc32.Checksum(piece, castagnoli))
+	}
+	return sums
+}
+
 func (w *Writer) flush() {
 	if w.written == 0 {
 		w.first = slices.Clone(w.buffer[:min(pieceBytes, len(w.buffer))])
 	}
-	for at := 0; at < len(w.buffer); at += pieceBytes {
-		w.sums = append(w.sums, crc32.Checksum(w.buffer[at:min(at+pieceBytes, len(w.buffer))], castagnoli))
-	}
+	w.sums = w.sumsWithBuffer()
 	if w.err == nil {
 		_, w.err = w.file.Write(w.buffer)
 	}

@@ -35,6 +35,7 @@ type vectorSet interface {
 	Erase(runs []run, path string) error
 	Save(path string) error
 	Warm() error
+	Damage() error
 	Close()
 }
 

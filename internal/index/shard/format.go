@@ -50,7 +50,7 @@ func (c *catalog) arrays() [][]byte {
 }
 
 // loadCatalog returns a catalog that is yet to be sealed.
-func loadCatalog(path string) (*catalog, error) {
+func loadCatalog(path string) (c *catalog, err error) {
 	file, err := segfile.Open(path, catalogFormat)
 	if err != nil {
 		return nil, err
@@ -61,7 +61,14 @@ func loadCatalog(path string) (*catalog, error) {
 	for i := range arrays {
 		arrays[i] = file.Array(i)
 	}
-	return catalogOf(arrays)
+	err = segfile.Guard(func() (err error) {
+		c, err = catalogOf(arrays)
+		for _, array := range arrays {
+			file.Verify(array)
+		}
+		return err
+	})
+	return c, err
 }
 
 // catalogOf copies a catalog out of its arrays.
@@ -127,7 +134,7 @@ func (c *catalog) termsFit() bool {
 // can be read back from its term. It needs the segment to be busy.
 func (seg *segment) eraseMetadata(path string) error {
 	if changes := seg.metadataErasures(); len(changes) > 0 {
-		return segfile.Patch(path, changes)
+		return segfile.Patch(path, nil, changes)
 	}
 	return nil
 }

@@ -225,7 +225,11 @@ func (s *Shard) warm() {
 	v := s.acquire()
 	defer v.release()
 	for i := range v.parts {
-		if err := v.parts[i].segment.vectors.Warm(); err != nil {
+		seg := v.parts[i].segment
+		if s.hasMetDamage(seg) {
+			continue
+		}
+		if err := seg.vectors.Warm(); err != nil && !s.hasMetDamage(seg) {
 			s.log.Warn("cannot read a segment into memory, so searches will be slower", "error", err)
 		}
 	}

@@ -145,7 +145,7 @@ func TestAHalfErasedCatalogIsFinished(t *testing.T) {
 			if c.key(slot).Doc == "p3" {
 				marks := segfile.Bytes(slices.Repeat([]uint32{erasedTerm}, len(c.termsOf(slot))))
 				change := segfile.Change{Array: termsArray, Offset: 4 * int(c.entries[slot].terms), Bytes: marks}
-				require.NoError(t, segfile.Patch(path, []segfile.Change{change}))
+				require.NoError(t, segfile.Patch(path, nil, []segfile.Change{change}))
 			}
 		}
 	})

@@ -11,9 +11,9 @@ import (
 	"larkmoor.example/picket/internal/index/segfile"
 )
 
-// Searches read postings and long vectors straight from their files, and check no checksums. So a scrub reads those
-// files over and over. From when it finds damage until that has been mended, the searches that would read it are
-// refused, and go to another replica.
+// Searches read postings and long vectors straight from their files, and verify what they read. A scrub reads those
+// files over and over, to find damage before a search does. From then until it has been mended, the searches that would
+// read the file are refused, and go to another replica.
 const (
 	// Each kind of file has a scrub of its own, which works a hundredth of the time, and rests between passes.
 	scrubRestFactor = 100

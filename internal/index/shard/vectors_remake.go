@@ -21,7 +21,7 @@ func (s *Shard) WithVectors(search func()) (complete bool) {
 	}
 	defer v.release()
 	sound := func() bool {
-		return !slices.ContainsFunc(v.parts, func(p part) bool { return p.segment.damagedVectors.Load() })
+		return !slices.ContainsFunc(v.parts, func(p part) bool { return s.hasMetDamage(p.segment) })
 	}
 	if !sound() {
 		return false
@@ -32,11 +32,20 @@ func (s *Shard) WithVectors(search func()) (complete bool) {
 // hasDamagedVectors reports whether a busy segment reads vectors from a damaged file. A merge must not copy those,
 // since its new checksums would vouch for the damage.
 func (s *Shard) hasDamagedVectors(ctx context.Context, seg *segment) bool {
-	if seg.file != "" && s.engine.readsFiles() && !seg.damagedVectors.Load() {
+	if seg.file != "" && s.engine.readsFiles() && !s.hasMetDamage(seg) {
 		// A file that has gone is still mapped.
 		if err := segfile.Scrub(filepath.Join(s.dir, seg.file)+vectorsSuffix, ctx.Err); segfile.IsUnsound(err) {
 			s.spoil(seg, vectorsSuffix, err)
 		}
+	}
+	return s.hasMetDamage(seg)
+}
+
+// hasMetDamage reports whether a scrub, or anything that read a segment's vectors, has found them damaged, and sees that
+// they are then made again. The segment must be busy or in an acquired view.
+func (s *Shard) hasMetDamage(seg *segment) bool {
+	if err := seg.vectors.Damage(); err != nil && !seg.damagedVectors.Swap(true) {
+		s.spoil(seg, vectorsSuffix, err)
 	}
 	return seg.damagedVectors.Load()
 }

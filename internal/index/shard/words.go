@@ -304,10 +304,7 @@ func loadWords(s *Shard, _ string, c *catalog) (section, error) {
 
 // open checks a file of postings, and takes them.
 func (w *words) open(ctx context.Context, path string, rows int) error {
-	if err := inverted.Check(ctx, path); err != nil {
-		return err
-	}
-	x, err := inverted.Map(path)
+	x, err := inverted.Open(ctx, path)
 	if err != nil {
 		return err
 	}
@@ -315,7 +312,13 @@ func (w *words) open(ctx context.Context, path string, rows int) error {
 		defer x.Release()
 		return fmt.Errorf("postings of %d rows for %d", x.Rows(), rows)
 	}
-	w.unwanted = x.Unwanted()
+	if err := segfile.Guard(func() error {
+		w.unwanted = x.Unwanted()
+		return nil
+	}); err != nil {
+		x.Release()
+		return err
+	}
 	w.take(x)
 	return nil
 }

@@ -114,7 +114,7 @@ func (w *twin) checkCeiling(req *wire.ShardSearchRequest, all []Hit) {
 // onDisk reports whether any file of postings has a word. It says yes while a file is changing.
 func (w *twin) onDisk(word string) bool {
 	return slices.ContainsFunc(append(w.files(wordsSuffix), w.files(unsavedSuffix)...), func(path string) bool {
-		x, err := inverted.Open(path)
+		x, err := inverted.Open(w.t.Context(), path)
 		if err != nil {
 			return true
 		}

@@ -1,0 +1,122 @@
+package inverted
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/keyword"
+)
+
+// A question is one of the ways in which a search reads an index.
+type question func(x *Index) []hit
+
+func (q question) ask(x *Index) (hits []hit, err error) {
+	err = segfile.Guard(func() error {
+		hits = q(x)
+		return nil
+	})
+	return hits, err
+}
+
+func searchFor(text string, runs []Run) question {
+	query, s := keyword.Parse(text), new(Searcher)
+	return func(x *Index) (hits []hit) {
+		effort := &Effort{Yield: func() bool { return true }}
+		s.Search(x, query.Scorer(query.Weigh(nil)), runs, 0, effort, func(row uint32, points keyword.Points) keyword.Points {
+			hits = append(hits, hit{row, points})
+			return 0
+		})
+		return hits
+	}
+}
+
+func sampleOf(word string, runs []Run) question {
+	term, s := keyword.Parse(word).Terms[0].Term, new(Searcher)
+	return func(x *Index) []hit {
+		hits := []hit{{row: uint32(x.Count(term))}}
+		for _, d := range s.AppendTier(nil, x, term, 0, keyword.Everything, runs) {
+			hits = append(hits, hit{d.Row(), keyword.Points(x.Length(d.Row()))}, hit{row: uint32(d.LeastLot() >> 32)})
+		}
+		return hits
+	}
+}
+
+func TestAnAnswerFromADamagedFileIsTheTwinsOrRefused(t *testing.T) {
+	const rows, stretch = 9000, 512
+	random := rand.New(rand.NewPCG(5, 5))
+	chunks := randomChunks(random, rows)
+	twin, runs := build(chunks, pieceRecords), []Run{{Start: 1100, End: 1300}, {Start: 6000, End: 6200}, {Start: 8900, End: rows}}
+	x, path := saved(t, chunks)
+	questions := []question{searchFor(`"w2 w3"`, runs), searchFor(`"w40 w2"`, runs), searchFor(prose(random, 5), runs)}
+	for _, word := range []string{"w5", "w40"} { // a dense list and a windowed one
+		questions = append(questions, searchFor(word, runs), sampleOf(word, runs))
+	}
+	questions = append(questions, searchFor("w1090 C-7", []Run{{End: rows}}))
+	var want [][]hit
+	for _, q := range questions {
+		want = append(want, q(twin))
+		require.NotEmpty(t, q(twin))
+	}
+
+	sound, err := os.ReadFile(path)
+	require.NoError(t, err)
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer f.Close()
+	var answered, refused int
+	for at := 0; at+stretch <= len(sound); at += stretch {
+		flipped := slices.Clone(sound[at : at+stretch])
+		for range 1 + random.IntN(64) {
+			flipped[random.IntN(stretch)] ^= 1 << random.IntN(8)
+		}
+		for _, damage := range [][]byte{make([]byte, stretch), flipped} {
+			_, err = f.WriteAt(damage, int64(at))
+			require.NoError(t, err)
+			for i, q := range questions {
+				if got, err := q.ask(x); err != nil {
+					refused++
+				} else if answered++; !slices.Equal(want[i], got) {
+					t.Fatalf("question %d has a wrong answer after damage at byte %d", i, at)
+				}
+			}
+		}
+		_, err = f.WriteAt(sound[at:at+stretch], int64(at))
+		require.NoError(t, err)
+	}
+	require.Greater(t, answered, 5*refused, "damage that a search doesn't read needn't stop it")
+	require.ErrorIs(t, x.Check(t.Context().Err), segfile.ErrDamaged, "damage that has come and gone still counts")
+}
+
+func TestASearchDoesNotTakeAnErasureForDamage(t *testing.T) {
+	x, path := saved(t, randomChunks(rand.New(rand.NewPCG(6, 6)), 200))
+	var kept []Run
+	for row := uint32(0); row < 200; row += 2 {
+		kept = append(kept, Run{Start: row, End: row + 1})
+	}
+	eraser, erasing := errgroup.WithContext(t.Context())
+	eraser.Go(func() error {
+		for _, r := range kept[:40] {
+			runs := []Run{{Start: r.End, End: r.End + 1}}
+			unwanted := Unwanted{}.With(x, runs)
+			if err := x.EraseWordings(path, runs, unwanted); err != nil {
+				return err
+			}
+			if err := x.ErasePostings(erasing, path, unwanted.Rows, func() {}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	go func() { _ = eraser.Wait() }() // that ends the context
+	for q := searchFor(`"w2 w3" w4`, kept); erasing.Err() == nil; {
+		_, err := q.ask(x)
+		require.NoError(t, err)
+	}
+	require.NoError(t, eraser.Wait())
+}
