@@ -1,10 +1,12 @@
 package inverted
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -91,6 +93,32 @@ func TestAnAnswerFromADamagedFileIsTheTwinsOrRefused(t *testing.T) {
 	}
 	require.Greater(t, answered, 5*refused, "damage that a search doesn't read needn't stop it")
 	require.ErrorIs(t, x.Check(t.Context().Err), segfile.ErrDamaged, "damage that has come and gone still counts")
+}
+
+// The lists of rare terms are so short that most lie in one block with their entries' heads.
+func TestDamageAtTheEndOfAShortListIsNoticed(t *testing.T) {
+	const words, each = 300, 4
+	var chunks []chunk
+	for row := range words * each {
+		chunks = append(chunks, chunk{text: fmt.Sprint("w", row%words)})
+	}
+	x, path := saved(t, chunks)
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer f.Close()
+	for _, c := range chunks[:words] {
+		last := segfile.Bytes(x.list(keyword.Parse(c.text).Terms[0].Term).plain[each-1:])
+		at := 4096 + int64(uintptr(unsafe.Pointer(&last[0]))-uintptr(unsafe.Pointer(&x.body[0])))
+		sound, all := slices.Clone(last), []Run{{End: words * each}}
+		_, err = f.WriteAt(make([]byte, len(last)), at)
+		require.NoError(t, err)
+		for _, q := range []question{searchFor(c.text, all), sampleOf(c.text, all)} {
+			_, err = q.ask(x)
+			require.ErrorIs(t, err, segfile.ErrDamaged)
+		}
+		_, err = f.WriteAt(sound, at)
+		require.NoError(t, err)
+	}
 }
 
 func TestASearchDoesNotTakeAnErasureForDamage(t *testing.T) {
