@@ -5,4 +5,4 @@
 - **Cause.** A response was charged by its text, and each key takes about 100 bytes more to encode.
 - **Fix.** Each key is charged too, so a gateway refuses others while it answers one such search.
 - **Test.** `TestASearchIsChargedForEachKeyOfMetadata`.
-- **Cost.** Searches over such documents are refused as overload sooner. One alone is as slow and as large as before: to count keys toward the limit of a response would refuse what the manual allows.
+- **Cost.** Searches over such documents are refused as overload sooner. One alone is [bounded too](many-metadata-keys.md).

@@ -11,6 +11,9 @@ import (
 // maxAnswer bounds the text, titles and metadata of one response.
 const maxAnswer = 64 << 20
 
+// maxEntries bounds the keys of metadata in one response, which take far more time and memory than their text.
+const maxEntries = 2_000_000
+
 // entryBytes is about what one key of metadata takes while a response is encoded, besides its text.
 const entryBytes = 100
 
@@ -19,17 +22,23 @@ func (s *search) chargeBytes(ctx context.Context, v *verdict) error {
 	size, entries := 0, 0
 	for _, c := range v.winners {
 		size += c.Size()
-		entries += len(c.Metadata) + len(c.ChunkMetadata)
+		entries += len(c.Metadata) + len(c.Lists) + len(c.ChunkMetadata)
 	}
 	for _, neighbours := range v.context {
 		for _, c := range neighbours {
 			size += c.Body.Size()
+			entries += len(c.ChunkMetadata)
 		}
 	}
 	if size > maxAnswer {
 		return refusal.Invalid(
 			"the results hold more than the %d MiB that a response may have: ask with a lower limit or context",
 			maxAnswer>>20)
+	}
+	if entries > maxEntries {
+		return refusal.Invalid(
+			"the results hold more than the %d million keys of metadata that a response may have: ask with a lower limit or context",
+			maxEntries/1_000_000)
 	}
 	more := max(0, size+entries*entryBytes-s.charged)
 	s.charged += more
