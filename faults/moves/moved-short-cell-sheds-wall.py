@@ -34,10 +34,12 @@ OLD = NEW = "all by himself" if CONTROL else "himself"
 cases = [(how, place) for how in ("walled",) for place in PLACES]
 c.perms(add("folder:share", "viewer", "user:ben"))
 for i, (how, place) in enumerate(cases):
-    write(f"share/{how}-{place}.md", f"{PLACES[place].format(1000 + 37 * i, OLD)} {prose(str(i), 1)}" + prose(how + place))
+    write(
+        f"share/{how}-{place}.md", f"{PLACES[place].format(1000 + 37 * i, OLD)} {prose(str(i), 1)}" + prose(how + place)
+    )
     write(f"share/to-{how}-{place}.md", prose("to" + how + place))
 night()
-for i, (how, place) in enumerate(cases):
+for how, place in cases:
     id = f"share/{how}-{place}.md"
     if how == "walled":
         c.perms(add("doc:" + id, "blocked", "user:ben"))
