@@ -1,6 +1,7 @@
 package keyword
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -22,6 +23,9 @@ var (
 	listWords      = strings.Fields("page pages sections clauses paragraphs articles chapters rules exhibits forms rooms")
 	shortListWords = strings.Fields("p pp paras nos")
 )
+
+// countWords make a list's word announce how many there are.
+var countWords = []string{"total", "number of", "no. of", "count of"}
 
 // extendAmount makes the last word, which is a number, take in the rest of its amount.
 func extendAmount(text string, ws []word) {
@@ -123,26 +127,48 @@ func otherFraction(text string, ws []word) string {
 }
 
 // isBesideCurrency reports whether a number has a currency sign. One between two numbers, as in 4.10 € 500, counts only
-// for a number that it touches. If it touches neither, a number with a sign on its far side leaves it to the other.
+// for a number that it touches. If it touches neither, a number with a sign of its own leaves it to the other.
 func isBesideCurrency(text string, start, end int32) bool {
-	const figures = "0123456789.," + spaces
-	if head := strings.TrimRight(text[:start], spaces); endsInSign(head) {
-		beyond := strings.TrimRightFunc(head, isSign)
-		other := strings.TrimRight(beyond, spaces)
-		last, _ := utf8.DecodeLastRuneInString(other)
-		isLeft := other != beyond && endsInSign(strings.TrimRight(other, figures))
-		if len(head) == int(start) || !unicode.IsDigit(last) || isLeft {
-			return true
-		}
-	}
-	tail := strings.TrimLeft(text[end:], spaces)
-	if !startsWithSign(tail) {
+	return followsSign(text[:start]) || precedesSign(text[end:])
+}
+
+// figures is a number in a statement, where a loss has a minus or brackets.
+const figures = `(?:[-−–]?\.?\d(?:[\d.,` + spaces + `]*\d)?|\(\d[\d.,` + spaces + `]*\))`
+
+var firstFigures, lastFigures = regexp.MustCompile(`^` + figures), regexp.MustCompile(figures + `$`)
+
+func followsSign(before string) bool {
+	head := strings.TrimRight(before, spaces)
+	if !endsInSign(head) {
 		return false
 	}
-	beyond := strings.TrimLeftFunc(tail, isSign)
-	other := strings.TrimLeft(beyond, spaces)
-	isLeft := other != beyond && startsWithSign(strings.TrimLeft(other, figures))
-	return len(tail) == len(text[end:]) || leadingDigits(other) == 0 || isLeft
+	beyond := strings.TrimRightFunc(head, isSign)
+	other := strings.TrimRight(beyond, spaces)
+	number := lastFigures.FindString(other[max(0, len(other)-maxStemmed):])
+	return head == before || number == "" ||
+		other != beyond && endsInSign(strings.TrimRight(strings.TrimSuffix(other, number), spaces))
+}
+
+// precedesSign follows a row of sums to its end, since the signs of "4.10 $ 500 $ 600" all go with what follows them.
+func precedesSign(after string) bool {
+	const longestRow = 16
+	tail := strings.TrimLeft(after, spaces)
+	if tail == after {
+		return startsWithSign(tail)
+	}
+	for range longestRow {
+		beyond := strings.TrimLeftFunc(tail, isSign)
+		if beyond == tail || leadingDigits(beyond) > 0 {
+			return false
+		}
+		other := strings.TrimLeft(beyond, spaces)
+		number := firstFigures.FindString(other[:min(len(other), maxStemmed)])
+		if number == "" {
+			break
+		}
+		tail = strings.TrimLeft(other[len(number):], spaces)
+	}
+	return true
 }
 
 func isSign(r rune) bool { return unicode.Is(unicode.Sc, r) }
@@ -157,13 +183,23 @@ func endsInSign(text string) bool {
 	return isSign(last)
 }
 
-// endsInListWord reports whether a text ends in a word that numbers of pages or the like follow.
+// endsInListWord reports whether a text ends in a word that numbers of pages or the like follow. The end of a name, as
+// in S&P, is no such word. Nor is the end of a count's label, as in "Scanned pages:" or "number of pages".
 func endsInListWord(text string) bool {
 	text = strings.TrimRight(text, spaces)
-	text = strings.TrimRight(strings.TrimSuffix(text, "\n"), spaces+"\r:")
-	text, dotted := strings.CutSuffix(text, ".")
-	last := strings.ToLower(text[len(strings.TrimRightFunc(text, unicode.IsLetter)):])
-	return strings.HasSuffix(text, "§") || slices.Contains(shortListWords, last) || !dotted && slices.Contains(listWords, last)
+	text, isLabel := strings.CutSuffix(strings.TrimRight(strings.TrimSuffix(text, "\n"), spaces+"\r"), ":")
+	text, dotted := strings.CutSuffix(strings.TrimRight(text, spaces), ".")
+	head := strings.TrimRightFunc(text, unicode.IsLetter)
+	switch last := strings.ToLower(text[len(head):]); {
+	case slices.Contains(shortListWords, last):
+		return strings.TrimRight(head, "&./-0123456789") == head && (dotted || last == text[len(head):])
+	case slices.Contains(listWords, last):
+		head = strings.ToLower(strings.TrimRight(head[max(0, len(head)-maxStemmed):], spaces))
+		isCount := isLabel && strings.TrimRightFunc(head, unicode.IsLetter) != head ||
+			slices.ContainsFunc(countWords, func(words string) bool { return strings.HasSuffix(head, words) })
+		return !dotted && !isCount
+	}
+	return strings.HasSuffix(text, "§")
 }
 
 // isList reports whether an amount may as well be a list, as in "pages 101,102": rising numbers of three digits, after

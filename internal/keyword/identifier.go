@@ -82,7 +82,7 @@ func cutsAddress(ws []word, from, to int) bool {
 		end--
 	}
 	return ws[start].joiner == '@' && ws[from].isJoinedBy(mailboxMarks) ||
-		ws[end].joiner == '@' && !isVersion(ws[end:to+1]) && continuesDomain(ws[to+1:])
+		ws[end].joiner == '@' && !isVersion(ws[end:to+1]) && continuesDomain(ws[to+1:]) && !endsFileName(ws[to:])
 }
 
 // isVersion reports whether what follows an @ is like 4.17.21, v2 or 2x, and so is no domain.
@@ -111,6 +111,19 @@ func continuesDomain(ws []word) bool {
 		return false
 	}
 	return ws[0].letters > 0 || ws[0].joiner == '-' || len(ws) > 1 && ws[1].isJoinedBy(domainMarks)
+}
+
+// endsFileName reports whether a domain's last label is followed by the rest of a file's name, as in example.001.pst or
+// example-old.pst. No top-level domain is a number or has a hyphen.
+func endsFileName(ws []word) (ends bool) {
+	for i := 1; ws[0].joiner == '.' && i < len(ws) && ws[i].isJoinedBy(domainMarks); i++ {
+		if ws[i].joiner == '.' && ws[i].letters > 0 {
+			if ends = extensions[ws[i].exact]; !ends {
+				break
+			}
+		}
+	}
+	return ends
 }
 
 // markDumps sets inDump in a chain's words.

@@ -60,3 +60,39 @@ func TestATableOfDecimalsIsNotTooManyIdentifiers(t *testing.T) {
 		require.Greater(t, Parse(table(format, 300)).Identifiers(), MaxIdentifiers)
 	}
 }
+
+func TestACountOrANamesLastLetterAnnouncesNoList(t *testing.T) {
+	for _, before := range []string{
+		"S&P ", "S & P ", "s&p ", "Larkmoor L.P. ", "A/P: ", "PP ", "Total pages: ", "TOTAL PAGES\n", "Number of rooms ", "Scanned forms: ",
+	} {
+		requireMissed(t, [][2]string{{"750", before + "250,750"}})
+		requireFound(t, [][2]string{{"250750", before + "[250,750]"}})
+	}
+	for _, before := range []string{"see p ", "P. ", "Pp. ", "copies of pages ", "Total\nPages: "} {
+		requireFound(t, [][2]string{{"750", before + "250,[750]"}})
+	}
+}
+
+func TestAClauseTakesNoSignFromALossOrARowOfSums(t *testing.T) {
+	for _, sum := range []string{"(500)", "(1,500.25)", "-500", "−500", ".50", "500"} {
+		requireMissed(t, [][2]string{
+			{"4.1", "Clause 4.10 $ " + sum}, {"4.1", "Clause 4.10 $" + sum}, {"4.1", sum + " € 4.10"},
+			{"4.1", "Clause 4.10 $ " + sum + " $ " + sum},
+		})
+		requireFound(t, [][2]string{{"4.1", "$ " + sum + " $ [4.10]"}, {"4.1", "[4.10] € " + sum + " € " + sum + " €"}})
+	}
+	for _, text := range []string{"[4.10] € (500 units)", "(a) $ [4.10]", "(note 3) $ [4.10]", "[4.10] € - 5.20 €", "[4.10] €-5.20 €", "[4.10] €. 500"} {
+		requireFound(t, [][2]string{{"4.1", text}})
+	}
+}
+
+func TestAnAddressIsFoundInANumberedFilesName(t *testing.T) {
+	for _, part := range []string{".001", "-1", "-2026-03", ".2026.03", "-archive", ".pst-2"} {
+		requireFound(t, [][2]string{{"ana@larkmoor.example", "[ana@larkmoor.example]" + part + ".pst"}})
+		requireMissed(t, [][2]string{
+			{"ana@larkmoor.example", "ana@larkmoor.example" + part + ".org"},
+			{"ana@larkmoor.example", "ana@larkmoor.example" + part + ".org.pst"},
+		})
+	}
+	requireMissed(t, [][2]string{{"root@web", "root@web-1.log"}, {"root@10.0.0", "root@10.0.0.1.log"}})
+}

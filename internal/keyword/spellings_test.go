@@ -41,10 +41,12 @@ func TestAnAddressMatchesOnlyItself(t *testing.T) {
 
 func TestAnIdentifierOfAnyLengthIsFoundInANameOrALink(t *testing.T) {
 	for parts := 1; parts <= 20; parts++ {
-		for _, id := range []string{"LKM" + strings.Repeat("-A1", parts), strings.Repeat("jo.", parts) + "ana@larkmoor.example"} {
+		code, address := "LKM"+strings.Repeat("-A1", parts), strings.Repeat("jo.", parts)+"ana@larkmoor.example"
+		requireMissed(t, [][2]string{{address, "mailto:" + address + "-2"}})
+		for id, longer := range map[string]string{code: code + "-2", address: address + "-2.org"} {
 			for _, around := range [][2]string{{"", ".pdf"}, {"mailto:", ""}, {"dms/plans/", ".tar.gz/view"}} {
 				requireFound(t, [][2]string{{id, around[0] + "[" + id + "]" + around[1]}})
-				requireMissed(t, [][2]string{{id, around[0] + id + "-2" + around[1]}})
+				requireMissed(t, [][2]string{{id, around[0] + longer + around[1]}})
 			}
 		}
 	}
