@@ -68,7 +68,7 @@ Three things stay as they are:
   two corrected. Both contain a retracted sentence whole, and nothing says that this sentence wasn't the secret.
 - A feed's document under a new id inherits only through `moved_from`. Its writer chose the id, feeds repeat whole texts under
   many ids, and the store has no index of the documents with retractions.
-- DuckDB's delta encoding of an unsigned 32-bit number from 2^31 on is refused, now with its cause. pyarrow couldn't read my sample either.
+- DuckDB's delta encoding of an unsigned 32-bit number from 2^31 on was refused, and [is now read](bugs/parquet-duckdb-unsigned.md). pyarrow couldn't read my sample either.
 
 ## Copying on one night and deleting on the next
 

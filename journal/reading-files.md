@@ -3,7 +3,7 @@
 I wrote 247 Parquet files with pyarrow 25, DuckDB 1.5, Polars and pandas, over id types, encodings, page versions
 and all-null columns, and compared what was read with what was written. a0ee20a gave wrong ids for unsigned numbers,
 decimals, dates and structs, and refused about 90 files. 2a30b12 reads all but three of those that have one meaning: two with
-16-bit floats, and DuckDB's v2 encoding of an unsigned 32-bit number from 2³¹ on, which the library rejects.
+16-bit floats, and DuckDB's v2 encoding of an unsigned 32-bit number from 2³¹ on, which the library rejects ([since mended](bugs/parquet-duckdb-unsigned.md)).
 
 I could not at first reproduce the refusal of dictionary-encoded vectors in v2 pages. Of 900 random tables, 10 did it; the
 smallest has a page with nulls only. That, empty row groups and the known flipped bit were all mended by parquet-go 0.34.2,

@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
+	"slices"
+	"sync"
 
 	"github.com/parquet-go/parquet-go"
 	"google.golang.org/protobuf/proto"
@@ -35,8 +36,9 @@ func Parquet(path string, options Options) Source {
 		if g.columns, err = findColumns(table, options); err != nil {
 			return g.at.Wrap(err)
 		}
-		for _, group := range table.RowGroups() {
-			if err := g.readGroup(group); err != nil {
+		widened := sync.OnceValues(func() (*parquet.File, error) { return widen(table) })
+		for group := range table.RowGroups() {
+			if err := g.readGroup(&checkedRows{table: table, widened: widened, group: group}); err != nil {
 				return err
 			}
 		}
@@ -47,13 +49,15 @@ func Parquet(path string, options Options) Source {
 	}
 }
 
+var parquetOptions = []parquet.FileOption{parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(256 << 10)}
+
 func openParquet(file *os.File) (table *parquet.File, err error) {
 	defer recoverDamage(&err)
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	return parquet.OpenFile(file, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(256<<10))
+	return parquet.OpenFile(file, info.Size(), parquetOptions...)
 }
 
 // recoverDamage is deferred around the library, which panics on some damaged files.
@@ -74,8 +78,7 @@ type gatherer struct {
 	size  int
 }
 
-func (g *gatherer) readGroup(group parquet.RowGroup) error {
-	rows := &checkedRows{group: group}
+func (g *gatherer) readGroup(rows *checkedRows) error {
 	defer rows.close()
 	buffer := make([]parquet.Row, 128)
 	for {
@@ -95,29 +98,45 @@ func (g *gatherer) readGroup(group parquet.RowGroup) error {
 	}
 }
 
-// errWideDeltas is for a page that the library refuses, and that DuckDB writes for unsigned numbers from 2^31 on.
-var errWideDeltas = errors.New("a column of 32-bit numbers is delta-encoded with wider ones, which is not valid; " +
-	"if DuckDB wrote the file, cast the column to BIGINT, or leave out PARQUET_VERSION v2")
-
 // checkedRows reads a row group, and returns io.EOF only if the group was whole.
 type checkedRows struct {
-	group parquet.RowGroup
-	rows  parquet.Rows
-	tally *tally
+	table   *parquet.File
+	widened func() (*parquet.File, error)
+	group   int
+	// deltas are the columns that are read from the widened file.
+	deltas []int
+	rows   parquet.RowReadSeekCloser
+	tally  *tally
+}
+
+func (c *checkedRows) open() error {
+	group := c.table.RowGroups()[c.group]
+	chunks := slices.Clone(group.ColumnChunks())
+	c.deltas = deltaColumns(&c.table.Metadata().RowGroups[c.group])
+	for _, i := range c.deltas {
+		wide, err := c.widened()
+		if err != nil {
+			return errDamaged("%v", err)
+		}
+		chunks[i] = wide.RowGroups()[c.group].ColumnChunks()[i]
+	}
+	c.rows, c.tally = parquet.NewColumnChunkRowReader(chunks), newTally(group)
+	return nil
 }
 
 func (c *checkedRows) read(into []parquet.Row) (n int, err error) {
 	defer recoverDamage(&err)
 	if c.rows == nil {
-		c.rows, c.tally = c.group.Rows(), newTally(c.group)
+		if err := c.open(); err != nil {
+			return 0, err
+		}
 	}
 	n, err = c.rows.ReadRows(into)
-	if err != nil && strings.Contains(err.Error(), "first value out of range") { // the library has no type for it
-		return 0, errWideDeltas
-	} else if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return 0, errDamaged("%v", err)
 	}
 	for _, row := range into[:n] {
+		narrow(row, c.deltas)
 		if err := c.tally.add(row); err != nil {
 			return 0, err
 		}

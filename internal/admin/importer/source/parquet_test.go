@@ -1,6 +1,9 @@
 package source
 
 import (
+	"fmt"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -111,7 +114,40 @@ func TestHalfPrecisionVectorsAreRead(t *testing.T) {
 	require.Equal(t, slices.Repeat([]float32{1, -2.5, 65504, 0x1p-24}, 16), docs[0].Chunks[0].Vector)
 }
 
-func TestDuckDBsWideDeltasAreNotCalledDamage(t *testing.T) {
-	_, err := readAll(Parquet("testdata/wide-deltas.parquet", Options{}))
-	require.ErrorContains(t, err, "cast the column to BIGINT")
+func TestDuckDBsWideDeltasAreRead(t *testing.T) {
+	// COPY (SELECT (i * 2654435761 % 4294967296)::UINTEGER id, (CASE WHEN i % 7 > 0 THEN 4294967295 - i END)::UINTEGER
+	// source_version, 'x' AS text FROM range(300) t(i)) TO 'wide-deltas.parquet' (PARQUET_VERSION v2)
+	docs, err := readAll(Parquet("testdata/wide-deltas.parquet", Options{}))
+	require.NoError(t, err)
+	require.Len(t, docs, 300)
+	for i, doc := range docs {
+		require.Equal(t, fmt.Sprint(uint32(i)*2654435761), doc.GetId())
+		if i%7 == 0 {
+			require.Nil(t, doc.SourceVersion)
+		} else {
+			require.Equal(t, math.MaxUint32-uint64(i), doc.GetSourceVersion())
+		}
+	}
+}
+
+func TestDeltasThatWrapAroundAreRead(t *testing.T) {
+	type claim struct {
+		ID      int32  `parquet:"id,delta"`
+		Version uint32 `parquet:"source_version,delta"`
+		Chunk   int32  `parquet:"chunk,plain"`
+		Text    string `parquet:"text"`
+	}
+	random, claims := rand.New(rand.NewPCG(1, 2)), make([]claim, 2000)
+	for i := range claims {
+		claims[i] = claim{ID: int32(random.Uint32()), Version: random.Uint32(), Text: "x"}
+	}
+	path := filepath.Join(t.TempDir(), "claims.parquet")
+	require.NoError(t, parquet.WriteFile(path, claims, parquet.MaxRowsPerRowGroup(300)))
+	docs, err := readAll(Parquet(path, Options{}))
+	require.NoError(t, err)
+	require.Len(t, docs, len(claims))
+	for i, doc := range docs {
+		require.Equal(t, fmt.Sprint(claims[i].ID), doc.GetId())
+		require.Equal(t, uint64(claims[i].Version), doc.GetSourceVersion())
+	}
 }
