@@ -15,7 +15,7 @@ Each had been read in the code or seen once. A model tried them on separate proc
 | Folders 256 deep hold the mirror's lock for 30 ms a search | Not reproduced. With 300 results, each below its own 250 folders, a whole search took 14 ms against 12, and revocations beside four such were no slower |
 | A flood of under 100 callers passes for its victim | True in the regulator's simulation, and open: see below |
 | In a PDF, a raised digit of full size joins its number | True in the reader's tests, and [mended](bugs/pdf-raised-digit-joins-its-number.md) |
-| In a PDF, spaced letters are served one by one | True only of gaps that are drawn like spaces, and open: see below |
+| In a PDF, spaced letters are served one by one | True only of gaps that are drawn like spaces: see below |
 | Text is served though it is blurred, in a collapsed column, unfilled or on a full pattern | True in the readers' tests, and [mended](bugs/blurred-and-unfilled-text-is-served.md) |
 | The planted `any-life-counts` survives `picket chaos` | True, and open. It passed two minutes with ten moves and six clones. The simulation catches it. I didn't find out which other defence hides it |
 | Six fixes in [the review](bugs-review.md) have no test | Three have one now |
@@ -36,5 +36,5 @@ I left it, since that needs timing on a quiet machine. No answer is wrong.
 
 ## Spaced letters
 
-Letter spacing (`Tc`) is read rightly. A word whose letters are each moved by 0.3 of their size is served as "E X C L U D E D", and a search for the word misses it.
-TeX draws every space in just that way, so joining such letters would also join "A B C" or "1 2 3" in a row, and change numbers. I didn't try it.
+Letter spacing (`Tc`) is read rightly. A word whose letters are each moved by 0.3 of their size was served as "E X C L U D E D", and a search for the word missed it.
+TeX draws every space in just that way, so joining such letters would also join "A B C" or "1 2 3" in a row, and change numbers. [The fix](bugs/pdf-spaced-letters.md) asks for more evidence.

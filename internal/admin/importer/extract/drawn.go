@@ -43,6 +43,8 @@ type word struct {
 	reading, spelling     []string
 	letters               []image.Rectangle
 	startsLine, invisible bool
+	// followsSpace says that the file has a space character before it, and joinsNext that it is a letter of a spaced word.
+	followsSpace, joinsNext bool
 }
 
 func (w word) text() string { return strings.Join(w.reading, "") }

@@ -60,7 +60,10 @@ func (p *drawnPage) writeTo(b *builder) (isStampedScan bool) {
 	}
 	if slices.Sort(heights); len(heights) > 0 {
 		l.height = heights[len(heights)*2/3]
-		segments := l.segments(l.withDrawnSigns(words, p))
+		if words = l.withDrawnSigns(words, p); !b.asPrevious {
+			l.joinSpacedLetters(words)
+		}
+		segments := l.segments(words)
 		if !b.asPrevious {
 			segments = l.topDown(segments)
 		}
@@ -181,14 +184,19 @@ func (l *layout) goesOn(before, w word) bool {
 	return max(b.Min.Y-a.Max.Y, a.Min.Y-b.Max.Y) < l.height/2 || space(a, b) < l.height
 }
 
-// splitLine cuts at rules, and at spaces that are wide, also beside the line's others: justified text has all wide.
-func (l *layout) splitLine(line []word) (parts [][]word) {
-	_, height := measure(line)
-	height = max(height, l.height)
+func spacesIn(line []word) []int {
 	spaces := make([]int, len(line)-1)
 	for i := range spaces {
 		spaces[i] = space(line[i].box(), line[i+1].box())
 	}
+	return spaces
+}
+
+// splitLine cuts at rules, and at spaces that are wide, also beside the line's others: justified text has all wide.
+func (l *layout) splitLine(line []word) (parts [][]word) {
+	_, height := measure(line)
+	height = max(height, l.height)
+	spaces := spacesIn(line)
 	usual := append(slices.Sorted(slices.Values(spaces)), 0)[len(spaces)/6]
 	start, isRuled := 0, false
 	for i, width := range spaces {
@@ -243,6 +251,8 @@ func (l *layout) endLines() {
 				l.cite(w.id)
 			}
 			switch room := right - w.box().Max.X; {
+			case w.joinsNext && j+1 < len(line):
+				l.write(w.text())
 			case j+1 < len(line) || i+1 == len(l.lines):
 				l.write(strings.ReplaceAll(w.text(), brokenWord, "-") + " ")
 			case !l.asPrevious && l.isBrokenOff(w, l.lines[i+1][0], room):

@@ -100,7 +100,7 @@ func (p *pdfPage) words() (words []word) {
 		Page: p.page, Mode: requests.GetPageTextStructuredModeChars,
 	})
 	text := ask(p, p.reader.FPDFText_LoadPage, requests.FPDFText_LoadPage{Page: p.page}).TextPage
-	startsWord, startsLine := true, true
+	startsWord, startsLine, followsSpace := true, true, false
 	// These are the last letter that is no superscript, in each of the two readings.
 	var base, earlierBase baseLetter
 	var nameless string
@@ -115,6 +115,7 @@ func (p *pdfPage) words() (words []word) {
 		}
 		if strings.TrimSpace(char.Text) == "" {
 			startsWord, startsLine = true, startsLine || char.Text == "\n"
+			followsSpace = followsSpace || at.Left != at.Right // one that PDFium makes up has no width
 			continue
 		}
 		letter := strings.ReplaceAll(char.Text, "\ufffe", brokenWord)
@@ -126,7 +127,7 @@ func (p *pdfPage) words() (words []word) {
 		}
 		if struck != yes {
 			if startsWord {
-				words = append(words, word{id: i + 1, startsLine: startsLine, invisible: p.isInvisible(text, i)})
+				words = append(words, word{id: i + 1, startsLine: startsLine, followsSpace: followsSpace, invisible: p.isInvisible(text, i)})
 			}
 			w, meaning := &words[len(words)-1], p.meaning(text, i, letter)
 			// A raised digit of full size would change the number that it follows. OCR's letters stand too unevenly to tell.
@@ -139,7 +140,7 @@ func (p *pdfPage) words() (words []word) {
 			if wasCrossed = struck == maybe; wasCrossed && lastStruck == i-1 {
 				w.sight = doubtful // a line shows in only a part of it
 			}
-			startsWord, startsLine, nameless = false, false, ""
+			startsWord, startsLine, followsSpace, nameless = false, false, false, ""
 		} else {
 			if wasCrossed && !startsWord {
 				words[len(words)-1].sight = doubtful
