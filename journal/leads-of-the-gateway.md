@@ -11,7 +11,7 @@ Each had been read in the code or seen once. A model tried them on separate proc
 | A gateway vanished under clients that hang up | Not reproduced. Sixteen clients closed or reset 18,103 calls of eight kinds at random moments, and 48,660 against a build with the race detector. No node ended, panicked or raced. HTTP/2 and TLS were not tried |
 | A request's parts are charged to its lane before its credential is confirmed | Refuted as a harm. A key is checked against the mirror before its body is read, so only one whose revocation the gateway has yet to hear of is charged, to its own account. All 474 large requests with a revoked or wrong key were refused, and no honest write beside them |
 | An answer was `partial` during an interrupted `gateway add` | Not reproduced in 3,648 searches beside twelve commands that were interrupted or killed. It had been one in 5,834, so that doesn't clear it |
-| A search took 12 s and 1.2 GiB over documents with 16,000 metadata keys | True. It is [now charged](bugs/metadata-keys-are-not-charged.md) for that memory, and is no faster |
+| A search took 12 s and 1.2 GiB over documents with 16,000 metadata keys | True. It is [now charged](bugs/metadata-keys-are-not-charged.md) for that memory, and [refused](bugs/many-metadata-keys.md) past 2 million keys |
 | Folders 256 deep hold the mirror's lock for 30 ms a search | Not reproduced. With 300 results, each below its own 250 folders, a whole search took 14 ms against 12, and revocations beside four such were no slower |
 | A flood of under 100 callers passes for its victim | True in the regulator's simulation, and open: see below |
 | In a PDF, a raised digit of full size joins its number | True in the reader's tests, and [mended](bugs/pdf-raised-digit-joins-its-number.md) |
