@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
@@ -73,4 +74,25 @@ func TestADirectorysLateAdditionYieldsToAFeedsRevocation(t *testing.T) {
 	status := p.heldUp(group, `{"op": "add", "path": "members", "value": `+listOf(ben)+`}`, func() { feed("-group:claims member user:ben") })
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Empty(t, p.reads("ben", "claim"))
+}
+
+// On a busy machine either may be refused for having been held up.
+func TestADeactivationTakesTurnsWithEditsOfItsUser(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	key := strings.TrimSpace(picket(t, "key", "create", "--dir", c.Dir, "--scope", "permissions", "directory"))
+	p := provisioner{s, c.URL(0) + "/scim/v2", key}
+	for i := range 20 {
+		path := "/Users/" + p.user(fmt.Sprint("leaver", i))
+		var together errgroup.Group
+		for _, value := range []string{`{"title": "Former adjuster"}`, `{"active": false}`} {
+			together.Go(func() error {
+				status, answer, err := p.try("PATCH", path, `{"Operations": [{"op": "replace", "value": `+value+`}]}`)
+				if err == nil && status != http.StatusOK && !strings.Contains(answer.Detail, "held up") && !strings.Contains(answer.Detail, "stalled") {
+					err = fmt.Errorf("%s got %d: %s", value, status, answer.Detail)
+				}
+				return err
+			})
+		}
+		require.NoError(t, together.Wait())
+	}
 }

@@ -24,6 +24,7 @@ type provisioner struct {
 
 type scimAnswer struct {
 	ID, UserName, ScimType string
+	Detail                 string
 	Active                 bool
 	TotalResults           int
 	Name                   any

@@ -125,7 +125,7 @@ type arrival struct {
 	known *atomic.Pointer[token.Pair]
 	// landed is a time by which a bare request had reached this host.
 	landed time.Time
-	// onlyRecords says that the write replaces the directory's records, and changes no permission.
+	// onlyRecords says that the write replaces the directory's records, and otherwise only suspends.
 	onlyRecords bool
 	// steps has the revisions of the request's writes so far, if it makes several. It is not late for those.
 	steps []uint64
@@ -246,7 +246,7 @@ func (w *write) takesTurns() bool {
 
 // baseOnLanding gives a bare write the newest basis that it can have.
 func (w *write) baseOnLanding(ctx context.Context, stale error) error {
-	landed, err := w.Stores[w.store].PointAt(ctx, w.arrival.landed)
+	landed, err := w.Stores[w.store].PointAt(ctx, w.arrival.landed, w.command.Basis.GetRevision())
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func (w *write) refuseToLift(ctx context.Context, basis token.Point) error {
 	if len(req.Keys) == 0 {
 		return nil
 	}
-	arrived, err := w.Stores[token.Versions].PointAt(ctx, w.arrival.landed)
+	arrived, err := w.Stores[token.Versions].PointAt(ctx, w.arrival.landed, w.command.Basis.GetRevision())
 	if err != nil {
 		return err
 	}

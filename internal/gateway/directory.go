@@ -60,7 +60,8 @@ func (d directoryStore) Write(
 ) error {
 	req := &picketv1.WritePermissionsRequest{Changes: changes, Source: scim.Source, AllowUnknown: true}
 	steps, arrived := ctx.Value(stepsKey{}).(*[]uint64), ctx.Value(arrivalKey{}).(arrival)
-	arrived.steps, arrived.onlyRecords = *steps, len(changes) == 0
+	arrived.steps = *steps
+	arrived.onlyRecords = !slices.ContainsFunc(changes, func(c *picketv1.PermissionChange) bool { return c.GetSuspend() == "" })
 	resp, err := d.g.writePermissions(context.WithValue(ctx, arrivalKey{}, arrived), req, &wire.RawWrite{Entries: records})
 	// A later step opens nothing that a removal has closed, and there may be a removal for each member.
 	if err != nil || !slices.ContainsFunc(records, func(e *wire.RawWrite_Entry) bool { return !e.OpensNothing }) {

@@ -22,16 +22,30 @@ func (c *Client) Newest() *wire.Point {
 	return c.newest
 }
 
-// PointAt returns the latest point that the leader can show it had applied by a recent time, or nil.
-// The leader says how old its revisions are, so no two clocks are compared. A reply that is slow
-// makes them look younger, and so can only make the point older.
-func (c *Client) PointAt(ctx context.Context, at time.Time) (shown *wire.Point, _ error) {
+// PointAt returns a point that the store can show it had applied by a recent time, or nil. It asks the leader, and then
+// the others until one is beyond a revision: a new leader may have applied that later than the replicas which acknowledged it.
+func (c *Client) PointAt(ctx context.Context, at time.Time, beyond uint64) (shown *wire.Point, err error) {
+	leader, _, _ := c.knownLeader()
+	for i := 0; i < c.Replicas() && shown.GetRevision() <= beyond; i++ {
+		var point *wire.Point
+		if point, err = c.replicaAt(ctx, (leader+i)%c.Replicas(), at); point.GetRevision() > shown.GetRevision() {
+			shown = point
+		}
+	}
+	if shown == nil {
+		return nil, err
+	}
+	return shown, nil
+}
+
+// replicaAt is PointAt for one replica. That says how old its revisions are, so no two clocks are compared.
+// A reply that is slow makes them look younger, and so can only make the point older.
+func (c *Client) replicaAt(ctx context.Context, replica int, at time.Time) (shown *wire.Point, _ error) {
 	for range pastTries {
-		leader, _, _ := c.knownLeader()
 		var exact bool
 		point, err := awaitPoint(ctx, func(done func(*wire.Point, error)) {
 			req := &wire.PollRequest{AgoUs: uint64(max(1, time.Since(at).Microseconds()))}
-			c.Poll(leader, req, pollTimeout, func(resp *wire.PollResponse, err error) {
+			c.Poll(replica, req, pollTimeout, func(resp *wire.PollResponse, err error) {
 				ages, needed := resp.GetAges(), (time.Since(at) - pastSlack).Microseconds()
 				i := slices.IndexFunc(ages, func(a *wire.RevisionAge) bool { return int64(a.AgeUs) >= needed })
 				if exact = i == 0 || len(ages) == 0; i < 0 {
