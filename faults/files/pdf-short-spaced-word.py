@@ -1,4 +1,4 @@
-"""A PDF spaces out a heading's letters with gaps as wide as a space. It is served as "E X C L U D E D", and a search
+"""A PDF spaces out a short word's letters with gaps as wide as a space. It is served as "N O T", and a search
 for the word misses it. CONTROL=1 has no gaps.
 """
 
@@ -8,9 +8,7 @@ from lib import ROOT, Cluster, add, finish, port, write
 
 c = Cluster(port(11000), "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")
 gap = " 0 " if os.environ.get("CONTROL") else " -300 "
-stream = (
-    "BT /F 11 Tf 72 700 Td [" + gap.join(f"({each})" for each in "EXCLUDED") + " -900 (are floods and storms.)] TJ ET"
-)
+stream = "BT /F 11 Tf 72 700 Td [" + gap.join(f"({each})" for each in "NOT") + " -900 (covered are floods.)] TJ ET"
 write(
     "hb/a.pdf",
     "%PDF-1.4\n1 0 obj<</Type/Catalog/Pages 2 0 R>>endobj\n2 0 obj<</Type/Pages/Kids[3 0 R]/Count 1>>endobj\n"
@@ -21,4 +19,4 @@ write(
 c.cli("import", ROOT + "/hb")
 c.perms(add("doc:hb/a.pdf", "viewer", "user:ana"))
 text = c.get("ana", "hb/a.pdf")["document"]["chunks"][0]["text"]
-finish("EXCLUDED" not in text, f"served: {text!r}")
+finish("NOT" not in text, f"served: {text!r}")
