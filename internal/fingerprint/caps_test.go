@@ -83,3 +83,30 @@ func TestAWrongRateCanBeCorrected(t *testing.T) {
 		require.Empty(t, positions, form)
 	}
 }
+
+func TestAMarkOnASmallNumberIsKnownByTheSentenceAfterIt(t *testing.T) {
+	const secret = "Hollis admitted that he set the fire on March 14."
+	for _, next := range []string{
+		"The police agree with that.", "HMRC was told about it.", "“He did it,” said a neighbour.", "I was told so by his brother.",
+		"A neighbour saw him.", "(He later denied it.)", "Inspector Morse told Lewis so.", "20 officers heard him say so.", "See Annex B.",
+	} {
+		words := strings.Fields(next)
+		for wrap := 1; wrap <= len(words); wrap++ {
+			rest := " " + strings.Join(words[:wrap], " ") + "\n" + strings.Join(words[wrap:], " ")
+			positions, _ := Mark(texts(secret+"3"+rest), nil).Find(texts(secret, secret+rest))
+			require.Equal(t, []uint32{0, 1}, positions, rest)
+		}
+	}
+}
+
+func TestAFigureBeforeItsUnitCanBeCorrected(t *testing.T) {
+	for _, unit := range []string{"United States Dollars.", "Euros", "Swiss francs", "GBP", "GBP for each page.", "%", "(fixed)", "Mbps."} {
+		for _, next := range []string{"", "\nAsk for more.", "\n- ask for more.", "\n\nask for more."} {
+			for wrong, right := range map[string]string{"$100.25": "$100.75", "4.5": "4.7"} {
+				form := func(figure string) string { return "The charge for this service is " + figure + " " + unit + next }
+				positions, _ := Mark(texts(form(wrong)), texts("Ask for more.")).Find(texts(form(wrong), form(right)))
+				require.Equal(t, []uint32{0}, positions, form(wrong))
+			}
+		}
+	}
+}

@@ -120,18 +120,49 @@ var (
 )
 
 // areUnlikeDecimals is the test for retracted text, in which other decimals are usually the correction. It needs
-// another sentence to follow on the line, or else a lone digit on a sum of money or a large figure.
+// another sentence to begin on the line, or else a lone digit on a sum of money or a large figure.
 func areUnlikeDecimals(before, digits, after string) bool {
 	isLone, isWhole := len(digits) == 1, needsNoUnit.MatchString(before)
 	if isLone && (isWhole || hundreds.MatchString(before)) {
 		return true
 	}
-	if end := strings.IndexFunc(after, func(r rune) bool { return r == '\n' || isCellBreak(r) }); end >= 0 {
-		after = after[:end]
+	next := strings.TrimLeft(restOfLine(after), ` "'“‘„«([*_`)
+	words := strings.Fields(next)
+	switch first, _ := utf8.DecodeRuneInString(next); {
+	case len(words) < 2:
+		return false
+	case openers[words[0]]:
+		return true
+	case currency.MatchString(next):
+		return false
+	case capitalised.MatchString(next), words[0] == "I", words[0] == "A":
+		return (isLone || isWhole) && (endsWithStop(next) || isStatement(next))
+	default:
+		return isLone && (unicode.IsUpper(first) || isDigit(first)) && isStatement(next)
 	}
-	words := strings.Fields(after)
-	return len(words) > 1 && (openers[words[0]] ||
-		(isLone || isWhole) && capitalised.MatchString(words[0]) && (endsWithStop(after) || isStatement(after)))
+}
+
+// currency is a code, or a name with which its line or sentence ends.
+var currency = regexp.MustCompile(`^(?:(?:USD|EUR|GBP|CHF|JPY|CNY|CAD|AUD|NZD|INR|SEK|NOK|DKK)\b|` +
+	`(?:\p{Lu}\S* ){0,2}(?i:dollars|euros?|pounds|sterling|francs|yen|yuan|rupees|pesos|kron[eo]r)(?:\.|\s*\n|\s*$))`)
+
+// restOfLine returns a text up to the end of its cell or line. A line that breaks off between two words goes on in the next.
+func restOfLine(text string) string {
+	end := 0
+	for line := range strings.Lines(text) {
+		cell := strings.IndexFunc(line, isCellBreak)
+		if end == 0 && cell >= 0 {
+			return line[:cell]
+		}
+		first, _ := utf8.DecodeRuneInString(strings.TrimLeft(line, ` "'“‘(`))
+		if end > 0 && (cell >= 0 || !unicode.IsLetter(first)) {
+			break
+		}
+		if end += len(line); strings.TrimSpace(line) == "" || endsWithStop(line) {
+			break
+		}
+	}
+	return text[:end]
 }
 
 func withoutPlainMarks(text string) string {
