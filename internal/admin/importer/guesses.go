@@ -33,6 +33,14 @@ func (l *loader) listGuesses() {
 			add("folder:", carry.Move, false)
 		}
 	}
+	stale := map[string]bool{}
+	for _, c := range l.plannedMoves.Moves {
+		if l.takesBack(c) && l.closed[tree.Move{From: "doc:" + c.From, To: "doc:" + c.To}] {
+			stale[c.To] = true
+		}
+	}
+	l.warn("these stale files take back text from others, and are now closed as far as those; "+
+		"picket lift lists the grants that they have lost", slices.Sorted(maps.Keys(stale)))
 	slices.SortFunc(l.report.Guesses, func(a, b Guess) int {
 		return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From))
 	})

@@ -224,7 +224,7 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 	add := func(kind string, c tree.Carry, placed bool) {
 		copies = append(copies, &picketv1.CopyRestrictions{
 			From: kind + c.From, To: kind + c.To, Placed: placed, Guessed: !c.Exact,
-			Vacated: c.Vacated, Refilled: !c.Vacated && c.From != c.To, FromVersion: c.RefilledAfter,
+			Vacated: c.Vacated, Refilled: !c.Vacated && c.From != c.To, FromVersion: c.RefilledAfter, Anew: l.takesBack(c),
 		})
 	}
 	for _, id := range plan.ReusedFolders {
@@ -256,6 +256,11 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 		copies = append(copies, r.copy(placed))
 	}
 	return copies
+}
+
+// takesBack reports whether a stale file gains text of another. Its grants are then nobody's word on that text.
+func (l *loader) takesBack(c tree.Carry) bool {
+	return c.Brings && l.stale[l.input.tree.PathOf(c.To)] != age.Stale{}
 }
 
 // finishMoves also copies the walls that went up at the old places while the import ran.

@@ -10,11 +10,12 @@ import (
 // A feed may move text to an id that is in service: it merges two documents, or gives a number to another. That id's
 // rows were written for other text. So when the move is first named, or brings text anew, the id loses the readers that
 // the old one lacks, whoever gave them and however. What is taken away is listed as a guess.
+// So does a stale file that takes back text from another.
 
 // heardPrefix, a new id and an old one say that a feed has named that move before. It may do so every night.
 const heardPrefix = "n"
 
-// An arrival is a feed's move to an id in service, and how the old id stood before the request. Ids may be swapped.
+// An arrival is such a move to an id in service, and how the old id stood before the request. Ids may be swapped.
 type arrival struct {
 	// change is the copy's position in the request.
 	change int
@@ -35,7 +36,7 @@ func (w *writer) isNamedMove(from, to string) bool {
 func (w *writer) findArrivals() (arrivals []arrival) {
 	for i, change := range w.req.Changes {
 		c := change.GetCopyRestrictions()
-		if !c.GetNamed() || !c.Placed || c.From == c.To || !c.Anew && w.isNamedMove(c.From, c.To) || w.hasLostItsRows(c.From) {
+		if !w.isArrival(c) {
 			continue
 		}
 		a := arrival{change: i, to: c.To, readers: w.targets(c.From, keys.Viewer), source: w.sourceOf(change)}
@@ -48,6 +49,14 @@ func (w *writer) findArrivals() (arrivals []arrival) {
 		arrivals = append(arrivals, a)
 	}
 	return arrivals
+}
+
+func (w *writer) isArrival(c *picketv1.CopyRestrictions) bool {
+	if !c.GetPlaced() || c.From == c.To || !c.Anew && (!c.Named || w.isNamedMove(c.From, c.To)) {
+		return false
+	}
+	isSure := c.Named || !c.Guessed
+	return !isSure || !w.hasLostItsRows(c.From)
 }
 
 // hasLostItsRows reports whether a document has had rows, and has none left. Its feed has gone over to the new id
