@@ -17,12 +17,14 @@ type Text struct {
 	Passages fingerprint.Passages
 	Sketch   fingerprint.Sketch
 	Digest   []byte
+	// Words is as from WordsOf, if it is known. Only a stored text needs a WordsDigest.
+	Words, WordsDigest []byte
 }
 
 // TextOf takes a whole document.
 func TextOf(doc *picketv1.Document) Text {
 	sketch, passages := fingerprint.Outline(doc.GetChunks())
-	return Text{Passages: passages, Sketch: sketch, Digest: fingerprint.Digest(doc)}
+	return Text{Passages: passages, Sketch: sketch, Digest: fingerprint.Digest(doc), Words: WordsOf(doc)}
 }
 
 func (t Text) is(other Text) bool {
@@ -102,7 +104,8 @@ func (l *Load) judge(from, to string) verdict {
 
 func (l *Load) compare(from, to string) verdict {
 	old, taken := l.changes[from], l.changes[to].After
-	if !hasLeft(old, taken) {
+	isFramed := l.isFramedShift(from, to)
+	if !isFramed && !hasLeft(old, taken) {
 		return carried
 	}
 	added := taken.Passages.Without(old.Before.Passages)
@@ -114,6 +117,7 @@ func (l *Load) compare(from, to string) verdict {
 	switch {
 	case found:
 		return carried
+	case isFramed:
 	case unread && (isShared || len(taken.Passages) > len(old.Before.Passages)):
 		return doubted
 	case isShared && slices.ContainsFunc(old.Givers, func(id string) bool { return l.isReworded(id, old.After) }):

@@ -553,7 +553,7 @@ type CopyRestrictions struct {
 	// A feed has named the old id in a document's moved_from. If the new id is placed when that is first said,
 	// it loses the readers that the old one lacks.
 	Named bool `protobuf:"varint,8,opt,name=named,proto3" json:"named,omitempty"`
-	// With named: more text comes from the old id, so the new one loses those readers even if the move was named before.
+	// Text comes from the old id, so the new one loses those readers even if the move was named before, or isn't named at all.
 	Anew          bool `protobuf:"varint,12,opt,name=anew,proto3" json:"anew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -52,7 +52,6 @@ func (l *loader) readChanges(ctx context.Context, moves []tree.Move) (*successio
 	}
 	texts, err := l.textChanges(ctx, involved)
 	for id, text := range texts {
-		text.Givers = slices.Concat(l.input.giversOf(id), l.unnamed[id])
 		changes[id] = text.Change
 	}
 	return succession.New(changes), err
@@ -93,13 +92,24 @@ func (l *loader) textChanges(ctx context.Context, ids map[string]bool) (map[stri
 	for _, doc := range stored {
 		before := succession.Text{
 			Passages: fingerprint.ParsePassages(doc.GetSketch()), Sketch: fingerprint.ParseSketch(doc.GetSketch()), Digest: doc.GetDigest(),
+			WordsDigest: doc.GetWordsDigest(),
 		}
 		texts[doc.GetId()] = textChange{
 			Change:        succession.Change{Before: before, IsUnread: doc.GetUnread() || doc.GetRetracted() || len(doc.GetRetractedChunks()) > 0},
 			isUnreachable: doc.GetUnread() && (doc.GetExpiresAt() == nil || doc.GetExpiresAt().AsTime().After(time.Now())),
 		}
 	}
+	changes := map[string]succession.Change{}
+	for id := range ids {
+		text := texts[id]
+		text.Givers = slices.Concat(l.input.giversOf(id), l.unnamed[id])
+		texts[id], changes[id] = text, text.Change
+	}
+	known := succession.New(changes)
 	return texts, l.eachText(ctx, func(id string) bool { return ids[id] }, func(id string, after succession.Text) {
+		if !known.NeedsWords(id) { // all the input's wouldn't fit in memory
+			after.Words = nil
+		}
 		text := texts[id]
 		text.After = after
 		texts[id] = text

@@ -84,7 +84,11 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		}
 		found = append(found, l.findUnnamed(stored, inInput, unfinished, to)...)
 	}
-	return l.joinMoves(ctx, found, l.movesWithin(stored, inInput, found))
+	if found, err = l.joinMoves(ctx, found, l.movesWithin(stored, inInput, found)); err != nil {
+		return nil, err
+	}
+	belated, err := l.findBelated(ctx, stored, found)
+	return append(found, belated...), err
 }
 
 // joinMoves orders the moves within the input, and adds to those that were found what they make together.
@@ -96,10 +100,14 @@ func (l *loader) joinMoves(ctx context.Context, found []renumbering, within []tr
 	l.turns = orderOf(within, changes)
 	for i, r := range found {
 		found[i].gainsNext = r.isRefilled && changes.GainsNext(r.From, r.To)
-		rowsAreForItsText := !r.isRefilled || found[i].gainsNext
-		found[i].awaitsRefiling = r.isInService && r.bringsText && rowsAreForItsText && l.input.rules.Len() > 0
+		found[i].awaitsRefiling = r.isInService && r.bringsText && l.hasRowsFor(found[i])
 	}
 	return append(found, findChained(found, changes)...), nil
+}
+
+// hasRowsFor reports whether the import may have rows of the old id that were written for the text that moves.
+func (l *loader) hasRowsFor(r renumbering) bool {
+	return (!r.isRefilled || r.gainsNext) && l.input.rules.Len() > 0
 }
 
 func (l *loader) idsInMoves() map[string]bool {

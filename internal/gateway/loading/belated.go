@@ -50,11 +50,11 @@ func (l *load) takersOfGains(ctx context.Context, tracer *versions.Tracer) (take
 	for _, to := range takers { // as if it were put again as it is
 		change := read.changes[to]
 		change.After = change.Before
-		read.changes[to], docs[to] = change, read.old[to]
+		read.changes[to] = change
 	}
 	gains := read.changes[id].Gains()
 	return slices.DeleteFunc(takers, func(to string) bool {
-		return !read.takesNext(id, to) || gains.Count(read.changes[to].Before.Passages) == 0
+		return !read.TakesNext(id, to) || gains.Count(read.changes[to].Before.Passages) == 0
 	}), err
 }
 
@@ -131,6 +131,32 @@ func (l *load) retractionFromTaker(ctx context.Context, p versions.Place, own *l
 		return nil, err
 	}
 	return &wire.VersionCommand_Retract{Id: p.ID, Chunks: chunks}, err
+}
+
+// awaitedMoves returns the moves that have been named from those of some ids that have no document yet.
+func (s Service) awaitedMoves(ctx context.Context, ids []string, found records) (moves []*picketv1.Transfer, _ error) {
+	flags, links, idOf := &wire.GetRequest{}, &wire.GetRequest{}, map[string]string{}
+	for _, id := range ids {
+		if key := keys.IsExpectedKey(id); found.of[id] == nil {
+			flags.Keys, idOf[string(key)] = append(flags.Keys, key), id
+		}
+	}
+	if len(flags.Keys) == 0 {
+		return nil, nil
+	}
+	resp, err := s.Backend.Read(ctx, flags)
+	for _, op := range resp.GetOps() {
+		links.Prefixes = append(links.Prefixes, keys.ExpectedPrefix(idOf[string(op.GetKey())]))
+	}
+	if len(links.Prefixes) == 0 {
+		return nil, err
+	}
+	resp, err = s.Backend.Read(ctx, links)
+	for _, op := range resp.GetOps() {
+		from, to, _ := keys.ParseLinkKey(op.GetKey())
+		moves = append(moves, &picketv1.Transfer{From: from, To: to})
+	}
+	return moves, err
 }
 
 func (s Service) tracer(ctx context.Context) *versions.Tracer {

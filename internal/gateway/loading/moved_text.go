@@ -3,44 +3,17 @@ package loading
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"unicode"
-	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/succession"
 	"larkmoor.example/picket/internal/wire"
 	"larkmoor.example/picket/internal/wording"
 )
 
-// textDigestSize is enough to tell apart the versions of one id.
-const textDigestSize = 8
-
-// wordsOf returns a document's words without the spaces.
-func wordsOf(doc *picketv1.Document) (words []byte) {
-	for _, chunk := range doc.GetChunks() {
-		for _, r := range chunk.GetText() {
-			if !unicode.IsSpace(r) {
-				words = utf8.AppendRune(words, r)
-			}
-		}
-	}
-	return words
-}
-
-func digestOf(words []byte) []byte {
-	sum := sha256.Sum256(words)
-	return sum[:textDigestSize]
-}
-
 // textDigest stands for a document's words, whatever its title, metadata, spacing and division into chunks.
 // The store tells by it whether an old id still has the text that has moved. It is nil if there are no words.
-func textDigest(doc *picketv1.Document) []byte {
-	if words := wordsOf(doc); len(words) > 0 {
-		return digestOf(words)
-	}
-	return nil
-}
+func textDigest(doc *picketv1.Document) []byte { return succession.DigestOf(succession.WordsOf(doc)) }
 
 // noteMovedText gives a text digest to the earlier ids that release 0.1.2 stored without one.
 func (l *load) noteMovedText(ctx context.Context) error {

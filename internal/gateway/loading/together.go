@@ -71,7 +71,7 @@ func (s Service) giversPutFirst(ctx context.Context, req *picketv1.PutDocumentsR
 	}
 	for _, move := range open {
 		giver, taker := docs[move[0]], docs[move[1]]
-		takes := read.takesNext(giver.GetId(), taker.GetId())
+		takes := read.TakesNext(giver.GetId(), taker.GetId())
 		if stored.isRepeat(giver.GetId(), taker.GetId()) { // only the text can say that more has come
 			does, may := read.Relays(giver.GetId(), taker.GetId())
 			takes = does || may && hasNewGiver(giver)
@@ -91,30 +91,12 @@ func (r records) isRepeat(from, to string) bool {
 // texts is some documents as they are stored, and as a request has them.
 type texts struct {
 	*succession.Load
-	changes   map[string]succession.Change
-	old, next map[string]*picketv1.Document
-	stored    records
-}
-
-// takesNext also knows a shift that adds the same header or footer to each text, even if the one before can't be read.
-func (t texts) takesNext(from, to string) bool {
-	if givers := giversOf(t.next[from]); len(givers) == 1 && t.changes[givers[0]].IsUnread {
-		left := wordsOf(t.old[from])
-		taken := wordsOf(t.next[to])
-		come := wordsOf(t.next[from])
-		header, footer, isWhole := bytes.Cut(taken, left)
-		come, hasHeader := bytes.CutPrefix(come, header)
-		come, hasFooter := bytes.CutSuffix(come, footer)
-		if isWhole && hasHeader && hasFooter && !bytes.Equal(come, left) && bytes.Equal(digestOf(come), t.stored.of[givers[0]].GetTextDigest()) {
-			return false
-		}
-	}
-	return t.TakesNext(from, to)
+	changes map[string]succession.Change
 }
 
 // readTexts takes the request's documents by id, and nil for those that it only names.
 func (s Service) readTexts(ctx context.Context, docs map[string]*picketv1.Document, stored records) (texts, error) {
-	changes, contents := map[string]succession.Change{}, map[string]*picketv1.Document{}
+	changes := map[string]succession.Change{}
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelDocuments)
@@ -133,15 +115,19 @@ func (s Service) readTexts(ctx context.Context, docs map[string]*picketv1.Docume
 					}
 					change.Before, change.IsUnread = succession.TextOf(old), err != nil || len(v.RetractedChunks) > 0
 				}
-				change.Before.Digest = v.Digest
+				if change.Before.Digest = v.Digest; change.IsUnread {
+					change.Before.Words, change.Before.WordsDigest = nil, v.TextDigest
+				} else {
+					change.Before.WordsDigest = succession.DigestOf(change.Before.Words)
+				}
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			changes[id], contents[id] = change, old
+			changes[id] = change
 			return nil
 		})
 	}
-	return texts{succession.New(changes), changes, contents, docs, stored}, group.Wait()
+	return texts{succession.New(changes), changes}, group.Wait()
 }
 
 // inRounds returns the positions of some documents, each in a later round than the givers that are put first.

@@ -1,0 +1,63 @@
+package importer_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each id is merged into the next, a line a night in any order. Id 0 is legal's, and its text goes only as far as reach.
+func TestMergesInAnyOrderCloseJustTheIDsThatHaveClosedText(t *testing.T) {
+	for seed := range uint64(80) {
+		r, s, rows := rand.New(rand.NewPCG(seed, 0)), newSite(t), folderViewers+"doc:0,parent,folder:legal\n"
+		reach, isNew, repeats := 1+r.IntN(3), r.IntN(3) == 0, r.IntN(2) == 0
+		stored, text := []record{{id: "0", text: []string{"secret"}}}, []string{"secret"}
+		var lines []record
+		for i := 1; i < 4; i++ {
+			own := record{id: fmt.Sprint(i), text: []string{fmt.Sprint("text", i)}}
+			if i > 1 || !isNew {
+				stored, rows = append(stored, own), rows+"doc:"+own.id+",parent,folder:intranet\n"
+			}
+			if text = slices.Concat(text, own.text); i == reach+1 {
+				text = text[1:]
+			}
+			lines = append(lines, record{id: own.id, text: text, from: []string{fmt.Sprint(i - 1)}})
+		}
+		s.importRecords(rows, stored...)
+		order := r.Perm(len(lines))
+		var night []record
+		for _, i := range order {
+			if night = append(night, lines[i]); !repeats {
+				night = night[len(night)-1:]
+			}
+			s.importRecords("", night...)
+		}
+		for i, line := range lines {
+			if i < reach {
+				require.NotContains(t, s.readersOf(line.id), "ana", "seed %d: %v %v %v %v", seed, line, order, isNew, repeats)
+			} else if order[2] == 0 && !isNew { // otherwise it may have taken text from an id that was closed by then
+				require.Contains(t, s.readersOf(line.id), "ana", "seed %d: %v %v %v %v", seed, line, order, isNew, repeats)
+			}
+		}
+	}
+}
+
+func TestAShiftWithAHeaderOrFooterKeepsTheReadersAfterARetractedID(t *testing.T) {
+	for way := range 8 {
+		s, header, footer := newSite(t), []string{"header"}[:way%2], [][]string{nil, {"footer"}, {"long", "footer", "text"}, {"second"}}[way/2]
+		first, isOfFirst := []string{"first", "second"}, way/2 == 3
+		s.importRecords(folderViewers+"doc:a,parent,folder:legal\ndoc:b,parent,folder:intranet\ndoc:c,parent,folder:intranet\n",
+			record{id: "a", text: first}, record{id: "b", text: []string{"firm"}}, record{id: "c", text: []string{"own"}})
+		require.NoError(t, s.Retract("a"))
+		if isOfFirst {
+			first = first[:1]
+		}
+		s.importRecords("", record{id: "b", text: slices.Concat(header, first, footer), from: []string{"a"}},
+			record{id: "c", text: slices.Concat(header, []string{"firm"}, footer), from: []string{"b"}})
+		require.Equal(t, !isOfFirst, slices.Contains(s.readersOf("c"), "ana"), way)
+		require.Equal(t, !isOfFirst, slices.Contains(s.paragraphs(), "c firm"), way)
+	}
+}
