@@ -6,5 +6,4 @@
 - **Fix.** A document that is live on another host excuses nothing. The other readers of the plan's moves only close, or first look for the old file on this host's disk.
 - **Test.** `TestAStaleFileWithAnotherHostsTextIsRefusedAsOnOneHost`.
 - **Cost.** A stale file whose text did come from another host is refused until that host has imported, or `--as-of` is given.
-- **Open.** On one host, a stale file may take back text that was seen to move out of it. It gets the other file's walls, but keeps its own grants.
-  Refusing it while the text stays there was tried, and broke `TestAStaleFolderBringsTheRestrictionsOfAClauseThatMovedInTwoSteps`.
+- **See also** [the same on one host](stale-file-takes-back-text-closed-by-grants.md).

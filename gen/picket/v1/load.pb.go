@@ -468,7 +468,7 @@ type DescribeDocumentsResponse struct {
 	Documents []*StoredDocument `protobuf:"bytes,1,rep,name=documents,proto3" json:"documents,omitempty"`
 	// 0 after the last page. Pages may show different revisions.
 	NextPage uint32 `protobuf:"varint,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
-	// From each of document_ids that never existed, to the documents that have named it in moved_from.
+	// From each of document_ids to the documents that named it in moved_from before it existed, or had their text.
 	Awaited       []*Transfer `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

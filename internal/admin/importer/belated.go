@@ -3,8 +3,6 @@ package importer
 import (
 	"bytes"
 	"context"
-	"maps"
-	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/tree"
@@ -67,33 +65,39 @@ func hasTakenEarly(origin, via, taker textChange) bool {
 func (l *loader) earlierTakers(
 	ctx context.Context, stored map[string]*picketv1.StoredDocument, found []renumbering,
 ) (map[string][]string, error) {
-	takers, absent, waiting := map[string][]string{}, map[string]bool{}, map[string]bool{}
-	for _, r := range found {
-		if stored[r.To] == nil && r.bringsText {
-			absent[r.To] = true
+	takers, asked := map[string][]string{}, map[string]bool{}
+	var wanted []string
+	ask := func(id string) {
+		if !asked[id] {
+			asked[id], wanted = true, append(wanted, id)
 		}
 	}
-	for ids := range slices.Chunk(slices.Sorted(maps.Keys(absent)), batchItems) {
+	add := func(from, to string) {
+		takers[from] = append(takers[from], to)
+		ask(to)
+	}
+	for _, r := range found {
+		if r.isInService && bytes.Equal(stored[r.To].GetDigest(), l.input.digests[r.To]) {
+			add(r.From, r.To)
+		} else if r.bringsText || r.awaitsRows {
+			ask(r.To)
+		}
+	}
+	for len(wanted) > 0 {
+		ids := wanted[:min(len(wanted), batchItems)]
+		wanted = wanted[len(ids):]
 		resp, err := patiently(ctx, l.cluster.DescribeDocuments, &picketv1.DescribeDocumentsRequest{DocumentIds: ids})
 		if err != nil {
 			return nil, err
 		}
 		for _, move := range resp.GetAwaited() {
-			takers[move.GetFrom()], waiting[move.GetTo()] = append(takers[move.GetFrom()], move.GetTo()), true
+			add(move.GetFrom(), move.GetTo())
 		}
-	}
-	later, err := l.describeWithLaterIDs(ctx, waiting)
-	for _, docs := range []map[string]*picketv1.StoredDocument{stored, later} {
-		for id, doc := range docs {
-			if next := nextIDs(doc); len(next) > 0 {
-				takers[id] = next
+		for _, doc := range resp.GetDocuments() {
+			for _, to := range nextIDs(doc) {
+				add(doc.GetId(), to)
 			}
 		}
 	}
-	for _, r := range found {
-		if r.isInService && bytes.Equal(stored[r.To].GetDigest(), l.input.digests[r.To]) {
-			takers[r.From] = append(takers[r.From], r.To)
-		}
-	}
-	return takers, err
+	return takers, nil
 }

@@ -126,11 +126,29 @@ func randomFolders(r *rand.Rand) (before, after string) {
 	return rows[0], rows[1]
 }
 
+// refiledFolders is randomFolders for a feed that also opens ids, and has no row for one until it loads it.
+func refiledFolders(r *rand.Rand, stored []record) (before, after string) {
+	before, after = folderViewers, folderViewers
+	folders := []string{"intranet", "legal"}
+	for _, line := range stored {
+		before += fmt.Sprintf("doc:%s,parent,folder:%s\n", line.id, folders[r.IntN(2)])
+	}
+	for i := range 6 {
+		after += fmt.Sprintf("doc:id%d,parent,folder:%s\n", i, folders[r.IntN(2)])
+	}
+	return before, after
+}
+
 // The twin gets the rows, and then one line at a time, givers first. Then both close one more id.
+// No line names two old ids. The twin would then close a new id that the feed's own row opens: see the next test.
 func TestAFeedEndsNoMoreOpenHoweverItsLinesAreGrouped(t *testing.T) {
 	seeds := []uint64{249, 444, 499, 566, 1315, 1402} // rare shapes
 	for seed := range uint64(150) {
 		seeds = append(seeds, seed)
+	}
+	const firstRefiled = 10_000
+	for seed := range uint64(150) {
+		seeds = append(seeds, firstRefiled+2*seed)
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -139,6 +157,9 @@ func TestAFeedEndsNoMoreOpenHoweverItsLinesAreGrouped(t *testing.T) {
 			stored, night := randomNight(r)
 			closed, way := stored[r.IntN(len(stored))].id, r.IntN(6)
 			before, after := randomFolders(r)
+			if seed >= firstRefiled {
+				before, after = refiledFolders(r, stored)
+			}
 			for _, each := range []*site{s, twin} {
 				each.importRecords(before, stored...)
 				each.closeSomehow(way, closed)
@@ -177,6 +198,29 @@ func TestAFeedEndsNoMoreOpenHoweverItsLinesAreGrouped(t *testing.T) {
 				twin.closeSomehow(way, closed)
 			}
 		})
+	}
+}
+
+// A current row for a new id is the word of the feed that placed the old one, which could as well have opened that.
+// It says nothing of what somebody else has placed.
+func TestOnlyTheFeedThatFiledTextAwayOpensItUnderANewID(t *testing.T) {
+	for _, from := range [][]string{{"a"}, {"a", "b"}} {
+		for _, placer := range []string{"the feed", "another feed", "a person"} {
+			s, rows, closing := newSite(t), folderViewers+"doc:b,parent,folder:intranet\n", "doc:a,parent,folder:legal\n"
+			switch placer {
+			case "the feed":
+				rows += closing
+			case "another feed":
+				s.syncRows(closing)
+			default:
+				s.relate("doc:a", "parent", "folder:legal")
+			}
+			s.importRecords(rows, record{id: "a", text: []string{"a"}}, record{id: "b", text: []string{"b"}})
+			for range 2 {
+				s.importRecords(rows+"doc:new,parent,folder:intranet\n", record{id: "new", text: from, from: from})
+				require.Equal(t, placer == "the feed", slices.Contains(s.readersOf("new"), "ana"), "%s, from %v", placer, from)
+			}
+		}
 	}
 }
 

@@ -93,9 +93,12 @@ func (s Service) DescribeDocuments(
 	if err != nil {
 		return nil, err
 	}
+	if resp.Awaited, err = s.awaitedMoves(ctx, req.GetDocumentIds(), found); err != nil {
+		return nil, err
+	}
 	var skippedBy, wholeTo map[string][]string
 	if req.GetPrefix() == "" {
-		if skippedBy, wholeTo, err = s.addNamedMoves(ctx, found); err != nil {
+		if skippedBy, wholeTo, err = s.addNamedMoves(ctx, found, resp); err != nil {
 			return nil, err
 		}
 	}
@@ -112,6 +115,9 @@ func (s Service) DescribeDocuments(
 		if req.GetPrefix() == "" && !v.Retracted {
 			doc.Digest = v.Digest
 		}
+		if req.GetWholeSketches() {
+			doc.WordsDigest = v.TextDigest
+		}
 		doc.HasRetractions, doc.RetractedSketch, doc.Unread = keys.HasRetractions(v), v.RetractedSketch, unread[id]
 		for _, t := range v.Transfers {
 			doc.Transfers = append(doc.Transfers, &picketv1.Transfer{From: id, To: t.To, Passages: t.Passages, Left: t.Left})
@@ -122,8 +128,10 @@ func (s Service) DescribeDocuments(
 }
 
 // addNamedMoves gives each record that a feed has named in a moved_from, and not put since, a new id as its moved_to.
-// It returns the new ids that have skipped each, and those that got just its words.
-func (s Service) addNamedMoves(ctx context.Context, found records) (skippedBy, wholeTo map[string][]string, _ error) {
+// It returns the new ids that have skipped each, and those that got just its words. Belated moves go in resp.
+func (s Service) addNamedMoves(
+	ctx context.Context, found records, resp *picketv1.DescribeDocumentsResponse,
+) (skippedBy, wholeTo map[string][]string, _ error) {
 	req := &wire.GetRequest{}
 	for id, v := range found.of {
 		if v.Origin != wire.Version_ORIGIN_FILE && v.MovedTo == "" {
@@ -134,8 +142,8 @@ func (s Service) addNamedMoves(ctx context.Context, found records) (skippedBy, w
 		return nil, nil, nil
 	}
 	skippedBy, wholeTo = map[string][]string{}, map[string][]string{}
-	resp, err := s.Backend.Read(ctx, req)
-	for _, op := range resp.GetOps() {
+	links, err := s.Backend.Read(ctx, req)
+	for _, op := range links.GetOps() {
 		var link wire.MoveRecord
 		if err := link.UnmarshalVT(op.GetValue()); err != nil {
 			return nil, nil, fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
@@ -151,6 +159,8 @@ func (s Service) addNamedMoves(ctx context.Context, found records) (skippedBy, w
 			}
 		} else if link.Skipped && link.Last == v.Number {
 			skippedBy[from] = append(skippedBy[from], to)
+		} else if link.Belated && link.Last == v.Number {
+			resp.Awaited = append(resp.Awaited, &picketv1.Transfer{From: from, To: to})
 		}
 	}
 	return skippedBy, wholeTo, err
