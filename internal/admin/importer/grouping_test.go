@@ -140,7 +140,7 @@ func refiledFolders(r *rand.Rand, stored []record) (before, after string) {
 }
 
 // The twin gets the rows, and then one line at a time, givers first. Then both close one more id.
-// No line names two old ids. The twin would then close a new id that the feed's own row opens: see the next test.
+// A row that files a new id in an open folder is the feed's own word: see the next test.
 func TestAFeedEndsNoMoreOpenHoweverItsLinesAreGrouped(t *testing.T) {
 	seeds := []uint64{249, 444, 499, 566, 1315, 1402} // rare shapes
 	for seed := range uint64(150) {

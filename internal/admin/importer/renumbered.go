@@ -84,15 +84,13 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		}
 		found = append(found, l.findUnnamed(stored, inInput, unfinished, to)...)
 	}
-	if found, err = l.joinMoves(ctx, found, l.movesWithin(stored, inInput, found)); err != nil {
-		return nil, err
-	}
-	belated, err := l.findBelated(ctx, stored, found)
-	return append(found, belated...), err
+	return l.joinMoves(ctx, stored, found, l.movesWithin(stored, inInput, found))
 }
 
 // joinMoves orders the moves within the input, and adds to those that were found what they make together.
-func (l *loader) joinMoves(ctx context.Context, found []renumbering, within []tree.Move) ([]renumbering, error) {
+func (l *loader) joinMoves(
+	ctx context.Context, stored map[string]*picketv1.StoredDocument, found []renumbering, within []tree.Move,
+) ([]renumbering, error) {
 	changes, err := l.readChanges(ctx, within)
 	if err != nil {
 		return nil, err
@@ -102,7 +100,9 @@ func (l *loader) joinMoves(ctx context.Context, found []renumbering, within []tr
 		found[i].gainsNext = r.isRefilled && changes.GainsNext(r.From, r.To)
 		found[i].awaitsRefiling = r.isInService && r.bringsText && l.hasRowsFor(found[i])
 	}
-	return append(found, findChained(found, changes)...), nil
+	found = append(found, findChained(found, changes)...)
+	belated, err := l.findBelated(ctx, stored, found)
+	return append(found, belated...), err
 }
 
 // hasRowsFor reports whether the import may have rows of the old id that were written for the text that moves.
