@@ -22,7 +22,29 @@ the permission store. Each kind has one key and is read from the history, so not
 | Gateways follow the version store's history, and copy its retractions | It would outlast a gateway's crash, but each would read every load a second time |
 | A trace with the text's marks | Megabytes for every mirror to receive, and fingerprints in a second store |
 | Acknowledge nothing without its trace | A retraction must work while the permission store is down |
-| **A trace with ids, version and positions, awaited for 100 ms and then retried** | A second write for each retraction. It is lost if the gateway stops while that store is down. If the version is lost too, all new text in the document needs `reinstate` |
+| **A trace with ids, version and positions, awaited for 100 ms and then retried** | A second write for each retraction. If the version is lost too, all new text in the document needs `reinstate` |
+
+| for the other names of retracted text | against |
+| --- | --- |
+| Follow the permission store's links (built first) | They join ids, which are used again. That store also shortens paths, and has no link for most sections that are cut out |
+| Replay those links in order | Traces may arrive late, so that store's order isn't the version store's |
+| **The version store's result names the versions that a write retracted and linked, and that is the trace** | A load that moves text makes a second write too |
+
+| for knowing a repeat | against |
+| --- | --- |
+| Any retraction of the id (built first) | One stood for all |
+| Count them | The operator may have retracted other text |
+| **The same version, or the same 32-bit checksum of its digest or its marks** | If a plain put's marks weren't ready within 100 ms, an honest repeat isn't known, and new text is held back |
+
+Counting decides only whether what has been put since with `reinstate` stays served.
+
+| for traces that the permission store can't take | against |
+| --- | --- |
+| Keep them in memory (built first) | No bound, and a stop lost them unnoticed |
+| Doubt every gateway that has restarted | Most losses come with restarts, so renamed files would be retracted again |
+| **Keep up to 32 MiB in the gateway's file `traces`, with the time of its last loss** | A sync for each such write |
+
+Stored traces are set and deleted in one write, so they are only in the history, and end with `history_keep`.
 
 | with a shard down | against |
 | --- | --- |
@@ -41,7 +63,10 @@ retracts what has been written during the hold, which would otherwise be served.
 The gap is recorded by `release`, not by the fork. The fork would have to read the history for the last surviving change, and
 a replica that is still copying its history would answer otherwise.
 
-**Not done.** A purge whose trace is lost too is not found if a voter that missed it still has the content.
+**Not done.** A file that was renamed and then retracted is retracted under the id that the loss left it at, so another file that has
+taken that name needs `reinstate`. Only that record has the sketch by which the text is known under a third name.
+A gateway that has been removed isn't asked whether it lost traces, and those that arrive after the last `release` are not acted on.
+A purge whose trace is lost too is not found if a voter that missed it still has the content.
 No command lifts only a retraction that `release` has made: `reinstate` also ends the earlier ones of the text that it brings.
 If a store takes writes after it has gone back and before any witness tells it so, the gap is taken to begin after
 those, and earlier moves are not copied again. If every staged copy is lost before a put commits and its gateway then dies, the

@@ -104,6 +104,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := g.startSecrets(peers); err != nil {
 		return err
 	}
+	g.traces.open(cfg.Node.DataDir)
 	g.uncheckedLog.Interval = 10 * time.Second
 	g.auth = credential.NewAuthenticator(adminKey, credentialRecords{g})
 	g.auth.Resource = cfg.Node.URL + credential.MCPPath
@@ -119,7 +120,6 @@ func Run(ctx context.Context, cfg Config) error {
 		Tokens:   g.tokens, Mirror: g.follower.Mirror, Snapshot: g.snapshotNow,
 	})
 	g.health.Store(&wire.NodeStatus{Problem: "starting"})
-	g.traces.added = make(chan struct{}, 1)
 	g.metrics, g.searches = newMetrics(g), g.newSearches()
 	cfg.Server.Handle(wire.MethodStatus, transport.Handler(g.status))
 

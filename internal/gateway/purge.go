@@ -52,7 +52,7 @@ func (g *gateway) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*picke
 		return nil, err
 	}
 	var result wire.VersionResult
-	if _, err := w.commitRetraction(ctx, cmd, &result); err != nil {
+	if _, err := w.commit(ctx, cmd, &result); err != nil {
 		return nil, err
 	}
 	return g.receipt(ctx, id, result.Purge, result.Purge != nil)

@@ -193,7 +193,7 @@ func (g *gateway) tryRetract(
 	}
 	w.command.Bulk = isBulkRestriction(cmd)
 	var result wire.VersionResult
-	saved, err := w.commitRetraction(ctx, cmd, &result)
+	saved, err := w.commit(ctx, cmd, &result)
 	return &picketv1.RetractDocumentsResponse{Token: saved, OtherDocuments: result.OtherDocuments}, err
 }
 

@@ -43,8 +43,6 @@ type write struct {
 	slow bool
 	// versions is the body of a write to the version store.
 	versions *wire.VersionCommand
-	// committed is its point, once commit has returned.
-	committed *wire.Point
 }
 
 // newWrite must be called after the request has arrived, since it takes the stamp.
@@ -130,10 +128,14 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 	if err != nil {
 		return "", err
 	}
-	w.committed = outcome.Point
 	w.announce(ctx)
 	if err := result.UnmarshalVT(outcome.Result); err != nil {
 		return "", err
+	}
+	if result, ok := result.(*wire.VersionResult); ok && len(result.Trace) > 0 {
+		if err := w.leaveTrace(outcome.Point, result.Trace); err != nil {
+			return "", err
+		}
 	}
 	return w.signAs(ctx, outcome.Signer, token.OfWrite(w.store, token.PointOf(outcome.Point)))
 }

@@ -12,4 +12,8 @@ const (
 
 // RetractionTraceKey is set to a wire.RetractionTrace and deleted, in one write to the permission store. Its name ends
 // with the format's number.
-var RetractionTraceKey = Derived.Key("\x00retraction 1")
+var RetractionTraceKey = Derived.Key("\x00retraction 2")
+
+// TracesRepeatedKey has, in the version store, the wire.Point of the permission store through which a release has
+// repeated the traced retractions. It ends with UncheckedLossKey.
+var TracesRepeatedKey = Control.Key("traces-repeated 1")

@@ -1312,8 +1312,10 @@ type VersionResult struct {
 	Purge *PurgeRecord `protobuf:"bytes,4,opt,name=purge,proto3" json:"purge,omitempty"`
 	// As in picket.v1.RetractDocumentsResponse.
 	OtherDocuments []string `protobuf:"bytes,70,rep,name=other_documents,json=otherDocuments,proto3" json:"other_documents,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An encoded RetractionTrace without its point, if the command has retracted or linked anything.
+	Trace         []byte `protobuf:"bytes,71,opt,name=trace,proto3" json:"trace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionResult) Reset() {
@@ -1391,6 +1393,13 @@ func (x *VersionResult) GetPurge() *PurgeRecord {
 func (x *VersionResult) GetOtherDocuments() []string {
 	if x != nil {
 		return x.OtherDocuments
+	}
+	return nil
+}
+
+func (x *VersionResult) GetTrace() []byte {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -3189,7 +3198,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\aexpires\x18\x02 \x01(\x03H\x00R\aexpires\x88\x01\x01B\n" +
 	"\n" +
 	"\b_expiresB\b\n" +
-	"\x06_epoch\"\x8a\x02\n" +
+	"\x06_epoch\"\xa0\x02\n" +
 	"\rVersionResult\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x12#\n" +
 	"\rfirst_content\x18\x0f \x01(\x06R\ffirstContent\x12\x1a\n" +
@@ -3197,7 +3206,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\rpartly_erased\x18\x03 \x01(\bR\fpartlyErased\x12\x1e\n" +
 	"\vhad_no_hold\x18\x05 \x01(\bR\thadNoHold\x12.\n" +
 	"\x05purge\x18\x04 \x01(\v2\x18.picket.wire.PurgeRecordR\x05purge\x12'\n" +
-	"\x0fother_documents\x18F \x03(\tR\x0eotherDocuments\"\x7f\n" +
+	"\x0fother_documents\x18F \x03(\tR\x0eotherDocuments\x12\x14\n" +
+	"\x05trace\x18G \x01(\fR\x05trace\"\x7f\n" +
 	"\tKeyRecord\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x18\n" +

@@ -89,9 +89,13 @@ type NodeStatus struct {
 	// It is one of a majority of empty disks, and waits for picket accept-loss.
 	LostMajority bool `protobuf:"varint,56,opt,name=lost_majority,json=lostMajority,proto3" json:"lost_majority,omitempty"`
 	// Its permissions are yet to be brought up to date, so a restriction may miss a user's or group's other names.
-	Upgrading bool   `protobuf:"varint,71,opt,name=upgrading,proto3" json:"upgrading,omitempty"`
-	Leader    bool   `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
-	History   uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
+	Upgrading bool `protobuf:"varint,71,opt,name=upgrading,proto3" json:"upgrading,omitempty"`
+	// Of a gateway: it has traces that the permission store hasn't taken yet.
+	OwesTraces bool `protobuf:"varint,90,opt,name=owes_traces,json=owesTraces,proto3" json:"owes_traces,omitempty"`
+	// Of a gateway: it has lost no trace since this time, in microseconds since 1970.
+	TracesSince int64  `protobuf:"varint,91,opt,name=traces_since,json=tracesSince,proto3" json:"traces_since,omitempty"`
+	Leader      bool   `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
+	History     uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
 	// Index nodes. Replicas of a shard have equal digests at equal revisions.
 	Documents      uint64     `protobuf:"varint,8,opt,name=documents,proto3" json:"documents,omitempty"`
 	Chunks         uint64     `protobuf:"varint,9,opt,name=chunks,proto3" json:"chunks,omitempty"`
@@ -245,6 +249,20 @@ func (x *NodeStatus) GetUpgrading() bool {
 		return x.Upgrading
 	}
 	return false
+}
+
+func (x *NodeStatus) GetOwesTraces() bool {
+	if x != nil {
+		return x.OwesTraces
+	}
+	return false
+}
+
+func (x *NodeStatus) GetTracesSince() int64 {
+	if x != nil {
+		return x.TracesSince
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetLeader() bool {
@@ -428,7 +446,7 @@ var File_picket_wire_status_proto protoreflect.FileDescriptor
 const file_picket_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18picket/wire/status.proto\x12\vpicket.wire\"\a\n" +
-	"\x05Empty\"\xa1\a\n" +
+	"\x05Empty\"\xe5\a\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
@@ -445,7 +463,10 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\bhas_data\x18, \x01(\bR\ahasData\x12\x18\n" +
 	"\adamaged\x18- \x01(\bR\adamaged\x12#\n" +
 	"\rlost_majority\x188 \x01(\bR\flostMajority\x12\x1c\n" +
-	"\tupgrading\x18G \x01(\bR\tupgrading\x12\x16\n" +
+	"\tupgrading\x18G \x01(\bR\tupgrading\x12\x1f\n" +
+	"\vowes_traces\x18Z \x01(\bR\n" +
+	"owesTraces\x12!\n" +
+	"\ftraces_since\x18[ \x01(\x03R\vtracesSince\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\bR\x06leader\x12\x18\n" +
 	"\ahistory\x18\a \x01(\x06R\ahistory\x12\x1c\n" +
 	"\tdocuments\x18\b \x01(\x04R\tdocuments\x12\x16\n" +

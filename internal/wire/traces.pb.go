@@ -23,15 +23,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A retraction or a purge, as the permission store hears of it.
+// A write that has retracted, purged or moved text, as the permission store hears of it.
 type RetractionTrace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version store's point.
-	At *Point `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	// One lacks expected_version if the gateway didn't know which version it met.
-	Retracts []*VersionCommand_Retract `protobuf:"bytes,2,rep,name=retracts,proto3" json:"retracts,omitempty"`
+	At          *Point                        `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Retractions []*RetractionTrace_Retraction `protobuf:"bytes,2,rep,name=retractions,proto3" json:"retractions,omitempty"`
 	// As in VersionCommand.
-	Spare         []string `protobuf:"bytes,3,rep,name=spare,proto3" json:"spare,omitempty"`
+	Spare         []string                `protobuf:"bytes,3,rep,name=spare,proto3" json:"spare,omitempty"`
+	Links         []*RetractionTrace_Link `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,9 +73,9 @@ func (x *RetractionTrace) GetAt() *Point {
 	return nil
 }
 
-func (x *RetractionTrace) GetRetracts() []*VersionCommand_Retract {
+func (x *RetractionTrace) GetRetractions() []*RetractionTrace_Retraction {
 	if x != nil {
-		return x.Retracts
+		return x.Retractions
 	}
 	return nil
 }
@@ -87,15 +87,173 @@ func (x *RetractionTrace) GetSpare() []string {
 	return nil
 }
 
+func (x *RetractionTrace) GetLinks() []*RetractionTrace_Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+type RetractionTrace_Retraction struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// None stands for the whole version.
+	Chunks []uint32 `protobuf:"varint,3,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
+	// Checksums of the version's digest and of the text's marks, by which a repeat is known. 0 where there were none.
+	Digest        uint32 `protobuf:"fixed32,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	Marks         uint32 `protobuf:"fixed32,5,opt,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetractionTrace_Retraction) Reset() {
+	*x = RetractionTrace_Retraction{}
+	mi := &file_picket_wire_traces_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetractionTrace_Retraction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetractionTrace_Retraction) ProtoMessage() {}
+
+func (x *RetractionTrace_Retraction) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_traces_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetractionTrace_Retraction.ProtoReflect.Descriptor instead.
+func (*RetractionTrace_Retraction) Descriptor() ([]byte, []int) {
+	return file_picket_wire_traces_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *RetractionTrace_Retraction) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RetractionTrace_Retraction) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RetractionTrace_Retraction) GetChunks() []uint32 {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *RetractionTrace_Retraction) GetDigest() uint32 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *RetractionTrace_Retraction) GetMarks() uint32 {
+	if x != nil {
+		return x.Marks
+	}
+	return 0
+}
+
+type RetractionTrace_Link struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Only last, first, kind and awaited.
+	Move          *MoveRecord `protobuf:"bytes,3,opt,name=move,proto3" json:"move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetractionTrace_Link) Reset() {
+	*x = RetractionTrace_Link{}
+	mi := &file_picket_wire_traces_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetractionTrace_Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetractionTrace_Link) ProtoMessage() {}
+
+func (x *RetractionTrace_Link) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_traces_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetractionTrace_Link.ProtoReflect.Descriptor instead.
+func (*RetractionTrace_Link) Descriptor() ([]byte, []int) {
+	return file_picket_wire_traces_proto_rawDescGZIP(), []int{0, 1}
+}
+
+func (x *RetractionTrace_Link) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *RetractionTrace_Link) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *RetractionTrace_Link) GetMove() *MoveRecord {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
 var File_picket_wire_traces_proto protoreflect.FileDescriptor
 
 const file_picket_wire_traces_proto_rawDesc = "" +
 	"\n" +
-	"\x18picket/wire/traces.proto\x12\vpicket.wire\x1a\x19picket/wire/records.proto\x1a\x17picket/wire/store.proto\"\x8c\x01\n" +
+	"\x18picket/wire/traces.proto\x12\vpicket.wire\x1a\x19picket/wire/records.proto\x1a\x17picket/wire/store.proto\"\xa4\x03\n" +
 	"\x0fRetractionTrace\x12\"\n" +
-	"\x02at\x18\x01 \x01(\v2\x12.picket.wire.PointR\x02at\x12?\n" +
-	"\bretracts\x18\x02 \x03(\v2#.picket.wire.VersionCommand.RetractR\bretracts\x12\x14\n" +
-	"\x05spare\x18\x03 \x03(\tR\x05spareB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
+	"\x02at\x18\x01 \x01(\v2\x12.picket.wire.PointR\x02at\x12I\n" +
+	"\vretractions\x18\x02 \x03(\v2'.picket.wire.RetractionTrace.RetractionR\vretractions\x12\x14\n" +
+	"\x05spare\x18\x03 \x03(\tR\x05spare\x127\n" +
+	"\x05links\x18\x04 \x03(\v2!.picket.wire.RetractionTrace.LinkR\x05links\x1az\n" +
+	"\n" +
+	"Retraction\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06chunks\x18\x03 \x03(\rR\x06chunks\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\aR\x06digest\x12\x14\n" +
+	"\x05marks\x18\x05 \x01(\aR\x05marks\x1aW\n" +
+	"\x04Link\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12+\n" +
+	"\x04move\x18\x03 \x01(\v2\x17.picket.wire.MoveRecordR\x04moveB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
 
 var (
 	file_picket_wire_traces_proto_rawDescOnce sync.Once
@@ -109,20 +267,24 @@ func file_picket_wire_traces_proto_rawDescGZIP() []byte {
 	return file_picket_wire_traces_proto_rawDescData
 }
 
-var file_picket_wire_traces_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_picket_wire_traces_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_picket_wire_traces_proto_goTypes = []any{
-	(*RetractionTrace)(nil),        // 0: picket.wire.RetractionTrace
-	(*Point)(nil),                  // 1: picket.wire.Point
-	(*VersionCommand_Retract)(nil), // 2: picket.wire.VersionCommand.Retract
+	(*RetractionTrace)(nil),            // 0: picket.wire.RetractionTrace
+	(*RetractionTrace_Retraction)(nil), // 1: picket.wire.RetractionTrace.Retraction
+	(*RetractionTrace_Link)(nil),       // 2: picket.wire.RetractionTrace.Link
+	(*Point)(nil),                      // 3: picket.wire.Point
+	(*MoveRecord)(nil),                 // 4: picket.wire.MoveRecord
 }
 var file_picket_wire_traces_proto_depIdxs = []int32{
-	1, // 0: picket.wire.RetractionTrace.at:type_name -> picket.wire.Point
-	2, // 1: picket.wire.RetractionTrace.retracts:type_name -> picket.wire.VersionCommand.Retract
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: picket.wire.RetractionTrace.at:type_name -> picket.wire.Point
+	1, // 1: picket.wire.RetractionTrace.retractions:type_name -> picket.wire.RetractionTrace.Retraction
+	2, // 2: picket.wire.RetractionTrace.links:type_name -> picket.wire.RetractionTrace.Link
+	4, // 3: picket.wire.RetractionTrace.Link.move:type_name -> picket.wire.MoveRecord
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_traces_proto_init() }
@@ -138,7 +300,7 @@ func file_picket_wire_traces_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_traces_proto_rawDesc), len(file_picket_wire_traces_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,4 +5,4 @@
 - **Cause.** The old id's content was erased, which was taken for a purge.
 - **Fix.** If the permission store has the rename, has lost no history of that time, and has no trace of a retraction under any later id, the old id is withdrawn. The next import finishes the move.
 - **Test.** `TestReleaseTellsARenamedFileFromAPurgedOne`.
-- **Cost.** A renamed file's retraction whose trace is lost counts only if the operator repeats it. A file that was deleted, or edited as it moved, is still retracted.
+- **Cost.** A file that was deleted, or edited as it moved, is still retracted. So is a renamed one if a gateway may have lost traces.

@@ -28,8 +28,8 @@ type check struct {
 	before map[string]*wire.Version
 	// retracted has the documents that have been wholly retracted since. Whoever put one after that said reinstate.
 	retracted map[string]bool
-	// since has the versions that have been written since with anything retracted.
-	since map[string][]*wire.Version
+	// repeats has, by id, the versions that have had anything retracted since.
+	repeats map[string][]*repeat
 	// stamped has, by history of the permission store, its last revision that a surviving write is known to follow.
 	stamped map[uint64]uint64
 	// named has the content that recent records have named, and that may be waiting to be erased.
@@ -53,7 +53,7 @@ func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
 	c := &check{
 		survey: newSurvey(ctx, s), found: found, before: map[string]*wire.Version{},
 		retracted: map[string]bool{}, named: map[slot]bool{}, superseded: map[uint64]bool{},
-		since: map[string][]*wire.Version{}, stamped: map[uint64]uint64{},
+		repeats: map[string][]*repeat{}, stamped: map[uint64]uint64{},
 	}
 	l, err := readLoss(ctx, s, token.Versions, found)
 	if err == nil {
@@ -109,7 +109,9 @@ func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
 	sayAll(s, "The lost writes had replaced these documents, so their content is gone. Put their latest versions again", quoted(c.replaced))
 	sayAll(s, "Nobody can tell what text was retracted from these, so all of theirs is held back. Check each, and put it "+
 		"alone with reinstate", quoted(c.unmarked))
-	_, err = s.Write(ctx, token.Versions, operator.Swap(keys.UncheckedLossKey, binary.AppendUvarint(nil, found), nil))
+	end := operator.Swap(keys.UncheckedLossKey, binary.AppendUvarint(nil, found), nil)
+	end.Entries = append(end.Entries, &wire.RawWrite_Entry{Key: keys.TracesRepeatedKey, Delete: true})
+	_, err = s.Write(ctx, token.Versions, end)
 	return err
 }
 
@@ -131,10 +133,7 @@ func (c *check) readHistory(ctx context.Context, through uint64) error {
 			if c.before[id] == nil {
 				c.before[id] = &wire.Version{Number: was.Number, Content: was.Content, Shard: was.Shard, Retracted: was.Retracted}
 			}
-			if keys.RetractedExtent(is) > 0 {
-				extent := &wire.Version{Number: is.Number, Retracted: keys.WhollyRetracted(is), RetractedChunks: is.RetractedChunks}
-				c.since[id] = append(c.since[id], extent)
-			}
+			c.noteRepeat(id, was, is)
 			if keys.WhollyRetracted(is) {
 				c.retracted[id] = true
 			}
@@ -180,11 +179,12 @@ func (c *check) compare(ctx context.Context, records map[string]*wire.Version, h
 
 // explain sorts a document whose content is gone. replaced says that the lost writes left whole later content.
 func (c *check) explain(id string, v *wire.Version, replaced bool) {
-	isPutSince := cmp.Or(c.before[id], v).Number != v.Number
+	survivor := version{id, cmp.Or(c.before[id], v).Number}
+	isPutSince := survivor.number != v.Number
 	switch {
 	case keys.IsCopy(id):
 		c.lostCopies = append(c.lostCopies, id)
-	case c.renamed[id] && v.Origin == wire.Version_ORIGIN_FILE && !c.superseded[keys.Hash(id)]:
+	case c.areComplete && c.isRenamed(survivor) && v.Origin == wire.Version_ORIGIN_FILE && !c.superseded[keys.Hash(id)]:
 		if !v.Retracted && !isPutSince {
 			c.left = append(c.left, &wire.VersionCommand_Withdraw{Id: id, Number: v.Number})
 		}

@@ -1,228 +1,175 @@
 package setback
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"maps"
 	"slices"
-	"strings"
 
-	"larkmoor.example/picket/internal/admin/operator"
-	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/store/permissions"
+	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/wire"
 )
 
-// traces is what the permission store's history tells of the writes that the version store has lost.
-type traces struct {
-	retractions []*wire.RetractionTrace
-	// movedTo and movedFrom have the permission store's links. renamed has the documents that have certainly moved.
-	movedTo, movedFrom map[string][]string
-	renamed            map[string]bool
+// Each lost retraction needs a record that keeps its text out: that of its own version if that survived, or else of a
+// repeat with the same text, or else one that is told to hold back all new text. Every other id that the text may have
+// gone to inherits from that record, and whatever may be serving the text now is retracted.
+
+// A remedy is what must be written for that.
+type remedy struct {
+	*check
+	// load returns a document's record from before any of it is written.
+	load func(id string) *wire.Version
+
+	strikes []*wire.VersionCommand_Retract
+	// whole has the documents to retract, and what each retraction spares.
+	whole     map[string][]string
+	forgotten map[string]bool
+	// inherits has, by id, the records whose retracted text it must keep out too.
+	inherits map[string][]string
+	// displaced has the surviving files that moved away before retracted text came to their id.
+	displaced map[string]bool
 }
 
-// readTraces must come after readHistory has passed the loss.
-func (c *check) readTraces(ctx context.Context, l loss) error {
-	c.traces = traces{movedTo: map[string][]string{}, movedFrom: map[string][]string{}, renamed: map[string]bool{}}
-	h, err := openHistory(ctx, c.Session, token.Permissions)
-	if err != nil {
-		return err
-	}
-	after, err := h.shortlyBefore(ctx, l.From)
-	if err != nil {
-		return err
-	}
-	isEarlier := func(p *wire.Point) bool {
-		return p.GetHistory() != c.history.History && token.SameOrigin(p.GetHistory(), c.history.History)
-	}
-	seen := map[token.Point]bool{} // the repeat of a request is traced too, and may have read a later version
-	// What a surviving write's stamp covers came before the loss, though it may tell of an earlier one.
-	err = h.each(ctx, max(after, c.stamped[h.History]), h.at.Point.Revision, keys.NewSet(keys.Derived), func(change *wire.Change) error {
-		for _, op := range change.Ops {
-			link, isLink := permissions.ParseForward(op.Key)
-			switch {
-			case op.Deleted:
-			case isLink && isEarlier(change.Stamp):
-				c.noteMove(link, len(op.Value) > 0)
-			case bytes.Equal(op.Key, keys.RetractionTraceKey):
-				trace := &wire.RetractionTrace{}
-				if err := trace.UnmarshalVT(op.Value); err != nil {
-					return err
-				}
-				if at := token.PointOf(trace.At); isEarlier(trace.At) && at.Revision > l.survived && !seen[at] {
-					c.retractions, seen[at] = append(c.retractions, trace), true
-				}
-			}
-		}
+// repeatRetractions makes each traced retraction again, unless the operator has.
+func (c *check) repeatRetractions(ctx context.Context) (err error) {
+	if len(c.retractions) == 0 {
 		return nil
+	}
+	records := map[string]*wire.Version{}
+	m := c.planRemedy(func(id string) *wire.Version {
+		if records[id] == nil && err == nil {
+			records[id], _, err = c.record(ctx, id)
+		}
+		return cmp.Or(records[id], &wire.Version{})
 	})
 	if err != nil {
 		return err
 	}
-	gaps, err := c.Read(ctx, token.Permissions, &wire.GetRequest{Prefixes: [][]byte{keys.GapsPrefix}})
-	if err != nil {
-		return err
+	return m.apply(ctx)
+}
+
+func (c *check) planRemedy(load func(string) *wire.Version) *remedy {
+	m := &remedy{
+		check: c, load: load, whole: map[string][]string{}, forgotten: map[string]bool{},
+		inherits: map[string][]string{}, displaced: map[string]bool{},
 	}
-	for key := range gaps.Values {
-		if keys.ParseGap([]byte(key)).To > l.From-clockMargin {
-			clear(c.renamed) // the trace of a purge may be lost too
+	names, proofs := make([][]string, len(c.retractions)), make([]*repeat, len(c.retractions))
+	for i, r := range c.retractions {
+		for _, v := range slices.Concat([]version{r.version()}, c.earlier(r.version()), c.heirs(r)) {
+			names[i] = append(names[i], v.id)
 		}
-	}
-	if h.beginsAfter(l.From) {
-		clear(c.renamed)
-		c.Say("The permission store no longer keeps its history %s, so it can't name the retractions and purges of that time.",
-			keys.Gap{From: l.From, To: h.at.KeptSince})
-	}
-	return nil
-}
-
-// noteMove takes a link of the permission store. A guessed one has no kind, and nor has one of a release that left no traces.
-func (t *traces) noteMove(link permissions.Forward, hasKind bool) {
-	t.movedTo[link.From], t.movedFrom[link.To] = append(t.movedTo[link.From], link.To), append(t.movedFrom[link.To], link.From)
-	if id, ok := strings.CutPrefix(link.From, "doc:"); ok && hasKind {
-		t.renamed[id] = true
-	}
-}
-
-// reach returns the other documents that some moves lead to from one.
-func reach(moves map[string][]string, id string) (ids []string) {
-	seen := map[string]bool{"doc:" + id: true}
-	for names := []string{"doc:" + id}; len(names) > 0; names = names[1:] {
-		for _, next := range moves[names[0]] {
-			if seen[next] {
-				continue
-			}
-			names, seen[next] = append(names, next), true
-			if other, ok := strings.CutPrefix(next, "doc:"); ok {
-				ids = append(ids, other)
-			}
-		}
-	}
-	return ids
-}
-
-// repeatRetractions makes each traced retraction again, unless the operator has. If its version is lost or replaced,
-// so are its positions and its text: the whole document is retracted, and any new text in it is suspect.
-func (c *check) repeatRetractions(ctx context.Context) error {
-	whole, struck := map[string][]string{}, []string(nil) // whole has what each retraction spares
-	for _, trace := range c.retractions {
-		for _, r := range trace.Retracts {
-			v, _, err := c.record(ctx, r.Id)
-			if err != nil {
-				return err
-			}
-			survivor := cmp.Or(c.before[r.Id], v).Number
-			isKnown := survivor > 0 && r.GetExpectedVersion() == survivor
-			isRepeated := slices.ContainsFunc(append(c.since[r.Id], v), func(w *wire.Version) bool {
-				return (isKnown || w.Number > survivor) && (keys.WhollyRetracted(w) || len(r.Chunks) > 0 && keys.RetractsAll(w, r.Chunks))
-			})
-			if !isKnown {
-				old, err := c.oldPlaces(ctx, r.Id, isRepeated)
-				if err != nil {
-					return err
-				}
-				for _, id := range old {
-					whole[id] = trace.Spare
+		names[i] = append(names[i], c.lastPlaces(r.version())...)
+		for _, id := range names[i] {
+			for _, again := range c.repeats[id] {
+				if again.hasTextOf(r) {
+					proofs[i], again.answers = cmp.Or(proofs[i], again), new(r.version())
 				}
 			}
-			if isRepeated {
-				continue
-			}
-			if isKnown && len(r.Chunks) > 0 {
-				_, err := c.Send(ctx, token.Versions, operator.Write{}, &wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{r}})
-				if err == nil {
-					struck = append(struck, r.Id)
-					continue
-				} else if !operator.Changed(err) { // or else it has been put or moved during the hold
-					return err
-				}
-			}
-			if !isKnown || v.Number != survivor {
-				if err := c.forget(ctx, r.Id); err != nil {
-					return err
-				}
-			}
-			if !c.retracted[r.Id] {
-				whole[r.Id] = trace.Spare
-			}
 		}
 	}
-	sayAll(c.Session, "The lost writes had retracted chunks of these documents. They are retracted again", quoted(struck))
-	const why = "The lost writes had purged these documents, or retracted text from them"
-	var plain []string
-	for _, id := range slices.Sorted(maps.Keys(whole)) {
-		if len(whole[id]) == 0 {
-			plain = append(plain, id)
-		} else if err := c.retract(ctx, why, []string{id}, whole[id]); err != nil {
-			return err
+	for i, r := range c.retractions {
+		isAnswered := proofs[i] != nil || m.takeAnswer(r, names[i])
+		if !r.isDone {
+			m.plan(r, proofs[i], isAnswered)
 		}
 	}
-	return c.retract(ctx, why, plain, nil)
+	for id := range m.displaced {
+		if spare, isRetracted := m.whole[id]; isRetracted || !c.areComplete { // it may have been purged where it went
+			m.whole[id] = spare
+			delete(m.displaced, id)
+		}
+	}
+	return m
 }
 
-// oldPlaces returns the ids under which the loss left a file that had moved before it was retracted. If the operator
-// has repeated both the move and the retraction, those need nothing more.
-func (c *check) oldPlaces(ctx context.Context, id string, isRepeated bool) (ids []string, _ error) {
-	for _, old := range reach(c.movedFrom, id) {
-		v, _, err := c.record(ctx, old)
-		if err != nil {
-			return nil, err
-		}
-		was := cmp.Or(c.before[old], v)
-		hasStayed := v.Number == was.Number && !v.Retracted
-		if v.Origin == wire.Version_ORIGIN_FILE && was.Number > 0 && !was.Retracted && !c.retracted[old] && (hasStayed || !isRepeated) {
-			ids = append(ids, old)
-		}
-	}
-	return ids, nil
-}
-
-// forget records that text was retracted from a document, and that nobody knows which. One that the store has never
-// heard of gets a retracted version without content.
-func (c *check) forget(ctx context.Context, id string) error {
-	for {
-		_, stored, err := c.record(ctx, id)
-		if err != nil {
-			return err
-		}
-		entries, err := edit(id, stored, func(v *wire.Version) {
-			if v.Forgotten = true; v.Number == 0 {
-				v.Number, v.Retracted, v.RetractedAt = 1, true, c.found
-				v.Marked = keys.RetractedExtent(v)
-			}
+// takeAnswer reports whether the operator has retracted all of some other version of the file, and for no other lost
+// retraction. What was put after that, with reinstate, is then taken for the correction.
+func (m *remedy) takeAnswer(r retraction, names []string) (found bool) {
+	for _, id := range names { // one request may have reached several
+		i := slices.IndexFunc(m.repeats[id], func(again *repeat) bool {
+			return len(again.Chunks) == 0 && (again.answers == nil || *again.answers == r.version())
 		})
-		if err == nil {
-			_, err = c.Write(ctx, token.Versions, operator.Write{Entries: entries})
+		if i >= 0 {
+			m.repeats[id][i].answers, found = new(r.version()), true
 		}
-		if !operator.Changed(err) {
-			return err
+	}
+	return found
+}
+
+// survivor returns the number of a document's version that the loss left.
+func (m *remedy) survivor(id string) uint64 { return cmp.Or(m.before[id], m.load(id)).Number }
+
+func (m *remedy) isPutSince(id string) bool { return m.survivor(id) != m.load(id).Number }
+
+func (m *remedy) servesSurvivor(id string) bool {
+	return !m.isPutSince(id) && m.survivor(id) > 0 && !m.load(id).Retracted
+}
+
+// hasSurvived reports whether the loss left some version of the same file under the id.
+func (m *remedy) hasSurvived(v version) bool {
+	first, _ := m.stay(v)
+	return m.survivor(v.id) >= max(first, 1)
+}
+
+// plan takes the repeat that has a retraction's text, if there is one.
+func (m *remedy) plan(r retraction, proof *repeat, isAnswered bool) {
+	v, keeper, places := m.load(r.Id), r.Id, m.heirs(r)
+	isRepeatedAfterMove := v.Withdrawn && proof != nil // another retraction would reach the correction
+	switch isLatest := v.Number == r.Number && !m.isPutSince(r.Id); {
+	case isLatest && keys.WhollyRetracted(v):
+	case isLatest && !isRepeatedAfterMove && len(r.Chunks) == 0:
+		m.whole[r.Id] = r.spare
+	case isLatest && !isRepeatedAfterMove:
+		if !keys.RetractsAll(v, r.Chunks) {
+			m.strikes = append(m.strikes, &wire.VersionCommand_Retract{Id: r.Id, Chunks: r.Chunks, ExpectedVersion: &r.Number})
+		}
+	default:
+		if places = append(places, r.version()); proof != nil {
+			keeper = proof.Id
+		} else {
+			m.forgotten[r.Id] = true
+		}
+		for _, old := range append(m.earlier(r.version()), r.version()) {
+			places = append(places, m.planSurvivor(r, old)...)
+		}
+	}
+	for _, place := range places {
+		id, v := place.id, m.load(place.id)
+		m.planPlace(place, keeper)
+		// Whoever has put a document with retractions has had them applied, or has said reinstate.
+		isScreened := isAnswered && (keys.HasRetractions(v) || len(m.repeats[id]) > 0)
+		isSameText := proof == nil && r.Digest != 0 && r.Digest == versions.RetractionOf(id, v, nil).Digest
+		if m.isPutSince(id) && !v.Retracted && (!isScreened || isSameText) {
+			m.whole[id] = r.spare
 		}
 	}
 }
 
-// withdrawRenamed leaves each renamed file as an import does that is interrupted before it puts the new id.
-func (c *check) withdrawRenamed(ctx context.Context) error {
-	for files := range slices.Chunk(c.left, retractionsAWrite) {
-		var ids []string
-		for _, file := range files {
-			var places []string
-			for _, id := range reach(c.movedTo, file.Id) {
-				if v, _, err := c.record(ctx, id); err != nil {
-					return err
-				} else if v.Number == 0 && len(c.movedTo["doc:"+id]) == 0 { // the next import finds any other by its text
-					places = append(places, id)
-				}
-			}
-			if ids = append(ids, file.Id); len(places) > 0 {
-				file.MovedTo, file.AlsoMovedTo, file.Guessed = places[0], places[1:], true
-			}
-		}
-		if _, err := c.Send(ctx, token.Versions, operator.Write{}, &wire.VersionCommand{Withdrawals: files}); err != nil {
-			return err
-		}
-		sayAll(c.Session, "The lost writes had moved these files, so their content is gone. Import their folders again", quoted(ids))
+// planPlace keeps out of an id what another's record does.
+func (m *remedy) planPlace(place version, keeper string) {
+	id := place.id
+	if m.servesSurvivor(id) && !m.hasSurvived(place) {
+		m.displaced[id] = true
 	}
-	return nil
+	if id != keeper && !slices.Contains(m.inherits[id], keeper) {
+		m.inherits[id] = append(m.inherits[id], keeper)
+	}
+}
+
+// planSurvivor deals with what the loss left under one of a retracted file's ids. It returns where that has moved since.
+func (m *remedy) planSurvivor(r retraction, old version) (moved []version) {
+	if !m.hasSurvived(old) {
+		return nil
+	}
+	if m.servesSurvivor(old.id) {
+		m.whole[old.id] = r.spare
+	}
+	return walk(version{old.id, m.survivor(old.id)}, func(v version) (next []version) {
+		for _, l := range m.outOf[v.id] {
+			if l.vacates() && !m.isLost(l.at) && l.from.number >= v.number && !slices.Contains(r.spare, l.to.id) {
+				next = append(next, l.to)
+			}
+		}
+		return next
+	})
 }

@@ -9,7 +9,7 @@
 //	a retraction's trace in the permission store     a purge or a retraction      it is retracted (retractions.go)
 //	a served version whose content no node has       a purge or a retraction      it is retracted (erased.go)
 //	the same, and the document has later content     a put                        it waits to be put again
-//	the same, and the permission store has a link    a rename                     it is withdrawn
+//	the same, and a trace has its move               a rename                     it is withdrawn
 //	a kept copy whose content no node has            a purge, or a hold's end     it is made again, or listed (copies.go)
 //	a kept copy's content that no record names       a legal hold                 it is held (kept.go)
 //	a retired shard in the placement                 a move of partitions         the other shards take them

@@ -29,7 +29,8 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err := checkEpoch(tx, cmd.Epoch); err != nil {
 		return nil, err
 	}
-	w := writer{tx: tx, err: raw.Apply(tx, cmd.Raw), protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4}
+	watched := &linkWatch{Txn: tx}
+	w := writer{tx: watched, err: raw.Apply(tx, cmd.Raw), protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4}
 	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts)), Outcomes: cmd.Outcomes}
 	if len(cmd.Puts) > 0 && w.err == nil {
 		w.usedThrough, w.err = readNumber(tx, keys.VersionsUsedKey)
@@ -62,7 +63,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	}
 	w.expectGivers(&cmd)
 	w.markProvisional(&cmd, result.Versions)
-	w.retractAll(cmd.Retracts)
+	retractions := w.retractAll(cmd.Retracts)
 	w.noteAll(cmd.Notes)
 	result.HadNoHold = !w.protocol3 && w.releasesNothing(cmd.Retention)
 	if w.retain(cmd.Retention); !w.protocol3 {
@@ -89,6 +90,11 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	}
 	if err := w.verdict(); err != nil {
 		return nil, err
+	}
+	if !w.protocol3 && !cmd.DryRun {
+		if result.Trace, w.err = traceOf(&cmd, retractions, watched); w.err != nil {
+			return nil, w.err
+		}
 	}
 	return result.MarshalVT()
 }
@@ -225,8 +231,9 @@ func retracted(v *wire.Version) bool { return keys.RetractedExtent(v) > 0 }
 
 // retractAll saves each document once, however many retractions name it: each
 // save records the whole list of retracted chunks.
-func (w *writer) retractAll(retracts []*wire.VersionCommand_Retract) {
+func (w *writer) retractAll(retracts []*wire.VersionCommand_Retract) (made []*wire.RetractionTrace_Retraction) {
 	versions, order := map[string]*wire.Version{}, []string{}
+	chunks, whole := map[string][]uint32{}, map[string]bool{}
 	open := func(id string) *wire.Version {
 		if versions[id] == nil {
 			if versions[id] = w.existing(id); versions[id] != nil {
@@ -245,6 +252,7 @@ func (w *writer) retractAll(retracts []*wire.VersionCommand_Retract) {
 			continue
 		}
 		keys.Retract(v, r.Chunks)
+		chunks[r.Id], whole[r.Id] = append(chunks[r.Id], r.Chunks...), whole[r.Id] || len(r.Chunks) == 0
 		if len(r.Chunks) > 0 {
 			w.checkPositions(r, v)
 			continue
@@ -252,6 +260,7 @@ func (w *writer) retractAll(retracts []*wire.VersionCommand_Retract) {
 		for _, id := range w.laterPlaces(v) {
 			if moved := open(id); moved != nil {
 				keys.Retract(moved, nil)
+				whole[id] = true
 			}
 		}
 	}
@@ -260,7 +269,12 @@ func (w *writer) retractAll(retracts []*wire.VersionCommand_Retract) {
 		keys.SortRetracted(v)
 		v.Written, v.RetractedAt, v.RetractedSketch = w.tx.Revision(), w.tx.Revision(), v.Sketch
 		w.save(id, v)
+		if whole[id] {
+			chunks[id] = nil
+		}
+		made = append(made, RetractionOf(id, v, chunks[id]))
 	}
+	return made
 }
 
 func (w *writer) checkPositions(r *wire.VersionCommand_Retract, v *wire.Version) {

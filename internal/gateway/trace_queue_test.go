@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func openTraces(dir string) *traceQueue {
+	q := &traceQueue{}
+	q.open(dir)
+	return q
+}
+
+func TestSavedTracesOutlastTheProcessUntilTheyAreWritten(t *testing.T) {
+	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+	q, owed := openTraces(dir), map[string]bool{}
+	since := q.since
+	for i := range 200 {
+		switch trace := fmt.Append(nil, i); random.IntN(4) {
+		case 0:
+			q.add(trace)
+		case 1:
+			q.add(trace)
+			require.NoError(t, q.save())
+			owed[string(trace)] = true
+		case 2:
+			n := random.IntN(len(q.waiting) + 1)
+			for _, written := range q.waiting[:n] {
+				delete(owed, string(written.trace))
+			}
+			q.done(n)
+		default:
+			wasEmpty, has := len(q.waiting) == 0, map[string]bool{}
+			q = openTraces(dir)
+			for _, waiting := range q.waiting {
+				has[string(waiting.trace)] = true
+			}
+			require.Subset(t, has, owed)
+			require.False(t, wasEmpty && len(has) > 0)
+			require.Equal(t, since, q.since)
+		}
+	}
+}
+
+func TestTheQueueOfTracesIsBoundedAndOwnsUpToLosses(t *testing.T) {
+	dir, trace := t.TempDir(), make([]byte, 1<<20)
+	q := openTraces(dir)
+	q.since = 1
+	for range 2 * queuedTraceBytes / len(trace) {
+		q.add(trace)
+	}
+	require.NoError(t, q.save())
+	q = openTraces(dir)
+	require.Len(t, q.waiting, queuedTraceBytes/len(trace))
+	require.Greater(t, q.since, int64(1))
+	file, err := os.Stat(q.path)
+	require.NoError(t, err)
+	require.Less(t, int(file.Size()), queuedTraceBytes+len(trace))
+
+	q.since = 1
+	require.NoError(t, q.save())
+	require.EqualValues(t, 1, openTraces(dir).since)
+	require.NoError(t, os.Truncate(q.path, 3<<19))
+	q = openTraces(dir)
+	require.Len(t, q.waiting, 1)
+	require.Greater(t, q.since, int64(1))
+}
