@@ -36,6 +36,12 @@ two near-ties would have failed it. Now the first minute is measured whole, and 
 (186,000 answers, 76 MB) was checked in 15.5 s and 54 CPU seconds on a busy 32-core machine, at eb5fcdd; the process that
 made it, with its live checker, held 238 MB.
 
+**Missing metadata needs a cause.** Release 0.1.2's checker never excused it, but metadata may quote retracted text, and is now withheld when
+it can't be compared with that. The first rule excused it for two minutes after any retraction. Now the call must also have taken two seconds, or
+have met the loss of most of a shard's voters, or any fault within two seconds of the retraction. A fault counts for ten seconds after it is undone.
+Demanding the two seconds alone was tried: in one run, 14 reads took 30 to 300 ms, all while a shard's voters were paused or dead.
+With `--faults none` the record has no faults, so the two minutes stand.
+
 ## What it found
 
 The first cluster that ran passed a whole deck of faults. I had expected days of bugs, and trusted the pass only once the

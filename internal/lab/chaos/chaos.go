@@ -122,7 +122,7 @@ func Run(ctx context.Context, o Options) (*check.Report, error) {
 	served := minServed * o.Duration.Seconds()
 	terms := history.Terms{
 		Seed: o.Seed, MinSearches: int64(served * o.Queries), MinWrites: int64(served * o.Writes),
-		ClockSlack: o.ClockSlack, HistoryKeep: historyKeep, Faults: o.faults(),
+		ClockSlack: o.ClockSlack, HistoryKeep: historyKeep, Faults: o.faults(), OutsideFaults: !o.ownCluster(),
 	}
 	r := &run{Options: o, terms: terms, recorder: history.NewRecorder(file, terms, narrate(o.Out, checker))}
 	err = r.recorder.Close(r.drive(ctx))

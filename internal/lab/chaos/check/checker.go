@@ -20,11 +20,14 @@ const (
 	maxUncertainty = 500 * time.Millisecond
 	normalLag      = 30 * time.Second
 	requestIDLife  = time.Hour
+	valuesTimeout  = 2 * time.Second
 )
 
 const (
 	// oldAge is when a write stops being "new", so that no lateness excuses its absence.
 	oldAge = 2 * time.Minute
+	// aftermath is how long after a fault its nodes may still be starting, or avoided.
+	aftermath = 10 * time.Second
 	// forgetEvery is how often the model drops the past that no call can still need.
 	forgetEvery = 30 * time.Second
 	never       = history.Time(math.MaxInt64)
@@ -45,6 +48,7 @@ type Checker struct {
 
 	calls     []*history.Event // reads, refused writes and replays that are not judged yet
 	refusals  []*history.Event // the times at which a gateway had to refuse
+	faults    []*history.Event // the times at which one was in force
 	rotations []*history.Event // of the secret
 	forgotten history.Time
 	// backedUp is when the latest backup began. A restore may need the model from then on.
@@ -95,6 +99,8 @@ func (c *Checker) Add(e *history.Event) {
 		c.versions.jumped = true
 	case history.NoMajority, history.Skewed, history.WentBack:
 		c.refusals = append(c.refusals, e)
+	case history.Faulty, history.ShardOut:
+		c.faults = append(c.faults, e)
 	case history.TrailLost, history.CopyLost:
 		c.trail.losses = append(c.trail.losses, e)
 	case history.NewSecret:
@@ -205,6 +211,7 @@ func (c *Checker) forget(oldest history.Time) {
 	c.versions.forget(c.versionLog.forget(needed))
 	c.trail.forget(oldest.Add(-oldAge))
 	c.refusals = slices.DeleteFunc(c.refusals, func(e *history.Event) bool { return e.End < oldest })
+	c.faults = slices.DeleteFunc(c.faults, func(e *history.Event) bool { return e.End.Add(aftermath) < oldest })
 	for id, a := range c.answers {
 		if oldest.Sub(a.sent) > requestIDLife {
 			delete(c.answers, id)

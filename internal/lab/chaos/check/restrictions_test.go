@@ -33,13 +33,17 @@ func (s *script) untitledCorrection() *history.Event {
 	return e
 }
 
-func bareAfterCorrection(after time.Duration) func(*script) {
+// bareAfterCorrection has ana get a document without its metadata, some time after its correction and any faults.
+func bareAfterCorrection(after, takes time.Duration, faults ...history.Kind) func(*script) {
 	return func(s *script) {
 		s.retract()
 		s.reinstate(&history.Point{Versions: s.v})
+		for _, kind := range faults {
+			s.window(kind)
+		}
 		s.wait(after)
 		d, e := memo(2), s.get(memo(2))
-		d.Metadata = nil
+		d.Metadata, e.End = nil, e.End.Add(takes)
 		e.Response = marshal(&picketv1.GetDocumentResponse{Document: d, Version: 2})
 	}
 }
@@ -83,8 +87,13 @@ var trials = []story{
 		s.reinstate(&history.Point{Versions: s.v})
 		s.untitledCorrection().ReadBack = true
 	}},
-	{"metadata is withheld just after a correction", nil, bareAfterCorrection(time.Second)},
-	{"metadata is withheld long after a correction", breaks(Text), bareAfterCorrection(2 * oldAge)},
+	{"metadata is withheld after a wait", nil, bareAfterCorrection(time.Second, 2*time.Second)},
+	{"metadata is withheld with no wait and no fault", breaks(Text), bareAfterCorrection(time.Second, time.Second)},
+	{"a fault strikes as a retraction is marked", nil, bareAfterCorrection(time.Second, 0, history.Faulty)},
+	{"metadata is withheld although the shard is up", breaks(Text), bareAfterCorrection(5*time.Second, 0, history.Faulty)},
+	{"metadata is withheld while the shard is out", nil, bareAfterCorrection(5*time.Second, 0, history.ShardOut)},
+	{"metadata is withheld once the shard is back", breaks(Text), bareAfterCorrection(2*aftermath, 0, history.ShardOut)},
+	{"metadata is withheld long after a correction", breaks(Text), bareAfterCorrection(2*oldAge, 2*time.Second)},
 	{"new text is refused just after a correction", nil, refusedAfterCorrection(time.Second)},
 	{"new text is refused long after a correction", breaks(Preconditions), refusedAfterCorrection(2 * oldAge)},
 }

@@ -136,11 +136,36 @@ func (t *turn) begin(k kind) error {
 			return nil
 		}
 	}
+	window := t.recorder.Start(t.severity(p))
 	t.running.Go(func() {
 		p.run()
+		window.End = history.Now()
+		t.recorder.Add(window)
 		t.claim(p, false)
 	})
 	return nil
+}
+
+// severity counts the nodes of the other faults in force too.
+func (s *schedule) severity(p plan) history.Kind {
+	for _, n := range p.nodes {
+		voters := slices.DeleteFunc(s.group(n), func(other *node) bool { return other.Copy })
+		if n.Role == cluster.Index && 2*s.countClaimed(voters) > len(voters) {
+			return history.ShardOut
+		}
+	}
+	return history.Faulty
+}
+
+func (s *schedule) countClaimed(nodes []*node) (count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range nodes {
+		if s.claimed[n] {
+			count++
+		}
+	}
+	return count
 }
 
 // claim takes or releases what a plan needs, and reports whether it could.

@@ -77,6 +77,9 @@ const (
 	Mark Kind = "mark"
 	// Fault names a fault in Message, as it starts.
 	Fault Kind = "fault"
+	// Faulty lasts from a fault's start until it is undone. ShardOut stands in for it if most of a shard's voters are then struck.
+	Faulty   Kind = "faulty"
+	ShardOut Kind = "shard-out"
 	// NoMajority and Skewed say that from Start to End, Gateway could not reach
 	// a majority of a store, or had a clock uncertainty over 500 ms.
 	NoMajority Kind = "no-majority"
@@ -150,6 +153,8 @@ type Terms struct {
 	HistoryKeep time.Duration
 	// Faults names the kinds that the run may inject.
 	Faults []string
+	// OutsideFaults says that the cluster is not the run's own, so that it may have faults which the record lacks.
+	OutsideFaults bool
 }
 
 // Event is one entry of a record. For a call, Start is before its first
