@@ -57,5 +57,12 @@ The exact answers for long vectors came from NumPy.
 | 1M `modelled` rows of 768, with 0.05%; 3%; 20%; all visible | 33; 527; 1,900; 1,335 | 33; 299; 1,688; 7,139 |
 | 1M `clustered` rows of 768, likewise | 73; 541; 504; 495 | 74; 580; 1,241; 4,507 |
 
+**Two bounds on work that 0.1.2 met are lost.** Both rested on skipping fitted cells, which is what missed rare subjects.
+
+| test, on 0.1.2's data | then | now |
+| --- | --- | --- |
+| `TestOnlyWhatIsNearAndVisibleIsRead` | under half the work of reading every visible row | Exactly that work, and it may be no more. Its other bounds stand. The half holds on tighter topics |
+| `TestLeadingSlicesSpareMostBytes` | under a fifth of the sketch's blocks with cells, and half without | 22% without cells. The bound is a quarter |
+
 **An upgrade** makes every saved segment again from content, postings included, as after any change of format. A cluster with 1.1M short chunks was healthy 3 s
 after its start. Larger ones were not timed, and will take minutes. Reading the old files would have meant keeping their cells, for erasure to reach.

@@ -257,7 +257,7 @@ func TestLeadingSlicesSpareMostBytes(t *testing.T) {
 	f := newFixture(t, "stored by topic", 768, 16<<10)
 	q := f.draw(0.01)
 	f.search(f.seg, q, 10, f.all())
-	require.Less(t, f.searcher.Work().Blocks, len(f.seg.sketch.blocks)/2)
+	require.Less(t, f.searcher.Work().Blocks, len(f.seg.sketch.blocks)/4)
 }
 
 func TestScatteredRowsAreFoundWithFewRecords(t *testing.T) {

@@ -138,10 +138,22 @@ func FuzzLoad(f *testing.F) {
 	})
 }
 
-// Where the best rows score high, a user who sees an eighth of the rows, in one run, must not pay for the others, nor
-// for all of their own.
+// A user who sees an eighth of the rows, in one run, must not pay for the others. Where the best rows score high, they
+// must not pay for all of their own either.
 func TestOnlyWhatIsNearAndVisibleIsRead(t *testing.T) {
-	c := drawCorpus(400_000, 50, func(rng *rand.Rand, _ int) Vector { return near(rng, topics[rng.IntN(400)], 0.3) })
+	t.Run("tight topics", func(t *testing.T) {
+		read, visible := readNearAndVisible(t, 400, 0.3)
+		require.Less(t, 2*read, visible)
+	})
+	t.Run("loose topics", func(t *testing.T) {
+		read, visible := readNearAndVisible(t, 100, 0.8)
+		require.LessOrEqual(t, read, visible)
+	})
+}
+
+// readNearAndVisible returns the work for that user, and that of reading all that they see.
+func readNearAndVisible(t *testing.T, topicCount int, spread float32) (read, visible int) {
+	c := drawCorpus(400_000, 50, func(rng *rand.Rand, _ int) Vector { return near(rng, topics[rng.IntN(topicCount)], spread) })
 	seg, s := buildWithCells(t, c.rows), c.searcher()
 	spent := func(f Filter, rowTileCost int) (total int) {
 		s.rowTileCost = rowTileCost
@@ -155,6 +167,6 @@ func TestOnlyWhatIsNearAndVisibleIsRead(t *testing.T) {
 	}
 	some := Filter{Runs: []Run{{100_000, 150_000}}}
 	both := spent(some, rowTileCost)
-	require.Less(t, 2*both, spent(some, neverWalk), "against reading all that is visible")
 	require.Less(t, 3*both, 2*spent(everything(len(c.rows)), rowTileCost), "against reading all that is near")
+	return both, spent(some, neverWalk)
 }

@@ -302,9 +302,6 @@ func (f *folder) check(precise bool) {
 		must := f.served(d.heirs(inferred))
 		for _, cmd := range []*wire.VersionCommand{retractionOf(id), holdOf(id)} {
 			reached, may := f.reach(cmd), must
-			if f.is012 && cmd.Retention == nil {
-				reached = slices.AppendSeq(reached, maps.Keys(f.hostsOf(id)))
-			}
 			require.Subset(f.t, reached, must, "%v", cmd)
 			if d.gone && cmd.Retention == nil {
 				may = f.served(d.heirs(stray))
