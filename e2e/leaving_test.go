@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -133,7 +134,49 @@ func TestAGatewayEndsNoChainOfOneThatItHasNotHeardOf(t *testing.T) {
 	watch.Never(t, func() bool { return strings.Contains(c.Log("gateway-0"), "may have been lost") }, 8*time.Second, 100*time.Millisecond)
 }
 
+func requireTwoCopiesOfTrail(t *testing.T, c *rig.Cluster) {
+	keepers, err := filepath.Glob(filepath.Join(c.Dir, "data", "*", "trail-copies", "gateway-0"))
+	require.NoError(t, err)
+	require.Greater(t, len(keepers), 1)
+}
+
 func TestStatusWaitsForARemovedGatewaysTrail(t *testing.T) {
+	c, run := startShown(t, 1, 3)
+	run("gateway", "remove", "gateway-0")
+	c.Kill("gateway-0")
+	c.Wipe("gateway-0")
+	c.Reload()
+	rig.Eventually(t, "every gateway has the new cluster.json", func() bool {
+		return !strings.Contains(run("status", "--wait", "80s"), "cluster.json")
+	})
+	requireTwoCopiesOfTrail(t, c)
+
+	// That copy may have been made before status could pass. A link to nowhere keeps a node from taking one.
+	c.Stop(c.Role(cluster.Gateway)...)
+	keeper := keeperOfTrail(t, c)
+	var links []string
+	for _, node := range c.Nodes {
+		if link := filepath.Join(node.DataDir, "trail-copies", "gateway-0"); node.Name != keeper.Name {
+			require.NoError(t, os.RemoveAll(link))
+			require.NoError(t, os.MkdirAll(filepath.Dir(link), 0o700))
+			require.NoError(t, os.Symlink("nowhere", link))
+			links = append(links, link)
+		}
+	}
+	c.Start(c.Role(cluster.Gateway)...)
+	rig.Eventually(t, "status says that a copy is lacking", func() bool {
+		output, err := rig.Run(t, "status", "--dir", c.Dir)
+		require.Error(t, err, "status passes with one copy")
+		return strings.Contains(output+err.Error(), "did not take")
+	})
+	for _, link := range links {
+		require.NoError(t, os.Remove(link))
+	}
+	run("status", "--wait", "80s")
+	requireTwoCopiesOfTrail(t, c)
+}
+
+func TestStatusWaitsForALostGatewaysTrail(t *testing.T) {
 	c, run := startShown(t, 1, 6)
 	for i := range 4 {
 		name := fmt.Sprint("gateway-", i)
@@ -141,9 +184,28 @@ func TestStatusWaitsForARemovedGatewaysTrail(t *testing.T) {
 		c.Wipe(name)
 		run("gateway", "remove", "--lost", name)
 		run("status", "--wait", "80s")
-		keepers, err := filepath.Glob(filepath.Join(c.Dir, "data", "*", "trail-copies", "gateway-0"))
-		require.NoError(t, err)
-		require.Greater(t, len(keepers), 1)
+		requireTwoCopiesOfTrail(t, c)
 		c.Reload()
+	}
+}
+
+// A gateway reads cluster.json twice a second anyway, which no command is sure to be quicker than.
+func TestAGatewayThatIsAskedJustAfterARemovalCountsAgain(t *testing.T) {
+	c, run := startShown(t, 1, 3)
+	run("status", "--wait", "80s")
+	peer := operate(t, c).Peer("gateway-2")
+	vouches := func() bool {
+		var status wire.NodeStatus
+		require.NoError(t, peer.Call(t.Context(), wire.MethodStatus, &wire.Empty{}, &status))
+		return len(status.Faults) == 0
+	}
+	c.Stop("gateway-0")
+	c.Wipe("gateway-0")
+	rig.Eventually(t, "it has counted its own trail's copies", vouches)
+	config, err := cluster.Load(c.Dir)
+	require.NoError(t, err)
+	require.NoError(t, config.Retire(config.ByRole(cluster.Gateway)[0]))
+	if vouches() {
+		requireTwoCopiesOfTrail(t, c)
 	}
 }

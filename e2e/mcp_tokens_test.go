@@ -86,4 +86,21 @@ func TestMCPTakesOnlyTokensForPicketAndNamesItsSnapshots(t *testing.T) {
 			require.Equal(t, lists, content.Lists)
 		}
 	}
+
+	// A client that is told of no scope asks for none.
+	requireScope := func(scope string) {
+		_, challenge, _ := call(mint(`"aud": "console"`), "search", `{"query": "flood"}`)
+		require.Contains(t, challenge, fmt.Sprintf("scope=%q", scope))
+		req, err := http.NewRequestWithContext(s.ctx(), http.MethodGet, c.URL(0)+"/.well-known/oauth-protected-resource/mcp", nil)
+		require.NoError(t, err)
+		resp, err := http.DefaultClient.Do(req)
+		require.NoError(t, err)
+		defer resp.Body.Close()
+		var metadata map[string]any
+		require.NoError(t, json.NewDecoder(resp.Body).Decode(&metadata))
+		require.Equal(t, []any{scope}, metadata["scopes_supported"])
+	}
+	requireScope("search")
+	picket(t, "sign-in", "--dir", c.Dir, "--issuer", issuer.URL, "--audience", "console", "--resource", "https://picket.example/mcp")
+	requireScope("openid")
 }

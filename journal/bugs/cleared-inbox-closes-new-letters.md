@@ -6,5 +6,6 @@ Ten letters with one footer were deleted, and three new ones took their walls an
 boilerplate. Now it links nothing once four files that are unlike each other have or had it. Files to which it was moved, and those from
 which it is retracted, don't count. Three was considered, but a paragraph and two quotations of it are not yet a template.
 
-Tests: `TestAFooterLinksNoFilesHoweverTheyComeAndGo`, and the two `TestAClauseIsNoBoilerplate…` for the other side.
+Tests: `TestAFooterLinksNoFilesHoweverTheyComeAndGo`. For the other side, `TestAClauseIsNoBoilerplateForHavingBeenMovedOften` and
+`TestAClauseIsNoBoilerplateForHavingBeenRetractedFromManyFiles`.
 Cost: no wall follows a paragraph that four unrelated files had, even if all four are walled. The import warns when one loses it.

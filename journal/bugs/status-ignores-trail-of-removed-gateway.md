@@ -4,5 +4,5 @@
 - **It showed** as `status` passing while that trail had one copy, which the next disk's loss destroyed.
 - **Cause.** A gateway reported only on its own trail.
 - **Fix.** Its report covers retired gateways' trails, and lapses when the set of nodes changes.
-- **Test.** `TestACountOfCopiesLapsesWhenANodeLeaves`. `TestStatusWaitsForARemovedGatewaysTrail` has the whole case.
+- **Test.** `TestACountOfCopiesLapsesWhenANodeLeaves`. `TestStatusWaitsForARemovedGatewaysTrail` has the whole case, and keeps the second copy from being made.
 - **Cost.** `status` fails for a moment after a node is added or removed.

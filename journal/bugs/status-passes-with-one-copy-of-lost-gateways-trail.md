@@ -4,5 +4,5 @@
 - **It showed** in about half of the tries, for up to five seconds.
 - **Cause.** A gateway reads `cluster.json` twice a second, and that removal returns at once, so its old count stood.
 - **Fix.** It reads the file again when it is asked for its status.
-- **Test.** `TestStatusWaitsForARemovedGatewaysTrail`.
+- **Test.** `TestAGatewayThatIsAskedJustAfterARemovalCountsAgain`. `TestStatusWaitsForALostGatewaysTrail` has the whole case, but on a busy machine passes without the fix.
 - **Cost.** A host that hasn't been given the new file still has the old count; `status` warns of that file.

@@ -66,6 +66,16 @@ def test_a_late_grant_undoes_no_revocation(cluster: Cluster, client: picket.Clie
 
 
 @contextlib.contextmanager
+def serving(handler: type[http.server.BaseHTTPRequestHandler]) -> Iterator[str]:
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+@contextlib.contextmanager
 def answering(*answers: tuple[int, dict[str, str]] | str) -> Iterator[str]:
     """Serves as a healthy gateway. Each call in turn is answered so, or is "lost" or "ignored"."""
     left, ended = list(answers), threading.Event()
@@ -86,13 +96,11 @@ def answering(*answers: tuple[int, dict[str, str]] | str) -> Iterator[str]:
                 self.end_headers()
                 self.wfile.write(json.dumps(answer[1]).encode())
 
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Gateway) as server:
-        threading.Thread(target=server.serve_forever).start()
+    with serving(Gateway) as url:
         try:
-            yield f"http://127.0.0.1:{server.server_port}"
+            yield url
         finally:
             ended.set()
-            server.shutdown()
 
 
 def test_a_write_gets_past_a_dead_connection(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -104,6 +112,57 @@ def test_a_write_gets_past_a_dead_connection(monkeypatch: pytest.MonkeyPatch) ->
 
     with answering("ignored", "ignored", (200, {"token": "saved"})) as url:
         assert asyncio.run(revoke(url)).token == "saved"
+
+
+def test_a_further_attempt_takes_no_idle_connection(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(failover, "LEAST_OVERDUE", 0.1)
+    on_new_connection: list[bool] = []
+
+    class Gateway(http.server.BaseHTTPRequestHandler):
+        """Answers a call only if nothing has come on its connection before."""
+
+        protocol_version, is_new = "HTTP/1.1", True
+
+        def do_GET(self) -> None:
+            self.is_new = False
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 18\r\n\r\n" + b'{"token": "saved"}')
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            on_new_connection.append(self.is_new)
+            if self.is_new:
+                self.do_GET()
+
+    async def revoke(url: str) -> None:
+        async with asyncio.timeout(60), picket.AsyncClient(url, "key", patience=2) as client:
+            await asyncio.gather(*(client._balancer.http.get(url) for _ in range(3)))
+            await client.retract([{"document_id": "a"}])
+
+    with serving(Gateway) as url:
+        asyncio.run(revoke(url))
+    assert on_new_connection.count(False) <= 1
+
+
+def test_a_put_that_may_be_embedding_is_not_copied() -> None:
+    class Gateway(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200)
+            self.send_header("Picket-Embeds", "1")
+            self.end_headers()
+
+    async def check(url: str) -> None:
+        def is_copied(method: str) -> bool:
+            path = f"/picket.v1.DocumentService/{method}"
+            return failover.Call(client._balancer, client._writes, path, b"")._overdue() <= 4 * 60
+
+        async with picket.AsyncClient(url, "key") as client:
+            assert is_copied("PutDocuments")
+            await client._balancer.gateways[0]._probe()
+            assert not is_copied("PutDocuments")
+            assert is_copied("RetractDocuments")
+
+    with serving(Gateway) as url:
+        asyncio.run(check(url))
 
 
 def test_a_repeats_refusal_does_not_say_that_nothing_was_done() -> None:

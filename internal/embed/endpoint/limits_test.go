@@ -88,6 +88,7 @@ func TestACallThatTakesTooLongIsMadeSmaller(t *testing.T) {
 		return len(asked.Input) > 100
 	})
 	f.requireVectors(0.999, numbered(120, "")...)
+	require.LessOrEqual(t, len(f.TakeCalls()[1].Input), 120/4, "a half may take too long as well")
 }
 
 // A lapsing context reaches its deadline when it is cancelled.

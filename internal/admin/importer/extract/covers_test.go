@@ -31,6 +31,13 @@ func TestWordLeavesOutWhatAnyPictureInFrontMayCover(t *testing.T) {
 		reading{file: para(picture("paragraph", 300, 0, 90), "One") + rest, want: "One ¶ Two ¶ Three ¶ Four"},
 		reading{file: para(picture("page", 0, 10, 50), "One") + rest, want: "One ¶ Two ¶ Three ¶ Four"},
 	)
+	for _, style := range []string{
+		`<w:style w:type="paragraph" w:default="1" w:styleId="Normal">` + right + `</w:style>`,
+		`<w:docDefaults><w:pPrDefault><w:pPr><w:ind w:left="6000"/></w:pPr></w:pPrDefault></w:docDefaults>`,
+	} {
+		checkReadings(t, func(file string) (Text, error) { return Word(wordFileOf(t, file, style)) },
+			reading{file: para("Head") + para(picture("paragraph", 300, 0, 7), "SECRET"), want: "Head", doubt: doubt})
+	}
 }
 
 func TestAnHTMLBoxCoversWithinWhatPlacesIt(t *testing.T) {

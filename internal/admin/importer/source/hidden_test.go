@@ -175,4 +175,6 @@ func TestAPicturesBytesAreNoText(t *testing.T) {
 	served, doubts := servedOf(t, "d.md", "Fire ![logo](data:image/png;base64,iVBOR+w0/KG==) is.\n\n[i]: <data:image/svg+xml;base64,PHN2Zz4=>\n")
 	require.Equal(t, "Fire ![logo](data:image/png;base64,) is. [i]: <data:image/svg+xml;base64,>", served)
 	require.Empty(t, doubts)
+	served, _ = servedOf(t, "d.md", "Fire ![logo](data:image/png;base64,iVBOR+w0/KG==) is.\n")
+	require.Equal(t, "Fire ![logo](data:image/png;base64,) is.", served, "in a file without HTML")
 }
