@@ -42,6 +42,14 @@ through the links that an earlier run had brought in, and took a cut for a copy,
 They are recovered unless a client's write bears on them (`catchup_touched.go`). Screening those against what was retracted or walled here is an import's work.
 A recovered file is served, so a later copy of it is a plain copy, as in the old cluster. If the import comes first, it can't tell the file from its copy, and walls both.
 
+A write that changes nothing leaves nothing in a store's history. The record of closings can't stand in: it has only hashes, and no authors. So each saved root
+changes a key, and a restored cluster notes each document that it confirms, once. A revision in that note would have made every unchanged night rewrite them all.
+
+## Kinds of keys
+
+`kinds_test.go` says what a backup and a catch-up do with each kind of key, and fails for a name in `internal/keys` that it lacks. Pages of the register of files
+without text are brought in only if this cluster hasn't changed them.
+
 ## Suspensions under other names
 
 Catch-up writes a feed's suspension as a person's, which the store repeats under every name, so the claims need no merging. A whole copy of the store has them.

@@ -14,6 +14,8 @@ var (
 	AllMovesPrefix = Retention.Key("m/")
 	// AllLinksPrefix begins every LinksFromPrefix.
 	AllLinksPrefix = Retention.Key("f/")
+	// AllExpectedPrefix begins every ExpectedPrefix.
+	AllExpectedPrefix = Retention.Key("a/")
 	// LinkedKey holds the version store's first partition whose records may name moves that have no link.
 	LinkedKey = Derived.Key("linked")
 )

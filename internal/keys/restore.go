@@ -10,6 +10,14 @@ var (
 // HeldHereKey is written with every hold in a restored cluster, so that its history shows even one that changes nothing.
 func HeldHereKey(doc string) []byte { return Derived.Key("held/" + doc) }
 
+// A store's history doesn't show a write that changes nothing, so these two record it in the version store, for a catch-up.
+var (
+	// ConfirmedHerePrefix and a document exist once a write to a restored cluster has confirmed that.
+	ConfirmedHerePrefix = Derived.Key("confirmed/")
+	// ImportedPrefix and a root's name get another value whenever that is saved, which each import of it begins with.
+	ImportedPrefix = Derived.Key("imported/")
+)
+
 // HoldsData reports whether a key in the bucket shows that a store has been used.
 // The buckets after Seen only describe the records of earlier ones.
 func (b Bucket) HoldsData() bool { return b <= Seen && b != Control }

@@ -60,11 +60,11 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string, allowUnre
 	if o == nil || gate(closed) == unfinished(o.Backup) {
 		return errors.New("this cluster has no finished restore to bring up to date: run picket restore first")
 	}
-	scratch, err := os.MkdirTemp("", "picket-catch-up-")
+	scratch, remove, err := makeScratch(os.TempDir())
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(scratch) //nolint:errcheck // it is in the system's temporary directory
+	defer remove()
 	c := &catchUp{Session: s, origin: o, closed: gate(closed), allowUnrecovered: allowUnrecovered}
 	defer c.close()
 	if err := c.open(paths, scratch); err != nil {
@@ -153,6 +153,11 @@ func (c *catchUp) apply(ctx context.Context) error {
 	if mayChange {
 		if err := c.repeatLostCopies(ctx); err != nil {
 			return err
+		}
+		for _, old := range c.best[token.Versions] {
+			if err := c.wallTheirTakers(ctx, old); err != nil {
+				return err
+			}
 		}
 	}
 	if err := c.recoverNewer(ctx); err != nil {

@@ -38,9 +38,11 @@ func (c *catchUp) versions(ctx context.Context, old *survivor) error {
 		func(ctx context.Context) error { return c.histories(ctx, old, ours) },
 		records.begin,
 		func(ctx context.Context) error { return records.restrictOurPlaces(ctx, holds.moves) },
+		records.findTheirTakers,
 		func(ctx context.Context) error { return c.listTheirMoves(ctx, old) },
 		func(ctx context.Context) error { return c.carryOthers(ctx, old, ours) },
 		records.mergeAll,
+		records.restrictTheirTakers,
 		func(ctx context.Context) error { return records.shareTransfers(ctx, holds.moves) },
 		holds.release,
 		holds.purge,
@@ -80,8 +82,9 @@ type merger struct {
 	// unsent has the keys of the records that may be waiting in out.
 	unsent map[string]bool
 	// unkept has the documents that earlier runs have listed, and that are still lacking.
-	unkept  map[string]bool
-	changed int
+	unkept   map[string]bool
+	bequests []bequest
+	changed  int
 }
 
 func (m *merger) begin(ctx context.Context) error {

@@ -2,14 +2,18 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/rules"
+	"larkmoor.example/picket/internal/admin/importer/tree"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
 )
 
 // sourceHistories says where each store keeps what its sources have loaded, and how two such records are joined.
@@ -25,7 +29,7 @@ var sourceHistories = [...]struct {
 func (c *catchUp) histories(ctx context.Context, old *survivor, ours *edits) error {
 	out, kind := c.writer(ctx, old.of), sourceHistories[old.of]
 	err := compare(ctx, c.Session, old, keys.NewSet(keys.BucketOf(kind.prefix)), func(p pair) error {
-		if !bytes.HasPrefix(p.key, kind.prefix) || p.theirs == nil || !p.differs() {
+		if !bytes.HasPrefix(p.key, kind.prefix) || p.theirs == nil || !p.differs() || !belongs(old.of, p.key) {
 			return nil
 		}
 		if merged, err := kind.merge(p.ours.GetValue(), p.theirs.Value, time.Now()); err == nil {
@@ -54,4 +58,28 @@ func mergeDocumentHistories(ours, theirs []byte, now time.Time) ([]byte, error) 
 	}
 	merged.Forgotten = 0
 	return age.EncodeHistory(merged)
+}
+
+// awaitFiles tells their roots' histories of the files that lack only their text. Those would pass for old copies of deleted ones.
+func (c *catchUp) awaitFiles(ctx context.Context, lacking map[blobstore.Slot]newerVersion) error {
+	awaited := map[string][]age.Digest{}
+	for _, v := range lacking {
+		if doc := string(keys.Name(v.stored.key)); v.theirs.Origin == wire.Version_ORIGIN_FILE {
+			awaited[rootOf(doc)] = append(awaited[rootOf(doc)], tree.StoredDigest(doc, v.theirs.Sketch))
+		}
+	}
+	out := c.writer(ctx, token.Versions)
+	for root, files := range awaited {
+		key := keys.Sources.Key(keys.HistoryOfRoot(root))
+		stored, readErr := readRecord(ctx, c.Session, token.Versions, key)
+		history, parseErr := age.ParseHistory([]byte(stored))
+		value, err := age.EncodeHistory(history.Awaiting(files))
+		if err = cmp.Or(readErr, parseErr, err); err == nil {
+			err = out.add(swap(key, stored, string(value))...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return out.flush()
 }

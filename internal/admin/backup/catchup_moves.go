@@ -21,7 +21,7 @@ import (
 
 // A move is what has become, in each cluster, of a version whose text has gone to other documents in this one.
 type move struct {
-	// giver is our record of the document that the text came from, and last its version then.
+	// giver is our record of the document that the text came from, and last its version then, or 0 if it has had none here.
 	from  string
 	giver *wire.Version
 	last  uint64
@@ -50,15 +50,29 @@ type taker struct {
 	since uint64
 }
 
-// addTakers adds those that a link leads to.
 func (m *move) addTakers(l versions.Link, ours *versions.Tracer, edited *edits) {
-	since := edited.linked[[2]string{l.From, l.To}]
-	made := ours.HeirsOver(l, func(l versions.Link) bool { return l.Kind != wire.MoveRecord_KIND_PART })
-	left := ours.HeirsOver(l, ours.HasLeft)
-	expiring := ours.HeirsOver(l, func(l versions.Link) bool { return l.Kind != wire.MoveRecord_KIND_PART || ours.HasLeft(l) })
-	for _, p := range ours.Heirs(l) {
-		m.takers = append(m.takers, taker{p, isAmong(p.ID, made) && !p.IsHost, isAmong(p.ID, expiring), isAmong(p.ID, left), since})
+	m.takers = append(m.takers, takersOver(l, ours, edited.linked[[2]string{l.From, l.To}], anyLink)...)
+}
+
+// takersOver returns those that a link leads to, over the links that count.
+func takersOver(l versions.Link, files *versions.Tracer, since uint64, counts func(versions.Link) bool) (takers []taker) {
+	heirs := func(passes func(versions.Link) bool) []versions.Place {
+		return files.HeirsOver(l, func(next versions.Link) bool { return next.From == "" || counts(next) && passes(next) })
 	}
+	made := heirs(func(l versions.Link) bool { return l.Kind != wire.MoveRecord_KIND_PART })
+	left := heirs(files.HasLeft)
+	expiring := heirs(func(l versions.Link) bool { return l.Kind != wire.MoveRecord_KIND_PART || files.HasLeft(l) })
+	for _, p := range heirs(anyLink) {
+		takers = append(takers, taker{p, isAmong(p.ID, made) && !p.IsHost, isAmong(p.ID, expiring), isAmong(p.ID, left), since})
+	}
+	return takers
+}
+
+func anyLink(versions.Link) bool { return true }
+
+// arrivalAt returns a link from nowhere, which leads to a version and to all of its takers.
+func arrivalAt(doc string, number uint64) versions.Link {
+	return versions.Link{To: doc, MoveRecord: &wire.MoveRecord{First: number}}
 }
 
 // givers are the old cluster's places of the file.
@@ -97,7 +111,7 @@ func (c *catchUp) readMoves(ctx context.Context, old *survivor, edited *edits) (
 		case p.theirs == nil && bytes.HasPrefix(p.key, keys.AllMovesPrefix):
 			from, _ := keys.ParseMoveKey(p.key)
 			givers[from] = true
-		case linksFiles && p.ours != nil && (p.theirs == nil || edited.mayHaveChanged(p.key)):
+		case (linksFiles || bytes.HasPrefix(p.key, keys.AllExpectedPrefix)) && p.ours != nil && (p.theirs == nil || edited.mayHaveChanged(p.key)):
 			from, _, _ := keys.ParseLinkKey(p.key)
 			givers[from] = true
 		case linksFiles && (p.ours == nil || edited.brought[string(p.key)]):
@@ -149,7 +163,7 @@ func (c *catchUp) unusedHere(places []versions.Place, from string, ours *version
 func (c *catchUp) movesFrom(from string, old *survivor, ours *versions.Tracer, edited *edits) (moves []move) {
 	theirGiver, theirLinks := old.files.Record(from), old.files.Links(from)
 	byVersion := map[uint64][]versions.Link{}
-	for _, l := range ours.Links(from) {
+	for _, l := range slices.Concat(ours.Links(from), ours.Expected(from)) {
 		isKnown := slices.ContainsFunc(theirLinks, func(their versions.Link) bool { return their.To == l.To && their.Last == l.Last })
 		// Both clusters may have imported the same rename, and the old one a further one.
 		if theirGiver.Number > 0 && (!isKnown || l.IsMove() && c.isLater(old, theirGiver)) {
@@ -159,7 +173,9 @@ func (c *catchUp) movesFrom(from string, old *survivor, ours *versions.Tracer, e
 	for _, last := range slices.Sorted(maps.Keys(byVersion)) {
 		m := move{from: from, giver: ours.Record(from), last: last, kind: wire.MoveRecord_KIND_NAMED}
 		start := last
-		if last > c.origin.VersionsUsed { // it was put here, so it is the old cluster's file only if that never left its id
+		if last == 0 { // a feed has named the id here, and only the old cluster has had it
+			start = theirGiver.Number
+		} else if last > c.origin.VersionsUsed { // it was put here, so it is the old cluster's file only if that never left its id
 			start = theirGiver.Number
 			if !slices.ContainsFunc(ours.Places(from, start), func(p versions.Place) bool { return p.ID == from }) {
 				continue
@@ -182,19 +198,27 @@ func (c *catchUp) movesFrom(from string, old *survivor, ours *versions.Tracer, e
 				m.kind = wire.MoveRecord_KIND_GUESSED
 			}
 		}
-		for _, theirs := range old.files.Places(from, start) {
-			if isAmong(theirs.ID, m.ours) {
-				m.shared = append(m.shared, theirs)
-			} else if !theirs.IsPending() {
-				m.theirs = append(m.theirs, theirs)
-			}
-		}
-		m.ours = slices.DeleteFunc(m.ours, func(p versions.Place) bool { return p.IsPending() || isAmong(p.ID, m.shared) })
-		m.takers = slices.DeleteFunc(m.takers, func(t taker) bool { return t.IsPending() || isAmong(t.ID, m.shared) })
+		m.sortPlaces(old.files.Places(from, start), theirGiver)
 		m.theirsAlone = c.unusedHere(m.theirs, from, ours)
 		moves = append(moves, m)
 	}
 	return moves
+}
+
+// sortPlaces tells the places that both clusters have from those of either.
+func (m *move) sortPlaces(there []versions.Place, theirGiver *wire.Version) {
+	for _, theirs := range there {
+		if isAmong(theirs.ID, m.ours) {
+			m.shared = append(m.shared, theirs)
+		} else if !theirs.IsPending() {
+			m.theirs = append(m.theirs, theirs)
+		}
+	}
+	m.ours = slices.DeleteFunc(m.ours, func(p versions.Place) bool { return p.IsPending() || isAmong(p.ID, m.shared) })
+	for i, p := range m.ours { // as the store doubts a belated link to other text
+		m.ours[i].Sure = p.Sure && (m.last > 0 || isSameLoad(theirGiver, p.Record))
+	}
+	m.takers = slices.DeleteFunc(m.takers, func(t taker) bool { return t.IsPending() || isAmong(t.ID, m.shared) })
 }
 
 func isAmong(id string, places []versions.Place) bool {
@@ -270,14 +294,19 @@ func (m *merger) shareTransfers(ctx context.Context, moves []move) error {
 // from an earlier version, or its numbers fall among those of another file that the old cluster had at the new id.
 func (m *merger) join(moved move, kind wire.MoveRecord_Kind, theirs, ours versions.Place) error {
 	link := &wire.MoveRecord{Kind: kind, Last: theirs.Record.Number, First: ours.First}
+	link.Belated, link.Doubted = moved.last == 0, moved.last == 0 && !ours.Sure
 	if theirs.ID == moved.from && link.Last <= moved.last && m.old.files.Record(ours.ID).Number < ours.First {
 		return nil
 	}
 	if ours.Record.Number > m.origin.VersionsUsed {
 		link.First = max(link.First, m.origin.VersionsUsed+1)
 	}
+	return m.link(theirs.ID, ours.ID, link)
+}
+
+func (m *merger) link(from, to string, link *wire.MoveRecord) error {
 	value, err := link.MarshalVT()
-	both := keys.LinkKeys(theirs.ID, ours.ID, link)
+	both := keys.LinkKeys(from, to, link)
 	return cmp.Or(err, m.out.add(&wire.RawWrite_Entry{Key: both[0], Value: value}, &wire.RawWrite_Entry{Key: both[1], Value: value}))
 }
 
@@ -364,7 +393,7 @@ func (s *survivor) laterPlaces(doc string, number uint64) (ids []string) {
 func (h *legalHolds) followMoves(ctx context.Context) error {
 	for _, doc := range slices.Sorted(maps.Keys(h.of)) {
 		placedHere := h.of[doc].oursAlone()
-		if h.of[doc].untouched || len(placedHere) == 0 || len(h.old.files.Links(doc)) == 0 {
+		if h.of[doc].untouched || len(placedHere) == 0 || len(h.old.files.Links(doc))+len(h.old.files.Expected(doc)) == 0 {
 			continue
 		}
 		ours, err := h.readVersion(ctx, doc)
@@ -373,6 +402,11 @@ func (h *legalHolds) followMoves(ctx context.Context) error {
 		}
 		for _, place := range h.old.laterPlaces(doc, ours.Number) {
 			h.extend(place, placedHere)
+		}
+		for _, l := range h.old.files.Expected(doc) {
+			for _, heir := range h.old.files.Heirs(l) {
+				h.extend(heir.ID, placedHere)
+			}
 		}
 	}
 	news := map[string][]*wire.HoldRecord{}
@@ -412,19 +446,30 @@ func isStricter(ours, theirs *wire.Version) bool {
 
 // restrictTheirPlaces gives the later places of a file the retractions and the expiry of our record of it.
 func (m *merger) restrictTheirPlaces(ctx context.Context, doc string, ours *wire.Version) error {
+	var places []taker
+	for _, id := range m.old.laterPlaces(doc, ours.Number) {
+		places = append(places, taker{Place: versions.Place{ID: id}, isMade: true, getsExpiry: true})
+	}
+	return m.passOn(ctx, doc, ours, places)
+}
+
+// passOn gives some of the old cluster's documents their share of the restrictions in a record of ours.
+func (m *merger) passOn(ctx context.Context, doc string, ours *wire.Version, takers []taker) error {
 	command := &wire.VersionCommand{}
-	for _, place := range m.old.laterPlaces(doc, ours.Number) {
-		v, err := m.readVersion(ctx, place)
+	for _, to := range takers {
+		v, err := m.readVersion(ctx, to.ID)
 		if err != nil {
 			return err
 		} else if v.Number == 0 {
 			continue
 		}
-		expiry := &wire.Version{Expires: ours.Expires}
-		command.Notes = append(command.Notes, &wire.VersionCommand_Note{Id: place, Number: v.Number, Learned: expiry, Inherits: []string{doc}})
+		note := &wire.VersionCommand_Note{Id: to.ID, Number: v.Number, Inherits: []string{doc}}
+		if command.Notes = append(command.Notes, note); to.getsExpiry {
+			note.Learned = &wire.Version{Expires: ours.Expires}
+		}
 		// To retract a version again would take it off the list of what isn't kept.
-		if isListed := keys.WhollyRetracted(v) && !m.old.files.Record(place).Retracted; keys.WhollyRetracted(ours) && !isListed {
-			command.Retracts = append(command.Retracts, &wire.VersionCommand_Retract{Id: place})
+		if isListed := keys.WhollyRetracted(v) && !m.old.files.Record(to.ID).Retracted; to.isMade && keys.WhollyRetracted(ours) && !isListed {
+			command.Retracts = append(command.Retracts, &wire.VersionCommand_Retract{Id: to.ID})
 		}
 	}
 	err := m.old.files.Err()

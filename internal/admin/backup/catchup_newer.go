@@ -45,6 +45,17 @@ func (c *catchUp) recoverNewer(ctx context.Context) error {
 	if err != nil || len(wanted) == 0 {
 		return err
 	}
+	isSameEmbedding := c.origin.Backup.Embedding.WithDefaults() == c.Cluster.Config().Settings.Embedding.Space
+	if len(c.contentDirs) > 0 && isSameEmbedding {
+		if err := c.salvageNewer(ctx, wanted); err != nil {
+			return err
+		}
+	}
+	return c.awaitFiles(ctx, wanted)
+}
+
+// salvageNewer leaves in wanted those that it doesn't find.
+func (c *catchUp) salvageNewer(ctx context.Context, wanted map[blobstore.Slot]newerVersion) error {
 	return withIndex(ctx, c.Session, int64(len(wanted)), func(x *index) error {
 		found := batcher[*document]{size: func(d *document) int { return d.content.SizeVT() }}
 		expected := map[string]pair{}
@@ -65,10 +76,9 @@ func (c *catchUp) recoverNewer(ctx context.Context) error {
 	})
 }
 
-// mayServeNewer reports whether every restriction that such a version can depend on is known, and its vectors are of use.
+// mayServeNewer reports whether every restriction that such a version can depend on is known.
 func (c *catchUp) mayServeNewer() bool {
-	isSameEmbedding := c.origin.Backup.Embedding.WithDefaults() == c.Cluster.Config().Settings.Embedding.Space
-	return len(c.contentDirs) > 0 && isSameEmbedding && c.hasOneHistory() &&
+	return c.hasOneHistory() &&
 		slices.ContainsFunc(c.best[token.Permissions], c.isWhole) && slices.ContainsFunc(c.best[token.Versions], c.isWhole)
 }
 
@@ -105,7 +115,12 @@ func (c *catchUp) saveNewer(ctx context.Context, x *index, docs []*document, exp
 	defer x.done.Add(int64(len(docs)))
 	return x.save(ctx, docs, func(epoch uint64) error {
 		w := operator.Write{After: after, Epoch: &epoch, Bulk: true}
+		guarded := map[string]bool{}
 		for _, d := range docs {
+			// An import that has begun meanwhile writes nothing of a file that has gone.
+			if key := importedKey(string(keys.Name(d.key))); d.version.Origin == wire.Version_ORIGIN_FILE && !guarded[string(key)] {
+				w.Entries, guarded[string(key)] = append(w.Entries, swap(key, "", "")...), true
+			}
 			value, _ := d.version.MarshalVT() // a parsed record always encodes
 			w.Entries = append(w.Entries, expected[string(d.key)].set(value))
 		}

@@ -7,6 +7,7 @@ import (
 
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
 )
 
 // ownStep has the prefixes of the records that carryOthers leaves alone, with the step that carries them.
@@ -34,13 +35,16 @@ func otherBuckets() keys.Set {
 }
 
 // carryOthers brings in every record that has no step of its own, so that a new kind of record can't be missed.
-// It adds those that we lack, and replaces those that only the old cluster has changed. It deletes none.
+// It adds those that we lack, and replaces those that only the old cluster has changed.
+// It deletes only the expectations of an id that the old cluster has since put, and made links of.
 func (c *catchUp) carryOthers(ctx context.Context, old *survivor, ours *edits) error {
 	out := c.writer(ctx, old.of)
 	err := compare(ctx, c.Session, old, otherBuckets(), func(p pair) error {
 		switch {
+		case p.theirs == nil && bytes.HasPrefix(p.key, keys.AllExpectedPrefix) && c.mayReplace(old, ours, p):
+			return out.add(&wire.RawWrite_Entry{Key: bytes.Clone(p.key), Delete: true})
 		case p.theirs == nil || !p.differs() || ours.areOursAlone(p):
-		case slices.ContainsFunc(ownStep, func(prefix []byte) bool { return bytes.HasPrefix(p.key, prefix) }):
+		case hasAnyPrefix(p.key, ownStep...):
 		case c.mayReplace(old, ours, p):
 			return out.add(p.set(p.theirs.Value))
 		}

@@ -19,20 +19,28 @@ import (
 // moved or deleted, which only a put or an import can tell. Any other is the same whether it comes before them or after.
 type touched struct {
 	docs map[string]bool
-	// roots are those that have been imported here.
+	// roots are those that a file has been put in here, or has left.
 	roots map[string]bool
+	// documents shows which roots have been imported here, even to no effect.
+	documents *edits
 	// texts and sentences are those of the versions that were put here, to which no link of the old cluster's leads.
 	texts     map[string]bool
 	sentences map[uint32]bool
 }
 
 func (t *touched) has(doc string, v *wire.Version) bool {
-	return t.docs[doc] || t.texts[string(v.TextDigest)] || v.Origin == wire.Version_ORIGIN_FILE && t.roots[rootOf(doc)] ||
+	isImported := v.Origin == wire.Version_ORIGIN_FILE && (t.roots[rootOf(doc)] || t.documents.mayHaveChanged(importedKey(doc)))
+	return t.docs[doc] || t.texts[string(v.TextDigest)] || isImported ||
 		slices.ContainsFunc(fingerprint.ParsePassages(v.Sketch), func(hash uint32) bool { return t.sentences[hash] })
 }
 
 // rootOf is empty for a file that was imported by itself.
 func rootOf(doc string) string { return doc[:max(0, strings.IndexByte(doc, '/'))] }
+
+func importedKey(file string) []byte {
+	root, _, _ := strings.Cut(file, "/")
+	return keys.Under(keys.ImportedPrefix, root)
+}
 
 // readTouched returns nil if a store's history no longer tells what clients have written.
 func (c *catchUp) readTouched(ctx context.Context) (*touched, error) {
@@ -41,7 +49,9 @@ func (c *catchUp) readTouched(ctx context.Context) (*touched, error) {
 	if err := cmp.Or(documentsErr, rulesErr); err != nil || documents.before == nil || rules.before == nil {
 		return nil, err
 	}
-	t := &touched{docs: map[string]bool{}, roots: map[string]bool{}, texts: map[string]bool{}, sentences: map[uint32]bool{}}
+	t := &touched{
+		docs: map[string]bool{}, roots: map[string]bool{}, documents: documents, texts: map[string]bool{}, sentences: map[uint32]bool{},
+	}
 	if !documents.data && !rules.data {
 		return t, nil
 	}
@@ -49,7 +59,7 @@ func (c *catchUp) readTouched(ctx context.Context) (*touched, error) {
 	if err != nil {
 		return nil, err
 	}
-	givers, err := c.giversUnderEditedRules(ctx, takers, rules)
+	givers, err := c.giversUnderEditedRules(ctx, takers, rules, slices.Collect(maps.Keys(rules.before)))
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +126,7 @@ func (c *catchUp) readTakers(ctx context.Context) (forwards, error) {
 	note := func(p pair) error {
 		var from, to string
 		switch f, isForward := permissions.ParseForward(p.key); {
-		case bytes.HasPrefix(p.key, keys.AllLinksPrefix):
+		case bytes.HasPrefix(p.key, keys.AllLinksPrefix), bytes.HasPrefix(p.key, keys.AllExpectedPrefix):
 			from, to, _ = keys.ParseLinkKey(p.key)
 		case bytes.HasPrefix(p.key, keys.AllMovesPrefix):
 			from, to = keys.ParseMoveKey(p.key)
@@ -133,11 +143,11 @@ func (c *catchUp) readTakers(ctx context.Context) (forwards, error) {
 		compare(ctx, c.Session, c.best[token.Permissions][0], keys.NewSet(keys.Derived), note))
 }
 
-// giversUnderEditedRules returns the givers whose rules, or whose folders', a client has changed. That client saw their
-// text where the backup has it.
-func (c *catchUp) giversUnderEditedRules(ctx context.Context, takers forwards, rules *edits) (givers []string, _ error) {
+// giversUnderEditedRules returns the givers whose rules, or whose folders', have keys among those that a client
+// has changed. That client saw their text where the backup has it.
+func (c *catchUp) giversUnderEditedRules(ctx context.Context, takers forwards, rules *edits, changed []string) (givers []string, _ error) {
 	edited := map[string]bool{}
-	for key := range rules.before {
+	for _, key := range changed {
 		if fact, err := keys.ParseFact(bytes.TrimPrefix([]byte(key), keys.PinKey(nil)), nil); err == nil {
 			edited[fact.Name()] = true
 		}

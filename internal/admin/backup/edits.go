@@ -30,8 +30,10 @@ type edits struct {
 	pinned map[string]bool
 	// replaced has, by document, the records that puts have replaced: the one that was restored, and any with a retraction.
 	replaced map[string][]*wire.Version
-	// written has the documents whose records they have changed.
+	// written has the documents whose records they have changed or confirmed.
 	written map[string]bool
+	// closed has, by document, the last record in which they have retracted text or brought the expiry forward.
+	closed map[string]*wire.Version
 	// linked has, by giver and taker, the revision at which they first wrote a link between two documents.
 	linked map[[2]string]uint64
 	// brought has the keys that a catch-up has added to the version store's bucket keys.Retention. It is nil until the restore ends.
@@ -79,7 +81,7 @@ func isClients(change *wire.Change, nodes []string) bool {
 func newEdits() *edits {
 	return &edits{
 		before: map[string]*wire.Op{}, restored: map[string]*wire.Op{}, caughtUp: map[string]bool{}, replaced: map[string][]*wire.Version{},
-		pinned: map[string]bool{}, linked: map[[2]string]uint64{}, written: map[string]bool{},
+		pinned: map[string]bool{}, linked: map[[2]string]uint64{}, written: map[string]bool{}, closed: map[string]*wire.Version{},
 	}
 }
 
@@ -94,6 +96,8 @@ func (e *edits) add(of token.Store, change *wire.Change, isClients bool, version
 		case isClients && of == token.Versions && isDocument(op.Key):
 			e.written[string(keys.Name(op.Key))] = true
 			e.notePut(op, versionsUsed)
+		case isClients && of == token.Versions && bytes.HasPrefix(op.Key, keys.ConfirmedHerePrefix):
+			e.written[string(op.Key[len(keys.ConfirmedHerePrefix):])] = true
 		case isClients:
 			noteFirst(e.before, op)
 			e.notePin(op)
@@ -134,10 +138,14 @@ func (e *edits) noteLink(op *wire.Op, revision uint64) {
 
 func (e *edits) notePut(op *wire.Op, versionsUsed uint64) {
 	was, is := &wire.Version{}, &wire.Version{}
-	if was.UnmarshalVT(op.Old) != nil || is.UnmarshalVT(op.Value) != nil || was.Number == 0 || was.Number == is.Number {
+	if was.UnmarshalVT(op.Old) != nil || is.UnmarshalVT(op.Value) != nil {
 		return
 	}
-	if doc := string(keys.Name(op.Key)); was.Number <= versionsUsed || keys.RetractedExtent(was) > 0 {
+	doc := string(keys.Name(op.Key))
+	if is.RetractedAt > was.RetractedAt || keys.Postpones(is.Expires, was.Expires) {
+		e.closed[doc] = is
+	}
+	if was.Number > 0 && was.Number != is.Number && (was.Number <= versionsUsed || keys.RetractedExtent(was) > 0) {
 		e.replaced[doc] = append(e.replaced[doc], was)
 	}
 }

@@ -57,10 +57,15 @@ func verifyRecords(ctx context.Context, dir string, m *Manifest, inspect func(*p
 // belongs leaves out what describes the cluster and not its data: the hold, its keys, the placement and so on.
 func belongs(s token.Store, key []byte) bool {
 	if s == token.Versions {
-		return keys.BucketOf(key) != keys.Control && !bytes.HasPrefix(key, unkeptPrefix)
+		return !hasAnyPrefix(key, keys.Control.Key(""), unkeptPrefix,
+			keys.HeldHereKey(""), keys.ConfirmedHerePrefix, keys.ImportedPrefix, keys.Sources.Key(keys.CopiesSource))
 	}
 	own := [][]byte{keys.HoldKey, keys.AdminKeysKey, keys.RestoredKey}
 	return !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })
+}
+
+func hasAnyPrefix(key []byte, prefixes ...[]byte) bool {
+	return slices.ContainsFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
 }
 
 // parseDocument leaves out the text of retracted chunks, which a backup of format 1 has.

@@ -39,7 +39,7 @@ func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.
 		forgot := false
 		err := l.updateHistory(ctx, keys.HistoryOfRoot(root), func(history age.History) (next age.History) {
 			next, forgot = history.AfterChanges(c.Kept, c.Replaced, now)
-			return next
+			return next.Awaiting(history.StillAwaited(c.Suspect)) // in case this import is interrupted
 		})
 		if err != nil {
 			return nil, err

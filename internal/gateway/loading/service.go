@@ -3,6 +3,7 @@ package loading
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -64,6 +65,8 @@ func (s Service) SaveRoots(ctx context.Context, req *picketv1.SaveRootsRequest) 
 		old, _ := change.GetExpected().MarshalVT()
 		write.Entries = append(write.Entries, &wire.RawWrite_Entry{
 			Key: keys.Roots.Key(change.GetRoot().GetName()), Value: value, Expected: append([]byte{}, old...),
+		}, &wire.RawWrite_Entry{
+			Key: keys.Under(keys.ImportedPrefix, change.GetRoot().GetName()), Value: []byte(rand.Text()), OpensNothing: true, ClosesNothing: true,
 		})
 	}
 	if h := req.GetHistory(); h != nil {

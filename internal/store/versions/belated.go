@@ -79,3 +79,11 @@ func (t *Tracer) Expecting(p *wire.VersionCommand_Put) []Place {
 	}
 	return slices.DeleteFunc(k.present(k.onward()), Place.IsPending)
 }
+
+// Expected returns the links that await an id's first version. They have no Last.
+func (t *Tracer) Expected(id string) (links []Link) {
+	for _, l := range t.w.expectedLinks(id) {
+		links = append(links, Link{l.from, l.to, l.MoveRecord})
+	}
+	return links
+}

@@ -84,6 +84,9 @@ func (w *writer) confirm(id string) {
 	if !w.protocol3 {
 		w.tx.Closes(keys.VersionKey(id))
 		w.confirmed = true
+		if _, restored := w.get(keys.RestoredKey); restored {
+			w.set(keys.Under(keys.ConfirmedHerePrefix, id), nil)
+		}
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	Memory = 30 * 24 * time.Hour
 	// mostReplaced bounds a History at about 600 KiB. It allows a changed file every three minutes.
 	mostReplaced = 20_000
+	// mostAwaited adds about 190 KiB to that.
+	mostAwaited = 10_000
 	// wrongClock is how far ahead a recorded date must be to come from a machine whose clock was wrong.
 	wrongClock = time.Hour
 )
@@ -129,6 +131,8 @@ type History struct {
 	Outlines map[Digest]Outline `json:"outlines,omitempty"`
 	// OutlinesForgotten is when the latest file was replaced whose outline was dropped for lack of room.
 	OutlinesForgotten int64 `json:"outlines_forgotten,omitempty"`
+	// Awaited has, in order, the files of a folder that were current when its cluster was lost, and whose text is lost too.
+	Awaited []Digest `json:"awaited,omitempty"`
 }
 
 // A Stale is one finding against a load.
@@ -148,7 +152,7 @@ func (h History) Judge(load Load, now time.Time) (stale []Stale) {
 		return nil
 	}
 	for _, file := range load.Files {
-		if h.IsCurrent(file) {
+		if h.IsCurrent(file) || h.awaits(file) {
 			continue
 		}
 		why := h.whyReplaced(file.Digest, now)
@@ -226,6 +230,27 @@ func (h History) AfterChanges(loaded []File, replaced []Digest, now time.Time) (
 	next.remember(now, h, History{Current: replaced})
 	forgot, next.Forgotten = next.Forgotten != 0, 0
 	return next, forgot
+}
+
+// Awaiting returns the history with just these files awaited, or as many as fit.
+func (h History) Awaiting(files []Digest) History {
+	h.Awaited = slices.Sorted(slices.Values(files))[:min(len(files), mostAwaited)]
+	return h
+}
+
+// StillAwaited returns those of an import's files that are awaited. One that it lacks is no longer the source's word.
+func (h History) StillAwaited(files []File) (digests []Digest) {
+	for _, file := range files {
+		if h.awaits(file) {
+			digests = append(digests, file.Digest)
+		}
+	}
+	return digests
+}
+
+func (h History) awaits(file File) bool {
+	_, found := slices.BinarySearch(h.Awaited, file.Digest)
+	return found
 }
 
 // Merge joins two histories of a source that have parted, as after a restore. The newer one's last load is current.

@@ -20,3 +20,13 @@ func TestAFolderThatForgetsReplacedFilesSaysSo(t *testing.T) {
 	_, forgot = next.AfterChanges(nil, nil, now.Add(2*time.Hour))
 	require.False(t, forgot)
 }
+
+func TestAFileIsAwaitedUntilAnImportLacksIt(t *testing.T) {
+	now := time.Now()
+	files := []File{{Name: "b", Digest: "b", Modified: now.Add(-time.Hour)}, {Name: "a", Digest: "a", Modified: now.Add(-time.Hour)}}
+	h := History{Newest: now}.Awaiting([]Digest{"b", "a"})
+	require.Empty(t, h.Judge(Load{Files: files}, now))
+	stale := h.Awaiting(h.StillAwaited(files[:1])).Judge(Load{Files: files}, now)
+	require.Len(t, stale, 1)
+	require.Equal(t, "a", stale[0].File)
+}
