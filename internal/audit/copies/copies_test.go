@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -91,22 +92,25 @@ func (w *world) reach(node string) uint64 {
 	return trail.ShapeOf(w.read(node, extent.Segment)).Last
 }
 
+// The clock is a fake one, so that the lag is the stream's own and not this disk's.
 func TestTheCopyLeavesTheMachineWhileItCan(t *testing.T) {
-	w := newWorld(t)
-	defer w.writer.Close()
-	require.Error(t, w.stream.Ready())
-	for _, keeper := range []string{"index-0-1", "versions-0", "gateway-1", "index-0-0"} {
-		w.append(7)
-		require.NoError(t, w.stream.Finish(t.Context()))
-		require.NoError(t, w.stream.Await(t.Context()))
-		require.Equal(t, w.writer.Head().Number, w.reach(keeper), keeper)
-		w.down.Store(keeper, true)
-	}
-	require.Error(t, w.stream.Finish(t.Context()))
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		defer w.writer.Close()
+		require.Error(t, w.stream.Ready())
+		for _, keeper := range []string{"index-0-1", "versions-0", "gateway-1", "index-0-0"} {
+			w.append(7)
+			require.NoError(t, w.stream.Finish(t.Context()))
+			require.NoError(t, w.stream.Await(t.Context()))
+			require.Equal(t, w.writer.Head().Number, w.reach(keeper), keeper)
+			w.down.Store(keeper, true)
+		}
+		require.Error(t, w.stream.Finish(t.Context()))
 
-	w.down.Delete("index-0-1")
-	require.NoError(t, w.stream.Finish(t.Context()))
-	require.Equal(t, w.writer.Head().Number, w.reach("index-0-1"))
+		w.down.Delete("index-0-1")
+		require.NoError(t, w.stream.Finish(t.Context()))
+		require.Equal(t, w.writer.Head().Number, w.reach("index-0-1"))
+	})
 }
 
 func TestAnIdleStreamRefillsAnEmptiedKeeper(t *testing.T) {
