@@ -8,7 +8,7 @@ Today's marks have kinds of their own. An earlier one is in doubt until a load b
 Until then, loads and puts have one rule: every sentence or cell that the document doesn't serve already is doubted, but for figures and states.
 So is a bare vector, unless another has stayed the same. If only the mark of a chunk is left, and its sentences have been learned, only short sentences are.
 
-The import lists these documents apart, with the way to end the doubt. A put's `reinstate` doesn't end it, since every correction says that.
+The import lists these chunks apart, with the way to end the doubt, which lifts no known retraction. A put's `reinstate` doesn't end it, since every correction says that.
 
 | option | verdict |
 | --- | --- |

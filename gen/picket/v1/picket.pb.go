@@ -1154,9 +1154,11 @@ type Load struct {
 	HistoryDigest []byte `protobuf:"bytes,7,opt,name=history_digest,json=historyDigest,proto3" json:"history_digest,omitempty"`
 	// A document's expected_version and based_on are conditions only of making a version. So a load that has been
 	// applied, wholly or in part, can be sent again under a new request_id.
-	Rerunnable    bool `protobuf:"varint,8,opt,name=rerunnable,proto3" json:"rerunnable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rerunnable bool `protobuf:"varint,8,opt,name=rerunnable,proto3" json:"rerunnable,omitempty"`
+	// A token. Does only what reinstate_unknown adds, in documents with no later retraction. Known text stays retracted.
+	ReinstateUnknownThrough string `protobuf:"bytes,9,opt,name=reinstate_unknown_through,json=reinstateUnknownThrough,proto3" json:"reinstate_unknown_through,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -1245,6 +1247,13 @@ func (x *Load) GetRerunnable() bool {
 	return false
 }
 
+func (x *Load) GetReinstateUnknownThrough() string {
+	if x != nil {
+		return x.ReinstateUnknownThrough
+	}
+	return ""
+}
+
 // What a load did with one document.
 type LoadOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1255,8 +1264,9 @@ type LoadOutcome struct {
 	ExpiryKept bool `protobuf:"varint,3,opt,name=expiry_kept,json=expiryKept,proto3" json:"expiry_kept,omitempty"`
 	// It would have got it, if the load weren't stale.
 	Stale bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
-	// Some of held_chunks only might have text that a release up to 0.1.2 retracted. Load.reinstate_unknown ends that.
-	Doubted       bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// Those of held_chunks that only might have text that a release up to 0.1.2 retracted.
+	// Load.reinstate_unknown_through ends that.
+	DoubtedChunks []uint32 `protobuf:"varint,5,rep,packed,name=doubted_chunks,json=doubtedChunks,proto3" json:"doubted_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1319,11 +1329,11 @@ func (x *LoadOutcome) GetStale() bool {
 	return false
 }
 
-func (x *LoadOutcome) GetDoubted() bool {
+func (x *LoadOutcome) GetDoubtedChunks() []uint32 {
 	if x != nil {
-		return x.Doubted
+		return x.DoubtedChunks
 	}
-	return false
+	return nil
 }
 
 type Document struct {
@@ -3222,7 +3232,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
 	"\bbased_on\x18\x03 \x01(\tR\abasedOn\x12#\n" +
-	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\x90\x02\n" +
+	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xcc\x02\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x12+\n" +
@@ -3233,15 +3243,16 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x0ehistory_digest\x18\a \x01(\fR\rhistoryDigest\x12\x1e\n" +
 	"\n" +
 	"rerunnable\x18\b \x01(\bR\n" +
-	"rerunnable\"\xac\x02\n" +
+	"rerunnable\x12:\n" +
+	"\x19reinstate_unknown_through\x18\t \x01(\tR\x17reinstateUnknownThrough\"\xb9\x02\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +
 	"\vheld_chunks\x18\x02 \x03(\rR\n" +
 	"heldChunks\x12\x1f\n" +
 	"\vexpiry_kept\x18\x03 \x01(\bR\n" +
 	"expiryKept\x12\x14\n" +
-	"\x05stale\x18\x04 \x01(\bR\x05stale\x12\x18\n" +
-	"\adoubted\x18\x05 \x01(\bR\adoubted\"z\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\x12%\n" +
+	"\x0edoubted_chunks\x18\x05 \x03(\rR\rdoubtedChunks\"z\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -220,6 +220,8 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 	}
 	if l.reinstate {
 		req.Load.ReinstateThrough, req.Load.ReinstateUnknown = l.input.began, l.reinstateUnknown
+	} else if l.reinstateUnknown {
+		req.Load.ReinstateUnknownThrough = l.input.began
 	}
 	for _, e := range entries {
 		if kind.files {
@@ -269,7 +271,7 @@ func (l *loader) count(entries []entry, outcomes []*picketv1.LoadOutcome) {
 			Retracted:  kind == picketv1.LoadOutcome_KIND_RETRACTED,
 			Chunks:     held,
 			ExpiryKept: outcomes[i].GetExpiryKept(),
-			Doubted:    outcomes[i].GetDoubted(),
+			Doubted:    outcomes[i].GetDoubtedChunks(),
 		}
 		if doc.Retracted || len(held) > 0 || doc.ExpiryKept {
 			l.report.HeldDocuments = append(l.report.HeldDocuments, doc)

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -39,20 +40,25 @@ type HeldDocument struct {
 	Retracted  bool     `json:"retracted,omitempty"`
 	Chunks     []uint32 `json:"chunks,omitempty"`
 	ExpiryKept bool     `json:"expiry_kept,omitempty"`
-	// Doubted says that some of Chunks only might have text that an earlier release retracted.
-	Doubted bool `json:"doubted,omitempty"`
+	// Doubted is those of Chunks that only might have text that an earlier release retracted.
+	Doubted []uint32 `json:"doubted,omitempty"`
 }
 
 func describeHeld(held []HeldDocument) string {
 	var retracted, doubted, expiring []string
 	for _, doc := range held {
+		certain := slices.DeleteFunc(slices.Clone(doc.Chunks), func(i uint32) bool {
+			_, isDoubted := slices.BinarySearch(doc.Doubted, i)
+			return isDoubted
+		})
 		switch {
 		case doc.Retracted:
 			retracted = append(retracted, fmt.Sprintf("%q", doc.ID))
-		case doc.Doubted:
-			doubted = append(doubted, fmt.Sprintf("%q, chunks %v", doc.ID, doc.Chunks))
-		case len(doc.Chunks) > 0:
-			retracted = append(retracted, fmt.Sprintf("%q, chunks %v", doc.ID, doc.Chunks))
+		case len(certain) > 0:
+			retracted = append(retracted, fmt.Sprintf("%q, chunks %v", doc.ID, certain))
+		}
+		if len(doc.Doubted) > 0 {
+			doubted = append(doubted, fmt.Sprintf("%q, chunks %v", doc.ID, doc.Doubted))
 		}
 		if doc.ExpiryKept {
 			expiring = append(expiring, fmt.Sprintf("%q", doc.ID))

@@ -146,7 +146,7 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 			next.Marks = l.past.marks.Settled(l.past.space)
 		}
 	case !next.Retracted:
-		next.RetractedChunks, err = l.heldChunks(ctx)
+		err = l.holdBack(ctx)
 	default:
 		l.learnParts()
 	}
@@ -203,16 +203,24 @@ func (l *load) hasLittleOf(giver *wire.Version) bool {
 
 // mayReinstate reports whether the caller asks for retracted text back, and knew of the last retraction.
 func (l *load) mayReinstate() (bool, error) {
-	last := token.Point{History: l.stored.at.History, Revision: l.next.RetractedAt}
 	expected := l.doc.ExpectedVersion == nil || l.doc.GetExpectedVersion() == l.latest.GetNumber()
-	if l.doc.GetReinstate() && expected && token.PointOf(l.put.BasedOn).Covers(last) {
+	if l.doc.GetReinstate() && expected && token.PointOf(l.put.BasedOn).Covers(l.lastRetraction()) {
 		return true, nil
 	}
-	if l.GetReinstateThrough() == "" {
+	return l.coversRetractions(l.GetReinstateThrough())
+}
+
+func (l *load) lastRetraction() token.Point {
+	return token.Point{History: l.stored.at.History, Revision: l.next.RetractedAt}
+}
+
+// coversRetractions takes a token, which may be empty.
+func (l *load) coversRetractions(text string) (bool, error) {
+	if text == "" {
 		return false, nil
 	}
-	through, err := l.Backend.Point(l.GetReinstateThrough())
-	return through.Covers(last), err
+	through, err := l.Backend.Point(text)
+	return through.Covers(l.lastRetraction()), err
 }
 
 // unchanged reports whether the next version would differ from the latest only in its number.
@@ -253,6 +261,7 @@ func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	skipped := l.confirm()
 	skipped.notes = slices.Concat(l.past.notes, l.expiryNotes())
 	if kind == picketv1.LoadOutcome_KIND_OUTDATED {
+		l.outcome.DoubtedChunks = nil // they aren't the stored version's
 		return skipped
 	}
 	complete := bytes.Equal(latest.Digest, next.Digest) && latest.MovedTo == "" &&

@@ -33,9 +33,34 @@ func (l *load) holdUnmarkedParts(ctx context.Context, held []uint32) ([]uint32, 
 	l.next.Marks = fingerprint.Join(l.next.Marks, learned, settled)
 	parts, _ := learned.Find(chunks)
 	known := union(held, parts)
-	held = union(known, fingerprint.Union(marks, settled).Doubted(chunks, served))
-	l.outcome.Doubted = len(held) > len(known)
-	return held, nil
+	if l.past.vouched {
+		return known, nil
+	}
+	l.outcome.DoubtedChunks = slices.DeleteFunc(fingerprint.Union(marks, settled).Doubted(chunks, served), func(i uint32) bool {
+		_, isKnown := slices.BinarySearch(known, i)
+		return isKnown
+	})
+	return union(known, l.outcome.DoubtedChunks), nil
+}
+
+// holdBack retracts chunks of the next version. If the caller vouches for the document, that ends every doubt about
+// text which has been erased, and lifts nothing else.
+func (l *load) holdBack(ctx context.Context) (err error) {
+	p, next := l.past, l.next
+	if p.vouched, err = l.coversRetractions(l.GetReinstateUnknownThrough()); err != nil {
+		return err
+	}
+	if p.vouched {
+		l.put.LiftsForgotten, p.unknown = p.isForgotten(), p.inDebt
+	}
+	if next.RetractedChunks, err = l.heldChunks(ctx); err != nil || !p.vouched {
+		return err
+	}
+	next.Marks = fingerprint.Union(next.Marks, p.marks.Settled(p.space))
+	if l.put.LiftsForgotten && !p.inDebt { // only marks can now keep out what is held by its position
+		next.Marks = fingerprint.Union(next.Marks, fingerprint.Mark(partition(next, l.doc.GetChunks())).Without(p.marks))
+	}
+	return nil
 }
 
 // learnParts is for a document that stays retracted as a whole. The doubt would pass to any file that takes some of its text.

@@ -1,6 +1,8 @@
 package loading_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -69,12 +71,55 @@ func TestAnOperatorEndsTheDoubtButNotTheRetraction(t *testing.T) {
 	retractAsEarlier(f, document("claim", intro, row), remark)
 	outcome := f.load(document("claim", intro, innocent))
 	require.Equal(t, []uint32{1}, outcome.HeldChunks)
-	require.True(t, outcome.Doubted)
+	require.Equal(t, []uint32{1}, outcome.DoubtedChunks)
 	require.Empty(t, endDoubt(f, document("claim", intro, innocent)).HeldChunks)
 	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("claim", intro, prose)}})
 	outcome = f.load(document("claim", intro, innocent, "Rot | The barn must come down.", row))
 	require.Equal(t, []uint32{3}, outcome.HeldChunks)
-	require.False(t, outcome.Doubted)
+	require.Empty(t, outcome.DoubtedChunks)
+}
+
+// The twin knows which texts are retracted, and doubts the other new ones until someone has vouched for the document.
+func TestVouchingLiftsNoKnownRetraction(t *testing.T) {
+	const row = "Claim 17 | Open | " + remark
+	for seed := range uint64(40) {
+		f, r := newFeed(t), rand.New(rand.NewPCG(seed, 7))
+		retractAsEarlier(f, document("claim", intro, row), remark)
+		f.put(document("claim", intro, theft))
+		_, tooEarly := f.now()
+		require.NoError(t, f.Retract("claim", 1))
+		vouched := false
+		for step := range 5 {
+			texts := []string{intro, theft, fmt.Sprintf("Roof B%d has been mended since the great storm.", step)}
+			r.Shuffle(len(texts), func(i, j int) { texts[i], texts[j] = texts[j], texts[i] })
+			if vouched {
+				texts = append(texts, row)
+			}
+			req := loadOf("feed", document("claim", texts...))
+			switch r.IntN(3) {
+			case 0:
+				_, req.Load.ReinstateUnknownThrough = f.now()
+				vouched = true
+			case 1:
+				req.Load.ReinstateUnknownThrough = tooEarly
+			}
+			var held, doubted []uint32
+			for i, text := range texts {
+				if text == theft || text == row {
+					held = append(held, uint32(i))
+				} else if text != intro && !vouched {
+					held, doubted = append(held, uint32(i)), append(doubted, uint32(i))
+				}
+			}
+			outcome := f.send(req).Outcomes[0]
+			require.Equal(t, held, outcome.HeldChunks, "seed %d, step %d", seed, step)
+			require.Equal(t, doubted, outcome.DoubtedChunks, "seed %d, step %d", seed, step)
+		}
+		require.NoError(t, f.Retract("claim"))
+		req := loadOf("feed", document("claim", intro))
+		_, req.Load.ReinstateUnknownThrough = f.now()
+		require.Equal(t, picketv1.LoadOutcome_KIND_RETRACTED, f.send(req).Outcomes[0].Kind)
+	}
 }
 
 func endDoubt(f feed, doc *picketv1.Document) *picketv1.LoadOutcome {

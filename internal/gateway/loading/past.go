@@ -21,6 +21,8 @@ type past struct {
 	// unknown says that some retracted text has no marks, so that any new text might be it.
 	// inDebt says that some of that may yet be marked.
 	unknown, inDebt bool
+	// vouched says that an operator has found none of the erased text in the document.
+	vouched bool
 	// notes pay the debts that could be paid meanwhile.
 	notes []*wire.VersionCommand_Note
 	// debtors is the records, as they will be after the notes.

@@ -81,6 +81,8 @@ func (p *past) screenTitle(ctx context.Context, doc *picketv1.Document, next *wi
 	if title := fingerprint.Title(doc.GetTitle()); reinstates {
 		_, next.RetractedTitles = title.Find(next.RetractedTitles)
 		_, next.DoubtedTitles = title.Find(next.DoubtedTitles)
+	} else if p.vouched {
+		_, next.DoubtedTitles = title.Find(next.DoubtedTitles)
 	}
 	unknown = unknown && (p.inDebt || !p.hasClearedTitle(doc, next.Digest))
 	switch next.TitleCheck = judgeTitle(doc, next, p.marks, unknown); {
