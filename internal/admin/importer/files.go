@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -132,9 +133,10 @@ func (s *session) openTexts(ctx context.Context, in *input, options Options) (er
 	return nil
 }
 
-// addFolders files each text under its path, except where a row gives another parent.
+// addFolders files each text under its path, except where a row gives another parent. So it does a picture or an
+// unread document, which must have its folder's walls to pass them on.
 func (in *input) addFolders() error {
-	for _, file := range in.tree.Files {
+	for _, file := range slices.Concat(in.tree.Files, in.tree.Convertible()) {
 		at := textfile.Position{File: file.Path}
 		if validate.ID("id", file.ID) != nil {
 			continue // it is named with the files that can't be read

@@ -163,8 +163,26 @@ func TestWhatIsMadeFromAScanGetsItsWallsWhenItGoesAndNoOthers(t *testing.T) {
 	}
 }
 
+// takeSteps, for each step, writes a file (+), removes one (-), renames one (>), lifts its wall (^) or imports (;).
+func (s *site) takeSteps(steps string) {
+	for i, step := range strings.Fields(steps) {
+		switch id := "hb/" + step[1:]; step[0] {
+		case ';':
+			s.load("hb")
+		case '+':
+			s.write(id, fmt.Sprint("text", i))
+		case '-':
+			s.remove(id)
+		case '^':
+			s.liftWall("doc:" + id)
+		default:
+			from, to, _ := strings.Cut(step, ">")
+			s.move("hb/"+from, "hb/"+to)
+		}
+	}
+}
+
 func TestHeirsOfAScan(t *testing.T) {
-	// A step writes a file (+), removes one (-), renames one (>), lifts its wall (^) or imports (;).
 	for name, c := range map[string]struct{ steps, walled, open string }{
 		"together, in another folder": {"+b/x.md ; -a/x.tif", "b/x.md", ""},
 		"late, in another folder":     {"; -a/x.tif ; ; +b/x.md", "b/x.md", ""},
@@ -189,21 +207,7 @@ func TestHeirsOfAScan(t *testing.T) {
 			s := newSite(t)
 			s.relate("doc:hb/a/x.tif", "blocked", "user:ben")
 			s.relate("doc:hb/w.xlsx", "blocked", "user:ben")
-			for i, step := range strings.Fields("+index.md +a/x.tif " + c.steps + " ;") {
-				switch id := "hb/" + step[1:]; step[0] {
-				case ';':
-					s.load("hb")
-				case '+':
-					s.write(id, fmt.Sprint("text", i))
-				case '-':
-					s.remove(id)
-				case '^':
-					s.liftWall("doc:" + id)
-				default:
-					from, to, _ := strings.Cut(step, ">")
-					s.move("hb/"+from, "hb/"+to)
-				}
-			}
+			s.takeSteps("+index.md +a/x.tif " + c.steps + " ;")
 			for id := range strings.FieldsSeq(c.walled) {
 				s.requireWalled("hb/" + id)
 			}

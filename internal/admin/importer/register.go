@@ -19,6 +19,9 @@ const (
 	registerFormat = "textless 1\n"
 	// registerPage is the size at which a page takes no more ids. Its entries then still have room to grow.
 	registerPage = 128 << 10
+	// fullRegisterPage is the size that they may grow to. One that would pass it is written again in a later page,
+	// which overrides the earlier.
+	fullRegisterPage = 512 << 10
 )
 
 func registerPageName(page int) string { return fmt.Sprint("textless/", page) }
@@ -70,36 +73,46 @@ func (l *loader) saveRegister(ctx context.Context) error {
 		if err != nil || len(stored) == 0 && len(unplaced) == 0 {
 			return err
 		}
-		encoded, placed := changeRegisterPage(entries, changes, unplaced)
+		encoded, rest := changeRegisterPage(entries, changes, unplaced)
 		if !bytes.Equal(encoded, stored) {
 			saved := &picketv1.SourceHistory{Source: registerPageName(page), History: encoded, Expected: stored}
 			_, err = patiently(ctx, l.cluster.SaveRoots, &picketv1.SaveRootsRequest{History: saved, RequestId: rand.Text()})
 		}
 		if err == nil {
-			page, unplaced = page+1, unplaced[placed:]
+			page, unplaced = page+1, rest
 		} else if !isConflict(err) { // or else another import has changed the page, which is read again
 			return err
 		}
 	}
 }
 
-// changeRegisterPage changes the entries that a page has, and adds as many of the unplaced ones as fit.
-func changeRegisterPage(entries map[string]tree.Textless, changes map[string]*tree.Textless, unplaced []string) (_ []byte, placed int) {
+// changeRegisterPage changes the entries that a page has, and adds unplaced ones. It returns those that don't fit.
+func changeRegisterPage(entries map[string]tree.Textless, changes map[string]*tree.Textless, unplaced []string) (_ []byte, rest []string) {
 	encode := func(value any) []byte {
 		encoded, _ := json.Marshal(value) // these types always encode
 		return encoded
 	}
-	for id := range entries {
-		if entry, isChanged := changes[id]; entry != nil {
-			entries[id] = *entry
-		} else if isChanged {
-			delete(entries, id)
+	rest = slices.DeleteFunc(slices.Clone(unplaced), func(id string) bool { _, isHere := entries[id]; return isHere })
+	maps.DeleteFunc(entries, func(id string, _ tree.Textless) bool {
+		entry, isChanged := changes[id]
+		return isChanged && entry == nil
+	})
+	var outgrown []string
+	size := len(encode(entries))
+	for _, id := range slices.Sorted(maps.Keys(entries)) {
+		if changes[id] == nil {
+			continue
+		}
+		if growth := len(encode(changes[id])) - len(encode(entries[id])); growth > 0 && size+growth > fullRegisterPage {
+			outgrown = append(outgrown, id)
+		} else {
+			entries[id], size = *changes[id], size+growth
 		}
 	}
-	for size := len(encode(entries)); size < registerPage && placed < len(unplaced); placed++ {
-		id := unplaced[placed]
+	for ; size < registerPage && len(rest) > 0; rest = rest[1:] {
+		id := rest[0]
 		entries[id] = *changes[id]
 		size += len(encode(id)) + len(encode(entries[id]))
 	}
-	return append([]byte(registerFormat), encode(entries)...), placed
+	return append([]byte(registerFormat), encode(entries)...), append(rest, outgrown...)
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
 
 	"larkmoor.example/picket/internal/admin/importer/extract"
 	"larkmoor.example/picket/internal/admin/importer/source"
@@ -70,7 +71,7 @@ func (t *Tree) BesideDamaged() (ids []string) {
 // aboveUnreadable returns the pairs of folders that would have moved, if a new file without text were a served one of its name
 // that has gone. It may never be mended, and no later import would see that move.
 func (x *textlessMatcher) aboveUnreadable() (pairs []Move) {
-	byName := map[string][]string{}
+	byName, folders := map[string][]string{}, sync.OnceValue(x.newTurnover)
 	for id := range x.marks {
 		if x.isNew(id) {
 			byName[path.Base(id)] = append(byName[path.Base(id)], id)
@@ -79,7 +80,9 @@ func (x *textlessMatcher) aboveUnreadable() (pairs []Move) {
 	for from := range x.gone {
 		if isServed(x.stored[from]) && x.movedTo[from] == "" {
 			for _, to := range byName[path.Base(from)] {
-				pairs = append(pairs, x.above(Move{from, to})...)
+				if !folders().isChance(Move{from, to}) {
+					pairs = append(pairs, x.above(Move{from, to})...)
+				}
 			}
 		}
 	}

@@ -88,7 +88,7 @@ func (m *matcher) folderMoves(plan *Plan, textless *textlessMatcher) []Carry {
 	all := textless.census(c)
 	for _, carry := range m.pairFolders(all) {
 		if !paired[carry.Move] && (2*all.moved[carry.Move] > all.before[carry.From] || m.keepsName(carry.Move)) {
-			carry.Empty = c.after[carry.To] == 0
+			carry.Empty = all.after[carry.To] == 0
 			moves = append(moves, carry)
 		}
 	}

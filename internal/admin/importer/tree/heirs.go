@@ -10,6 +10,14 @@ import (
 // bytes, its pages or its name, and the heirs of those. Every import adds to them, and follows them as they move. One
 // that comes after the file has gone gets the restrictions at once.
 
+// mostHeirBytes bounds each list of heirs in an entry. Those that don't fit get the restrictions without waiting.
+const mostHeirBytes = 32 << 10
+
+// presumptions has heirs by the trait that speaks for them.
+type presumptions map[string][]string
+
+func (p presumptions) all() []string { return slices.Concat(slices.Collect(maps.Values(p))...) }
+
 // An original is a file without text that may have heirs.
 type original struct {
 	Textless
@@ -31,28 +39,41 @@ type succession struct {
 // inherit gives the restrictions of the files that have gone to their heirs, and records the heirs of all.
 func (x *textlessMatcher) inherit(folderMoves []Carry) {
 	s := x.newSuccession(folderMoves)
-	known, found := map[string][]string{}, map[string][]string{}
+	known, found, presumed := map[string][]string{}, map[string][]string{}, map[string]presumptions{}
 	for id, entry := range x.before {
 		if !entry.Moved || entry.Sought {
-			known[id] = s.follow(id)
-			found[id] = s.madeFrom(original{Textless: entry, id: id}, x.converted[id], known[id])
+			known[id] = s.follow(id, entry.Heirs)
+			found[id], presumed[id] = s.madeFrom(original{Textless: entry, id: id}, x.converted[id], known[id])
+			if len(s.placesOfBytes(id)) == 0 { // they inherit now, and so can't lapse
+				found[id] = append(found[id], presumed[id].all()...)
+			}
 		}
 	}
-	direct := func(id string) []string {
-		ids := slices.Concat(known[id], found[id])
-		for _, heir := range x.before[id].Heirs { // which may have gone itself
+	foundFor := func(heirs []string) (ids []string) {
+		for _, heir := range heirs { // which may have gone itself
 			ids = append(ids, found[heir]...)
 		}
 		return ids
 	}
-	heirs := s.heirsOfFresh()
+	direct := func(id string) []string { return slices.Concat(known[id], found[id], foundFor(x.before[id].Heirs)) }
+	heirs, presumedAt := s.heirsOfFresh()
 	for id := range known {
 		places := s.placesOfBytes(id)
 		for _, place := range places {
 			if heirs[place] = append(heirs[place], direct(id)...); len(places) < manyFiles { // any may be the others' original
 				heirs[place] = append(heirs[place], places...)
 			}
+			if presumedAt[place] == nil {
+				presumedAt[place] = presumptions{}
+			}
+			for trait, ids := range presumed[id] {
+				presumedAt[place][trait] = slices.Concat(presumedAt[place][trait], ids, foundFor(x.before[id].Presumed[trait]))
+			}
 		}
+	}
+	either := map[string][]string{}
+	for id, ids := range heirs {
+		either[id] = slices.Concat(ids, presumedAt[id].all())
 	}
 	for _, id := range slices.Sorted(maps.Keys(known)) {
 		switch entry := x.before[id]; {
@@ -61,7 +82,8 @@ func (x *textlessMatcher) inherit(folderMoves []Carry) {
 			s.bequeath(id, slices.DeleteFunc(slices.Clone(found[id]), func(to string) bool { return slices.Contains(known[id], to) }))
 			s.recordGone(id, slices.Concat(entry.Heirs, known[id], found[id]))
 		default:
-			all := slices.DeleteFunc(withTheirHeirs(direct(id), heirs), func(to string) bool { return !s.mayHaveLeftTo(id, to) })
+			all := withTheirHeirs(slices.Concat(direct(id), presumed[id].all()), either)
+			all = slices.DeleteFunc(all, func(to string) bool { return !s.mayHaveLeftTo(id, to) })
 			s.bequeath(id, all)
 			s.recordGone(id, slices.Concat(all, s.next[id]))
 		}
@@ -69,6 +91,7 @@ func (x *textlessMatcher) inherit(folderMoves []Carry) {
 	for id, ids := range heirs {
 		if !x.hasText(id) {
 			s.record(id, withTheirHeirs(ids, heirs))
+			s.recordPresumed(id, presumedAt[id], heirs)
 		}
 	}
 }
@@ -122,8 +145,8 @@ func (s *succession) mayHaveLeftTo(from, heir string) bool {
 }
 
 // follow returns where an entry's heirs are now. One that is deleted keeps its id, since it may turn up again.
-func (s *succession) follow(from string) (places []string) {
-	for _, id := range s.before[from].Heirs {
+func (s *succession) follow(from string, heirs []string) (places []string) {
+	for _, id := range heirs {
 		for seen := map[string]bool{}; id != "" && !seen[id]; id = s.stored[id].GetMovedTo() {
 			seen[id], places = true, append(places, s.next[id]...)
 			isFilledIn := isEditable(id) && path.Ext(id) == path.Ext(from) && s.isHere(id) && s.hasChanged(id)
@@ -152,26 +175,54 @@ func (s *succession) isAnothers(id string) bool {
 	return s.movedTo[id] != "" || doc.GetMovedTo() != "" || isVacant(doc) && s.hasText(id) && s.isNewcomer(id)
 }
 
-// madeFrom returns the files that this import shows to be an original's heirs.
-func (s *succession) madeFrom(o original, withPages, known []string) (ids []string) {
+// madeFrom returns the files that this import shows to be an original's heirs, and all that are still presumed to be.
+func (s *succession) madeFrom(o original, withPages, known []string) (ids []string, presumed presumptions) {
+	presumed = presumptions{}
+	presume := func(trait string, heirs ...string) {
+		if !s.isCommon[trait] {
+			presumed[trait] = append(presumed[trait], heirs...)
+		}
+	}
+	for trait, heirs := range o.Presumed {
+		presume(trait, s.follow(o.id, heirs)...)
+	}
 	holders := s.holders[o.Mark]
 	if !o.Gone || !slices.ContainsFunc(holders, func(id string) bool { return !s.isFirstSeen(id) }) { // or else they are a copy's
-		ids = slices.DeleteFunc(slices.Clone(withPages), func(id string) bool { return s.marks[id] == o.Mark })
+		ids = slices.DeleteFunc(slices.Clone(withPages), func(id string) bool { return s.marks[id] == o.Mark || s.sharesOnlyForm(o, id) })
 		// Of two that come together, either may be the copy. More are a template's.
 		if len(holders) < manyFiles && (!o.isFresh || len(holders) == 2) {
 			for _, id := range holders {
-				if s.isHere(id) && s.hasChanged(id) && !s.isReceiver[id] {
+				switch {
+				case !s.isHere(id) || !s.hasChanged(id) || s.isReceiver[id]:
+				case stem(id) == stem(o.id) && path.Dir(id) != path.Dir(o.id): // as with the first few of a blank form
+					presume(o.Mark, id)
+				default:
 					ids = append(ids, id)
 				}
 			}
 		}
 	}
-	return append(ids, s.names.namedAfter(o, slices.Concat(known, ids))...)
+	ids = append(ids, s.names.namedAfter(o)...)
+	for _, id := range s.names.namedElsewhere(o, slices.Concat(known, ids, presumed.all())) {
+		if !slices.Contains(ids, id) {
+			presume(sharedName(o.id, id), id)
+		}
+	}
+	return ids, presumed
+}
+
+// sharesOnlyForm reports whether a file in another folder has none but common pages of an original, and no rare name of it.
+func (s *succession) sharesOnlyForm(o original, id string) bool {
+	tells := func(page uint64) bool {
+		return !s.isCommon[pageTrait(page)] && slices.Contains(s.pages[id].Hashes, page)
+	}
+	return path.Dir(id) != path.Dir(o.id) && !slices.ContainsFunc(o.Pages, tells) &&
+		(stem(id) != stem(o.id) || s.isCommon[sharedName(o.id, id)])
 }
 
 // heirsOfFresh returns the heirs of the files without text that are new at their ids.
-func (s *succession) heirsOfFresh() map[string][]string {
-	fresh, heirs := map[string]Textless{}, map[string][]string{}
+func (s *succession) heirsOfFresh() (map[string][]string, map[string]presumptions) {
+	fresh, heirs, presumed := map[string]Textless{}, map[string][]string{}, map[string]presumptions{}
 	for id, mark := range s.marks {
 		if s.hasChanged(id) {
 			fresh[id] = Textless{Mark: mark, Pages: s.pagesToStore(id)}
@@ -179,9 +230,9 @@ func (s *succession) heirsOfFresh() map[string][]string {
 	}
 	withPages := s.findConverted(fresh, manyFiles)
 	for id, entry := range fresh {
-		heirs[id] = s.madeFrom(original{entry, id, true}, withPages[id], nil)
+		heirs[id], presumed[id] = s.madeFrom(original{entry, id, true}, withPages[id], nil)
 	}
-	return heirs
+	return heirs, presumed
 }
 
 func withTheirHeirs(ids []string, heirs map[string][]string) []string {
@@ -207,8 +258,32 @@ func (s *succession) bequeath(from string, heirs []string) {
 	}
 }
 
+// fit returns as many of a file's heirs as its entry has room for, and bequeaths to the others.
+func (s *succession) fit(id string, heirs []string) []string {
+	heirs, size := besides(id, heirs), 0
+	for i, heir := range heirs {
+		if size += len(heir); size > mostHeirBytes {
+			s.bequeath(id, heirs[i:])
+			return heirs[:i]
+		}
+	}
+	return heirs
+}
+
+func (s *succession) recordPresumed(id string, presumed presumptions, heirs map[string][]string) {
+	kept := map[string][]string{}
+	for _, trait := range slices.Sorted(maps.Keys(presumed)) {
+		if ids := s.fit(id, withTheirHeirs(presumed[trait], heirs)); len(ids) > 0 {
+			kept[trait] = ids
+		}
+	}
+	if s.changes[id] != nil || !maps.EqualFunc(kept, s.before[id].Presumed, slices.Equal) {
+		s.change(id).Presumed = kept
+	}
+}
+
 func (s *succession) record(id string, heirs []string) {
-	if heirs = besides(id, heirs); s.changes[id] != nil || !slices.Equal(heirs, s.before[id].Heirs) {
+	if heirs = s.fit(id, heirs); s.changes[id] != nil || !slices.Equal(heirs, s.before[id].Heirs) {
 		s.change(id).Heirs = heirs
 	}
 }
@@ -219,6 +294,7 @@ func (s *succession) recordGone(id string, heirs []string) {
 		return
 	}
 	s.record(id, heirs)
+	s.recordPresumed(id, nil, nil)
 	if folders := besides(path.Dir(id), s.names.foldersOf(id, s.before[id])); !slices.Equal(folders, s.before[id].Folders) {
 		s.change(id).Folders = folders
 	}

@@ -94,8 +94,8 @@ func (n *nameIndex) foldersOf(id string, entry Textless) []string {
 	return folders
 }
 
-// namedAfter returns the files whose names say that they are made from an original, which has some heirs already.
-func (n *nameIndex) namedAfter(o original, heirs []string) (ids []string) {
+// namedAfter returns the files in an original's folder whose names say that they are made from it.
+func (n *nameIndex) namedAfter(o original) (ids []string) {
 	if !n.lendsName(o.id, o.Textless) {
 		return nil
 	}
@@ -107,18 +107,18 @@ func (n *nameIndex) namedAfter(o original, heirs []string) (ids []string) {
 			}
 		}
 	}
-	if o.Gone && isEditable(o.id) {
-		return ids
-	}
-	return append(ids, n.namedElsewhere(o, slices.Concat(heirs, ids))...)
+	return ids
 }
 
-// namedElsewhere returns the new files that end like an original as no unrelated file does. Two names are always enough
-// for one that the last import found.
+// namedElsewhere returns the new files that end like an original as no unrelated file does. Unless they are common, two
+// names are enough for one that the last import found.
 func (n *nameIndex) namedElsewhere(o original, heirs []string) (ids []string) {
+	if !n.lendsName(o.id, o.Textless) || o.Gone && isEditable(o.id) {
+		return nil
+	}
 	for i, ending := range endings(o.id) {
-		tells := i == 1 && !o.isFresh && !o.Gone
-		if !tells && len(n.bearers[ending]) >= manyFiles {
+		tells := i > 0 && !o.isFresh && !o.Gone
+		if n.isCommon[ending] {
 			continue
 		}
 		for _, id := range n.newcomers[ending] {

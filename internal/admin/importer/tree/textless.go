@@ -35,6 +35,8 @@ type Textless struct {
 	Copy bool `json:"copy,omitempty"`
 	// Heirs is the files that seem to be made from this one. They get its restrictions when it goes.
 	Heirs []string `json:"heirs,omitempty"`
+	// Presumed has the heirs in other folders that only a trait speaks for, by that trait. They lapse if it becomes common.
+	Presumed map[string][]string `json:"presumed,omitempty"`
 	// Owed is the earlier ids whose restrictions have yet to be carried here, since an import's key could not.
 	Owed []string `json:"owed,omitempty"`
 	// Gone says that the file has left the id, and Moved that it was found elsewhere.
@@ -80,6 +82,14 @@ func isConvertible(name string) bool {
 	return err == nil && info.Mode().IsRegular()
 }
 
+// Convertible returns the files that no import reads, and that could be turned into documents.
+func (t *Tree) Convertible() (files []source.TextFile) {
+	for _, id := range slices.Sorted(maps.Keys(t.unsupported)) {
+		files = append(files, source.TextFile{ID: id, Path: t.unsupported[id]})
+	}
+	return files
+}
+
 func isPicture(name string) bool {
 	return slices.Contains([]string{".tif", ".tiff", ".jpg", ".jpeg", ".png"}, loose(path.Ext(name)))
 }
@@ -100,6 +110,8 @@ type textlessMatcher struct {
 	changes map[string]*Textless
 	// marks has the import's files without text.
 	marks map[string]string
+	// isCommon is what findCommon returns.
+	isCommon map[string]bool
 	// pages has all scanned pages of the files that have changed. converted is what findConverted returns.
 	pages     map[string]extract.Scans
 	converted map[string][]string
@@ -155,8 +167,8 @@ func (m *matcher) matchTextless(ctx context.Context) (_ *textlessMatcher, err er
 	x.readPages()
 	x.converted = x.findConverted(x.before, math.MaxInt)
 	x.left = x.findLeft()
-	x.matchByMark(x.left)
-	x.matchByName(x.left)
+	x.isCommon = x.findCommon()
+	x.matchByMarkAndName()
 	x.matchByPages(x.left)
 	x.matchOtherHosts()
 	for _, id := range x.left {
@@ -216,9 +228,28 @@ func (x *textlessMatcher) carry(from, to string, exact bool) {
 	x.givers[to], x.hasMoved[from] = append(x.givers[to], from), true
 }
 
+// matchByMarkAndName begins with the rare marks, which show what has become of the folders.
+func (x *textlessMatcher) matchByMarkAndName() {
+	if len(x.left) == 0 {
+		return
+	}
+	var rare, common []string
+	for _, id := range x.left {
+		if x.isCommon[x.before[id].Mark] {
+			common = append(common, id)
+		} else {
+			rare = append(rare, id)
+		}
+	}
+	x.matchByMark(rare, func(Move) bool { return false })
+	folders := x.newTurnover()
+	x.matchByMark(common, folders.isChance)
+	x.matchByName(x.left, folders)
+}
+
 // matchByMark finds the files that are only renamed, or were copied before an earlier import. That is always a guess,
 // since unrelated files have the bytes of one logo or blank form.
-func (x *textlessMatcher) matchByMark(left []string) {
+func (x *textlessMatcher) matchByMark(left []string, isChance func(Move) bool) {
 	arrivals, copies := map[string][]string{}, map[string][]string{}
 	for _, id := range slices.Sorted(maps.Keys(x.marks)) {
 		switch mark := x.marks[id]; {
@@ -244,6 +275,9 @@ func (x *textlessMatcher) matchByMark(left []string) {
 			continue
 		}
 		for _, to := range nearestTo(from, arrivals[entry.Mark]) {
+			if isChance(Move{from, to}) {
+				continue
+			}
 			x.carry(from, to, false)
 			x.isReceiver[to] = true
 			if spare := len(arrivals[entry.Mark]) - leavers[entry.Mark]; spare > 0 || spare == 0 && !entry.Gone { // or else it may be one that is deleted
@@ -259,7 +293,7 @@ func (x *textlessMatcher) matchByMark(left []string) {
 }
 
 // matchByName finds the files that were changed as they moved, such as by OCR. The name must tell as in score.
-func (x *textlessMatcher) matchByName(left []string) {
+func (x *textlessMatcher) matchByName(left []string, folders *turnover) {
 	left = slices.DeleteFunc(slices.Clone(left), func(id string) bool { return x.hasMoved[id] || x.before[id].Gone || x.isHere(id) })
 	if len(left) == 0 {
 		return
@@ -277,6 +311,9 @@ func (x *textlessMatcher) matchByName(left []string) {
 	for _, from := range left {
 		beside := x.inRenamedFolder(from, arrivals[stem(from)], mayBeRenamed)
 		for _, to := range nearestTo(from, arrivals[stem(from)]) {
+			if x.isCommon[sharedName(from, to)] && !folders.goesWithFolder(Move{from, to}) {
+				continue
+			}
 			if namesakes[stem(from)]+x.namesakes[stem(from)] == 1 || commonEnd(from, to) > 1 || slices.Contains(beside, to) {
 				x.carry(from, to, false)
 			}
