@@ -4,7 +4,7 @@ Releases up to 0.1.2 marked whole sentences and rows, and erased the text. A mar
 So a clause of 100 letters looks the same as a row whose remark has 90. A new sentence of 90 letters may be that remark or innocent, and
 no rule can both keep the one out and serve the other.
 
-Today's marks have kinds of their own. An earlier one is in doubt until a load brings its text, or an operator says `--reinstate-unknown`.
+Today's marks have kinds of their own. An earlier one is in doubt until a load brings its text, or an operator says `--end-doubt`.
 Until then, loads and puts have one rule: every sentence or cell that the document doesn't serve already is doubted, but for figures and states.
 So is a bare vector, unless another has stayed the same. If only the mark of a chunk is left, and its sentences have been learned, only short sentences are.
 

@@ -38,7 +38,9 @@ Only what differs is written, so the same command also finishes an interrupted i
 	cmd.Flags().BoolVar(&options.Folders, "folders", false, "put a folder's files in Picket folders that mirror its tree")
 	cmd.Flags().BoolVar(&options.Reinstate, "reinstate", false, "serve the retracted text that the files have")
 	cmd.Flags().BoolVar(&options.ReinstateUnknown, "reinstate-unknown", false,
-		"let these and later files bring new text that might be what was erased without full fingerprints; known text needs --reinstate")
+		"as --reinstate, and let later files bring any retracted text that was erased without fingerprints")
+	cmd.Flags().BoolVar(&options.EndDoubt, "end-doubt", false,
+		"from now on, serve these files' new text that only might be what an earlier release retracted")
 	cmd.Flags().StringVar(&options.Tree.As, "as", "", "the `name` of a folder or text file that is new to the cluster, in place of its own")
 	cmd.Flags().BoolVar(&options.Tree.Moved, "moved", false, "take a folder or text file for the one of its name that was imported from elsewhere")
 	maxRemovals := cmd.Flags().Int("max-removals", 0, "withdraw up to this many documents whose files are gone, even if a disk seems to be missing")

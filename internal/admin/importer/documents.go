@@ -25,8 +25,8 @@ type loader struct {
 	*session
 	input     *input
 	reinstate bool
-	// reinstateUnknown is Options.ReinstateUnknown.
-	reinstateUnknown bool
+	// endDoubt is Options.EndDoubt.
+	endDoubt bool
 	// onlyExpiries is set once the import has failed, and may do no more than restrict.
 	onlyExpiries bool
 	// done is by the items' order. Each batch touches only its own.
@@ -219,8 +219,8 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 		},
 	}
 	if l.reinstate {
-		req.Load.ReinstateThrough, req.Load.ReinstateUnknown = l.input.began, l.reinstateUnknown
-	} else if l.reinstateUnknown {
+		req.Load.ReinstateThrough, req.Load.ReinstateUnknown = l.input.began, l.endDoubt
+	} else if l.endDoubt {
 		req.Load.ReinstateUnknownThrough = l.input.began
 	}
 	for _, e := range entries {

@@ -33,7 +33,9 @@ type Options struct {
 	Folders bool
 	// Reinstate serves the retracted text that the files have, if it was retracted before the import began.
 	Reinstate bool
-	// ReinstateUnknown lifts for good the retractions whose text was erased without fingerprints, and no others.
+	// EndDoubt lifts for good the retractions whose text was erased without fingerprints, and no others.
+	EndDoubt bool
+	// ReinstateUnknown is both of those.
 	ReinstateUnknown bool
 	Tree             tree.Options
 	// Progress may be nil.
@@ -85,7 +87,8 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	if err != nil {
 		return nil, s.explain(err)
 	}
-	l := &loader{session: s, input: in, reinstate: options.Reinstate, reinstateUnknown: options.ReinstateUnknown}
+	l := &loader{session: s, input: in}
+	l.reinstate, l.endDoubt = options.Reinstate || options.ReinstateUnknown, options.EndDoubt || options.ReinstateUnknown
 	l.staleFiles = staleFiles{stale: map[string]age.Stale{}, heldAsStale: map[string]bool{}}
 	l.report = Report{Permissions: in.rules.Len(), Warnings: in.warnings}
 	if err := l.load(ctx); err != nil {

@@ -66,7 +66,7 @@ func describeHeld(held []HeldDocument) string {
 	}
 	return listUnder("Held back, for retracted text. To serve it again, import the file with --reinstate:", retracted) +
 		listUnder("Held back: new text that can't be told from what an earlier release retracted. "+
-			"Check that the file has none of that, and import it once with --reinstate-unknown:", doubted) +
+			"Check that the file has none of that, and import it once with --end-doubt:", doubted) +
 		listUnder("Held back: a later expiry, or none. To give it, use picket expire:", expiring)
 }
 

@@ -195,7 +195,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		w.unseen = append(w.unseen, strconv.Quote(p.Id))
 	case p.Revives && !p.Reinstate:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has text that was retracted from it, or might be, so the put needs reinstate"+
-			" (one load with reinstate_unknown ends a doubt that an earlier release has left)", p.Id))
+			" (one load with reinstate_unknown_through ends a doubt that an earlier release has left)", p.Id))
 	default:
 		next.Number, next.Written = max(latest.Number, w.usedThrough)+1, w.tx.Revision()
 		if next.Held, next.FirstWritten = p.Kept, latest.FirstWritten; latest.Number == 0 {
