@@ -132,8 +132,8 @@ func isBesideCurrency(text string, start, end int32) bool {
 	return followsSign(text[:start]) || precedesSign(text[end:])
 }
 
-// figures is a number in a statement, where a loss has a minus or brackets.
-const figures = `(?:[-−–]?\.?\d(?:[\d.,` + spaces + `]*\d)?|\(\d[\d.,` + spaces + `]*\))`
+// figures is a number in a statement, where a loss has a minus or brackets. An item's number or a year in brackets is none.
+const figures = `(?:[-−–]?\.?\d(?:[\d.,` + spaces + `]*\d)?|\((?:\d{3}|\d{5,}|\d+(?:[.,` + spaces + `]\d+)+)\))`
 
 var firstFigures, lastFigures = regexp.MustCompile(`^` + figures), regexp.MustCompile(figures + `$`)
 
