@@ -16,6 +16,8 @@ const (
 	adjoining = ' '
 	// maxPiece bounds the words in a piece of a longer identifier, unless the piece is a whole name in a path or a link.
 	maxPiece = 8
+	// maxEnding bounds the words that may follow a longer piece in a name, as in _signed(2).tar.gz.
+	maxEnding = 4
 	// leastDump is how many codes, with the same mark between each, make a dump such as 3f:a0:9c:... It is one
 	// identifier, as 1.4.2 is. Its pieces would be seven terms for every three bytes.
 	leastDump = 13
@@ -225,24 +227,16 @@ func appendIdentifiers(occurrences []occurrence, ws []word, first, last int) []o
 			}
 		}
 		if last-from >= maxPiece && (from == first || ws[from].isJoinedBy(pathMarks)) {
-			stem, end := nameEnds(ws[:last+1], from)
-			for to := max(stem, from+maxPiece); to <= end; to++ {
+			end := from
+			for end < last && !ws[end+1].isJoinedBy(pathMarks) {
+				end++
+			}
+			for to := max(end-maxEnding, from+maxPiece); to <= end; to++ {
 				add(from, to)
 			}
 		}
 	}
 	return occurrences
-}
-
-// nameEnds returns the last word of the name that starts at a word of a path, without and with up to two extensions.
-func nameEnds(chain []word, from int) (stem, end int) {
-	for end = from; end+1 < len(chain) && !chain[end+1].isJoinedBy(pathMarks); {
-		end++
-	}
-	for stem = end; stem > max(from, end-2) && chain[stem].joiner == '.' && extensions[chain[stem].exact]; {
-		stem--
-	}
-	return stem, end
 }
 
 // compound makes the words from first to last one term.

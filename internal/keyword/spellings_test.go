@@ -52,6 +52,15 @@ func TestAnIdentifierOfAnyLengthIsFoundInANameOrALink(t *testing.T) {
 	}
 }
 
+func TestALongIdentifierIsFoundBeforeWhateverAShortOneIs(t *testing.T) {
+	for parts := 1; parts <= 20; parts++ {
+		id := "LKM" + strings.Repeat("-A1", parts)
+		for _, ending := range []string{".dwg", "(1).pdf", "_signed.pdf", "_signed(2).tar.gz"} {
+			requireFound(t, [][2]string{{id, "[" + id + "]" + ending}})
+		}
+	}
+}
+
 func TestASumsTenthsAndAListsItemsAreFound(t *testing.T) {
 	requireFound(t, [][2]string{
 		{"$1,250.5", "We paid $[1,250.50]."}, {"1250.50", "[1,250.5] or [1.250,50]"}, {"12.5", "£[12.50] or [12.50] €"},
