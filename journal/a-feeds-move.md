@@ -36,6 +36,15 @@ If a load also replaces the old id, the new id may have the text from before or 
 A move that was named before passes on more only if the new id gains text of the old id's own givers. Otherwise a footer that
 is added to all documents would run down every old shift. A shift in a feed's very first load can't be told from a chain.
 
+## Which walls leave with a shifted text
+
+| option | why not, or why |
+| --- | --- |
+| Send the copies in reverse order | A swap has no such order, and a repeat spreads each wall by one more id |
+| Read every old id before the request | The same at each repeat, and at the end of each batch |
+| Carry nothing at a repeat | A wall that goes up while the import runs is lost |
+| **Note what each slot was before the newcomer's copy** | Order, batches and repeats don't matter. Any other closing of the slot binds both texts |
+
 ## Who may read the new id
 
 | option | why not, or why |

@@ -43,10 +43,18 @@ type Change struct {
 	IsUnread bool
 	// Givers is the ids that the load names for it.
 	Givers []string
+	// Namings is by giver.
+	Namings map[string]Naming
+	// FirstID is the stored document's, if that has ever moved.
+	FirstID string
 }
 
 // Gains returns the sentences that are new to the document.
 func (c Change) Gains() fingerprint.Passages { return c.After.Passages.Without(c.Before.Passages) }
+
+func (c Change) isReplaced() bool {
+	return len(c.Before.Passages) > 0 && !c.After.hasHalfOf(c.Before.Passages)
+}
 
 type verdict int
 
@@ -104,6 +112,10 @@ func (l *Load) judge(from, to string) verdict {
 
 func (l *Load) compare(from, to string) verdict {
 	old, taken := l.changes[from], l.changes[to].After
+	if l.HasParted(from, to) && !old.isReplaced() &&
+		!l.isGiven(from, l.changes[to].Gains().Without(old.Before.Passages), map[string]bool{}) {
+		return shifted
+	}
 	isFramed := l.isFramedShift(from, to)
 	if !isFramed && !hasLeft(old, taken) {
 		return carried

@@ -8,4 +8,4 @@
   A new id is compared too if the import refiles its old id, or merges another into that.
 - **Test.** `TestAMergeIsComparedWithTheRowsAndTheTextThatComeWithIt`.
 - **Cost.** The import's own grants come later and don't count, so filing the old id in a folder that is new closes the host. A footer that both ids
-  gain is taken for merged text, unless five other documents have it. `picket lift` lists both.
+  gain is taken for merged text, unless five other documents have all that they share. `picket lift` lists both.

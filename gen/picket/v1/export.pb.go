@@ -500,9 +500,11 @@ type StoredDocument struct {
 	// With document_ids, unless it is retracted: a hash of what a load last sent.
 	Digest []byte `protobuf:"bytes,31,opt,name=digest,proto3" json:"digest,omitempty"`
 	// With whole_sketches: a short hash of all its words.
-	WordsDigest   []byte `protobuf:"bytes,36,opt,name=words_digest,json=wordsDigest,proto3" json:"words_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WordsDigest []byte `protobuf:"bytes,36,opt,name=words_digest,json=wordsDigest,proto3" json:"words_digest,omitempty"`
+	// The new ids that a feed has given to earlier versions.
+	EarlierMovedTo []string `protobuf:"bytes,40,rep,name=earlier_moved_to,json=earlierMovedTo,proto3" json:"earlier_moved_to,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredDocument) Reset() {
@@ -689,6 +691,13 @@ func (x *StoredDocument) GetWordsDigest() []byte {
 	return nil
 }
 
+func (x *StoredDocument) GetEarlierMovedTo() []string {
+	if x != nil {
+		return x.EarlierMovedTo
+	}
+	return nil
+}
+
 // Some sentences that went from one file to another, or were copied. If they come back, they bring that file's restrictions.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -796,7 +805,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\x9e\x06\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xc8\x06\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -822,7 +831,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"skipped_by\x18\x1a \x03(\tR\tskippedBy\x12$\n" +
 	"\x0emoved_whole_to\x18\x1e \x03(\tR\fmovedWholeTo\x12\x16\n" +
 	"\x06digest\x18\x1f \x01(\fR\x06digest\x12!\n" +
-	"\fwords_digest\x18$ \x01(\fR\vwordsDigestB\x11\n" +
+	"\fwords_digest\x18$ \x01(\fR\vwordsDigest\x12(\n" +
+	"\x10earlier_moved_to\x18( \x03(\tR\x0eearlierMovedToB\x11\n" +
 	"\x0f_source_version\"^\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

@@ -435,6 +435,17 @@ func (m *StoredDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EarlierMovedTo) > 0 {
+		for iNdEx := len(m.EarlierMovedTo) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EarlierMovedTo[iNdEx])
+			copy(dAtA[i:], m.EarlierMovedTo[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierMovedTo[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.WordsDigest) > 0 {
 		i -= len(m.WordsDigest)
 		copy(dAtA[i:], m.WordsDigest)
@@ -953,6 +964,12 @@ func (m *StoredDocument) SizeVT() (n int) {
 	l = len(m.WordsDigest)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.EarlierMovedTo) > 0 {
+		for _, s := range m.EarlierMovedTo {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2649,6 +2666,38 @@ func (m *StoredDocument) UnmarshalVT(dAtA []byte) error {
 			if m.WordsDigest == nil {
 				m.WordsDigest = []byte{}
 			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierMovedTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierMovedTo = append(m.EarlierMovedTo, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -554,9 +554,13 @@ type CopyRestrictions struct {
 	// it loses the readers that the old one lacks.
 	Named bool `protobuf:"varint,8,opt,name=named,proto3" json:"named,omitempty"`
 	// Text comes from the old id, so the new one loses those readers even if the move was named before, or isn't named at all.
-	Anew          bool `protobuf:"varint,12,opt,name=anew,proto3" json:"anew,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Anew bool `protobuf:"varint,12,opt,name=anew,proto3" json:"anew,omitempty"`
+	// Where ids are shifted or swapped: the version of the new id's document, whose text is leaving for another id.
+	ReplacedVersion uint64 `protobuf:"varint,13,opt,name=replaced_version,json=replacedVersion,proto3" json:"replaced_version,omitempty"`
+	// The version of the old id's document whose text moves. What copies with that replaced_version have closed stays behind.
+	ShiftedVersion uint64 `protobuf:"varint,14,opt,name=shifted_version,json=shiftedVersion,proto3" json:"shifted_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CopyRestrictions) Reset() {
@@ -650,6 +654,20 @@ func (x *CopyRestrictions) GetAnew() bool {
 		return x.Anew
 	}
 	return false
+}
+
+func (x *CopyRestrictions) GetReplacedVersion() uint64 {
+	if x != nil {
+		return x.ReplacedVersion
+	}
+	return 0
+}
+
+func (x *CopyRestrictions) GetShiftedVersion() uint64 {
+	if x != nil {
+		return x.ShiftedVersion
+	}
+	return 0
 }
 
 // A change that would open access, and waits for someone to lift it.
@@ -3178,7 +3196,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"\xeb\x01\n" +
+	"\x06change\"\xbf\x02\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -3188,7 +3206,9 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\brefilled\x18\x06 \x01(\bR\brefilled\x12!\n" +
 	"\ffrom_version\x18\a \x01(\x04R\vfromVersion\x12\x14\n" +
 	"\x05named\x18\b \x01(\bR\x05named\x12\x12\n" +
-	"\x04anew\x18\f \x01(\bR\x04anew\"\x97\x02\n" +
+	"\x04anew\x18\f \x01(\bR\x04anew\x12)\n" +
+	"\x10replaced_version\x18\r \x01(\x04R\x0freplacedVersion\x12'\n" +
+	"\x0fshifted_version\x18\x0e \x01(\x04R\x0eshiftedVersion\"\x97\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +

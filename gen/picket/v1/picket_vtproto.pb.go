@@ -354,6 +354,16 @@ func (m *CopyRestrictions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShiftedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShiftedVersion))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.ReplacedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedVersion))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Anew {
 		i--
 		if m.Anew {
@@ -3129,6 +3139,12 @@ func (m *CopyRestrictions) SizeVT() (n int) {
 	if m.Anew {
 		n += 2
 	}
+	if m.ReplacedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedVersion))
+	}
+	if m.ShiftedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShiftedVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5065,6 +5081,44 @@ func (m *CopyRestrictions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Anew = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedVersion", wireType)
+			}
+			m.ReplacedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShiftedVersion", wireType)
+			}
+			m.ShiftedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShiftedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,7 @@ import (
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/store/permissions"
 	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/wire"
@@ -155,12 +156,15 @@ func (c *catchUp) forwardToTakers(ctx context.Context) (err error) {
 
 // copier returns a batcher of the changes that copyOf makes.
 func (c *catchUp) copier(ctx context.Context) *batcher[*picketv1.PermissionChange] {
-	return &batcher[*picketv1.PermissionChange]{send: func(changes []*picketv1.PermissionChange) error {
+	write := func(changes []*picketv1.PermissionChange) error {
 		req, err := (&picketv1.WritePermissionsRequest{Changes: changes, AllowUnknown: true, KeepWalls: true}).MarshalVT()
 		if err == nil {
 			_, err = send(ctx, c.Session, token.Permissions, operator.Write{Bulk: true}, &wire.PermissionCommand{Request: req, MayLift: true})
 		}
 		return err
+	}
+	return &batcher[*picketv1.PermissionChange]{send: func(changes []*picketv1.PermissionChange) error {
+		return refusal.InHalves(changes, write)
 	}, size: func(*picketv1.PermissionChange) int { return batchBytes / copiesAWrite }}
 }
 

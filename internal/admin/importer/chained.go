@@ -41,9 +41,9 @@ func (l *loader) movesWithin(stored map[string]*picketv1.StoredDocument, inInput
 
 // readChanges reads the documents of some moves, and those that their old ids take text from.
 func (l *loader) readChanges(ctx context.Context, moves []tree.Move) (*succession.Load, error) {
-	involved, changes := map[string]bool{}, map[string]succession.Change{}
+	involved := map[string]bool{}
 	if len(moves) == 0 {
-		return succession.New(changes), nil
+		return loadOf(nil), nil
 	}
 	for _, m := range moves {
 		for _, id := range slices.Concat([]string{m.From, m.To}, l.input.giversOf(m.From), l.unnamed[m.From]) {
@@ -51,10 +51,15 @@ func (l *loader) readChanges(ctx context.Context, moves []tree.Move) (*successio
 		}
 	}
 	texts, err := l.textChanges(ctx, involved)
+	return loadOf(texts), err
+}
+
+func loadOf(texts map[string]textChange) *succession.Load {
+	changes := map[string]succession.Change{}
 	for id, text := range texts {
 		changes[id] = text.Change
 	}
-	return succession.New(changes), err
+	return succession.New(changes)
 }
 
 // findChained returns the moves that two or more of an import's make together: a's text comes to b, and from there to
@@ -88,8 +93,9 @@ func (l *loader) textChanges(ctx context.Context, ids map[string]bool) (map[stri
 	if err != nil {
 		return nil, err
 	}
-	texts := map[string]textChange{}
+	texts, records := map[string]textChange{}, map[string]*picketv1.StoredDocument{}
 	for _, doc := range stored {
+		records[doc.GetId()] = doc
 		before := succession.Text{
 			Passages: fingerprint.ParsePassages(doc.GetSketch()), Sketch: fingerprint.ParseSketch(doc.GetSketch()), Digest: doc.GetDigest(),
 			WordsDigest: doc.GetWordsDigest(),
@@ -103,6 +109,14 @@ func (l *loader) textChanges(ctx context.Context, ids map[string]bool) (map[stri
 	for id := range ids {
 		text := texts[id]
 		text.Givers = slices.Concat(l.input.giversOf(id), l.unnamed[id])
+		text.FirstID, text.Namings = records[id].GetFirstId(), map[string]succession.Naming{}
+		for _, from := range text.Givers {
+			if slices.Contains(nextIDs(records[from]), id) {
+				text.Namings[from] = succession.Present
+			} else if records[id] != nil && slices.Contains(records[from].GetEarlierMovedTo(), id) {
+				text.Namings[from] = succession.Earlier
+			}
+		}
 		texts[id], changes[id] = text, text.Change
 	}
 	known := succession.New(changes)

@@ -14,9 +14,6 @@ import (
 // A feed may name an old id every night, long after another document has taken it. So naming it again says nothing, and
 // only the text shows that more has come from there.
 
-// closer is how much more like an old id's text a document must become, if it gains none of its sentences as they stand.
-const closer = 0.15
-
 // findFreshText returns the stated moves between stored documents whose new id is about to gain text that the old one has.
 func (l *loader) findFreshText(ctx context.Context, stored map[string]*picketv1.StoredDocument) (map[tree.Move]bool, error) {
 	fresh, involved := map[tree.Move]bool{}, map[string]bool{}
@@ -28,6 +25,9 @@ func (l *loader) findFreshText(ctx context.Context, stored map[string]*picketv1.
 		for _, from := range earlier {
 			if old := stored[from]; from != to && old != nil && !old.GetRetracted() && !slices.Contains(old.GetMovedWholeTo(), to) {
 				fresh[tree.Move{From: from, To: to}], involved[from], involved[to] = true, true, true
+				for _, giver := range l.input.giversOf(from) {
+					involved[giver] = true
+				}
 			}
 		}
 	}
@@ -35,10 +35,11 @@ func (l *loader) findFreshText(ctx context.Context, stored map[string]*picketv1.
 		return fresh, nil
 	}
 	texts, err := l.textChanges(ctx, involved)
+	changes := loadOf(texts)
 	for move := range fresh {
 		first, hostsFirst := stored[move.From].GetFirstId(), stored[move.To].GetFirstId()
 		isReused := first != "" && hostsFirst != "" && first != hostsFirst // ids have been shifted
-		fresh[move] = texts[move.To].takesFrom(texts[move.From], isReused)
+		fresh[move] = texts[move.To].takesFrom(texts[move.From], isReused || changes.HasParted(move.From, move.To))
 	}
 	if err != nil {
 		return nil, err
@@ -49,16 +50,18 @@ func (l *loader) findFreshText(ctx context.Context, stored map[string]*picketv1.
 // stockAmong is how many other documents of the input must have a sentence for it to say nothing of where it came from.
 const stockAmong = 5
 
-// dropStockSentences judges some fresh moves again, without the sentences that many documents have.
+// dropStockSentences judges some fresh moves again, without the sentences that many documents have. All that the
+// two ids share must be such: those documents may only quote an old id that still has what it gave before.
 func (l *loader) dropStockSentences(ctx context.Context, fresh map[tree.Move]bool, texts map[string]textChange) error {
 	shared, others := map[tree.Move]fingerprint.Passages{}, map[uint32]int{}
 	for move, isFresh := range fresh {
 		old := texts[move.From]
 		has := old.Before.Passages.Union(old.After.Passages)
 		// Most of a document is no stock sentence, however many copies it has.
-		if taken := texts[move.To].Gains().Among(has); isFresh && !old.isUnreachable && len(taken) > 0 && 2*len(taken) <= len(has) {
-			shared[move] = taken
-			for _, sentence := range taken {
+		common := texts[move.To].After.Passages.Among(has)
+		if isFresh && !old.isUnreachable && texts[move.To].Gains().Count(has) > 0 && 2*len(common) <= len(has) {
+			shared[move] = common
+			for _, sentence := range common {
 				others[sentence] = 0
 			}
 		}
@@ -66,18 +69,24 @@ func (l *loader) dropStockSentences(ctx context.Context, fresh map[tree.Move]boo
 	if len(shared) == 0 {
 		return nil
 	}
-	isOther := func(id string) bool { _, isInvolved := texts[id]; return !isInvolved }
-	err := l.eachText(ctx, isOther, func(_ string, text succession.Text) {
+	count := func(_ string, text succession.Text) {
 		for _, sentence := range text.Passages {
 			if _, ok := others[sentence]; ok {
 				others[sentence]++
 			}
 		}
-	})
-	for move, taken := range shared {
-		host := texts[move.To]
-		fresh[move] = slices.ContainsFunc(taken, func(sentence uint32) bool { return others[sentence] < stockAmong }) ||
-			len(host.Gains()) > len(taken) && host.comesCloserTo(texts[move.From])
+	}
+	for id, text := range texts {
+		count(id, text.Before) // what these gain is in question
+	}
+	err := l.eachText(ctx, func(id string) bool { _, isInvolved := texts[id]; return !isInvolved }, count)
+	for move, common := range shared {
+		host, old := texts[move.To], texts[move.From]
+		isRare := func(sentence uint32) bool {
+			one := fingerprint.Passages{sentence}
+			return others[sentence]-host.Before.Passages.Count(one)-old.Before.Passages.Count(one) < stockAmong
+		}
+		fresh[move] = slices.ContainsFunc(common, isRare) || len(host.Gains().Without(common)) > 0 && host.ComesCloserTo(old.Before)
 	}
 	return err
 }
@@ -92,9 +101,5 @@ func (c textChange) takesFrom(old textChange, isReused bool) bool {
 	if 2*old.After.Passages.Count(old.Before.Passages) > len(old.Before.Passages) && !isReused && gains.Count(old.After.Passages) > 0 {
 		return true
 	}
-	return old.isUnreachable || gains.Count(old.Before.Passages) > 0 || c.comesCloserTo(old)
-}
-
-func (c textChange) comesCloserTo(old textChange) bool {
-	return c.After.Sketch.Likeness(old.Before.Sketch)-c.Before.Sketch.Likeness(old.Before.Sketch) >= closer
+	return old.isUnreachable || gains.Count(old.Before.Passages) > 0 || c.ComesCloserTo(old.Before)
 }

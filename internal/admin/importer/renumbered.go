@@ -34,6 +34,8 @@ type renumbering struct {
 	awaitsRefiling bool
 	// gainsNext says that the new id gains text that the input has at the old one.
 	gainsNext bool
+	// shiftedVersion and replacedVersion are as in CopyRestrictions.
+	shiftedVersion, replacedVersion uint64
 }
 
 // needsComparing reports whether a move brings text to an id whose readers were chosen for other text.
@@ -96,13 +98,23 @@ func (l *loader) joinMoves(
 		return nil, err
 	}
 	l.turns = orderOf(within, changes)
+	found = slices.DeleteFunc(found, func(r renumbering) bool { return r.isRefilled && !r.isFresh && changes.IsOver(r.From, r.To) })
+	leaving := map[string]uint64{}
 	for i, r := range found {
+		if r.isRefilled && !changes.TakesNext(r.From, r.To) {
+			leaving[r.From] = stored[r.From].GetVersion()
+			found[i].shiftedVersion = leaving[r.From]
+		}
 		found[i].gainsNext = r.isRefilled && changes.GainsNext(r.From, r.To)
 		found[i].awaitsRefiling = r.isInService && r.bringsText && l.hasRowsFor(found[i])
 	}
 	found = append(found, findChained(found, changes)...)
 	belated, err := l.findBelated(ctx, stored, found)
-	return append(found, belated...), err
+	found = append(found, belated...)
+	for i, r := range found {
+		found[i].replacedVersion = leaving[r.To]
+	}
+	return found, err
 }
 
 // hasRowsFor reports whether the import may have rows of the old id that were written for the text that moves.
@@ -180,6 +192,7 @@ func (r renumbering) copy(placed bool) *picketv1.CopyRestrictions {
 	return &picketv1.CopyRestrictions{
 		From: "doc:" + r.From, To: "doc:" + r.To, Placed: placed || r.isInService, Guessed: !r.isSole || r.isInService,
 		Vacated: !r.isRefilled, Refilled: r.isRefilled, Named: r.bringsText && (r.isFresh || !r.awaitsRefiling),
+		ShiftedVersion: r.shiftedVersion, ReplacedVersion: r.replacedVersion,
 		Anew: r.isFresh && !placed, // the grants that come in between are for the new text
 	}
 }

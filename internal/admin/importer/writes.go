@@ -159,7 +159,7 @@ func (s *session) writeInParts(ctx context.Context, batch []rules.Step) error {
 func (l *loader) copyRestrictions(
 	ctx context.Context, copies []*picketv1.CopyRestrictions,
 ) (changed []bool, err error) {
-	for batch := range slices.Chunk(copies, validate.MaxItems) {
+	send := func(batch []*picketv1.CopyRestrictions) error {
 		var changes []*picketv1.PermissionChange
 		for _, c := range batch {
 			changes = append(changes, &picketv1.PermissionChange{
@@ -171,9 +171,15 @@ func (l *loader) copyRestrictions(
 			err = l.recordCopies(ctx, changes)
 		}
 		if err != nil {
-			return changed, err
+			return err
 		}
 		changed = append(changed, resp.GetChanged()...)
+		return nil
+	}
+	for batch := range slices.Chunk(copies, validate.MaxItems) {
+		if err := refusal.InHalves(batch, send); err != nil {
+			return changed, err
+		}
 	}
 	return changed, nil
 }

@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/validate"
 	"larkmoor.example/picket/internal/wire"
@@ -92,12 +93,16 @@ func (r *repeater) repeat(ctx context.Context, s step) error {
 	if err := r.files.Err(); err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(changes, copiesAWrite) {
+	send := func(batch []*picketv1.PermissionChange) error {
 		request, err := (&picketv1.WritePermissionsRequest{Changes: batch, AllowUnknown: true}).MarshalVT()
 		if err != nil {
 			return err
 		}
-		if _, err := r.Send(ctx, token.Permissions, operator.Write{After: r.after}, &wire.PermissionCommand{Request: request}); err != nil {
+		_, err = r.Send(ctx, token.Permissions, operator.Write{After: r.after}, &wire.PermissionCommand{Request: request})
+		return err
+	}
+	for batch := range slices.Chunk(changes, copiesAWrite) {
+		if err := refusal.InHalves(batch, send); err != nil {
 			return err
 		}
 	}

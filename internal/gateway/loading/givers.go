@@ -66,7 +66,7 @@ func (l *load) findGivers() {
 			linked := slices.ContainsFunc(l.stored.links[pair{from, id}], func(link *wire.MoveRecord) bool {
 				return saysAsMuch(link.Kind) && !link.Belated
 			})
-			isRepeat := linked && !slices.Contains(l.put.MergedAgain, from) && (unchanged || l.hasAllOf(from))
+			isRepeat := linked && !slices.Contains(l.put.MergedAgain, from) && (unchanged || l.hasAllOf(from) || slices.Contains(l.parted, from))
 			if l.giver(from) != nil && !taken[from] && !isRepeat {
 				counted, taken[from] = append(counted, from), true
 			}

@@ -38,6 +38,8 @@ type load struct {
 	reinstates bool
 	// writes says that the plan makes a version.
 	writes bool
+	// parted has the old ids that other documents have moved to since, and that give this version nothing.
+	parted []string
 }
 
 func (l *load) plan(ctx context.Context) (step, error) {
@@ -319,6 +321,8 @@ func (l *load) write() step {
 	l.next.FirstId, l.writes = l.latest.GetFirstId(), true
 	switch {
 	case len(l.movedFrom) == 0 || l.staysItself():
+	case l.next.FirstId != "" && l.stored.isRepeat(l.movedFrom[0], l.doc.GetId()) && !slices.Contains(l.put.MergedAgain, l.movedFrom[0]):
+		// The old id may have another document by now.
 	case l.isPartOf(l.giver(l.movedFrom[0])), l.hasLittleOf(l.giver(l.movedFrom[0])):
 		l.next.RetractedSketch = nil // that of the whole would match the other parts
 	default:

@@ -34,6 +34,8 @@ func (l *load) findSecondMerges(ctx context.Context) error {
 	for _, from := range givers {
 		if takes(read.changes[from].Before) || l.first[from] != nil && takes(succession.TextOf(l.first[from].doc)) {
 			l.put.MergedAgain = append(l.put.MergedAgain, from)
+		} else if l.first[from] == nil && !l.stored.hasRetractions(from) && read.IsOwnEdit(from, l.doc.GetId()) {
+			l.parted = append(l.parted, from)
 		}
 	}
 	return err

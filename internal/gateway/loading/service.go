@@ -99,9 +99,9 @@ func (s Service) DescribeDocuments(
 	if resp.Awaited, err = s.awaitedMoves(ctx, req.GetDocumentIds(), found); err != nil {
 		return nil, err
 	}
-	var skippedBy, wholeTo map[string][]string
+	var skippedBy, wholeTo, earlierTo map[string][]string
 	if req.GetPrefix() == "" {
-		if skippedBy, wholeTo, err = s.addNamedMoves(ctx, found, resp); err != nil {
+		if skippedBy, wholeTo, earlierTo, err = s.addNamedMoves(ctx, found, resp); err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +114,7 @@ func (s Service) DescribeDocuments(
 	for id, v := range found.of {
 		doc := export.Describe(id, v)
 		doc.MovedTo, doc.FirstId, doc.Origin, doc.Sketch = v.MovedTo, v.FirstId, picketv1.Origin(v.Origin), v.Sketch
-		doc.AlsoMovedTo, doc.SkippedBy, doc.MovedWholeTo = v.AlsoMovedTo, skippedBy[id], wholeTo[id]
+		doc.AlsoMovedTo, doc.SkippedBy, doc.MovedWholeTo, doc.EarlierMovedTo = v.AlsoMovedTo, skippedBy[id], wholeTo[id], earlierTo[id]
 		if req.GetPrefix() == "" && !v.Retracted {
 			doc.Digest = v.Digest
 		}
@@ -131,10 +131,11 @@ func (s Service) DescribeDocuments(
 }
 
 // addNamedMoves gives each record that a feed has named in a moved_from, and not put since, a new id as its moved_to.
-// It returns the new ids that have skipped each, and those that got just its words. Belated moves go in resp.
+// It returns the new ids that have skipped each, those that got just its words, and those of its earlier versions.
+// Belated moves go in resp.
 func (s Service) addNamedMoves(
 	ctx context.Context, found records, resp *picketv1.DescribeDocumentsResponse,
-) (skippedBy, wholeTo map[string][]string, _ error) {
+) (skippedBy, wholeTo, earlierTo map[string][]string, _ error) {
 	req := &wire.GetRequest{}
 	for id, v := range found.of {
 		if v.Origin != wire.Version_ORIGIN_FILE && v.MovedTo == "" {
@@ -142,17 +143,18 @@ func (s Service) addNamedMoves(
 		}
 	}
 	if len(req.Prefixes) == 0 {
-		return nil, nil, nil
+		return nil, nil, nil, nil
 	}
-	skippedBy, wholeTo = map[string][]string{}, map[string][]string{}
+	skippedBy, wholeTo, earlierTo = map[string][]string{}, map[string][]string{}, map[string][]string{}
 	links, err := s.Backend.Read(ctx, req)
 	for _, op := range links.GetOps() {
 		var link wire.MoveRecord
 		if err := link.UnmarshalVT(op.GetValue()); err != nil {
-			return nil, nil, fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
+			return nil, nil, nil, fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
 		}
 		from, to, _ := keys.ParseLinkKey(op.GetKey())
-		if v := found.of[from]; isTakenMove(&link) && link.Last == v.Number {
+		switch v := found.of[from]; {
+		case isTakenMove(&link) && link.Last == v.Number:
 			if v.MovedTo != "" {
 				v.AlsoMovedTo = append(v.AlsoMovedTo, v.MovedTo)
 			}
@@ -160,13 +162,15 @@ func (s Service) addNamedMoves(
 			if len(link.TextDigests) == 1 && (!link.Doubted || bytes.Equal(link.TextDigests[0], v.TextDigest)) {
 				wholeTo[from] = append(wholeTo[from], to)
 			}
-		} else if link.Skipped && link.Last == v.Number {
+		case link.Skipped && link.Last == v.Number:
 			skippedBy[from] = append(skippedBy[from], to)
-		} else if link.Belated && link.Last == v.Number {
+		case link.Belated && link.Last == v.Number:
 			resp.Awaited = append(resp.Awaited, &picketv1.Transfer{From: from, To: to})
+		case isTakenMove(&link):
+			earlierTo[from] = append(earlierTo[from], to)
 		}
 	}
-	return skippedBy, wholeTo, err
+	return skippedBy, wholeTo, earlierTo, err
 }
 
 // readPage reads whole partitions from first on. The ids under a prefix are spread evenly over

@@ -88,6 +88,21 @@ func (r records) isRepeat(from, to string) bool {
 	return slices.ContainsFunc(r.links[pair{from, to}], isTakenMove)
 }
 
+func (r records) namingsOf(doc *picketv1.Document) map[string]succession.Naming {
+	namings := map[string]succession.Naming{}
+	for _, from := range giversOf(doc) {
+		for _, link := range r.links[pair{from, doc.GetId()}] {
+			if isTakenMove(link) && link.Last == r.of[from].GetNumber() {
+				namings[from] = succession.Present
+				break
+			} else if isTakenMove(link) {
+				namings[from] = succession.Earlier
+			}
+		}
+	}
+	return namings
+}
+
 // texts is some documents as they are stored, and as a request has them.
 type texts struct {
 	*succession.Load
@@ -103,7 +118,7 @@ func (s Service) readTexts(ctx context.Context, docs map[string]*picketv1.Docume
 	for id, doc := range docs {
 		group.Go(func() (err error) {
 			var old *picketv1.Document
-			change := succession.Change{Givers: giversOf(doc)}
+			change := succession.Change{Givers: giversOf(doc), Namings: stored.namingsOf(doc), FirstID: stored.of[id].GetFirstId()}
 			if doc != nil {
 				change.After = succession.TextOf(doc)
 			}

@@ -43,7 +43,17 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		w.mark(c.To)
 		return false
 	}
-	r := w.restrictionsOf(c.From)
+	w.copying = c
+	defer func() { w.copying = nil }()
+	r := w.restrictionsLeaving(c)
+	for _, s := range r.own {
+		if !w.protocol3 && isDocument(c.To) && (s.fact.Restricts() || s.pin != nil) {
+			w.countWall(c.To)
+		}
+	}
+	if w.err != nil {
+		return false
+	}
 	r.own, r.hearing = w.withoutGuessedGrants(c, r.own), heard
 	switch {
 	case w.protocol3:
@@ -201,6 +211,7 @@ func (w *writer) carryWallsOnly(original, to *slot) {
 }
 
 func (w *writer) saveCarried(before, after *slot, source string) (changed bool) {
+	w.noteFormer(before, after)
 	w.carrying = !w.protocol2
 	defer func() { w.carrying = false }()
 	w.notePin(after.key)
@@ -217,6 +228,7 @@ func (w *writer) carryKept(original, before *slot, source string) (changed bool)
 		w.saveCarried(before, after, source)
 	}
 	if original.strength() <= before.strength() {
+		w.noteFormer(before, before)
 		return false
 	}
 	if original.fact.Relation == keys.Level {

@@ -39,8 +39,13 @@ func (w *writer) findArrivals() (arrivals []arrival) {
 		if !w.isArrival(c) {
 			continue
 		}
-		a := arrival{change: i, to: c.To, readers: w.targets(c.From, keys.Viewer), source: w.sourceOf(change)}
-		if parent := w.load(keys.FactKey(c.From, keys.Parent, "")); parent.grants() {
+		a := arrival{change: i, to: c.To, source: w.sourceOf(change)}
+		for _, s := range w.restrictionsLeaving(c).own {
+			if s.present && s.fact.Relation == keys.Viewer {
+				a.readers = append(a.readers, string(s.fact.Target))
+			}
+		}
+		if parent := w.asLeft(c, w.load(keys.FactKey(c.From, keys.Parent, ""))); parent.grants() {
 			a.readers, a.folder = slices.Concat(a.readers, w.viewers(parent.target)), parent.target
 			if placers := w.placers(parent); !slices.ContainsFunc(placers, parent.closedTo) {
 				a.placers = placers
@@ -67,6 +72,8 @@ func (w *writer) hasLostItsRows(name string) bool {
 
 // closeArrival comes after all of a request's changes, so that none of them carries away what it closes.
 func (w *writer) closeArrival(a arrival) (changed bool) {
+	w.copying = w.req.Changes[a.change].GetCopyRestrictions()
+	defer func() { w.copying = nil }()
 	for _, viewer := range w.targets(a.to, keys.Viewer) {
 		if w.isKeptOut(viewer, a.readers) {
 			before := w.load(keys.FactKey(a.to, keys.Viewer, viewer))

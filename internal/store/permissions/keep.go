@@ -81,6 +81,7 @@ func (w *writer) keepWall(object, principal, origin, source string) {
 		after.deferEdit(edit{source: source}, kept)
 		w.noteDeferred(after, source)
 	}
+	w.noteFormer(before, after)
 	w.store(before, after)
 	w.tx.Closes(after.key)
 }
@@ -192,6 +193,7 @@ func (w *writer) keepLevel(object string, level uint8, source string) {
 	after.raise([]byte{level}, keys.Kept)
 	after.deferEdit(edit{source: source, present: before.present, target: before.target}, kept)
 	w.noteDeferred(after, source)
+	w.noteFormer(before, after)
 	w.store(before, after)
 	w.tx.Closes(after.key)
 }

@@ -68,6 +68,8 @@ type writer struct {
 	standIns bool
 	// carrying is set while a carried slot is saved. That lifts nothing, whoever the caller is.
 	carrying bool
+	// copying is the copy whose new id is being closed, if any.
+	copying *picketv1.CopyRestrictions
 
 	tree  *tree
 	walls *wallIndex
@@ -155,6 +157,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 		w.noteDeferred(after, source)
 	}
 	isHeldMove := deferred && e.present && after.fact.Relation == keys.Parent && after.followsFolder(before, e)
+	w.editFormer(before, e)
 	saved := w.save(before, after, source)
 	w.guardChange(change, saved)
 	w.guardSources(before, after)
