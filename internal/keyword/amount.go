@@ -137,21 +137,32 @@ const figures = `(?:[-−–]?\.?\d(?:[\d.,` + spaces + `]*\d)?|\((?:\d{3}|\d{5,
 
 var firstFigures, lastFigures = regexp.MustCompile(`^` + figures), regexp.MustCompile(figures + `$`)
 
+// longestRow bounds how far a row of sums is followed.
+const longestRow = 16
+
+// followsSign is precedesSign, read backwards.
 func followsSign(before string) bool {
 	head := strings.TrimRight(before, spaces)
-	if !endsInSign(head) {
-		return false
+	if head == before {
+		return endsInSign(head)
 	}
-	beyond := strings.TrimRightFunc(head, isSign)
-	other := strings.TrimRight(beyond, spaces)
-	number := lastFigures.FindString(other[max(0, len(other)-maxStemmed):])
-	return head == before || number == "" ||
-		other != beyond && endsInSign(strings.TrimRight(strings.TrimSuffix(other, number), spaces))
+	for range longestRow {
+		beyond := strings.TrimRightFunc(head, isSign)
+		other := strings.TrimRight(beyond, spaces)
+		if beyond == head {
+			return false
+		}
+		number := lastFigures.FindString(other[max(0, len(other)-maxStemmed):])
+		if number == "" || other == beyond {
+			return number == ""
+		}
+		head = strings.TrimRight(strings.TrimSuffix(other, number), spaces)
+	}
+	return true
 }
 
 // precedesSign follows a row of sums to its end, since the signs of "4.10 $ 500 $ 600" all go with what follows them.
 func precedesSign(after string) bool {
-	const longestRow = 16
 	tail := strings.TrimLeft(after, spaces)
 	if tail == after {
 		return startsWithSign(tail)

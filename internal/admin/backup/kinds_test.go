@@ -64,6 +64,7 @@ var kinds = []struct {
 	{"EpochKey", token.Versions, keys.EpochKey, clustersOwn},
 	{"PinPrefix", token.Versions, keys.PinPrefix, clustersOwn},
 	{"UncheckedLossKey", token.Versions, keys.UncheckedLossKey, clustersOwn},
+	{"TracesRepeatedKey", token.Versions, keys.TracesRepeatedKey, clustersOwn},
 	{"VersionsUsedKey", token.Versions, keys.VersionsUsedKey, fate{false, "none: the restore has jumped past it"}},
 	{"LossKey", token.Versions, keys.LossKey, fate{false, "none: reach reports it"}},
 	{"RestoringKey", token.Versions, keys.RestoringKey, clustersOwn},
