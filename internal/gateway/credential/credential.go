@@ -223,10 +223,10 @@ func (c *Caller) judgeKey(value []byte) error {
 }
 
 // Allow refuses a caller that lacks a right. It looks at fresh
-// records before it refuses, since the scope may just have been given.
+// records before it refuses, since the scope may just have been given, or the settings of sign-in changed.
 func (d *Authenticator) Allow(ctx context.Context, c *Caller, right Right) error {
 	refused := c.May(right)
-	if refused == nil || c.isStaff() {
+	if refused == nil || c.isStaff() && !right.NoIDToken {
 		return refused
 	}
 	if err := d.records.Refresh(ctx); err != nil {
