@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/validate"
 )
@@ -47,6 +48,24 @@ func (h Held) String() string {
 	}
 	fmt.Fprintf(&text, "To apply them: picket lift --all %s\n", strings.Join(flags, " "))
 	return text.String()
+}
+
+// CheckOneFolder refuses to choose between the folder that a guess has for a document, and another.
+// Its text may be from both, so either could give some of it new readers.
+func (h Held) CheckOneFolder() error {
+	guessed := map[string]string{}
+	for _, wish := range h {
+		if wish.Relation == rules.Parent && wish.Reason == picketv1.HeldChange_REASON_GUESSED {
+			guessed[wish.Object] = wish.Subject
+		}
+	}
+	for _, wish := range h {
+		if folder, ok := guessed[wish.Object]; ok && wish.Relation == rules.Parent && wish.Subject != folder {
+			return fmt.Errorf("%q could go in %q or %q, whose readers would read all of it; give the three columns of the row that you mean",
+				wish.Object, folder, wish.Subject)
+		}
+	}
+	return nil
 }
 
 // A HeldFilter chooses among the changes that are held back. The zero HeldFilter chooses all.

@@ -258,9 +258,9 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 	return copies
 }
 
-// takesBack reports whether a stale file gains text of another. Its grants are then nobody's word on that text.
+// takesBack reports whether a stale file regains text that another keeps. Its grants are then nobody's word on that text.
 func (l *loader) takesBack(c tree.Carry) bool {
-	return c.Brings && l.stale[l.input.tree.PathOf(c.To)] != age.Stale{}
+	return c.Regains && l.stale[l.input.tree.PathOf(c.To)] != age.Stale{}
 }
 
 // finishMoves also copies the walls that went up at the old places while the import ran.

@@ -3,6 +3,7 @@ package importer_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -18,13 +19,11 @@ func TestAStaleFileGivesTheTextThatItTakesBackNoMoreReaders(t *testing.T) {
 	open, own, secret := paragraphs("o", 4), paragraphs("l", 4), []string{"secret"}
 	old := slices.Concat(open, secret)
 	moveClause := func(s *site) { s.write(handbook, open...); s.write(advice, slices.Concat(own, secret)...) }
-	moveFile := func(s *site) { s.move(handbook, "legal/handbook.md") }
 	for name, way := range map[string]struct{ leave, restore func(*site) }{
-		"a clause":               {moveClause, func(*site) {}},
-		"a clause, in both":      {moveClause, func(s *site) { s.write(advice, own...) }},
-		"a merge":                {func(s *site) { s.remove(handbook); s.write(advice, slices.Concat(own, old)...) }, func(*site) {}},
-		"the file":               {moveFile, func(*site) {}},
-		"the file, leaving none": {moveFile, func(s *site) { s.remove("legal/handbook.md") }},
+		"a clause":             {moveClause, func(*site) {}},
+		"the giver is renamed": {moveClause, func(s *site) { s.move(advice, "legal/opinion.md") }},
+		"deleted since":        {func(s *site) { moveClause(s); s.load("intranet", "legal"); s.remove(handbook) }, func(*site) {}},
+		"over two nights":      {func(s *site) { s.write(handbook, open...); s.load("intranet", "legal"); moveClause(s) }, func(*site) {}},
 	} {
 		for _, ana := range []string{"folder", "document", "both folders", "as of now"} {
 			t.Run(name+": "+ana, func(t *testing.T) {
@@ -77,4 +76,83 @@ func TestAStaleFileGivesTheTextThatItTakesBackNoMoreReaders(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Nothing was cut out of the handbook, so its folder's readers read it, however old its date.
+func TestAFileThatIsMovedOrComesBackKeepsItsFoldersReaders(t *testing.T) {
+	const handbook, other = "intranet/staff/handbook.md", "legal/staff/handbook.md"
+	for _, length := range []int{6, 200} {
+		text := paragraphs("o", length)
+		edited := slices.Concat(text[1:], []string{"new"})
+		write := func(name string, text []string) func(*site) { return func(s *site) { s.write(name, text...) } }
+		move := func(from, to string) func(*site) { return func(s *site) { s.move(from, to) } }
+		remove := func(s *site) { s.remove(handbook) }
+		for name, nights := range map[string][]func(*site){
+			"a draft is moved":             {write(other, edited), move(other, handbook)},
+			"undeleted beside a copy":      {write(other, text), remove, write(handbook, text)},
+			"undeleted beside a draft":     {write(other, edited), remove, write(handbook, text)},
+			"another edition is undeleted": {write(other, text), remove, write(handbook, edited)},
+			"moved back":                   {move(handbook, other), move(other, handbook)},
+			"edited and moved back":        {move(handbook, other), write(other, edited), move(other, handbook)},
+			"its folder is renamed back":   {move("intranet/staff", "intranet/people"), move("intranet/people", "intranet/staff")},
+			"its folder is moved back":     {move("intranet/staff", "legal/staff"), move("legal/staff", "intranet/staff")},
+		} {
+			t.Run(fmt.Sprint(name, length), func(t *testing.T) {
+				t.Parallel()
+				s := newSite(t)
+				s.write(handbook, text...)
+				s.write("intranet/stays.md", "stays")
+				s.write("legal/stays.md", "remains")
+				s.load("intranet", "legal")
+				s.relate("folder:intranet/staff", "viewer", "user:ana")
+				s.relate("folder:intranet", "viewer", "user:lee")
+				s.relate("folder:legal", "viewer", "user:lee")
+				for i, night := range nights {
+					if night(s); i == len(nights)-1 {
+						require.NoError(t, os.Chtimes(s.path(handbook), time.Time{}, time.Unix(1_700_000_000, 0)))
+					}
+					s.load("intranet", "legal")
+				}
+				require.Equal(t, []string{"ana"}, s.readersOf(handbook))
+			})
+		}
+	}
+}
+
+func TestLiftingAStaleFilePutsItInItsOwnFolder(t *testing.T) {
+	const notes, advice = "personnel/notes.md", "legal/advice.md"
+	s, text, own := newSite(t), paragraphs("p", 5), paragraphs("l", 4)
+	s.relate("folder:personnel", "viewer", "user:ana")
+	s.relate("folder:legal", "viewer", "user:lee")
+	for moved := range 2 {
+		s.write(notes, text[moved:]...)
+		s.write(advice, slices.Concat(own, text[:moved])...)
+		s.load("personnel", "legal")
+	}
+	s.write(notes, text...)
+	s.load("personnel", "legal")
+	require.Empty(t, s.readersOf(notes))
+	held, err := importer.ListHeld(t.Context(), s, importer.HeldFilter{Words: []string{"doc:" + notes}})
+	require.NoError(t, err)
+	require.NoError(t, held.CheckOneFolder())
+	_, err = importer.Lift(t.Context(), s, held)
+	require.NoError(t, err)
+	s.load("personnel", "legal")
+	require.Equal(t, []string{"ana"}, s.readersOf(notes))
+}
+
+func TestALiftByNameChoosesNoFolderForAMergedDocument(t *testing.T) {
+	s := newSite(t)
+	s.syncRows("folder:personnel,viewer,user:ana\ndoc:advice,parent,folder:legal\ndoc:notes,parent,folder:personnel\n")
+	s.loadLines(feedLine("advice", "Settle."), feedLine("notes", "Dismiss."))
+	s.loadLines(feedLine("notes", "Dismiss. Settle.", "advice"))
+	held, err := importer.ListHeld(t.Context(), s, importer.HeldFilter{Words: []string{"doc:notes"}})
+	require.NoError(t, err)
+	require.ErrorContains(t, held.CheckOneFolder(), "folder:personnel")
+	held, err = importer.ListHeld(t.Context(), s, importer.HeldFilter{Words: []string{"doc:notes", "parent", "folder:personnel"}})
+	require.NoError(t, err)
+	require.NoError(t, held.CheckOneFolder())
+	_, err = importer.Lift(t.Context(), s, held)
+	require.NoError(t, err)
+	require.Equal(t, []string{"ana"}, s.readersOf("notes"))
 }

@@ -102,10 +102,7 @@ func (m *matcher) derive(plan *Plan) error {
 }
 
 func (m *matcher) carryOf(l *link) Carry {
-	c := Carry{Move: l.Move, Exact: m.isExact(l), Vacated: m.HasLeft(l.From), Succeeds: l.is(succeeds)}
-	if m.hasText(l.To) {
-		c.Brings = isVacant(m.stored[l.To]) || m.has(l.To).Without(m.had(l.To).all).Count(l.passages.Union(m.had(l.From).all)) > 0
-	}
+	c := Carry{Move: l.Move, Exact: m.isExact(l), Vacated: m.HasLeft(l.From), Succeeds: l.is(succeeds), Regains: m.regains(l)}
 	if c.Succeeds && !c.Vacated && m.hasText(l.From) {
 		c.RefilledAfter = m.stored[l.From].GetVersion()
 	}

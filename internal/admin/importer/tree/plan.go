@@ -63,8 +63,8 @@ type Carry struct {
 	Vacated bool
 	// Succeeds says that the old id's document is withdrawn in favour of the new one.
 	Succeeds bool
-	// Brings says that the new id gains text of the old one's.
-	Brings bool
+	// Regains says that the new id gains text which was cut out of it, and which the old id's file keeps.
+	Regains bool
 	// RefilledAfter, unless it is 0, is the version of the old id that has left it to another file.
 	RefilledAfter uint64
 	// Empty says that the new id is a folder without files, which has no parent yet.

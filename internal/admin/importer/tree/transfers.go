@@ -190,6 +190,24 @@ func (m *matcher) matchReturningText() {
 	}
 }
 
+// regains reports whether a link brings a file sentences that were cut out of it, and that the giver's file keeps.
+// What a file had when it was moved or deleted was not cut out of it.
+func (m *matcher) regains(l *link) bool {
+	doc := m.stored[l.To]
+	if !m.hasText(l.To) || m.isUnchanged(l.To) || len(doc.GetTransfers()) == 0 {
+		return false
+	}
+	kept := m.has(l.From)
+	if next := m.movedTo[l.From]; next != "" && next != l.To {
+		kept = kept.Union(m.has(next))
+	}
+	gained := m.has(l.To).Without(m.had(l.To).all).Among(kept)
+	return slices.ContainsFunc(doc.GetTransfers(), func(t *picketv1.Transfer) bool {
+		isWhole := isVacant(doc) && t.GetTo() == doc.GetMovedTo() && m.isSampled(l.To) // had knows only part of it
+		return !isWhole && gained.Count(t.GetPassages()) > 0
+	})
+}
+
 // transfersOf counts a move as the transfer of all that is known of the file.
 func transfersOf(doc *picketv1.StoredDocument) []*picketv1.Transfer {
 	if doc.GetMovedTo() == "" {
