@@ -1,0 +1,8 @@
+# An undeleted file was hidden because somebody kept a copy
+
+- **Found by** an independent check of [the closing of stale files](stale-file-takes-back-text-closed-by-grants.md), which a model ran. No release had it.
+- **It showed** when an open file with a copy in a closed folder was deleted, and restored unchanged.
+- **Cause.** The deletion passes for a move to the copy, so the file seemed to take all its text back from there.
+- **Fix.** What a file had when it left its id was not cut out of it, and is not compared.
+- **Test.** `TestAFileThatIsMovedOrComesBackKeepsItsFoldersReaders`.
+- **Cost.** A file that was really moved to a closed folder, and is restored at its old place, has that place's grants. Walls and levels still follow it.
