@@ -88,7 +88,7 @@ func (w *writer) closeArrival(a arrival) (changed bool) {
 		return changed
 	}
 	after := before.clone()
-	if len(a.folder) > 0 {
+	if len(a.folder) > 0 && w.copying.Named { // a stale file is still itself, and belongs in no other folder
 		w.withhold(after, a.folder, a.placers)
 	} else {
 		w.withhold(after, before.target, nil)
