@@ -43,23 +43,38 @@ func (w *write) refuseToLift(ctx context.Context, basis token.Point) error {
 	if len(req.Keys) == 0 {
 		return nil
 	}
-	arrived, err := w.Stores[token.Versions].PointAt(ctx, w.arrival.landed, w.command.Basis.GetRevision())
+	found, err := loadBackend{w.gateway}.readAt(ctx, req, basis)
 	if err != nil {
 		return err
 	}
-	found, err := loadBackend{w.gateway}.readAt(ctx, req, basis)
+	lifted, latest := "", uint64(0)
 	for _, op := range found.GetOps() {
 		id, v := string(keys.Name(op.Key)), &wire.Version{}
 		if err := v.UnmarshalVT(op.Value); err != nil {
 			return err
 		}
-		l := liftings[id]
-		postpones := l.namesExpiry && keys.Postpones(v.Expires, l.expires)
-		dated := max(v.ExpiryWritten, v.Written) // a put may bring a date, and keeps no earlier ExpiryWritten
-		if postpones && dated > arrived.GetRevision() || l.reinstates && v.RetractedAt > arrived.GetRevision() {
-			return refusal.Unavailable(refusal.CatchingUp,
-				"%q has been retracted, or given an earlier expiry, since the write arrived: send it again to lift that", id)
+		if closed := liftings[id].undoes(v); closed > latest {
+			lifted, latest = id, closed
 		}
 	}
-	return err
+	if lifted == "" { // dating the write may wait for a replica that hangs
+		return nil
+	}
+	arrived, err := w.Stores[token.Versions].PointAt(ctx, w.arrival.landed, latest-1)
+	if err != nil || arrived.GetRevision() >= latest {
+		return err
+	}
+	return refusal.Unavailable(refusal.CatchingUp,
+		"%q has been retracted, or given an earlier expiry, since the write arrived: send it again to lift that", lifted)
+}
+
+// undoes returns the revision of the latest restriction that it would lift from a record, or 0.
+func (l lifting) undoes(v *wire.Version) (revision uint64) {
+	if l.namesExpiry && keys.Postpones(v.Expires, l.expires) {
+		revision = max(v.ExpiryWritten, v.Written) // a put may bring a date, and keeps no earlier ExpiryWritten
+	}
+	if l.reinstates {
+		revision = max(revision, v.RetractedAt)
+	}
+	return revision
 }
