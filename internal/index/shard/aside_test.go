@@ -17,7 +17,7 @@ var jobsAside = map[string]func(w world, between func()){
 			seg.busy = true
 		}
 		origins := s.survivors(inputs)
-		merged, err := s.build(w.t.Context(), inputs, origins)
+		merged, origins, err := s.build(w.t.Context(), inputs, origins)
 		require.NoError(w.t, err)
 		h := handover{shard: s, merged: merged, inputs: inputs, origins: origins}
 		for _, step := range []func(){h.watch, h.prepare, h.install, h.readdress} {

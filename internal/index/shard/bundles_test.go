@@ -32,7 +32,7 @@ func mergeByHand(w *twin) *segment {
 		seg.busy = true
 	}
 	origins := s.survivors(inputs)
-	merged, err := s.build(w.t.Context(), inputs, origins)
+	merged, origins, err := s.build(w.t.Context(), inputs, origins)
 	require.NoError(w.t, err)
 	h := handover{shard: s, merged: merged, inputs: inputs, origins: origins}
 	h.run()

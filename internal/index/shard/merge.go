@@ -7,7 +7,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,8 +28,7 @@ func (s *Shard) merge(ctx context.Context, limit int) bool {
 		return false
 	}
 	start := time.Now()
-	origins := s.survivors(inputs)
-	merged, err := s.build(ctx, inputs, origins)
+	merged, origins, err := s.build(ctx, inputs, s.survivors(inputs))
 	if !errors.Is(err, errWordsLost) && ctx.Err() == nil {
 		s.noteMerge(ctx, onDisk, err)
 	}
@@ -88,12 +86,25 @@ func (s *Shard) survivors(inputs []*segment) []ranked {
 	return origins
 }
 
-// build copies slots into a new segment, in which they are all dead. It returns
-// nil if there are none.
-func (s *Shard) build(ctx context.Context, inputs []*segment, origins []ranked) (*segment, error) {
-	if len(origins) == 0 {
-		return nil, nil
+// build copies slots into a new segment, in which they are all dead, and returns it with their origins. It may leave
+// out slots that have died meanwhile. The segment is nil if none are left.
+func (s *Shard) build(ctx context.Context, inputs []*segment, slots []ranked) (*segment, []ranked, error) {
+	if len(slots) == 0 {
+		return nil, nil, nil
 	}
+	remade, origins, err := s.remakeVectors(ctx, inputs, slots)
+	if remade.vectors != nil {
+		defer remade.vectors.Close()
+	}
+	if err != nil || len(origins) == 0 {
+		return nil, nil, err
+	}
+	merged, err := s.assemble(ctx, inputs, origins, remade)
+	return merged, origins, err
+}
+
+// assemble makes the segment that has the origins' slots, and saves it if its vectors are in a file.
+func (s *Shard) assemble(ctx context.Context, inputs []*segment, origins []ranked, remade remadeVectors) (*segment, error) {
 	var pace pacer
 	builder := newCatalogBuilder(len(origins))
 	builder.reserve(inputs)
@@ -107,7 +118,7 @@ func (s *Shard) build(ctx context.Context, inputs []*segment, origins []ranked) 
 		pace.step(2 * len(terms))
 	}
 	catalog := builder.finish()
-	merged, name, err := s.mergeParts(ctx, catalog, inputs, origins)
+	merged, name, err := s.mergeParts(ctx, catalog, inputs, origins, remade)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +140,7 @@ func (s *Shard) build(ctx context.Context, inputs []*segment, origins []ranked) 
 // mergeParts merges the vectors and the sections, side by side if the merge is large and no searches are arriving.
 // The name is that of the vectors' file, if they have one.
 func (s *Shard) mergeParts(
-	ctx context.Context, c *catalog, inputs []*segment, origins []ranked,
+	ctx context.Context, c *catalog, inputs []*segment, origins []ranked, remade remadeVectors,
 ) (merged *segment, name string, err error) {
 	tasks, ctx := errgroup.WithContext(ctx)
 	if c.rows() < s.tuning.costlyRows || !s.idle() {
@@ -147,7 +158,7 @@ func (s *Shard) mergeParts(
 		return nil
 	})
 	tasks.Go(func() (err error) {
-		merged, name, err = s.mergeVectors(ctx, c, inputs, origins)
+		merged, name, err = s.mergeVectors(ctx, c, inputs, origins, remade)
 		return err
 	})
 	if err = tasks.Wait(); err == nil {
@@ -170,26 +181,15 @@ func (s *Shard) mergeParts(
 // name it also returns, so that memory holds the inputs or the result, but never both. Only the worker that owns the
 // disk makes segments of that size.
 func (s *Shard) mergeVectors(
-	ctx context.Context, c *catalog, inputs []*segment, origins []ranked,
+	ctx context.Context, c *catalog, inputs []*segment, origins []ranked, remade remadeVectors,
 ) (merged *segment, name string, err error) {
-	damaged := make([]bool, len(inputs))
-	for i, seg := range inputs {
-		damaged[i] = s.hasDamagedVectors(ctx, seg)
-	}
-	var remade vectorSet
-	if slices.Contains(damaged, true) {
-		if remade, err = s.remakeVectors(ctx, inputs, origins, damaged); err != nil {
-			return nil, "", err
-		}
-		defer remade.Close()
-	}
 	rows := func(yield func(vectorSet, run) bool) {
 		var next run // in remade
 		for _, o := range origins {
 			from, rows := inputs[o.input].vectors, inputs[o.input].rowsOf(o.slot)
-			if damaged[o.input] {
+			if remade.damaged[o.input] {
 				next = run{Start: next.End, End: next.End + rows.End - rows.Start}
-				from, rows = remade, next
+				from, rows = remade.vectors, next
 			}
 			if !yield(from, rows) {
 				return
@@ -207,7 +207,7 @@ func (s *Shard) mergeVectors(
 		return nil, "", err
 	}
 	for i, seg := range inputs {
-		if !damaged[i] && s.hasDamagedVectors(ctx, seg) {
+		if !remade.damaged[i] && s.hasDamagedVectors(ctx, seg) {
 			err = errVectorsLost
 		}
 	}

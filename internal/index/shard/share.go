@@ -141,7 +141,7 @@ func (s *Shard) planAdoption(ctx context.Context, copied *segment) (*handover, e
 	s.sortByRank(others, s.view.Load().tree.order, func(o *ranked) (state, []uint64) {
 		return h.inputs[o.input].slots[o.slot].state(), nil // metadata waits for a merge
 	})
-	rest, err := s.build(ctx, h.inputs, others)
+	rest, others, err := s.build(ctx, h.inputs, others)
 	if err != nil {
 		s.release(h.inputs)
 		return nil, err

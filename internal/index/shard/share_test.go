@@ -209,7 +209,7 @@ func TestAnAdoptedSegmentChangesNoAnswer(t *testing.T) {
 // saveAsPeer saves a merge of the shard's segments, in which one row is erased, and leaves the shard as it was.
 func saveAsPeer(w world, path string) {
 	s := w.shard
-	theirs, err := s.build(w.t.Context(), s.segments, s.survivors(s.segments))
+	theirs, _, err := s.build(w.t.Context(), s.segments, s.survivors(s.segments))
 	require.NoError(w.t, err)
 	defer theirs.close()
 	row := uint32(w.rng.IntN(theirs.rows()))

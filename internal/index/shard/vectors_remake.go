@@ -50,17 +50,56 @@ func (s *Shard) hasMetDamage(seg *segment) bool {
 	return seg.damagedVectors.Load()
 }
 
-// remakeVectors makes from content, in their order, the vectors of the origins whose inputs are damaged.
-func (s *Shard) remakeVectors(ctx context.Context, inputs []*segment, origins []ranked, damaged []bool) (vectorSet, error) {
-	origins = slices.DeleteFunc(slices.Clone(origins), func(o ranked) bool { return !damaged[o.input] })
-	builder := s.engine.newBuilder(len(origins), false)
-	for _, o := range origins {
-		key := inputs[o.input].key(o.slot)
-		blob, err := s.source.Read(key)
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return nil, fmt.Errorf("making the vectors of %q again: %w", key.Doc, err)
-		}
-		builder.add(blob)
+// remadeVectors stand in for those of a merge's damaged inputs.
+type remadeVectors struct {
+	damaged []bool // by input
+	// vectors has the rows that come from those inputs, in the merge's order. It is nil if there are none.
+	vectors vectorSet
+}
+
+// remakeVectors makes from content the vectors of the origins whose inputs are damaged. It returns the origins without
+// those that it found dead, whose content may have been erased. The caller closes the vectors, even after an error.
+func (s *Shard) remakeVectors(ctx context.Context, inputs []*segment, origins []ranked) (remadeVectors, []ranked, error) {
+	remade := remadeVectors{damaged: make([]bool, len(inputs))}
+	for i, seg := range inputs {
+		remade.damaged[i] = s.hasDamagedVectors(ctx, seg)
 	}
-	return builder.finish(ctx)
+	if !slices.Contains(remade.damaged, true) {
+		return remade, origins, nil
+	}
+	builder, kept := s.engine.newBuilder(len(origins), false), make([]ranked, 0, len(origins))
+	var rows uint32
+	var erased []run // content may still have their chunks
+	for _, o := range origins {
+		if !remade.damaged[o.input] {
+			kept = append(kept, o)
+			continue
+		}
+		from := inputs[o.input]
+		blob, err := s.source.Read(from.key(o.slot))
+		if !from.slots[o.slot].state().is(live) {
+			continue
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return remade, nil, fmt.Errorf("making the vectors of %q again: %w", from.key(o.slot).Doc, err)
+		}
+		kept = append(kept, o)
+		builder.add(blob)
+		old := from.rowsOf(o.slot)
+		for row := old.Start; row < old.End; row++ {
+			if from.vectors.IsErased(row) {
+				erased = appendRun(erased, run{Start: rows, End: rows + 1})
+			}
+			rows++
+		}
+	}
+	if rows == 0 {
+		return remade, kept, nil
+	}
+	vectors, err := builder.finish(ctx)
+	if err != nil {
+		return remade, nil, err
+	}
+	remade.vectors = vectors
+	return remade, kept, vectors.Erase(erased, "")
 }
