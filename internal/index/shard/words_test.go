@@ -120,8 +120,13 @@ func (w *twin) onDisk(word string) bool {
 		}
 		defer x.Release()
 		term := []keyword.Term{keyword.Parse(word).Terms[0].Term}
+		count := 0
+		changed := segfile.Guard(func() error {
+			count = x.Count(term[0])
+			return nil
+		})
 		bytes, err := os.ReadFile(path)
-		return err != nil || x.Count(term[0]) > 0 || strings.Contains(string(bytes), string(segfile.Bytes(term)))
+		return err != nil || changed != nil || count > 0 || strings.Contains(string(bytes), string(segfile.Bytes(term)))
 	})
 }
 
