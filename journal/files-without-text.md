@@ -13,8 +13,8 @@ Every import adds to them and follows them, and one that comes after the file ha
 | Holds, expiry and retractions | The entry names the documents that the file was, and its first text is linked to them | Withdrawing to an id without text, which would hide the old text if that turned up elsewhere |
 | When it has gone | When it is deleted or filed in another folder, or a scan or picture is overwritten | Any new bytes: each edit of a workbook would close its PDF. Any rename: so would that of their folder |
 | How long its name tells after that | Until a document has taken it | For ever, which would close each later file of a scanner |
-| A name, mark or page that 16 folders have | No heir outside its folder, and those that a name or mark made earlier lapse (`tree/common.go`) | Two names as always enough, which made every claim's photos heirs of all others. Counting only when an heir comes, which ties the first 15 claims together |
-| Its folder's walls | A parent row, as for any file | Naming the folders in the copy, which misses a feed's or a person's filing of them |
+| A name, mark or page that 16 folders have | No heir outside its folder, or for a name outside the folder that makes its path rare, and those that a name or mark made earlier lapse (`tree/common.go`) | Two names as always enough, which made every claim's photos heirs of all others. Counting only when an heir comes, which ties the first 15 claims together |
+| Its folder's walls | A walls-only parent | A plain one, which opened a feed's document of that id. Naming the folders in the copy, which misses a feed's or a person's filing of them |
 | When it is saved | After the restrictions are carried, so an interrupted run repeats the move | |
 | Equal bytes | A guess, which only closes | A certain rename. Logos and blank forms then gave unrelated files and folders the readers of others |
 | A scan after OCR | Hashes of the decoded pixels of up to eight pages that show only pictures. Most pages of one of the two files must match | A hash for each picture, which a logo would match. One of the drawn page, which a stamp changes. A likeness of pictures: one deleted scan of a form might close every later one |

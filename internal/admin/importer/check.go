@@ -92,7 +92,13 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	}
 	in.ids = make([]string, len(c.places)+len(c.empty)+len(c.textless))
 	in.movedFrom, in.textFrom, in.digests = c.movedFrom, c.textFrom, c.digests
-	in.noteTextless(c.textless)
+	kept := in.noteTextless(c.textless)
+	if s.mirrorsFolders = options.Folders; s.mirrorsFolders {
+		isServed := func(file source.TextFile) bool { return c.places[file.ID].at.File == file.Path || kept[file.Path] }
+		if err := in.addFolders(isServed); err != nil {
+			return nil, err
+		}
+	}
 	for id, p := range c.places {
 		in.ids[p.ordinal] = id
 	}
@@ -103,10 +109,10 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	return in, nil
 }
 
-// noteTextless takes the errors by their files' paths.
-func (in *input) noteTextless(errs map[string]error) {
+// noteTextless takes the errors by their files' paths. It returns the paths whose documents stay as they were last read.
+func (in *input) noteTextless(errs map[string]error) map[string]bool {
 	if len(errs) == 0 {
-		return
+		return nil
 	}
 	damaged := map[string]bool{}
 	for path, err := range errs {
@@ -124,6 +130,7 @@ func (in *input) noteTextless(errs map[string]error) {
 		in.wait(id, "its folder may be a restricted one that was renamed, "+
 			"which can't be told until the damaged files in it are mended or removed")
 	}
+	return kept
 }
 
 // wait keeps a file out of the import, which then fails and says why.

@@ -111,6 +111,32 @@ func TestAPictureKeepsTheWallOfTheFolderThatItLeaves(t *testing.T) {
 	}
 }
 
+func TestACommonNameTellsWithinItsOwnClaim(t *testing.T) {
+	for name, c := range map[string]struct{ steps, walled string }{
+		"at once":          {"-a/3/in/x.tif +a/3/text/in/x.md +a/4/in/x.md", "a/3/text/in/x.md"},
+		"converted first":  {"+a/3/text/x.md +a/4/text/x.md ; ; -a/3/in/x.tif", "a/3/text/x.md"},
+		"deleted first":    {"-a/3/in/x.tif ; +a/3/x.md +a/4/x.md", "a/3/x.md"},
+		"changed on a way": {"-a/3/in/x.tif +a/3/done/x.tif ; -a/3/done/x.tif +a/3/done/x.md", "a/3/done/x.md"},
+		"beside another":   {"+a/3/out/x.tif ; -a/3/in/x.tif +a/3/text/in/x.md +a/3/text/out/x.md", "a/3/text/in/x.md"},
+		"the next claim":   {"-a/3 +a/4/in/x.md", ""},
+		"a template":       {"-in/x.tif +a/4/in/x.md", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t)
+			for i := range 20 {
+				s.writeText(fmt.Sprintf("hb/b/%d/in/x.tif", 100+i), fmt.Sprint(i))
+			}
+			s.relate("doc:hb/a/3/in/x.tif", "blocked", "user:ben")
+			s.relate("doc:hb/in/x.tif", "blocked", "user:ben")
+			s.takeSteps("+index.md +in/x.tif +a/3/note.md +a/3/in/x.tif ; " + c.steps + " ;")
+			for id := range s.live() {
+				require.Equal(t, id == "hb/"+c.walled, len(s.restrictionsOf("doc:"+id)) > 0, id)
+			}
+		})
+	}
+}
+
 func TestEntriesThatOutgrowTheirPageKeepTheirHeirs(t *testing.T) {
 	s, long := newSite(t), "hb/"+strings.Repeat(strings.Repeat("&", 100)+"/", 2) // JSON has six bytes for each
 	s.write("hb/index.md", "index")

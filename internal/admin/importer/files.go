@@ -127,15 +127,12 @@ func (s *session) openTexts(ctx context.Context, in *input, options Options) (er
 		in.warnings = append(in.warnings, "passed over, because they are links, or aren't text, Markdown, PDF, Word or HTML: "+some(others, len(others)))
 	}
 	in.sources = append(in.sources, source.Texts(in.tree.Files, options.reading()))
-	if s.mirrorsFolders = options.Folders; s.mirrorsFolders {
-		return in.addFolders()
-	}
 	return nil
 }
 
-// addFolders files each text under its path, except where a row gives another parent. So it does a picture or an
-// unread document, which must have its folder's walls to pass them on.
-func (in *input) addFolders() error {
+// addFolders files each text under its path, except where a row gives another parent. A file that isn't served must
+// have its folder's walls to pass them on. It gets no grant, since a feed's document may have its id.
+func (in *input) addFolders(isServed func(source.TextFile) bool) error {
 	for _, file := range slices.Concat(in.tree.Files, in.tree.Convertible()) {
 		at := textfile.Position{File: file.Path}
 		if validate.ID("id", file.ID) != nil {
@@ -146,6 +143,9 @@ func (in *input) addFolders() error {
 			rule := rules.Rule{Object: object, Relation: rules.Parent, Subject: "folder:" + folder, Source: rules.FolderSource}
 			if _, given := in.rules.Get(rule); given {
 				continue
+			}
+			if object == "doc:"+file.ID && !isServed(file) {
+				rule = rule.WithoutGrants()
 			}
 			if err := in.rules.Add(rule, at); err != nil {
 				return err

@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -27,7 +28,8 @@ func (s *site) setLevel(object string, level uint32) {
 // restrictionsOf returns an object's rows, but for its parent.
 func (s *site) restrictionsOf(object string) []string {
 	return slices.DeleteFunc(s.rows(), func(row string) bool {
-		return !strings.HasPrefix(row, object+",") || strings.Contains(row, ",parent,")
+		return !strings.HasPrefix(row, object+",") || strings.Contains(row, ",parent,") || row == object+",known,true" ||
+			row == object+",parent_walls,folder:"+path.Dir(strings.TrimPrefix(object, "doc:"))
 	})
 }
 

@@ -137,6 +137,9 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	after := before.clone()
 	after.keepsPins = w.req.KeepPins
 	placesWallsOnly := e.wallsOnly && before.fact.Relation == keys.Parent
+	if before.outranksMirror(e) {
+		return false
+	}
 	deferred, allowed := false, true
 	if !placesWallsOnly || w.tree.check(before.fact.Name(), w.tree.folder(target)) == nil {
 		deferred, allowed = after.decide(e)
@@ -156,7 +159,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	if deferred {
 		w.noteDeferred(after, source)
 	}
-	isHeldMove := deferred && e.present && after.fact.Relation == keys.Parent && after.followsFolder(before, e)
+	isHeldMove := deferred && after.followsFolder(before, e)
 	w.editFormer(before, e)
 	saved := w.save(before, after, source)
 	w.guardChange(change, saved)

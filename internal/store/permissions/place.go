@@ -133,6 +133,9 @@ type heldMove struct {
 // followsFolder reports whether a deferred move brings its folder's present walls and level, and notes that for next
 // time. It doesn't for the folder that a person took the object out of, which the source merely goes on naming.
 func (s *slot) followsFolder(before *slot, e edit) bool {
+	if !e.present || s.fact.Relation != keys.Parent {
+		return false
+	}
 	request, isNew := s.requestOf(e.source), !bytes.Equal(before.requestOf(e.source).GetTarget(), e.target)
 	if isNew && !s.protocol3 && e.source != keys.FolderSource {
 		request.Restricts = true
@@ -146,4 +149,11 @@ func (w *writer) restrictHeldMoves() {
 		w.restrictInPlace(w.load(move.key), move.wanted, move.source)
 	}
 	w.heldMoves = nil
+}
+
+// outranksMirror reports whether a walls-only parent that merely mirrors a file's place has nothing to add: a person
+// has placed the id, or a feed has it in that folder. It must not end their grants.
+func (s *slot) outranksMirror(e edit) bool {
+	return e.wallsOnly && e.source == keys.FolderSource && s.fact.Relation == keys.Parent && !s.protocol3 && s.grants() &&
+		(s.has(keys.ByHand) || len(s.others(e.source)) > 0 && bytes.Equal(s.target, e.target))
 }

@@ -88,6 +88,7 @@ func (d *Diff) want(r, now Rule, stored bool) {
 	switch {
 	case stored && r.isDefault():
 		d.Steps = push(d.Steps, Step{Rule: now.withSource(r.Source), Remove: true})
+	case r.mirrorsUnserved() && now.Subject == r.Subject && now.Source != FolderSource: // another has put it there
 	case !r.isDefault() && !r.same(now):
 		d.Steps = push(d.Steps, Step{Rule: r})
 	case waiting || stored && !now.from(source):

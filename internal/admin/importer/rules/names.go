@@ -11,7 +11,7 @@ import (
 // restricted returns the names that must be spelt right for the rule to protect anything.
 func (r Rule) restricted() []string {
 	switch {
-	case r.Relation == Blocked, r.isWallsOnly():
+	case r.Relation == Blocked, r.isWallsOnly() && !r.mirrorsUnserved():
 		return []string{r.Object, r.Subject}
 	case r.Relation == Level && !r.Restricts(), r.Restricts() && !r.isDefault():
 		return []string{r.Object}
@@ -88,7 +88,7 @@ func (s *Set) Doubts(current *State, documents []string, mode Mode) *Doubts {
 }
 
 func (r Rule) introduces() bool {
-	return r.Relation == Viewer || (r.Relation == Member || r.Relation == Parent) && !r.isWallsOnly()
+	return r.Relation == Viewer || (r.Relation == Member || r.Relation == Parent) && !r.isWallsOnly() || r.mirrorsUnserved()
 }
 
 // atStake returns the names that must be spelt right for a new row to protect anything.
@@ -98,7 +98,7 @@ func (d *Doubts) atStake(r Rule) []string {
 	}
 	name, place := r.entering()
 	switch {
-	case name == "" || r.isWallsOnly():
+	case name == "" || !r.introduces():
 		return r.restricted()
 	case d.restricts == nil:
 		return []string{name, place}

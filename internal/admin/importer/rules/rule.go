@@ -54,6 +54,15 @@ var wallsOnlyRelations = map[string]Relation{keys.MemberWalls: Member, keys.Pare
 
 func (r Rule) isWallsOnly() bool { return r.Subject != "" && r.Value == wallsOnly }
 
+// WithoutGrants makes a membership or parent walls-only.
+func (r Rule) WithoutGrants() Rule {
+	r.Value = wallsOnly
+	return r
+}
+
+// mirrorsUnserved reports whether the rule is the parent of a file that is found and not served.
+func (r Rule) mirrorsUnserved() bool { return r.isWallsOnly() && r.Source == FolderSource }
+
 // middleColumn is the relation as files and the API spell it.
 func (r Rule) middleColumn() string {
 	switch {

@@ -208,6 +208,9 @@ func (s *succession) madeFrom(o original, withPages, known []string) (ids []stri
 			presume(sharedName(o.id, id), id)
 		}
 	}
+	if trait, near := s.names.namedAtHome(o, slices.Concat(known, ids, presumed.all())); len(near) > 0 {
+		presume(trait, near...)
+	}
 	return ids, presumed
 }
 

@@ -1,8 +1,10 @@
 package tree
 
 import (
+	"maps"
 	"path"
 	"slices"
+	"strings"
 )
 
 // A conversion often has nothing of its original but the name. In the original's folder that is enough. In another, the
@@ -12,6 +14,7 @@ import (
 type nameIndex struct {
 	*textlessMatcher
 	// inFolder has the files by folder and stem. bearers has them by each of their endings, and newcomers the new ones.
+	// Each list is sorted.
 	inFolder           map[[2]string][]string
 	bearers, newcomers map[string][]string
 	// originals has the files without text by stem and by each name of their folders.
@@ -60,7 +63,7 @@ func (x *textlessMatcher) indexNames(folderMoves []Carry) *nameIndex {
 			files[id] = true
 		}
 	}
-	for id := range files {
+	for _, id := range slices.Sorted(maps.Keys(files)) {
 		if stems[stem(id)] {
 			n.add(id, x.isFirstSeen(id))
 		}
@@ -113,7 +116,7 @@ func (n *nameIndex) namedAfter(o original) (ids []string) {
 // namedElsewhere returns the new files that end like an original as no unrelated file does. Unless they are common, two
 // names are enough for one that the last import found.
 func (n *nameIndex) namedElsewhere(o original, heirs []string) (ids []string) {
-	if !n.lendsName(o.id, o.Textless) || o.Gone && isEditable(o.id) {
+	if !n.lendsNameElsewhere(o) {
 		return nil
 	}
 	for i, ending := range endings(o.id) {
@@ -129,6 +132,53 @@ func (n *nameIndex) namedElsewhere(o original, heirs []string) (ids []string) {
 		}
 	}
 	return ids
+}
+
+// homeOf returns the innermost folder whose name makes a file's common name rare, such as its claim's, and that ending.
+// Both are empty if the name is rare by itself.
+func (n *nameIndex) homeOf(id string) (home, ending string) {
+	names := endings(id)
+	if isPhoto(id) {
+		names = endings(seriesOf(id))
+	}
+	rare := slices.IndexFunc(names, func(name string) bool { return !n.isCommon[name] })
+	if rare < 1 {
+		return "", ""
+	}
+	for range rare {
+		id = path.Dir(id)
+	}
+	return id, names[rare]
+}
+
+// namedAtHome returns the new files beneath an original's home that end like it as no unrelated file there does, and the
+// trait that speaks for them.
+func (n *nameIndex) namedAtHome(o original, heirs []string) (trait string, ids []string) {
+	home, trait := n.homeOf(o.id)
+	if home == "" || !n.lendsNameElsewhere(o) {
+		return "", nil
+	}
+	near := n.bearers[endings(o.id)[0]]
+	first, _ := slices.BinarySearch(near, home+"/")
+	near = slices.Clone(near[first:min(first+manyFiles, len(near))])
+	near = slices.DeleteFunc(near, func(id string) bool { return !strings.HasPrefix(id, home+"/") })
+	if len(near) == manyFiles {
+		return "", nil
+	}
+	vanishes := !o.Gone && !n.isHere(o.id) && !n.hasMoved[o.id]
+	for _, id := range near {
+		isRival := func(other string) bool {
+			return other != id && commonEnd(o.id, other) >= commonEnd(o.id, id) && !slices.Contains(heirs, other) && n.isRival(o, other)
+		}
+		if n.isFirstSeen(id) && (vanishes || n.isOtherFormat(o.id, id)) && !n.hasOriginalBeside(id) && !slices.ContainsFunc(near, isRival) {
+			ids = append(ids, id)
+		}
+	}
+	return trait, ids
+}
+
+func (n *nameIndex) lendsNameElsewhere(o original) bool {
+	return n.lendsName(o.id, o.Textless) && (!o.Gone || !isEditable(o.id))
 }
 
 // isRival reports whether a file shows that an original's name is a common one.

@@ -1,0 +1,37 @@
+package importer_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The twin knows that the only parent that grants is the one that the feed last gave.
+func TestAFileThatIsNotServedNeitherGivesNorEndsAGrant(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, random := newSite(t), rand.New(rand.NewPCG(seed, 0))
+			id, folders, given := []string{"hb/pay.xlsx", "hb/pay.tif", "hb/pay.html"}[seed%3], []string{"hb", "other"}, ""
+			s.write("hb/index.md", "index")
+			s.scan(id, "picture")
+			for _, step := range random.Perm(6) {
+				switch step {
+				case 0:
+					s.importRecords("", record{id: id, text: []string{"pay"}})
+				case 1, 2:
+					given = folders[random.IntN(2)]
+					s.importRecords(fmt.Sprintf("object,relation,subject\ndoc:%s,parent,folder:%s\ndoc:d,viewer,user:%d\n", id, given, step))
+				default:
+					s.loadBesideScans("hb")
+				}
+				for _, folder := range folders {
+					require.Equal(t, folder == given, slices.Contains(s.rows(), "doc:"+id+",parent,folder:"+folder), s.rows())
+				}
+			}
+		})
+	}
+}
