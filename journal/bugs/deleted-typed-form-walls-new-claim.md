@@ -1,4 +1,8 @@
-# A deleted claim's typed form walls a new claim
+# A deleted claim's typed form walled a new claim
 
-Open. Work on files of one name, which a model did, found it. A claim that comes as a walled one goes takes its wall, if both have `forms/form.md`.
-The cause is `score` in `tree/moves.go`, which takes any ending of two names as telling, however many folders have it. The import lists the guess. No fix was tried.
+- **Found by** an independent check of moves, which a model ran.
+- **It showed** when a walled claim was deleted on the night that another came, and both had `forms/form.md`.
+- **Cause.** `score` took any ending of two names for evidence of a move.
+- **Fix.** If the old folder is gone, an ending that 16 folders have counts only if the new folder keeps its name or takes another of its files.
+- **Test.** `TestARewrittenFormFollowsOnlyARareEndingOrItsFolder`.
+- **Cost.** A folder with only such names counts as new if, between two imports, it gets an unrelated name and every file is wholly rewritten.

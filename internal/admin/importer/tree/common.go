@@ -46,6 +46,14 @@ func (s spread) add(id string, entry Textless) {
 	}
 }
 
+func (s spread) addServed(t *Tree) {
+	for id, doc := range t.stored {
+		if !isVacant(doc) {
+			s.add(id, Textless{})
+		}
+	}
+}
+
 // findCommon returns the traits of many folders. It counts before and after the import, so that no moved file counts twice.
 func (x *textlessMatcher) findCommon() map[string]bool {
 	if len(x.before)+len(x.marks) == 0 {
@@ -57,11 +65,7 @@ func (x *textlessMatcher) findCommon() map[string]bool {
 			before.add(id, entry)
 		}
 	}
-	for id, doc := range x.stored {
-		if !isVacant(doc) {
-			before.add(id, Textless{})
-		}
-	}
+	before.addServed(x.Tree)
 	for id, mark := range x.marks {
 		after.add(id, Textless{Mark: mark})
 	}

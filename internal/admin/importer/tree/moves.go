@@ -46,6 +46,11 @@ type matcher struct {
 	// twins and namesakes count the served documents by their text and by their stems.
 	twins     map[fingerprint.Sketch]int
 	namesakes map[string]int
+	// endings has the served documents' endings, once isTelling needs them. doubted is the documents that it found a common one
+	// in, and paired the folders between which other files have moved.
+	endings spread
+	doubted map[string]bool
+	paired  map[Move]bool
 	// explained is the arrivals that have some stored document's exact text.
 	explained map[string]bool
 	// settled is some files that have stayed in their places.
@@ -71,7 +76,7 @@ func (t *Tree) newMatcher() *matcher {
 		byText: map[fingerprint.Sketch][]string{}, byName: map[string][]string{}, byBand: map[uint32][]string{},
 		twins: map[fingerprint.Sketch]int{}, namesakes: map[string]int{}, explained: map[string]bool{},
 		whole: map[string]fingerprint.Passages{}, unread: map[string]bool{}, sentences: map[string]sentences{},
-		dropped: map[string]fingerprint.Passages{},
+		dropped: map[string]fingerprint.Passages{}, doubted: map[string]bool{}, paired: map[Move]bool{},
 	}
 }
 
@@ -127,6 +132,42 @@ func (m *matcher) matchFiles() {
 			m.matchRoughly(m.stored[id], m.gone[id])
 		}
 	}
+	m.matchWithFolders()
+}
+
+// matchWithFolders lets a file that has kept only a common name follow the others of its folder.
+func (m *matcher) matchWithFolders() {
+	for from, to := range m.movedTo {
+		if m.twins[sketchOf(m.stored[from])] < manyFiles {
+			for _, pair := range m.above(Move{from, to}) {
+				m.paired[pair] = true
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.doubted)) {
+		if m.movedTo[id] == "" {
+			m.matchRoughly(m.stored[id], m.gone[id])
+		}
+	}
+}
+
+// isTelling reports whether the name that the ends of a move share is evidence of it. Where each folder has a letter.md, it is only
+// together with the folder's. Where many have forms/form.md, and one goes as another comes, that must seem to be a rename.
+func (m *matcher) isTelling(move Move) bool {
+	if isOnly := m.namesakes[stem(move.To)] == 1; isOnly || commonEnd(move.From, move.To) < 2 {
+		return isOnly
+	}
+	if m.endings == nil {
+		m.endings = spread{}
+		m.endings.addServed(m.Tree)
+	}
+	pair := parting(move)
+	if len(m.endings[sharedName(move.From, move.To)]) < manyFiles || pair.From == "." || pair.To == "." ||
+		m.paired[pair] || !m.isOffDisk(pair.From) || m.keepsName(pair) {
+		return true
+	}
+	m.doubted[move.From] = true
+	return false
 }
 
 // renamedInto returns the arrivals that are a document's file, unchanged. They bring no text from any other.
@@ -363,12 +404,10 @@ func (m *matcher) resembling(doc *picketv1.StoredDocument) (ids []string) {
 func (m *matcher) score(doc *picketv1.StoredDocument, id string, gone bool) float64 {
 	likeness, named := sketchOf(doc).Likeness(m.files[id].sketch), stem(id) == stem(doc.GetId())
 	unknown := len(doc.GetSketch()) == 0
-	// Where each folder has a letter.md, the name tells something only together with the folder's.
-	isTelling := m.namesakes[stem(id)] == 1 || commonEnd(id, doc.GetId()) > 1
 	switch {
 	case m.explained[id] && (unknown || !named), m.stored[id] != nil && m.ownLikeness(id) >= likeness:
 		return 0
-	case named && (likeness >= faintlyAlike || unknown || gone && isServed(doc) && isTelling):
+	case named && (likeness >= faintlyAlike || unknown || gone && isServed(doc) && m.isTelling(Move{doc.GetId(), id})):
 		return likeness + alike
 	case likeness >= alike:
 		return likeness
