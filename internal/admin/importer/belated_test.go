@@ -61,3 +61,12 @@ func TestAShiftWithAHeaderOrFooterKeepsTheReadersAfterARetractedID(t *testing.T)
 		require.Equal(t, !isOfFirst, slices.Contains(s.paragraphs(), "c firm"), way)
 	}
 }
+
+func TestAShiftOverTwoNightsClosesAnIDThatTookOneSentenceEarly(t *testing.T) {
+	s, closed := newSite(t), []string{"first", "second"}
+	s.importRecords(folderViewers+"doc:a,parent,folder:legal\ndoc:b,parent,folder:intranet\ndoc:c,parent,folder:intranet\n",
+		record{id: "a", text: closed}, record{id: "b", text: []string{"firm"}}, record{id: "c", text: []string{"own"}})
+	s.importRecords("", record{id: "c", text: []string{"firm", "second"}, from: []string{"b"}})
+	s.importRecords("", record{id: "b", text: closed, from: []string{"a"}})
+	require.NotContains(t, s.readersOf("c"), "ana")
+}
