@@ -74,6 +74,32 @@ func TestPermissionLoadsAndLifting(t *testing.T) {
 		require.ErrorContains(t, err, `"user:bo" can still read "doc:deal", through "doc:deal" viewer "group:all"`)
 	})
 
+	t.Run("a lift by name chooses between no two folders", func(t *testing.T) {
+		s := admin.in(t)
+		s.permit("folder:personnel viewer user:pat", "folder:legal viewer user:lee")
+		for _, placer := range []string{"feed", "person"} {
+			notes, advice := placer+"-notes", placer+"-advice"
+			run(t, "import", inputFile(t, "first.jsonl",
+				`{"id": "`+notes+`", "chunks": [{"text": "Dismiss."}]}`, `{"id": "`+advice+`", "chunks": [{"text": "Settle."}]}`))
+			if placer == "feed" {
+				run(t, "sync", "--source", "filing",
+					inputFile(t, "filing.csv", "doc:"+notes+",parent,folder:personnel", "doc:"+advice+",parent,folder:legal"))
+			} else {
+				s.permit("doc:"+notes+" parent folder:personnel", "doc:"+advice+" parent folder:legal")
+			}
+			run(t, "import", inputFile(t, "merged.jsonl",
+				`{"id": "`+notes+`", "moved_from": ["`+advice+`"], "chunks": [{"text": "Dismiss. Settle."}]}`))
+			for _, args := range [][]string{{"lift", "doc:" + notes}, {"lift", "folder:legal"}, {"lift", "doc:" + notes, "--source", "hand"}} {
+				_, err := try(t, args...)
+				require.ErrorContains(t, err, "give the three columns", "%s: %v", placer, args)
+			}
+			require.Nil(t, s.get("pat", notes))
+			run(t, "lift", "doc:"+notes, "parent", "folder:personnel")
+			require.NotNil(t, s.get("pat", notes))
+			require.Nil(t, s.get("lee", notes))
+		}
+	})
+
 	t.Run("the name that was meant", func(t *testing.T) {
 		s := admin.in(t)
 		tokens := s.share("di@example.com", doc("Claim-99", "text"), doc("memo", "text"))

@@ -61,8 +61,10 @@ closed, since that may be all that protects a renamed file.`,
 		case len(held)+guesses == 0:
 			summary = "Nothing is held back."
 		case !*dryRun && (*all || len(args) > 0):
-			if err := held.CheckOneFolder(); err != nil {
-				return err
+			if len(args) == 1 {
+				if err := importer.CheckLiftByName(cmd.Context(), importer.Over(c), held); err != nil {
+					return err
+				}
 			}
 			lifted, err := importer.Lift(cmd.Context(), importer.Over(c), held)
 			if err != nil {

@@ -2093,7 +2093,9 @@ type PermissionPin_Wish struct {
 	// Of a parent: the source lacked the row in a load that may be stale or cut short. No other puts the object elsewhere.
 	Reserves bool `protobuf:"varint,5,opt,name=reserves,proto3" json:"reserves,omitempty"`
 	// Of a parent: the object gets the folder's walls and level whenever the source asks again.
-	Restricts     bool `protobuf:"varint,6,opt,name=restricts,proto3" json:"restricts,omitempty"`
+	Restricts bool `protobuf:"varint,6,opt,name=restricts,proto3" json:"restricts,omitempty"`
+	// Of a guessed parent: the folder that the guess took the object out of. A lift may choose either.
+	Displaced     []byte `protobuf:"bytes,7,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2168,6 +2170,13 @@ func (x *PermissionPin_Wish) GetRestricts() bool {
 		return x.Restricts
 	}
 	return false
+}
+
+func (x *PermissionPin_Wish) GetDisplaced() []byte {
+	if x != nil {
+		return x.Displaced
+	}
+	return nil
 }
 
 type VersionCommand_Put struct {
@@ -3088,21 +3097,22 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tstand_ins\x18G \x01(\bR\bstandIns\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
-	"\adetails\x18\x02 \x01(\fR\adetails\"\x91\x03\n" +
+	"\adetails\x18\x02 \x01(\fR\adetails\"\xaf\x03\n" +
 	"\rPermissionPin\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06agreed\x18\x02 \x03(\tR\x06agreed\x127\n" +
 	"\x06wishes\x18\x03 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\x06wishes\x12\x1b\n" +
 	"\tkept_from\x18\x04 \x03(\tR\bkeptFrom\x12\x1a\n" +
 	"\breopened\x18\x05 \x01(\bR\breopened\x129\n" +
-	"\abeneath\x18\x06 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\abeneath\x1a\xa2\x01\n" +
+	"\abeneath\x18\x06 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\abeneath\x1a\xc0\x01\n" +
 	"\x04Wish\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
 	"\apresent\x18\x03 \x01(\bR\apresent\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\fR\x06target\x12\x1a\n" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
-	"\trestricts\x18\x06 \x01(\bR\trestricts\"\x8e\x15\n" +
+	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
+	"\tdisplaced\x18\a \x01(\fR\tdisplaced\"\x8e\x15\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +

@@ -1049,6 +1049,13 @@ func (m *PermissionPin_Wish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Displaced) > 0 {
+		i -= len(m.Displaced)
+		copy(dAtA[i:], m.Displaced)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Displaced)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Restricts {
 		i--
 		if m.Restricts {
@@ -3196,6 +3203,10 @@ func (m *PermissionPin_Wish) SizeVT() (n int) {
 	}
 	if m.Restricts {
 		n += 2
+	}
+	l = len(m.Displaced)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6711,6 +6722,40 @@ func (m *PermissionPin_Wish) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restricts = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Displaced", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Displaced = append(m.Displaced[:0], dAtA[iNdEx:postIndex]...)
+			if m.Displaced == nil {
+				m.Displaced = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

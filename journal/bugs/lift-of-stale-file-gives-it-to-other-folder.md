@@ -6,5 +6,3 @@
 - **Fix.** A stale file is withheld for its own folder. A feed's merge lists both too, and the store can't tell it from a renumbering, where the giver's is right.
   So `picket lift` refuses a name that matches a guessed folder and another, and asks for the row.
 - **Tests.** `TestLiftingAStaleFilePutsItInItsOwnFolder`, `TestALiftByNameChoosesNoFolderForAMergedDocument`.
-- **Left.** If a person placed the host of a feed's merge, only the giver's folder is listed, and a lift by name applies it.
-  Choosing its own folder in `closeArrival` was tried, and changed nothing. `carryPlacement` also withholds a merge's host for the giver's folder, and runs first.

@@ -68,6 +68,20 @@ func (h Held) CheckOneFolder() error {
 	return nil
 }
 
+// CheckLiftByName is CheckOneFolder with all the folders that are listed for the chosen objects, since a folder's name
+// or a source may match only one of two.
+func CheckLiftByName(ctx context.Context, cluster Cluster, chosen Held) error {
+	placed := map[string]bool{}
+	for _, wish := range chosen {
+		placed[wish.Object] = placed[wish.Object] || wish.Relation == rules.Parent
+	}
+	all, err := ListHeld(ctx, cluster, HeldFilter{})
+	if err != nil {
+		return err
+	}
+	return slices.DeleteFunc(all, func(wish rules.Wish) bool { return !placed[wish.Object] }).CheckOneFolder()
+}
+
 // A HeldFilter chooses among the changes that are held back. The zero HeldFilter chooses all.
 type HeldFilter struct {
 	Sources []string

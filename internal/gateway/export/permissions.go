@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -72,6 +73,12 @@ func AddPermissions(page *picketv1.ListPermissionsResponse, req *picketv1.ListPe
 	return nil
 }
 
+func listsFolder(pin *wire.PermissionPin, folder []byte) bool {
+	return slices.ContainsFunc(pin.Wishes, func(wish *wire.PermissionPin_Wish) bool {
+		return wish.Reason != 0 && bytes.Equal(wish.Target, folder)
+	})
+}
+
 func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermissionsRequest, op *wire.Op) error {
 	fact, err := keys.ParseFact(keys.Name(op.GetKey()), nil)
 	if err != nil {
@@ -83,6 +90,10 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 	}
 	for _, wish := range pin.Wishes {
 		held := keys.Held(fact, wish)
+		if held.Reason == picketv1.HeldChange_REASON_GUESSED && len(wish.Displaced) > 0 && !listsFolder(&pin, wish.Displaced) {
+			back := &wire.PermissionPin_Wish{Source: wish.Source, Reason: wish.Reason, Present: true, Target: wish.Displaced}
+			page.Held = append(page.Held, keys.Held(fact, back))
+		}
 		if held.Reason != picketv1.HeldChange_REASON_UNSPECIFIED {
 			page.Held = append(page.Held, held)
 		} else if !req.GetOnlyHeld() {

@@ -112,7 +112,7 @@ func (s *slot) lift(e edit) {
 		s.remove()
 	case s.pin.Reopened && s.grants() && bytes.Equal(s.target, e.target) && bytes.Equal(request.Target, e.target):
 		s.addSource(e.source)
-	case bytes.Equal(request.Target, e.target):
+	case bytes.Equal(request.Target, e.target), request == s.guess() && len(e.target) > 0 && bytes.Equal(request.Displaced, e.target):
 		s.put(e.target, e.source)
 	default:
 		return

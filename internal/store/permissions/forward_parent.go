@@ -338,9 +338,14 @@ func (s *slot) isDisplacedRow(source string, folder []byte) bool {
 // withhold takes a new id out of its folder, since it may belong in another. Only a person, or the feeds
 // that placed its old id, may place it again, and those only with a new row. Lifting the guess puts it in that other folder.
 func (w *writer) withhold(s *slot, folder []byte, placers []string) {
+	displaced := s.guess().GetDisplaced()
+	if s.grants() && len(w.placers(s)) > 0 && !w.protocol3 {
+		displaced = s.target
+	}
 	s.unplace(placers)
 	w.noteCarried(s, placers)
 	s.deferEdit(edit{source: keys.ByHand, present: true, target: folder}, guessed)
+	s.guess().Displaced = displaced
 }
 
 func (s *slot) unplace(placers []string) {
