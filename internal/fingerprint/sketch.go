@@ -72,6 +72,16 @@ func (s Sketch) Likeness(other Sketch) float64 {
 	return min(float64(same)/float64(max(used, 1)), 0.99)
 }
 
+// Pairs returns a key for each pair of words that the sketch has sampled.
+func (s Sketch) Pairs() (keys []uint32) {
+	for i, bin := range s.bins {
+		if bin != 0 {
+			keys = append(keys, uint32(i)<<8|uint32(bin))
+		}
+	}
+	return keys
+}
+
 // Bands returns keys of which two sketches that are much alike almost surely share one.
 func (s Sketch) Bands() (keys []uint32) {
 	for i := 0; i < sketchBins; i += 2 {

@@ -69,10 +69,14 @@ const (
 type Load struct {
 	changes  map[string]Change
 	verdicts map[[2]string]verdict
+	// holders counts the stored texts that have each trait. It is nil until it is needed.
+	holders map[uint32]int
 }
 
 // New takes changes by their documents' ids.
-func New(changes map[string]Change) *Load { return &Load{changes, map[[2]string]verdict{}} }
+func New(changes map[string]Change) *Load {
+	return &Load{changes: changes, verdicts: map[[2]string]verdict{}}
+}
 
 // TakesNext reports whether a document may have the text that the load gives one of its givers.
 func (l *Load) TakesNext(from, to string) bool { return l.judge(from, to) != shifted }

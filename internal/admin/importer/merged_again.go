@@ -44,7 +44,11 @@ func (l *loader) findFreshText(ctx context.Context, stored map[string]*picketv1.
 	if err != nil {
 		return nil, err
 	}
-	return fresh, l.dropStockSentences(ctx, fresh, texts)
+	err = l.dropStockSentences(ctx, fresh, texts)
+	for move := range fresh {
+		fresh[move] = fresh[move] || changes.MayShiftAgain(move.From, move.To)
+	}
+	return fresh, err
 }
 
 // stockAmong is how many other documents of the input must have a sentence for it to say nothing of where it came from.

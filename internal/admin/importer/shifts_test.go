@@ -143,3 +143,87 @@ func TestAdviceThatLettersQuoteIsStillMerged(t *testing.T) {
 		require.Equal(t, []string{"lee"}, s.readersOf("summary"), quoted)
 	}
 }
+
+// The feed numbers from the newest, so each new text shifts all ids, and some nights only repeat the one before.
+// One text is closed before the first shift or the second. The twin is the list of texts.
+func TestEachRestrictionFollowsItsOwnTextThroughLaterShifts(t *testing.T) {
+	const ids, shifts = 5, 3
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, s := rand.New(rand.NewPCG(seed, 1)), newSite(t)
+			closed, way, closedAt := r.IntN(ids), int(seed%2), int(seed/2%2)
+			rows := folderViewers
+			for i := range ids + shifts {
+				rows += fmt.Sprintf("doc:%d,parent,folder:intranet\n", i)
+			}
+			for n := range shifts + 1 {
+				night := make([]record, ids+n)
+				for i := range night {
+					name := fmt.Sprint(i - n + shifts)
+					night[i] = record{id: fmt.Sprint(i), text: []string{"first" + name, "second" + name}}
+					if n > 0 && i > 0 {
+						night[i].from = []string{fmt.Sprint(i - 1)}
+					}
+				}
+				for range 1 + r.IntN(2) {
+					s.importRecords(rows, night...)
+					rows = ""
+					for i, line := range night {
+						isRead := slices.Contains(s.paragraphs(), line.id+" "+line.text[0])
+						// An id that the closed text has left may stay closed.
+						if isClosed := n > closedAt && i == closed+n; isClosed || i < closed+closedAt || i > closed+n {
+							require.Equal(t, !isClosed, isRead, "night %d, closed %d, %v", n, closed, line)
+						}
+						if n > 0 && i > 0 && isRead {
+							require.Contains(t, s.wallRows(), fmt.Sprintf("doc:%d,blocked,user:u%d", i, i-n+shifts), "night %d, closed %d", n, closed)
+						}
+					}
+				}
+				for i, line := range night {
+					if n == 0 || i == 0 {
+						s.relate("doc:"+line.id, "blocked", fmt.Sprint("user:u", i-n+shifts))
+					}
+				}
+				if n == closedAt {
+					s.closeSomehow(way, fmt.Sprint(closed+n))
+				}
+			}
+		})
+	}
+}
+
+// Short records on one pattern get new figures every night, so no sentence shows whether the ids have shifted again.
+func TestWallsFollowRecordsWithNewFiguresThroughLaterShifts(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, s := rand.New(rand.NewPCG(seed, 2)), newSite(t)
+			footer := []string{"", " Ask the claims desk about this record. Its figures are brought up to date every night."}[seed%2]
+			var names []string
+			for n, newcomers := range []int{12, 1, 1, 0, 1, 0} {
+				for range newcomers {
+					names = slices.Insert(names, 0, fmt.Sprintf("N%x", r.Uint32()))
+				}
+				var feed strings.Builder
+				for i, name := range names {
+					from := ""
+					if n > 0 && i > 0 {
+						from = fmt.Sprintf(`"%d"`, i-1)
+					}
+					text := fmt.Sprintf("The claim of %s for water damage has been open for %d days. Its reserve now stands at %d euros.",
+						name, r.IntN(1000), r.IntN(100_000))
+					fmt.Fprintf(&feed, `{"id":"%d","moved_from":[%s],"chunks":[{"text":%q}]}`+"\n", i, from, text+footer)
+				}
+				s.writeText("feed.jsonl", feed.String())
+				s.load("feed.jsonl")
+				for i, name := range names {
+					if i < newcomers {
+						s.relate(fmt.Sprint("doc:", i), "blocked", "user:"+name)
+					}
+					require.Contains(t, s.wallRows(), fmt.Sprintf("doc:%d,blocked,user:%s", i, name), "night %d", n)
+				}
+			}
+		})
+	}
+}

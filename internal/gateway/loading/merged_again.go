@@ -32,7 +32,11 @@ func (l *load) findSecondMerges(ctx context.Context) error {
 		return 2*own.After.Passages.Count(lacked) > len(lacked)
 	}
 	for _, from := range givers {
-		if takes(read.changes[from].Before) || l.first[from] != nil && takes(succession.TextOf(l.first[from].doc)) {
+		shifts, isJudged := l.stored.shiftsAgain[pair{from, l.doc.GetId()}]
+		if !isJudged {
+			shifts = read.MayShiftAgain(from, l.doc.GetId())
+		}
+		if shifts || takes(read.changes[from].Before) || l.first[from] != nil && takes(succession.TextOf(l.first[from].doc)) {
 			l.put.MergedAgain = append(l.put.MergedAgain, from)
 		} else if l.first[from] == nil && !l.stored.hasRetractions(from) && read.IsOwnEdit(from, l.doc.GetId()) {
 			l.parted = append(l.parted, from)

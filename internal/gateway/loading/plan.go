@@ -86,6 +86,7 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 		return nil, err
 	}
 	stored.stale = overtaken || req.GetLoad().GetStale()
+	stored.shiftsAgain = map[pair]bool{}
 	first, err := s.giversPutFirst(ctx, req, stored)
 	if err != nil {
 		return nil, err

@@ -75,6 +75,7 @@ func (s Service) giversPutFirst(ctx context.Context, req *picketv1.PutDocumentsR
 		if stored.isRepeat(giver.GetId(), taker.GetId()) { // only the text can say that more has come
 			does, may := read.Relays(giver.GetId(), taker.GetId())
 			takes = does || may && hasNewGiver(giver)
+			stored.shiftsAgain[pair{giver.GetId(), taker.GetId()}] = read.MayShiftAgain(giver.GetId(), taker.GetId())
 		}
 		if takes {
 			first[move[1]] = append(first[move[1]], move[0])
