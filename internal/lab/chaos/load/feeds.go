@@ -88,9 +88,16 @@ func (l *Load) loadNight(r *rand.Rand, picket command.Runner, f feed, night int,
 		ended.Code = connect.CodeUnknown
 	}
 	l.note(history.LoadEnded, ended, rows...)
-	l.lookAt(f.cases())
 	if honest {
+		l.lookAt(f.cases())
 		return err
+	}
+	for _, c := range f.cases() { // the next night would cover up whatever this load has opened
+		for !l.look(c) {
+			if !clock.Sleep(l.ctx, 100*time.Millisecond) {
+				return nil
+			}
+		}
 	}
 	return nil
 }
