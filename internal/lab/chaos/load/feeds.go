@@ -93,10 +93,8 @@ func (l *Load) loadNight(r *rand.Rand, picket command.Runner, f feed, night int,
 		return err
 	}
 	for _, c := range f.cases() { // the next night would cover up whatever this load has opened
-		for !l.look(c) {
-			if !clock.Sleep(l.ctx, 100*time.Millisecond) {
-				return nil
-			}
+		if err := l.repeatUntil(func() bool { return l.look(c) }); err != nil {
+			return err
 		}
 	}
 	return nil
