@@ -97,7 +97,7 @@ type moves struct {
 // leaveOldPlaces claims the roots' names, withdraws the documents of files that have gone or moved,
 // and puts up the walls and levels of the moved ones at their new places.
 func (l *loader) leaveOldPlaces(ctx context.Context) error {
-	plan, err := l.input.tree.Plan(ctx)
+	plan, err := l.input.tree.Plan(ctx, l.newDater())
 	if err != nil {
 		return err
 	}
@@ -260,7 +260,7 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 
 // takesBack reports whether a stale file regains text that another keeps. Its grants are then nobody's word on that text.
 func (l *loader) takesBack(c tree.Carry) bool {
-	return c.Regains && l.stale[l.input.tree.PathOf(c.To)] != age.Stale{}
+	return c.Regains && l.stale[l.input.tree.PathOf(c.To)] != age.Stale{} || l.asOf.Before(c.Predates)
 }
 
 // finishMoves also copies the walls that went up at the old places while the import ran.

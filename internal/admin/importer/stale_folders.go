@@ -17,7 +17,7 @@ import (
 // dateTexts finds the stale text files. It returns those that must not be loaded, and then it records nothing.
 func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.Stale, err error) {
 	files, now := l.input.tree, time.Now()
-	changes, why := files.Changes(), map[string]string{}
+	changes, why := files.Changes(plan), map[string]string{}
 	for root, c := range changes {
 		history, _, err := l.readHistory(ctx, keys.HistoryOfRoot(root))
 		if err != nil {
@@ -50,4 +50,16 @@ func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.
 		}
 	}
 	return nil, nil
+}
+
+// newDater reads each root's history once at most.
+func (l *loader) newDater() tree.Dater {
+	histories := map[string]age.History{}
+	return func(ctx context.Context, move tree.Move) (_ time.Time, err error) {
+		name := keys.HistoryOfRoot(tree.RootOf(move.From))
+		if _, known := histories[name]; !known {
+			histories[name], _, err = l.fetchHistory(ctx, name)
+		}
+		return histories[name].ReplacedAt(move.Digest()), err
+	}
 }

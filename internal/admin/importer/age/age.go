@@ -199,6 +199,14 @@ func (h History) whyReplaced(digest Digest, now time.Time) string {
 	return ""
 }
 
+// ReplacedAt returns when some content was replaced or, if that isn't remembered, the date before which any file is stale.
+func (h History) ReplacedAt(digest Digest) time.Time {
+	if replaced, known := h.Replaced[digest]; known {
+		return time.Unix(replaced, 0)
+	}
+	return h.Newest
+}
+
 func isRemembered(replaced int64, now time.Time) bool {
 	return now.Sub(time.Unix(replaced, 0)) <= Memory
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
@@ -35,6 +36,8 @@ type link struct {
 	bond bond
 	// passages is the sentences that went over it, where the two files' own don't tell.
 	passages fingerprint.Passages
+	// predates is the Carry's.
+	predates time.Time
 }
 
 func (l *link) is(b bond) bool { return l.bond&b == b }
@@ -102,7 +105,8 @@ func (m *matcher) derive(plan *Plan) error {
 }
 
 func (m *matcher) carryOf(l *link) Carry {
-	c := Carry{Move: l.Move, Exact: m.isExact(l), Vacated: m.HasLeft(l.From), Succeeds: l.is(succeeds), Regains: m.regains(l)}
+	c := Carry{Move: l.Move, Exact: m.isExact(l), Vacated: m.HasLeft(l.From), Succeeds: l.is(succeeds)}
+	c.Regains, c.Predates = m.regains(l), l.predates
 	if c.Succeeds && !c.Vacated && m.hasText(l.From) {
 		c.RefilledAfter = m.stored[l.From].GetVersion()
 	}

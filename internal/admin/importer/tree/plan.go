@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
@@ -65,6 +66,9 @@ type Carry struct {
 	Succeeds bool
 	// Regains says that the new id gains text which was cut out of it, and which the old id's file keeps.
 	Regains bool
+	// Predates, unless it is zero, says that the new id is an earlier edition of a file which lost text then, and that the
+	// old id's file keeps that text.
+	Predates time.Time
 	// RefilledAfter, unless it is 0, is the version of the old id that has left it to another file.
 	RefilledAfter uint64
 	// Empty says that the new id is a folder without files, which has no parent yet.
@@ -81,13 +85,16 @@ type Guess struct {
 }
 
 // Plan must come after Note has been called for every file with text.
-func (t *Tree) Plan(ctx context.Context) (plan *Plan, err error) {
+func (t *Tree) Plan(ctx context.Context, dateOf Dater) (plan *Plan, err error) {
 	plan = &Plan{Inherits: map[string][]string{}, TextFrom: map[string][]string{}}
 	if plan.Roots, err = t.changedRoots(ctx); err != nil {
 		return nil, err
 	}
 	m := t.newMatcher()
 	if err := m.findLinks(ctx, plan); err != nil {
+		return nil, err
+	}
+	if err := m.matchOldEditions(ctx, dateOf); err != nil {
 		return nil, err
 	}
 	textless, err := m.matchTextless(ctx)

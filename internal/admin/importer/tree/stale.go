@@ -19,15 +19,15 @@ import (
 type Changes struct {
 	// Kept is the files that are stored as they are, and Suspect those that could bring an old version back.
 	Kept, Suspect []age.File
-	// Replaced is the stored versions whose files have changed or gone.
+	// Replaced is the stored versions whose files have changed or gone, and the moves of text out of them.
 	Replaced []age.Digest
 }
 
-// Changes returns them by the root's name. All roots that are single files count as one, with an empty name.
-func (t *Tree) Changes() map[string]*Changes {
+// Changes returns them by the root's name.
+func (t *Tree) Changes(plan *Plan) map[string]*Changes {
 	all := map[string]*Changes{}
 	of := func(id string) *Changes {
-		root := id[:max(0, strings.IndexByte(id, '/'))]
+		root := RootOf(id)
 		if all[root] == nil {
 			all[root] = &Changes{}
 		}
@@ -53,8 +53,19 @@ func (t *Tree) Changes() map[string]*Changes {
 			of(id).Replaced = append(of(id).Replaced, versionDigest(id, sketchOf(doc)))
 		}
 	}
+	for _, transfer := range plan.Transfers {
+		if from := transfer.GetFrom(); transfer.GetLeft() {
+			of(from).Replaced = append(of(from).Replaced, Move{from, transfer.GetTo()}.Digest())
+		}
+	}
 	return all
 }
+
+// RootOf returns the name of a file's root. All roots that are single files count as one, with an empty name.
+func RootOf(id string) string { return id[:max(0, strings.IndexByte(id, '/'))] }
+
+// Digest stands for a move of text in the history of the giver's root.
+func (m Move) Digest() age.Digest { return age.DigestOf(m.From, "\x00to\x00", m.To) }
 
 func versionDigest(id string, sketch fingerprint.Sketch) age.Digest {
 	return age.DigestOf(id, sketch.Bytes())

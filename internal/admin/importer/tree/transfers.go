@@ -197,15 +197,23 @@ func (m *matcher) regains(l *link) bool {
 	if !m.hasText(l.To) || m.isUnchanged(l.To) || len(doc.GetTransfers()) == 0 {
 		return false
 	}
-	kept := m.has(l.From)
-	if next := m.movedTo[l.From]; next != "" && next != l.To {
-		kept = kept.Union(m.has(next))
-	}
-	gained := m.has(l.To).Without(m.had(l.To).all).Among(kept)
+	gained := m.keptBy(l, m.has(l.To).Without(m.had(l.To).all))
 	return slices.ContainsFunc(doc.GetTransfers(), func(t *picketv1.Transfer) bool {
 		isWhole := isVacant(doc) && t.GetTo() == doc.GetMovedTo() && m.isSampled(l.To) // had knows only part of it
 		return !isWhole && gained.Count(t.GetPassages()) > 0
 	})
+}
+
+// keptBy returns those of some sentences that a link's giver still has in its file, or may have if it can't be read.
+func (m *matcher) keptBy(l *link, passages fingerprint.Passages) fingerprint.Passages {
+	if m.unread[l.From] && !m.isCovered(l.From) {
+		return passages
+	}
+	kept := m.has(l.From)
+	if next := m.movedTo[l.From]; next != "" && next != l.To {
+		kept = kept.Union(m.has(next))
+	}
+	return passages.Among(kept)
 }
 
 // transfersOf counts a move as the transfer of all that is known of the file.

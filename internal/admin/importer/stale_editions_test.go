@@ -1,0 +1,160 @@
+package importer_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/admin/importer"
+)
+
+const (
+	editionGiver, editionHolder = "intranet/handbook.md", "legal/advice.md"
+	oldEdition                  = "intranet/restored/manual.md"
+)
+
+// siteWithMovedSecret has seen a paragraph go from the handbook, whose others it returns, to legal's file.
+func siteWithMovedSecret(t *testing.T, length int) (s *site, open []string) {
+	s, open = newSite(t), paragraphs("o", length)
+	s.write("intranet/stays.md", "stays")
+	s.write(editionGiver, append([]string{"secret"}, open...)...)
+	s.write(editionHolder, paragraphs("l", length)...)
+	s.load("intranet", "legal")
+	s.write(editionGiver, open...)
+	s.write(editionHolder, append([]string{"secret"}, paragraphs("l", length)...)...)
+	s.load("intranet", "legal")
+	s.relate("folder:legal", "viewer", "user:lee")
+	s.relate("folder:intranet/restored", "viewer", "user:ana")
+	return s, open
+}
+
+func TestAnOldEditionUnderANewNameGivesMovedTextNoMoreReaders(t *testing.T) {
+	for name, since := range map[string]func(s *site, old []string){
+		"nothing":            func(*site, []string) {},
+		"giver is renamed":   func(s *site, _ []string) { s.move(editionGiver, "intranet/guide.md") },
+		"giver is deleted":   func(s *site, _ []string) { s.remove(editionGiver) },
+		"giver is rewritten": func(s *site, _ []string) { s.write(editionGiver, paragraphs("n", 5)...) },
+		"giver is stale":     func(s *site, old []string) { s.write(editionGiver, old...) },
+		"holder is renamed":  func(s *site, _ []string) { s.move(editionHolder, "legal/opinion.md") },
+		"the shard is down":  func(s *site, _ []string) { s.IndexDown = true },
+	} {
+		for _, length := range []int{4, 150} {
+			t.Run(fmt.Sprint(name, length), func(t *testing.T) {
+				t.Parallel()
+				s, open := siteWithMovedSecret(t, length)
+				old := append([]string{"secret"}, open...)
+				since(s, old)
+				s.load("intranet", "legal")
+				s.write(oldEdition, old...)
+				s.backdate(oldEdition)
+				for cut, done := 0, 0; done < 2; cut++ { // each run gets one write further
+					require.Less(t, cut, 30)
+					writes := 0
+					s.around = func(write func() error) error {
+						if writes++; writes > cut {
+							return errors.New("cut off")
+						}
+						return write()
+					}
+					if _, err := s.try(importer.Options{}, "intranet"); err == nil {
+						done++
+					}
+					if s.live()[oldEdition] != nil || done > 0 {
+						require.Empty(t, s.readersOf(oldEdition), cut)
+					}
+				}
+				s.around = nil
+				held, err := importer.ListHeld(t.Context(), s, importer.HeldFilter{Words: []string{"doc:" + oldEdition}})
+				require.NoError(t, err)
+				_, err = importer.Lift(t.Context(), s, held)
+				require.NoError(t, err)
+				s.load("intranet", "legal")
+				require.Equal(t, []string{"ana"}, s.readersOf(oldEdition))
+			})
+		}
+	}
+}
+
+func TestAnOldEditionUnderANewNameTakesTheRestrictionsOfMovedText(t *testing.T) {
+	for _, isEditedOut := range []bool{false, true} {
+		for _, isMeant := range []bool{false, true} {
+			t.Run(fmt.Sprint(isEditedOut, isMeant), func(t *testing.T) {
+				t.Parallel()
+				s, open := siteWithMovedSecret(t, 4)
+				s.relate("doc:"+editionGiver, "blocked", "user:eve")
+				s.relate("doc:"+editionHolder, "blocked", "user:ben")
+				require.NoError(t, s.Retract(editionHolder, 0))
+				if isEditedOut {
+					s.write(editionHolder, paragraphs("l", 4)...)
+					s.load("legal")
+				}
+				s.write(oldEdition, append([]string{"secret"}, open...)...)
+				s.backdate(oldEdition)
+				_, err := s.try(importer.Options{AsOf: map[bool]time.Time{true: time.Now()}[isMeant]}, "intranet", "legal")
+				require.NoError(t, err)
+				require.NotContains(t, s.paragraphs(), oldEdition+" secret")
+				require.Contains(t, s.paragraphs(), oldEdition+" "+open[0])
+				require.Contains(t, s.rows(), "doc:"+oldEdition+",blocked,user:ben")
+				if !isEditedOut { // text that is in no file brings the walls of all that have had it
+					require.NotContains(t, s.rows(), "doc:"+oldEdition+",blocked,user:eve")
+				}
+			})
+		}
+	}
+}
+
+func TestANewFileThatUndoesNoMoveKeepsItsFoldersReaders(t *testing.T) {
+	old, long := append(paragraphs("o", 6), "secret"), 24*time.Hour
+	for name, c := range map[string]struct {
+		text    []string
+		age     time.Duration
+		isMeant bool
+	}{
+		"a copy of the giver":     {text: old[:6], age: long},
+		"a draft of the giver":    {text: append(paragraphs("o", 5), "new"), age: long},
+		"a copy of the holder":    {text: slices.Concat(old[6:], paragraphs("l", 6)), age: long},
+		"another file that cites": {text: append(paragraphs("x", 6), "secret"), age: long},
+		"a draft since the move":  {text: old, age: -time.Second},
+		"an edition as of now":    {text: old, age: long, isMeant: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, _ := siteWithMovedSecret(t, 6)
+			s.write(oldEdition, c.text...)
+			require.NoError(t, os.Chtimes(s.path(oldEdition), time.Time{}, time.Now().Add(-c.age)))
+			_, err := s.try(importer.Options{AsOf: map[bool]time.Time{true: time.Now()}[c.isMeant]}, "intranet", "legal")
+			require.NoError(t, err)
+			s.load("intranet", "legal")
+			require.Equal(t, []string{"ana"}, s.readersOf(oldEdition))
+		})
+	}
+}
+
+func TestAnOldEditionThatIsInServiceMayBeMoved(t *testing.T) {
+	s, open := siteWithMovedSecret(t, 6)
+	s.write("intranet/manual.md", append(open, "secret")...)
+	s.load("intranet", "legal")
+	s.backdate("intranet/manual.md")
+	s.move("intranet/manual.md", oldEdition)
+	s.load("intranet", "legal")
+	require.Equal(t, []string{"ana"}, s.readersOf(oldEdition))
+}
+
+func TestAnOldEditionThatIsDeletedAndUnpackedAgainIsClosedAgain(t *testing.T) {
+	for _, name := range []string{oldEdition, "intranet/restored/again.md"} {
+		s, open := siteWithMovedSecret(t, 6)
+		for _, id := range []string{oldEdition, name} {
+			s.write(id, append(open, "secret")...)
+			s.backdate(id)
+			s.load("intranet", "legal")
+			require.Empty(t, s.readersOf(id), name)
+			s.remove(id)
+			s.load("intranet", "legal")
+		}
+	}
+}
