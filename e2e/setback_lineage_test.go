@@ -87,6 +87,8 @@ func TestTheSameFilesAreServedAfterLostRenamesAndRetractions(t *testing.T) {
 				f.load()
 			}
 			said := picket(t, "release", "--dir", c.Dir)
+			c.WaitReady()
+			require.Subset(t, want, s.texts("ana"))
 			f.load()
 			for name, is := range isRetracted { // one that has taken the name under which a retracted file survived is listed
 				if taken := survivedAs[name]; is && slices.Contains(slices.Collect(maps.Keys(isRetracted)), taken) && !isRetracted[taken] && seed%2 == 0 {
@@ -128,6 +130,74 @@ func TestALostRetractionFollowsASectionThatWasCutOut(t *testing.T) {
 	c.WaitReady()
 	require.NotRegexp(t, "amber|zircon", fmt.Sprint(s.texts("ana")))
 	require.Contains(t, said, "files/cut2.md")
+}
+
+func TestALostRetractionReachesTheFileThatItsSectionCameFrom(t *testing.T) {
+	for _, importedAs := range []string{"", "other.md"} { // during the hold
+		t.Run(importedAs, func(t *testing.T) {
+			c, s := start(t, smallest)
+			f := newImportedFolder(t, c)
+			f.writeSections("a.md", "amber", "basalt", "cobalt", "zircon")
+			f.writeSections("x.md", "opal")
+			f.load()
+			s.permit("folder:files viewer user:ana")
+			rollBack(c, []string{"versions-0"}, func() {
+				f.writeSections("a.md", "amber", "basalt")
+				f.writeSections("half.md", "cobalt", "zircon")
+				f.load()
+				f.writeSections("half.md", "cobalt")
+				f.writeSections("cut.md", "zircon")
+				f.load()
+				s.retract("files/cut.md")
+			})
+			if awaitHeld(t, c, 0); importedAs != "" {
+				require.NoError(t, os.Remove(f.path("cut.md")))
+				f.writeSections(importedAs, "zircon")
+				f.load()
+			}
+			said := picket(t, "release", "--dir", c.Dir)
+			c.WaitReady()
+			require.NotContains(t, fmt.Sprint(s.texts("ana")), "zircon")
+			if f.load(); importedAs == "" {
+				require.Contains(t, said, "files/a.md")
+				s.put(&pb.Document{Id: "files/a.md", Chunks: doc("", "The rest.").Chunks, Reinstate: true})
+			}
+			require.NotContains(t, fmt.Sprint(s.texts("ana")), "zircon")
+			s.sees("ana", "files/a.md", true)
+			s.sees("ana", "files/x.md", true)
+		})
+	}
+}
+
+func TestALostRetractionTellsANamesakeFromASectionUnderTheOldName(t *testing.T) {
+	for _, word := range []string{"cobalt", "zircon"} {
+		t.Run(word, func(t *testing.T) {
+			c, s := start(t, smallest)
+			f := newImportedFolder(t, c)
+			f.writeSections("a.md", "amber", "basalt", "cobalt")
+			f.load()
+			s.permit("folder:files viewer user:ana")
+			rollBack(c, []string{"versions-0"}, func() {
+				f.move("a.md", "b.md")
+				f.load()
+				f.move("b.md", "c.md")
+				f.load()
+				f.writeSections("c.md", "amber", "basalt")
+				f.writeSections("b.md", word)
+				f.load()
+				s.retract("files/b.md")
+			})
+			awaitHeld(t, c, 0)
+			picket(t, "release", "--dir", c.Dir)
+			c.WaitReady()
+			require.NotContains(t, fmt.Sprint(s.texts("ana")), word)
+			f.load()
+			require.NotContains(t, fmt.Sprint(s.texts("ana")), word)
+			if word == "zircon" {
+				s.sees("ana", "files/c.md", true)
+			}
+		})
+	}
 }
 
 func TestEachLostRetractionNeedsARepeatOfItsOwn(t *testing.T) {
@@ -240,7 +310,7 @@ func TestASecondReleaseLeavesCorrectionsAlone(t *testing.T) {
 }
 
 func TestAPurgeCountsThoughItsGatewayStoppedWhileThePermissionStoreWasDown(t *testing.T) {
-	for _, disk := range []string{"kept", "lost"} {
+	for _, disk := range []string{"kept", "lost", "older"} {
 		t.Run(disk, func(t *testing.T) {
 			c, s := start(t, quickToErase())
 			f := newImportedFolder(t, c)
@@ -248,6 +318,11 @@ func TestAPurgeCountsThoughItsGatewayStoppedWhileThePermissionStoreWasDown(t *te
 			f.writeSections("x.md", "opal")
 			f.load()
 			s.permit("folder:files viewer user:ana")
+			c.Stop("gateway-0")
+			putBack := c.CopyDisk("gateway-0")
+			c.Start("gateway-0")
+			c.WaitReady()
+			s.put(doc("last", "This write outlasts the loss."))
 			rollBack(c, []string{"versions-0"}, func() {
 				f.move("a.md", "b.md")
 				f.move("x.md", "y.md")
@@ -256,16 +331,19 @@ func TestAPurgeCountsThoughItsGatewayStoppedWhileThePermissionStoreWasDown(t *te
 				require.NoError(t, errorOf(retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "files/b.md"})))
 				if c.Kill("gateway-0"); disk == "lost" {
 					c.Wipe("gateway-0")
+				} else if disk == "older" {
+					putBack()
 				}
 				c.Start("permissions-0", "gateway-0")
 				awaitErased(t, c, "ambera amberb")
 			})
 			awaitHeld(t, c, 0)
-			picket(t, "release", "--dir", c.Dir)
+			said := picket(t, "release", "--dir", c.Dir)
 			f.load()
 			if s.sees("ana", "files/b.md", false); disk == "kept" {
-				s.sees("ana", "files/y.md", true)
+				require.Contains(t, said, "files/b.md", "only the saved trace has this id")
 			}
+			require.Contains(t, said, "gateway-0 may have left no trace")
 		})
 	}
 }

@@ -41,8 +41,14 @@ Counting decides only whether what has been put since with `reinstate` stays ser
 | for traces that the permission store can't take | against |
 | --- | --- |
 | Keep them in memory (built first) | No bound, and a stop lost them unnoticed |
-| Doubt every gateway that has restarted | Most losses come with restarts, so renamed files would be retracted again |
-| **Keep up to 32 MiB in the gateway's file `traces`, with the time of its last loss** | A sync for each such write |
+| Keep them in a file, with the time of its last loss (built second) | An older disk vouched for traces that it never had |
+| Confirm the file by a record elsewhere | It is written just when the permission store is down, and the version store's record is lost with the purge |
+| **Keep up to 32 MiB in the gateway's file `traces`, and doubt every gateway that has restarted** | A sync for each such write. Most losses come with restarts, and then renamed files whose content was erased are retracted |
+
+| for a file that gave a part to retracted text | against |
+| --- | --- |
+| Withdraw it | No record would have the part's marks, so it could return under any name |
+| **Retract it, as a renamed file's old id is** | A trace doesn't say which part moved, so its other text needs `reinstate` |
 
 Stored traces are set and deleted in one write, so they are only in the history, and end with `history_keep`.
 

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,8 +24,8 @@ const (
 	traceBytes = 256 << 10
 	// queuedTraceBytes is the size at which the queue takes no more. Each trace counts for traceOverhead more than it has.
 	queuedTraceBytes, traceOverhead = 32 << 20, 160
-	// traceFileFormat is followed by records, each with a length and a checksum: traceQueue.since, and then traces.
-	traceFileFormat = "picket traces 1\n"
+	// traceFileFormat is followed by traces, each with a length and a checksum.
+	traceFileFormat = "picket traces 2\n"
 )
 
 // A traceQueue has the traces that are still to be written. It is safe for concurrent use.
@@ -38,13 +37,12 @@ type traceQueue struct {
 	mu      sync.Mutex
 	waiting []queuedTrace
 	size    int
-	// since is the time after which no trace has been lost, with a disk or for lack of room.
+	// since is the time after which no trace has been lost. It is never before the process began, because an older
+	// copy of the file looks like the latest.
 	since int64
 	// saved counts the first of the waiting traces, which are all that the file has, unless it isStale.
 	saved   int
 	isStale bool
-	// savedSince is the file's value of since.
-	savedSince int64
 }
 
 type queuedTrace struct {
@@ -52,21 +50,16 @@ type queuedTrace struct {
 	written chan struct{}
 }
 
-// open takes up what an earlier process has left. A file that is missing or damaged counts as a loss.
+// open takes up what an earlier process has left.
 func (q *traceQueue) open(dir string) {
-	q.path, q.added = filepath.Join(dir, "traces"), make(chan struct{}, 1)
+	q.path, q.added, q.since = filepath.Join(dir, "traces"), make(chan struct{}, 1), time.Now().UnixMicro()
 	data, _ := os.ReadFile(q.path)
 	records, isWhole := parseTraceFile(data)
-	for _, trace := range records[min(1, len(records)):] {
+	for _, trace := range records {
 		q.add(trace)
 	}
-	if q.saved = len(q.waiting); isWhole {
-		q.savedSince = int64(binary.BigEndian.Uint64(records[0]))
-		q.since = max(q.since, q.savedSince)
-		return
-	}
-	q.since, q.isStale = time.Now().UnixMicro(), true
-	_ = q.save() // or else the next start counts as a loss too
+	q.saved, q.isStale = len(q.waiting), !isWhole
+	_ = q.save() // the next one tries again
 }
 
 func parseTraceFile(data []byte) (records [][]byte, isWhole bool) {
@@ -78,7 +71,7 @@ func parseTraceFile(data []byte) (records [][]byte, isWhole bool) {
 			records = append(records, record)
 		}
 	}
-	return records, isWhole && len(records) > 0 && len(records[0]) == 8
+	return records, isWhole
 }
 
 func appendTraceRecord(data, record []byte) []byte {
@@ -130,7 +123,7 @@ func (q *traceQueue) done(n int) {
 		q.size -= len(t.trace) + traceOverhead
 		close(t.written)
 	}
-	if q.waiting = slices.Delete(q.waiting, 0, n); q.saved == 0 {
+	if q.waiting = slices.Delete(q.waiting, 0, n); q.saved == 0 && !q.isStale {
 		return
 	}
 	if q.saved, q.isStale = max(0, q.saved-n), true; q.saved == 0 {
@@ -146,40 +139,34 @@ func (q *traceQueue) save() error {
 }
 
 func (q *traceQueue) saveLocked() (err error) {
-	head := func(since int64) []byte {
-		return appendTraceRecord([]byte(traceFileFormat), binary.BigEndian.AppendUint64(nil, uint64(since)))
-	}
 	encode := func(traces []queuedTrace) (data []byte) {
 		for _, t := range traces {
 			data = appendTraceRecord(data, t.trace)
 		}
 		return data
 	}
-	if dir := filepath.Dir(q.path); q.isStale {
-		data := append(head(q.since), encode(q.waiting)...)
+	switch dir := filepath.Dir(q.path); {
+	case q.isStale:
+		if len(q.waiting) == 0 {
+			_ = os.Truncate(q.path, 0) // this works on a full disk too
+		}
+		data := append([]byte(traceFileFormat), encode(q.waiting)...)
 		err = errors.Join(durable.MakeDir(dir), renameio.WriteFile(q.path, data, 0o600, renameio.WithTempDir(dir)), durable.SyncDir(dir))
-	} else if q.saved < len(q.waiting) || q.savedSince != q.since {
-		err = extendFile(q.path, head(q.since), encode(q.waiting[q.saved:]))
+	case q.saved < len(q.waiting):
+		err = extendFile(q.path, encode(q.waiting[q.saved:]))
 	}
-	if q.isStale = err != nil; q.isStale {
-		return errors.Join(err, extendFile(q.path, head(time.Now().UnixMicro()), nil)) // so that the next process knows of a loss
+	if q.isStale = err != nil; !q.isStale {
+		q.saved = len(q.waiting)
 	}
-	q.saved, q.savedSince = len(q.waiting), q.since
-	return nil
+	return err
 }
 
-// extendFile overwrites the start of a file, and adds to its end.
-func extendFile(path string, head, tail []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+func extendFile(path string, tail []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(head); err == nil {
-		_, err = file.Seek(0, io.SeekEnd)
-	}
-	if err == nil {
-		_, err = file.Write(tail)
-	}
+	_, err = file.Write(tail)
 	return errors.Join(err, file.Sync(), file.Close())
 }
 

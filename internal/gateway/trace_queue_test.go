@@ -18,7 +18,6 @@ func openTraces(dir string) *traceQueue {
 func TestSavedTracesOutlastTheProcessUntilTheyAreWritten(t *testing.T) {
 	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
 	q, owed := openTraces(dir), map[string]bool{}
-	since := q.since
 	for i := range 200 {
 		switch trace := fmt.Append(nil, i); random.IntN(4) {
 		case 0:
@@ -41,9 +40,21 @@ func TestSavedTracesOutlastTheProcessUntilTheyAreWritten(t *testing.T) {
 			}
 			require.Subset(t, has, owed)
 			require.False(t, wasEmpty && len(has) > 0)
-			require.Equal(t, since, q.since)
 		}
 	}
+}
+
+func TestTheFileOfTracesIsEmptiedAfterASaveHasFailed(t *testing.T) {
+	dir := t.TempDir()
+	q := openTraces(dir)
+	q.add([]byte("trace"))
+	require.NoError(t, os.Remove(q.path))
+	require.Error(t, q.save())
+	require.NoError(t, os.WriteFile(q.path, []byte(traceFileFormat+"\x05tr"), 0o600)) // as a full disk leaves it
+	q.done(1)
+	left, err := os.ReadFile(q.path)
+	require.NoError(t, err)
+	require.Equal(t, traceFileFormat, string(left))
 }
 
 func TestTheQueueOfTracesIsBoundedAndOwnsUpToLosses(t *testing.T) {
@@ -53,17 +64,17 @@ func TestTheQueueOfTracesIsBoundedAndOwnsUpToLosses(t *testing.T) {
 	for range 2 * queuedTraceBytes / len(trace) {
 		q.add(trace)
 	}
+	require.Greater(t, q.since, int64(1))
 	require.NoError(t, q.save())
 	q = openTraces(dir)
 	require.Len(t, q.waiting, queuedTraceBytes/len(trace))
-	require.Greater(t, q.since, int64(1))
 	file, err := os.Stat(q.path)
 	require.NoError(t, err)
 	require.Less(t, int(file.Size()), queuedTraceBytes+len(trace))
 
 	q.since = 1
 	require.NoError(t, q.save())
-	require.EqualValues(t, 1, openTraces(dir).since)
+	require.Greater(t, openTraces(dir).since, int64(1), "a whole file may be an older copy")
 	require.NoError(t, os.Truncate(q.path, 3<<19))
 	q = openTraces(dir)
 	require.Len(t, q.waiting, 1)

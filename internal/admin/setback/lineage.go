@@ -18,6 +18,8 @@ type link struct {
 	from, to version
 	*wire.MoveRecord
 	at *wire.Point
+	// wasPart says that it was traced as a part, whatever kind it has become.
+	wasPart bool
 }
 
 // vacates reports whether a file has left its id. A feed's old id may stay in service.
@@ -46,7 +48,8 @@ func (g lineage) isLost(at *wire.Point) bool { return at.History != g.present }
 // addLinks keeps the last word on each link, which is traced when it is announced and again when its text arrives.
 func (g lineage) addLinks(trace *wire.RetractionTrace) {
 	for _, traced := range trace.Links {
-		l := &link{version{traced.From, traced.Move.GetLast()}, version{traced.To, traced.Move.GetFirst()}, traced.Move, trace.At}
+		isPart := traced.Move.GetKind() == wire.MoveRecord_KIND_PART
+		l := &link{version{traced.From, traced.Move.GetLast()}, version{traced.To, traced.Move.GetFirst()}, traced.Move, trace.At, isPart}
 		others := g.into[l.to.id]
 		i := slices.IndexFunc(others, func(o *link) bool {
 			return o.from == l.from && o.at.History == l.at.History && (o.to == l.to || o.Awaited && o.First+1 == l.First ||
@@ -54,8 +57,11 @@ func (g lineage) addLinks(trace *wire.RetractionTrace) {
 		})
 		if i < 0 {
 			g.outOf[l.from.id], g.into[l.to.id] = append(g.outOf[l.from.id], l), append(others, l)
-		} else if others[i].at.Revision < l.at.Revision {
-			*others[i] = *l
+			continue
+		}
+		known := others[i]
+		if known.wasPart = known.wasPart || isPart; known.at.Revision < l.at.Revision {
+			known.to, known.MoveRecord, known.at = l.to, l.MoveRecord, l.at
 		}
 	}
 }
@@ -102,11 +108,30 @@ func walk(start version, step func(version) []version) []version {
 }
 
 // earlier returns the last versions that a version's file had under its earlier ids.
-func (g lineage) earlier(start version) []version {
+func (g lineage) earlier(start version) []version { return g.back(start, (*link).vacates) }
+
+// sources returns the versions that a retraction's text may have come from, as a whole file or as a part of one.
+// The unlikely ones are those to which only a name leads.
+func (g lineage) sources(r retraction) (likely, unlikely []version) {
+	counts := func(l *link) bool { return l.vacates() || !slices.Contains(r.spare, l.from.id) }
+	likely = g.back(r.version(), func(l *link) bool { return counts(l) && !g.joinsNamesakes(l) })
+	return likely, slices.DeleteFunc(g.back(r.version(), counts), func(v version) bool { return slices.Contains(likely, v) })
+}
+
+// joinsNamesakes reports whether a link comes from the file that had left its id. An import makes one in case that is back.
+func (g lineage) joinsNamesakes(l *link) bool {
+	return l.Kind == wire.MoveRecord_KIND_DERIVED && !l.wasPart && slices.ContainsFunc(g.outOf[l.to.id], func(left *link) bool {
+		return left.vacates() && left.from.number < l.to.number &&
+			(slices.Contains(g.earlier(left.from), l.from) || slices.Contains(g.earlier(l.from), left.from))
+	})
+}
+
+// back returns the versions from which some of the lost links lead to one.
+func (g lineage) back(start version, counts func(*link) bool) []version {
 	return walk(start, func(v version) (givers []version) {
 		first, _ := g.stay(v)
 		for _, l := range g.into[v.id] {
-			if l.vacates() && g.isLost(l.at) && first <= l.to.number && l.to.number <= v.number {
+			if counts(l) && g.isLost(l.at) && first <= l.to.number && l.to.number <= v.number {
 				givers = append(givers, l.from)
 			}
 		}

@@ -26,7 +26,7 @@ type remedy struct {
 	forgotten map[string]bool
 	// inherits has, by id, the records whose retracted text it must keep out too.
 	inherits map[string][]string
-	// displaced has the surviving files that moved away before retracted text came to their id.
+	// displaced has the surviving files that moved away before retracted text came to one of their ids.
 	displaced map[string]bool
 }
 
@@ -129,8 +129,10 @@ func (m *remedy) plan(r retraction, proof *repeat, isAnswered bool) {
 		} else {
 			m.forgotten[r.Id] = true
 		}
-		for _, old := range append(m.earlier(r.version()), r.version()) {
-			places = append(places, m.planSurvivor(r, old)...)
+		likely, unlikely := m.sources(r)
+		m.planUnlikely(unlikely)
+		for _, old := range append(likely, r.version()) {
+			places = append(places, m.planSurvivor(r, old, proof != nil)...)
 		}
 	}
 	for _, place := range places {
@@ -141,6 +143,15 @@ func (m *remedy) plan(r retraction, proof *repeat, isAnswered bool) {
 		isSameText := proof == nil && r.Digest != 0 && r.Digest == versions.RetractionOf(id, v, nil).Digest
 		if m.isPutSince(id) && !v.Retracted && (!isScreened || isSameText) {
 			m.whole[id] = r.spare
+		}
+	}
+}
+
+// planUnlikely moves such sources on, so that only what the next import finds of them is served.
+func (m *remedy) planUnlikely(sources []version) {
+	for _, old := range sources {
+		if m.servesSurvivor(old.id) && m.hasSurvived(old) && len(m.departures(old)) > 0 {
+			m.displaced[old.id] = true
 		}
 	}
 }
@@ -156,8 +167,9 @@ func (m *remedy) planPlace(place version, keeper string) {
 	}
 }
 
-// planSurvivor deals with what the loss left under one of a retracted file's ids. It returns where that has moved since.
-func (m *remedy) planSurvivor(r retraction, old version) (moved []version) {
+// planSurvivor deals with what the loss left under an id that retracted text had. It returns where that has moved since,
+// and where its parts have, unless a repeat has found the text.
+func (m *remedy) planSurvivor(r retraction, old version, isRepeated bool) (moved []version) {
 	if !m.hasSurvived(old) {
 		return nil
 	}
@@ -166,7 +178,7 @@ func (m *remedy) planSurvivor(r retraction, old version) (moved []version) {
 	}
 	return walk(version{old.id, m.survivor(old.id)}, func(v version) (next []version) {
 		for _, l := range m.outOf[v.id] {
-			if l.vacates() && !m.isLost(l.at) && l.from.number >= v.number && !slices.Contains(r.spare, l.to.id) {
+			if (l.vacates() || !isRepeated) && !m.isLost(l.at) && l.from.number >= v.number && !slices.Contains(r.spare, l.to.id) {
 				next = append(next, l.to)
 			}
 		}
