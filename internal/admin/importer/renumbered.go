@@ -69,9 +69,8 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 		latest = slices.Compact(latest)
 		var unfinished []string
 		for _, from := range earlier {
-			isLinked := slices.Contains(nextIDs(stored[from]), to)
 			isFresh := fresh[tree.Move{From: from, To: to}]
-			if from != to && (stored[to] == nil || !isLinked || isFresh) {
+			if from != to && (isFresh || !isFinished(stored[from], stored[to], inInput[from])) {
 				next := stored[from].GetMovedTo()
 				isSole := slices.Equal(latest, []string{from}) && (next == "" || next == to) && len(l.input.textFrom[to]) == 0
 				bringsText := isFresh || (stored[from] != nil || inInput[from]) && !hasComeFrom(stored, from, to)
@@ -89,6 +88,11 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 	return l.joinMoves(ctx, stored, found, l.movesWithin(stored, inInput, found))
 }
 
+// isFinished reports whether a move is stored. One to a retracted id may bring other text for as long as the input has its old id.
+func isFinished(from, to *picketv1.StoredDocument, isRefilled bool) bool {
+	return to != nil && slices.Contains(nextIDs(from), to.GetId()) && (!isRefilled || !to.GetRetracted())
+}
+
 // joinMoves orders the moves within the input, and adds to those that were found what they make together.
 func (l *loader) joinMoves(
 	ctx context.Context, stored map[string]*picketv1.StoredDocument, found []renumbering, within []tree.Move,
@@ -98,7 +102,10 @@ func (l *loader) joinMoves(
 		return nil, err
 	}
 	l.turns = orderOf(within, changes)
-	found = slices.DeleteFunc(found, func(r renumbering) bool { return r.isRefilled && !r.isFresh && changes.IsOver(r.From, r.To) })
+	found = slices.DeleteFunc(found, func(r renumbering) bool {
+		// A retracted id stores nothing of what is shifted to it, which may yet be reinstated.
+		return r.isRefilled && !r.isFresh && !stored[r.To].GetRetracted() && changes.IsOver(r.From, r.To)
+	})
 	leaving := map[string]uint64{}
 	for i, r := range found {
 		if r.isRefilled && !changes.TakesNext(r.From, r.To) {

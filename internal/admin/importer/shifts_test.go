@@ -175,7 +175,7 @@ func TestEachRestrictionFollowsItsOwnTextThroughLaterShifts(t *testing.T) {
 						if isClosed := n > closedAt && i == closed+n; isClosed || i < closed+closedAt || i > closed+n {
 							require.Equal(t, !isClosed, isRead, "night %d, closed %d, %v", n, closed, line)
 						}
-						if n > 0 && i > 0 && isRead {
+						if n > 0 && i > 0 {
 							require.Contains(t, s.wallRows(), fmt.Sprintf("doc:%d,blocked,user:u%d", i, i-n+shifts), "night %d, closed %d", n, closed)
 						}
 					}
