@@ -1,0 +1,8 @@
+# A newcomer with ", flat 2" expires the moved policy
+
+Open.
+
+- **Found by** a follow-up of known gaps, which a model ran. See [longer addresses](newcomer-with-longer-address-expires-moved-policy.md).
+- **It showed** when the old id of the policy for "4 Mill Lane" was used for a lapsed one for "4 Mill Lane, flat 2". The first was hidden. With "Flat 2" it is served.
+- **Cause.** Lower-case words after a last comma are taken for a note on the same document.
+- **Why it stays.** No fix has been tried since the script was written.
