@@ -158,3 +158,35 @@ func TestAnOldEditionThatIsDeletedAndUnpackedAgainIsClosedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormFromAnOlderTemplateIsNoOldEditionOfIt(t *testing.T) {
+	open := paragraphs("o", 6)
+	old := append(slices.Clone(open), "cut")
+	with := func(own string) []string { return append(slices.Clone(old), own) }
+	for name, c := range map[string]struct {
+		holder, late []string
+		isServed     bool
+	}{
+		"two forms":                        {with("york"), with("leeds"), true},
+		"an edition of a file since cut":   {with("york"), old, false},
+		"an edition of the closed copy":    {append(with("york"), "later"), with("york"), false},
+		"an edited edition of what is cut": {append(paragraphs("l", 6), "cut"), with("leeds"), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t)
+			s.relate("folder:legal", "viewer", "user:lee")
+			s.relate("folder:intranet/restored", "viewer", "user:ana")
+			s.write(editionGiver, old...)
+			s.load("intranet")
+			s.write(editionHolder, c.holder...)
+			s.load("intranet", "legal")
+			s.write(editionGiver, append(slices.Clone(open), "reworded")...)
+			s.load("intranet", "legal")
+			s.write(oldEdition, c.late...)
+			s.backdate(oldEdition)
+			s.load("intranet", "legal")
+			require.Equal(t, c.isServed, slices.Contains(s.readersOf(oldEdition), "ana"))
+		})
+	}
+}

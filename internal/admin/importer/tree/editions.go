@@ -80,8 +80,7 @@ func (m *matcher) indexDepartures() map[uint32][]*departure {
 // departedIn returns the sentences of a transfer that were cut out of the giver, and not just copied or moved with it.
 func (m *matcher) departedIn(id string, t *picketv1.Transfer) fingerprint.Passages {
 	doc := m.stored[id]
-	isPartlyKnown := m.unread[id] || isVacant(doc) && m.isSampled(id)
-	if t.GetTo() == "" || isPartlyKnown && (!t.GetLeft() || t.GetTo() == doc.GetMovedTo()) {
+	if t.GetTo() == "" || m.isPartlyKnown(id) && (!t.GetLeft() || t.GetTo() == doc.GetMovedTo()) {
 		return nil
 	}
 	stayed := m.had(id).all
@@ -98,7 +97,7 @@ func (m *matcher) undoneBy(id string, index map[uint32][]*departure) (undone []d
 	seen := map[*departure]bool{}
 	for _, hash := range m.has(id) {
 		for _, d := range index[hash] {
-			if !seen[d] && m.isEdition(id, d) {
+			if !seen[d] && m.isEdition(id, d) && !m.areForms(id, d) {
 				undone = append(undone, departure{d.Move, m.has(id).Among(d.passages)})
 			}
 			seen[d] = true
@@ -113,4 +112,17 @@ func (m *matcher) isEdition(id string, d *departure) bool {
 	shared, ever := rest.Among(now), rest.Among(now.Union(cutFrom(doc)).Union(givenBy(doc)))
 	o := overlap{old: len(now), new: len(rest), shared: len(shared), twice: m.countedTwice(id, shared)}
 	return len(shared) > 0 && o.isCopy() || len(ever) > 0 && 3*len(ever) >= 2*len(rest)
+}
+
+// areForms reports whether a file and the taker were both made from the giver, as from a template: the taker has
+// half of what the giver still has, and the file has text that neither is known to have had.
+func (m *matcher) areForms(id string, d *departure) bool {
+	doc, now, taker := m.stored[d.From], m.had(d.From).all, m.had(d.To).all.Without(d.passages)
+	own, shared := m.has(id).Without(now).Without(cutFrom(doc)).Without(givenBy(doc)).Without(taker), taker.Among(now)
+	o := overlap{old: len(now), new: len(taker), shared: len(shared), twice: m.countedTwice(id, shared)}
+	return !m.isPartlyKnown(d.From) && len(own) > 0 && len(shared) > 0 && o.isTelling() && o.hasHalf()
+}
+
+func (m *matcher) isPartlyKnown(id string) bool {
+	return m.unread[id] || isVacant(m.stored[id]) && m.isSampled(id)
 }
