@@ -40,3 +40,25 @@ func TestARewrittenFormFollowsOnlyARareEndingOrItsFolder(t *testing.T) {
 		})
 	}
 }
+
+func TestARewrittenNoteFollowsItsClaimsOwnPicture(t *testing.T) {
+	for picture, follows := range map[string]bool{"dent 1000": true, "another dent": false} {
+		t.Run(picture, func(t *testing.T) {
+			s := newSite(t)
+			claim := func(id, picture string) {
+				s.write("claims/"+id+"/notes/status.md", "status"+id)
+				s.writeText("claims/"+id+"/damage.jpg", picture)
+				s.writeText("claims/"+id+"/logo.png", "logo")
+			}
+			for i := range 16 {
+				claim(fmt.Sprint(1000+i), fmt.Sprint("dent ", 1000+i))
+			}
+			s.load("claims")
+			s.relate("doc:claims/1000/notes/status.md", "blocked", "user:ben")
+			s.remove("claims/1000")
+			claim("C1000", picture)
+			s.load("claims")
+			require.Equal(t, follows, len(s.restrictionsOf("doc:claims/C1000/notes/status.md")) > 0)
+		})
+	}
+}

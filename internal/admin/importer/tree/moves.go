@@ -96,6 +96,9 @@ func (m *matcher) findLinks(ctx context.Context, plan *Plan) error {
 		return err
 	}
 	m.matchFiles()
+	if err := m.matchWithFolders(ctx); err != nil {
+		return err
+	}
 	m.matchReturns(arrivals)
 	if m.hasChangedText() {
 		if err := m.readSentences(ctx, plan); err != nil {
@@ -132,16 +135,30 @@ func (m *matcher) matchFiles() {
 			m.matchRoughly(m.stored[id], m.gone[id])
 		}
 	}
-	m.matchWithFolders()
 }
 
-// matchWithFolders lets a file that has kept only a common name follow the others of its folder.
-func (m *matcher) matchWithFolders() {
+// matchWithFolders lets a file that has kept only a common name follow the others of its folder, with or without text.
+func (m *matcher) matchWithFolders(ctx context.Context) error {
+	if len(m.doubted) == 0 {
+		return nil
+	}
+	x, err := m.findTextlessMoves(ctx)
+	if err != nil {
+		return err
+	}
+	pairAbove := func(move Move) {
+		for _, pair := range m.above(move) {
+			m.paired[pair] = true
+		}
+	}
+	for _, carry := range x.carries {
+		if !x.isCommon[x.before[carry.From].Mark] {
+			pairAbove(carry.Move)
+		}
+	}
 	for from, to := range m.movedTo {
 		if m.twins[sketchOf(m.stored[from])] < manyFiles {
-			for _, pair := range m.above(Move{from, to}) {
-				m.paired[pair] = true
-			}
+			pairAbove(Move{from, to})
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(m.doubted)) {
@@ -149,6 +166,7 @@ func (m *matcher) matchWithFolders() {
 			m.matchRoughly(m.stored[id], m.gone[id])
 		}
 	}
+	return nil
 }
 
 // isTelling reports whether the name that the ends of a move share is evidence of it. Where each folder has a letter.md, it is only

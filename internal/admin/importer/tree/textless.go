@@ -131,8 +131,8 @@ type textlessMatcher struct {
 	scopeOf  func(id string) (scope, bool)
 }
 
-// matchTextless must come after findLinks.
-func (m *matcher) matchTextless(ctx context.Context) (_ *textlessMatcher, err error) {
+// findTextlessMoves finds the files without text that have moved on this host. It leaves the matcher as it is.
+func (m *matcher) findTextlessMoves(ctx context.Context) (_ *textlessMatcher, err error) {
 	var register map[string]Textless
 	if len(m.scopes) > 0 { // a key for permissions alone may not ask
 		if register, err = m.catalog.Register(ctx); err != nil {
@@ -170,6 +170,15 @@ func (m *matcher) matchTextless(ctx context.Context) (_ *textlessMatcher, err er
 	x.isCommon = x.findCommon()
 	x.matchByMarkAndName()
 	x.matchByPages(x.left)
+	return x, nil
+}
+
+// matchTextless must come after findLinks.
+func (m *matcher) matchTextless(ctx context.Context) (*textlessMatcher, error) {
+	x, err := m.findTextlessMoves(ctx)
+	if err != nil {
+		return nil, err
+	}
 	x.matchOtherHosts()
 	for _, id := range x.left {
 		if entry := x.before[id]; !x.isHere(id) && (!entry.Gone || x.hasMoved[id]) && (x.hasMoved[id] || x.covers(id)) {
