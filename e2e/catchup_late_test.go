@@ -223,3 +223,36 @@ func TestALateCatchUpKeepsOrNamesEveryWrite(t *testing.T) {
 		require.Contains(t, mustRun(t, "audit", "kept", "--dir", c.Dir), "matter 2")
 	})
 }
+
+func TestALateCatchUpKnowsTheOldClustersFilesWithoutText(t *testing.T) {
+	t.Parallel()
+	backup, old, f := filepath.Join(t.TempDir(), "backup"), t.TempDir(), newImportedFolder(t, nil)
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		f.c = rig.Start(t, smallClusterWith(cluster.Embedding{}))
+		s := open(t, f.c)
+		f.write("readme.md", "opal")
+		f.load()
+		s.permit("folder:files viewer user:ana", "folder:files viewer user:ben")
+		mustRun(t, "backup", "--dir", f.c.Dir, backup)
+		f.write("empty.md")
+		f.load()
+		s.permit("doc:files/empty.md blocked user:ben")
+		f.c.WaitReady()
+		retire(t, f.c, old)
+	}))
+	c, s := restoredFrom(t, backup)
+	serveAgain(t, c)
+	photos := importedFolder{t, c, filepath.Join(t.TempDir(), "photos")}
+	photos.write("index.md", "onyx")
+	photos.write("party.jpg", "olive")
+	photos.load()
+	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	f.c = c
+	f.move("empty.md", "report.md")
+	f.load()
+	f.write("report.md", "amber")
+	f.load()
+	s.sees("ana", "files/report.md", true)
+	s.sees("ben", "files/report.md", false)
+	s.sees("ben", "files/readme.md", true)
+}

@@ -28,7 +28,12 @@ var sourceHistories = [...]struct {
 // histories brings in what each source loaded after the backup, so that a file that was stale in the old cluster is stale here.
 func (c *catchUp) histories(ctx context.Context, old *survivor, ours *edits) error {
 	out, kind := c.writer(ctx, old.of), sourceHistories[old.of]
+	registerPages := map[string]pair{}
 	err := compare(ctx, c.Session, old, keys.NewSet(keys.BucketOf(kind.prefix)), func(p pair) error {
+		if number, ok := bytes.CutPrefix(p.key, registerPrefix); ok && len(bytes.Trim(number, "0123456789")) == 0 {
+			registerPages[string(p.key)] = p.clone()
+			return nil
+		}
 		if !bytes.HasPrefix(p.key, kind.prefix) || p.theirs == nil || !p.differs() || !belongs(old.of, p.key) {
 			return nil
 		}
@@ -43,7 +48,7 @@ func (c *catchUp) histories(ctx context.Context, old *survivor, ours *edits) err
 	if err != nil {
 		return err
 	}
-	return out.flush()
+	return cmp.Or(out.flush(), c.mergeRegister(ctx, old, ours, registerPages))
 }
 
 func mergeDocumentHistories(ours, theirs []byte, now time.Time) ([]byte, error) {

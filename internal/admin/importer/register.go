@@ -24,19 +24,32 @@ const (
 	fullRegisterPage = 512 << 10
 )
 
-func registerPageName(page int) string { return fmt.Sprint("textless/", page) }
+// RegisterPrefix begins the name of each page.
+const RegisterPrefix = "textless/"
+
+// RegisterPageName returns the source under which a page is stored.
+func RegisterPageName(page int) string { return fmt.Sprint(RegisterPrefix, page) }
 
 // readRegisterPage returns no bytes for a page past the last.
 func (s *session) readRegisterPage(ctx context.Context, page int) (entries map[string]tree.Textless, stored []byte, err error) {
-	resp, err := patiently(ctx, s.cluster.ListRoots, &picketv1.ListRootsRequest{Source: registerPageName(page)})
-	if entries, stored = map[string]tree.Textless{}, resp.GetHistory(); err != nil || len(stored) == 0 {
-		return entries, nil, err
+	resp, err := patiently(ctx, s.cluster.ListRoots, &picketv1.ListRootsRequest{Source: RegisterPageName(page)})
+	if err != nil {
+		return nil, nil, err
+	}
+	entries, err = parseRegisterPage(page, resp.GetHistory())
+	return entries, resp.GetHistory(), err
+}
+
+func parseRegisterPage(page int, stored []byte) (map[string]tree.Textless, error) {
+	entries := map[string]tree.Textless{}
+	if len(stored) == 0 {
+		return entries, nil
 	}
 	body, ok := bytes.CutPrefix(stored, []byte(registerFormat))
 	if !ok || json.Unmarshal(body, &entries) != nil {
-		return nil, nil, fmt.Errorf("the source %q is in a format that this release doesn't know", registerPageName(page))
+		return nil, fmt.Errorf("the source %q is in a format that this release doesn't know", RegisterPageName(page))
 	}
-	return entries, stored, nil
+	return entries, nil
 }
 
 func (c catalog) Register(ctx context.Context) (map[string]tree.Textless, error) {
@@ -75,7 +88,7 @@ func (l *loader) saveRegister(ctx context.Context) error {
 		}
 		encoded, rest := changeRegisterPage(entries, changes, unplaced)
 		if !bytes.Equal(encoded, stored) {
-			saved := &picketv1.SourceHistory{Source: registerPageName(page), History: encoded, Expected: stored}
+			saved := &picketv1.SourceHistory{Source: RegisterPageName(page), History: encoded, Expected: stored}
 			_, err = patiently(ctx, l.cluster.SaveRoots, &picketv1.SaveRootsRequest{History: saved, RequestId: rand.Text()})
 		}
 		if err == nil {
