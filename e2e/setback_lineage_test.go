@@ -347,3 +347,30 @@ func TestAPurgeCountsThoughItsGatewayStoppedWhileThePermissionStoreWasDown(t *te
 		})
 	}
 }
+
+func TestAPurgeCountsThoughItsGatewayWasRemovedWithTheTrace(t *testing.T) {
+	options := quickToErase()
+	options.Gateways = 2
+	c, s := start(t, options)
+	f := newImportedFolder(t, c)
+	f.writeSections("a.md", "amber")
+	f.writeSections("x.md", "opal")
+	f.load()
+	s.permit("folder:files viewer user:ana")
+	rollBack(c, []string{"versions-0"}, func() {
+		f.move("a.md", "b.md")
+		f.load()
+		c.Stop("permissions-0")
+		require.NoError(t, errorOf(retentionOf(open(t, c, 1)).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "files/b.md"})))
+		c.Kill("gateway-1")
+		c.Start("permissions-0")
+		picket(t, "gateway", "remove", "--dir", c.Dir, "--lost", "gateway-1")
+		awaitErased(t, c, "ambera amberb")
+	})
+	awaitHeld(t, c, 0)
+	said := picket(t, "release", "--dir", c.Dir)
+	f.load()
+	s.sees("ana", "files/b.md", false)
+	s.sees("ana", "files/x.md", true)
+	require.Contains(t, said, "a removed gateway")
+}

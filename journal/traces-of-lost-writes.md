@@ -71,7 +71,7 @@ a replica that is still copying its history would answer otherwise.
 
 **Not done.** A file that was renamed and then retracted is retracted under the id that the loss left it at, so another file that has
 taken that name needs `reinstate`. Only that record has the sketch by which the text is known under a third name.
-A gateway that has been removed isn't asked whether it lost traces, and those that arrive after the last `release` are not acted on.
+Traces that arrive after the last `release` are not acted on.
 A purge whose trace is lost too is not found if a voter that missed it still has the content.
 No command lifts only a retraction that `release` has made: `reinstate` also ends the earlier ones of the text that it brings.
 If a store takes writes after it has gone back and before any witness tells it so, the gap is taken to begin after

@@ -172,6 +172,16 @@ func (k *Keyring) derive() *admitted {
 // IsRetired reports whether a name is revoked for good, by the configuration or by what other nodes have said.
 func (k *Keyring) IsRetired(name string) bool { return k.table().from[name] == forEver }
 
+// RetiredGateways counts the gateways of which IsRetired is true.
+func (k *Keyring) RetiredGateways() (n int) {
+	for name, below := range k.table().from {
+		if (Revocation{Name: name, Below: below}).RetiresGateway() {
+			n++
+		}
+	}
+	return n
+}
+
 // AdmitSelf returns an error once the process's own certificate no longer counts.
 func (k *Keyring) AdmitSelf() error { return k.Admit(k.keys.Load().id) }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +27,11 @@ const announceTimeout = 2 * time.Second
 
 // forEver retires a name. It is the highest number that every reader of JSON keeps exactly.
 const forEver = 1<<53 - 1
+
+// RetiresGateway reports whether it ends a gateway's name for good.
+func (r Revocation) RetiresGateway() bool {
+	return r.Below == forEver && strings.HasPrefix(r.Name, string(Gateway))
+}
 
 func (r Revocation) statement() []byte {
 	return fmt.Appendf(nil, "picket revokes %q below %d", r.Name, r.Below)

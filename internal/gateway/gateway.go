@@ -39,6 +39,8 @@ type Config struct {
 	Dial func(name string) *transport.Peer
 	// Revocations are those of the nodes' certificates.
 	Revocations transport.Gossiper
+	// RetiredGateways counts the removed gateways that the process knows of.
+	RetiredGateways func() int
 	// Stores is indexed by token.Store.
 	Stores [2]*store.Client
 	Space  embed.Space
@@ -105,6 +107,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	g.traces.open(cfg.Node.DataDir)
+	g.noteRemovals()
 	g.uncheckedLog.Interval = 10 * time.Second
 	g.auth = credential.NewAuthenticator(adminKey, credentialRecords{g})
 	g.auth.Resource = cfg.Node.URL + credential.MCPPath
@@ -127,7 +130,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stop()
-	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.markRetracted, g.writeTraces, g.seekForgotten, g.dropKept, g.checkKept, g.sampleRevisions, g.lanes.regulate} {
+	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.markRetracted, g.writeTraces, g.watchRemovals, g.seekForgotten, g.dropKept, g.checkKept, g.sampleRevisions, g.lanes.regulate} {
 		workers.Go(func() { work(background) })
 	}
 	return g.serve(ctx)

@@ -61,6 +61,7 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	} else if len(status.AdminKeys) > 1 {
 		status.Warnings = append(status.Warnings, "more than one admin key works, until picket rotate admin-key --end-old")
 	}
+	g.noteRemovals()
 	g.traces.report(status)
 	g.reportEndpoint(status)
 	g.reportKept(status)

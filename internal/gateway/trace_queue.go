@@ -40,6 +40,8 @@ type traceQueue struct {
 	// since is the time after which no trace has been lost. It is never before the process began, because an older
 	// copy of the file looks like the latest.
 	since int64
+	// retired counts the removed gateways that since allows for.
+	retired int
 	// saved counts the first of the waiting traces, which are all that the file has, unless it isStale.
 	saved   int
 	isStale bool

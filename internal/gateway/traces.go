@@ -39,6 +39,18 @@ func (w *write) leaveTrace(at *wire.Point, rest []byte) error {
 	return nil
 }
 
+func (g *gateway) watchRemovals(ctx context.Context) { clock.Every(ctx, traceRetry, g.noteRemovals) }
+
+// noteRemovals counts another gateway's removal as a loss of traces, since nobody can ask that one any more.
+func (g *gateway) noteRemovals() {
+	q, retired := &g.traces, g.RetiredGateways()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if retired > q.retired {
+		q.retired, q.since = retired, max(q.since, time.Now().UnixMicro())
+	}
+}
+
 // writeTraces tries each batch until the permission store has it.
 func (g *gateway) writeTraces(ctx context.Context) {
 	for batch := g.traces.next(ctx); batch != nil; batch = g.traces.next(ctx) {

@@ -185,7 +185,7 @@ func (p *process) run(ctx context.Context) error {
 		return gateway.Run(ctx, gateway.Config{
 			Node: p.self, Cluster: p.live, Server: p.server, Dial: p.dial, Log: p.log, Metrics: p.metrics, Clock: p.clock,
 			Stores: stores, Space: p.settings.Embedding.Space, Endpoint: embedder, Revocations: p.keys,
-			Listen: p.listen.API,
+			Listen: p.listen.API, RetiredGateways: p.keys.RetiredGateways,
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -132,8 +133,11 @@ func (c *check) awaitGateways(ctx context.Context, l loss) bool {
 			continue
 		}
 		if lacking = append(lacking, gateways.silent...); len(lacking) > 0 {
-			c.Say("Retractions and purges that went through %s may have left no trace, so files that moved are taken to be purged.",
-				strings.Join(cluster.Names(lacking), ", "))
+			names := strings.Join(cluster.Names(lacking), ", ")
+			if slices.ContainsFunc(c.Cluster.Config().Revoked, cluster.Revocation.RetiresGateway) { // the others answer for it
+				names = "a removed gateway or " + names
+			}
+			c.Say("Retractions and purges that went through %s may have left no trace, so files that moved are taken to be purged.", names)
 		}
 		return len(lacking) == 0
 	}
