@@ -163,7 +163,11 @@ func (r *restrictor) link(p pair, ours, theirs keys.Fact) error {
 	if needsRepeating(theirs) {
 		r.noteUnkept(p.key, theirs, madeThere)
 	}
-	return r.addWallsOnly(theirs, sourcesOf(theirs), theirs.Relation == keys.MemberOf && !theirs.WallsOnly)
+	sources := sourcesOf(theirs)
+	if i := slices.Index(sources, keys.FolderSource); i >= 0 { // a source that came after it would pin the link against it
+		sources = append(slices.Delete(sources, i, i+1), keys.FolderSource)
+	}
+	return r.addWallsOnly(theirs, sources, theirs.Relation == keys.MemberOf && !theirs.WallsOnly)
 }
 
 // needsRepeating reports whether a link grants, and no load will send it again.

@@ -118,6 +118,13 @@ func TestACommonNameTellsWithinItsOwnClaim(t *testing.T) {
 		"deleted first":    {"-a/3/in/x.tif ; +a/3/x.md +a/4/x.md", "a/3/x.md"},
 		"changed on a way": {"-a/3/in/x.tif +a/3/done/x.tif ; -a/3/done/x.tif +a/3/done/x.md", "a/3/done/x.md"},
 		"beside another":   {"+a/3/out/x.tif ; -a/3/in/x.tif +a/3/text/in/x.md +a/3/text/out/x.md", "a/3/text/in/x.md"},
+		"scanned again":    {"+a/3/out/x.md ; +a/3/in/x.tif", ""},
+		"again, then gone": {"+a/3/text/x.md ; +a/3/in/x.tif ; ; -a/3/in/x.tif", "a/3/text/x.md"},
+		"overwritten":      {"+a/3/text/x.md +a/3/in/x.tif", "a/3/text/x.md"},
+		"with its folder":  {"+a/3/text/in/x.md ; +a/3/in/x.tif", "a/3/text/in/x.md"},
+		"in place":         {"+a/3/out/x.md ; -a/3/in/x.tif +a/3/in/x.md", "a/3/in/x.md"},
+		"in place, first":  {"+a/3/out/x.md ; +a/3/in/x.md ; -a/3/in/x.tif", "a/3/in/x.md"},
+		"a thumbnail":      {"+a/3/text/x.md ; -a/3/in/x.tif +a/3/in/x.png", "a/3/text/x.md"},
 		"the next claim":   {"-a/3 +a/4/in/x.md", ""},
 		"a template":       {"-in/x.tif +a/4/in/x.md", ""},
 	} {

@@ -25,11 +25,12 @@ func (s *site) setLevel(object string, level uint32) {
 	})
 }
 
-// restrictionsOf returns an object's rows, but for its parent.
+// restrictionsOf returns an object's rows, but for its parent. That of a file which isn't served is walls-only.
 func (s *site) restrictionsOf(object string) []string {
+	id, isDocument := strings.CutPrefix(object, "doc:")
 	return slices.DeleteFunc(s.rows(), func(row string) bool {
-		return !strings.HasPrefix(row, object+",") || strings.Contains(row, ",parent,") || row == object+",known,true" ||
-			row == object+",parent_walls,folder:"+path.Dir(strings.TrimPrefix(object, "doc:"))
+		mirrors := row == object+",known,true" || row == object+",parent_walls,folder:"+path.Dir(id)
+		return !strings.HasPrefix(row, object+",") || strings.Contains(row, ",parent,") || mirrors && isDocument && s.live()[id] == nil
 	})
 }
 

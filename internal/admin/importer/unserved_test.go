@@ -35,3 +35,32 @@ func TestAFileThatIsNotServedNeitherGivesNorEndsAGrant(t *testing.T) {
 		})
 	}
 }
+
+// The twin knows that no parent grants once a person or a feed has made it walls-only.
+func TestFoldersNeverEndAnothersWallsOnlyParent(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, isClosed, isServed := newSite(t), false, false
+			s.write("hb/index.md", "index")
+			s.relate("doc:hb/pay.md", "viewer", "user:ben")
+			s.load("hb")
+			for _, step := range rand.New(rand.NewPCG(seed, 0)).Perm(5) {
+				switch isClosed = isClosed || step == 0; {
+				case step == 0 && seed%2 == 0:
+					s.relate("doc:hb/pay.md", "parent_walls", "folder:hb")
+				case step == 0:
+					s.importRecords("object,relation,subject\ndoc:hb/pay.md,parent_walls,folder:hb\n")
+				case step < 4 && !isServed:
+					s.writeText("hb/pay.md", "")
+					s.loadBesideScans("hb")
+				default:
+					isServed = true
+					s.write("hb/pay.md", "pay")
+					s.loadBesideScans("hb")
+				}
+				require.Equal(t, isServed && !isClosed, slices.Contains(s.rows(), "doc:hb/pay.md,parent,folder:hb"), s.rows())
+			}
+		})
+	}
+}

@@ -381,6 +381,9 @@ func (s *slot) decideWallsOnly(e edit) {
 	case isThere && s.grants():
 		s.close(e)
 	case isThere:
+		if s.mirrorMayGrant() && !s.has(e.source) {
+			s.close(e)
+		}
 		s.addSource(e.source)
 	case s.has(keys.ByHand) || len(s.others(e.source, keys.FolderSource)) > 0 || s.isReservedAgainst(e):
 		return

@@ -17,7 +17,7 @@ func (s *slot) decideParent(e edit) {
 		s.adopt(e.source)
 	case isThere && s.grants() && !s.insists(e):
 		s.confirmParent(e)
-	case !e.byHand() && (placedByOthers || s.closedTo(e.source) || s.isDisplacedRow(e.source, e.target)):
+	case !e.byHand() && (placedByOthers || s.closedTo(e.source) || s.isDisplacedRow(e.source, e.target) || s.keepsMirrorOut(e)):
 		if others := s.others(e.source); len(others) > 0 || !s.wallsOnly && s.protocol3 {
 			s.sources = others
 		}
@@ -156,4 +156,14 @@ func (w *writer) restrictHeldMoves() {
 func (s *slot) outranksMirror(e edit) bool {
 	return e.wallsOnly && e.source == keys.FolderSource && s.fact.Relation == keys.Parent && !s.protocol3 && s.grants() &&
 		(s.has(keys.ByHand) || len(s.others(e.source)) > 0 && bytes.Equal(s.target, e.target))
+}
+
+// mirrorMayGrant reports whether a walls-only parent mirrors a file's place, and would grant once the file has text.
+func (s *slot) mirrorMayGrant() bool {
+	return !s.protocol3 && s.fact.Relation == keys.Parent && s.has(keys.FolderSource) && !s.closedTo(keys.FolderSource)
+}
+
+// keepsMirrorOut reports whether mirroring a file's place would end a person's or a feed's walls-only parent.
+func (s *slot) keepsMirrorOut(e edit) bool {
+	return !s.protocol3 && e.source == keys.FolderSource && s.wallsOnly && len(s.others(e.source)) > 0
 }

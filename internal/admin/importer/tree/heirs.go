@@ -4,6 +4,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 )
 
 // When a file without text goes, whatever was made from it gets its restrictions. Its heirs are the files that have its
@@ -40,11 +41,13 @@ type succession struct {
 func (x *textlessMatcher) inherit(folderMoves []Carry) {
 	s := x.newSuccession(folderMoves)
 	known, found, presumed := map[string][]string{}, map[string][]string{}, map[string]presumptions{}
+	heirs, presumedAt := s.heirsOfFresh()
 	for id, entry := range x.before {
 		if !entry.Moved || entry.Sought {
 			known[id] = s.follow(id, entry.Heirs)
 			found[id], presumed[id] = s.madeFrom(original{Textless: entry, id: id}, x.converted[id], known[id])
 			if len(s.placesOfBytes(id)) == 0 { // they inherit now, and so can't lapse
+				s.spareNamesakes(id, slices.Concat(known[id], found[id]), presumed[id], presumedAt[id])
 				found[id] = append(found[id], presumed[id].all()...)
 			}
 		}
@@ -56,7 +59,6 @@ func (x *textlessMatcher) inherit(folderMoves []Carry) {
 		return ids
 	}
 	direct := func(id string) []string { return slices.Concat(known[id], found[id], foundFor(x.before[id].Heirs)) }
-	heirs, presumedAt := s.heirsOfFresh()
 	for id := range known {
 		places := s.placesOfBytes(id)
 		for _, place := range places {
@@ -212,6 +214,25 @@ func (s *succession) madeFrom(o original, withPages, known []string) (ids []stri
 		presume(trait, near...)
 	}
 	return ids, presumed
+}
+
+// spareNamesakes drops the presumed heirs that have nothing of a file but its common stem, if the file's own folder shows
+// what became of it: it is converted there, or scanned again. They are then presumed to be the new scan's.
+func (s *succession) spareNamesakes(from string, heirs []string, presumed, ofNewScan presumptions) {
+	home, trait := s.names.homeOf(from)
+	isConverted := s.hasText(from) || slices.ContainsFunc(heirs, func(id string) bool {
+		return s.hasText(id) && path.Dir(id) == path.Dir(from) && stem(id) == stem(from)
+	})
+	if home == "" || !isConverted && ofNewScan == nil {
+		return
+	}
+	presumed[trait] = slices.DeleteFunc(presumed[trait], func(id string) bool {
+		isSpared := strings.HasPrefix(id, home+"/") && commonEnd(from, id) < 2 && (isConverted || !s.isFirstSeen(id))
+		if isSpared && ofNewScan != nil {
+			ofNewScan[trait] = append(ofNewScan[trait], id)
+		}
+		return isSpared
+	})
 }
 
 // sharesOnlyForm reports whether a file in another folder has none but common pages of an original, and no rare name of it.
