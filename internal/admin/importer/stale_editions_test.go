@@ -190,3 +190,20 @@ func TestAFormFromAnOlderTemplateIsNoOldEditionOfIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOldEditionUnderAUsedNameIsClosedUnlessItWasServedThere(t *testing.T) {
+	for _, length := range []int{6, 150} {
+		for _, wasServed := range []bool{false, true} {
+			s, open := siteWithMovedSecret(t, length)
+			old := append([]string{"secret"}, open...)
+			s.write(oldEdition, map[bool][]string{false: open, true: old}[wasServed]...)
+			s.load("intranet", "legal")
+			s.remove(oldEdition)
+			s.load("intranet", "legal")
+			s.write(oldEdition, old...)
+			s.backdate(oldEdition)
+			s.load("intranet", "legal")
+			require.Equal(t, wasServed, slices.Contains(s.readersOf(oldEdition), "ana"), length)
+		}
+	}
+}

@@ -10,7 +10,7 @@ import (
 	"larkmoor.example/picket/internal/fingerprint"
 )
 
-// An old edition of a file may turn up under a name that has no history, as when an archive is unpacked. The text that
+// An old edition of a file may turn up under a name that no file has, as when an archive is unpacked. The text that
 // has left the file since then brings it what it would bring that file. It takes nothing from the file itself.
 
 // A Dater says when an import last saw text go from one file to another.
@@ -26,7 +26,7 @@ type departure struct {
 func (m *matcher) matchOldEditions(ctx context.Context, dateOf Dater) error {
 	isNew := map[string]bool{}
 	for _, id := range m.newTexts() {
-		if m.stored[id] == nil {
+		if isVacant(m.stored[id]) {
 			isNew[id] = true
 		}
 	}
@@ -93,12 +93,14 @@ func (m *matcher) departedIn(id string, t *picketv1.Transfer) fingerprint.Passag
 }
 
 // undoneBy returns what a file has of the departures from the documents of which it is an edition.
+// Text that has been under its name before is left to that name's own history.
 func (m *matcher) undoneBy(id string, index map[uint32][]*departure) (undone []departure) {
 	seen := map[*departure]bool{}
-	for _, hash := range m.has(id) {
+	gained := m.has(id).Without(m.had(id).all).Without(cutFrom(m.stored[id])).Without(givenBy(m.stored[id]))
+	for _, hash := range gained {
 		for _, d := range index[hash] {
 			if !seen[d] && m.isEdition(id, d) && !m.areForms(id, d) {
-				undone = append(undone, departure{d.Move, m.has(id).Among(d.passages)})
+				undone = append(undone, departure{d.Move, gained.Among(d.passages)})
 			}
 			seen[d] = true
 		}
