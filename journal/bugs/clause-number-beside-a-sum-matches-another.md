@@ -1,6 +1,6 @@
 # A clause's number took the sign of the sum beside it
 
-- **Found by** a tester of the latest fixes to search, which a model ran.
+- **Found by** a check of the fixes to search, which a model ran.
 - **It showed** as `4.1` finding "Clause 4.10 € 500".
 - **Cause.** A currency sign made a sum of the numbers on both its sides.
 - **Fix.** A sign between two numbers counts only for one that it touches.

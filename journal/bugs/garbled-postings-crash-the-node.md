@@ -1,6 +1,6 @@
 # Garbled or truncated postings ended the node
 
-- **Found by** a tester of the latest fixes to search, which a model ran.
+- **Found by** a check of the fixes to search, which a model ran.
 - **It showed** as a panic or a SIGBUS in a search that read the damage before the scrub did.
 - **Cause.** Searches and erasures trust the lengths in a mapped file, and nothing caught their faults.
 - **Fix.** They run under a guard. A search that trips is refused, and so goes to another replica. Its state is not reused, and every scrub runs a pass without rests, which finds the file and has it made again.

@@ -1,6 +1,6 @@
 # A query with a table of prices was refused
 
-- **Found by** a tester of the latest fixes to search, which a model ran.
+- **Found by** a check of the fixes to search, which a model ran.
 - **It showed** as `invalid_argument` for a text with 300 prices such as $12.25.
 - **Cause.** The fix for long queries counted every decimal as an identifier, since it may be a clause.
 - **Fix.** In a query with over 256 identifiers, prices count as words. If that is not enough, all decimals do.
