@@ -344,6 +344,10 @@ func TestAPurgeCountsThoughItsGatewayStoppedWhileThePermissionStoreWasDown(t *te
 				require.Contains(t, said, "files/b.md", "only the saved trace has this id")
 			}
 			require.Contains(t, said, "gateway-0 may have left no trace")
+			require.Contains(t, said, "files/x.md", "the innocent file that the doubt closes is listed")
+			picket(t, "import", "--dir", c.Dir, "--reinstate-unknown", f.path("y.md"))
+			s.sees("ana", "files/y.md", true)
+			s.sees("ana", "files/b.md", false)
 		})
 	}
 }

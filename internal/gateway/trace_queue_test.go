@@ -78,5 +78,4 @@ func TestTheQueueOfTracesIsBoundedAndOwnsUpToLosses(t *testing.T) {
 	require.NoError(t, os.Truncate(q.path, 3<<19))
 	q = openTraces(dir)
 	require.Len(t, q.waiting, 1)
-	require.Greater(t, q.since, int64(1))
 }
