@@ -127,9 +127,21 @@ func otherFraction(text string, ws []word) string {
 }
 
 // isBesideCurrency reports whether a number has a currency sign. One between two numbers, as in 4.10 € 500, counts only
-// for a number that it touches. If it touches neither, a number with a sign of its own leaves it to the other.
+// for a number that it touches. If it touches neither, the row's ends say which way its signs go. Where both ends are
+// numbers, as in "2025 $ 10.25 $ 12.50", the sum is the one that has cents as its neighbour does.
 func isBesideCurrency(text string, start, end int32) bool {
-	return followsSign(text[:start]) || precedesSign(text[end:])
+	before, after := rowBefore(text[:start]), rowAfter(text[end:])
+	return before.givesSign() || after.givesSign() || len(before.numbers) > 0 && len(after.numbers) > 0
+}
+
+// row is what stands on one side of a number: signs and numbers in turn, with spaces between them.
+type row struct {
+	numbers []string // the nearest first
+	spare   bool     // it has a sign more than it has numbers
+}
+
+func (r row) givesSign() bool {
+	return r.spare || len(r.numbers) > 1 && cents.MatchString(r.numbers[0]) && !cents.MatchString(r.numbers[len(r.numbers)-1])
 }
 
 // figures is a number in a statement, where a loss has a minus or brackets. An item's number or a year in brackets is none.
@@ -137,49 +149,55 @@ const figures = `(?:[-−–]?\.?\d(?:[\d.,` + spaces + `]*\d)?|\((?:\d{3}|\d{5,
 
 var firstFigures, lastFigures = regexp.MustCompile(`^` + figures), regexp.MustCompile(figures + `$`)
 
+var cents = regexp.MustCompile(`\.\d\d\)?$`)
+
 // longestRow bounds how far a row of sums is followed.
 const longestRow = 16
 
-// followsSign is precedesSign, read backwards.
-func followsSign(before string) bool {
+// rowBefore is rowAfter, read backwards. The digits that end a word, as in Q1, are no number.
+func rowBefore(before string) (r row) {
 	head := strings.TrimRight(before, spaces)
 	if head == before {
-		return endsInSign(head)
+		return row{spare: endsInSign(head)}
 	}
 	for range longestRow {
 		beyond := strings.TrimRightFunc(head, isSign)
 		other := strings.TrimRight(beyond, spaces)
 		if beyond == head {
-			return false
+			return r
 		}
 		number := lastFigures.FindString(other[max(0, len(other)-maxStemmed):])
-		if number == "" || other == beyond {
-			return number == ""
+		rest := strings.TrimSuffix(other, number)
+		if last, _ := utf8.DecodeLastRuneInString(rest); number == "" || unicode.IsLetter(last) {
+			break
 		}
-		head = strings.TrimRight(strings.TrimSuffix(other, number), spaces)
+		if other == beyond {
+			return r
+		}
+		r.numbers, head = append(r.numbers, number), strings.TrimRight(rest, spaces)
 	}
-	return true
+	return row{spare: true}
 }
 
-// precedesSign follows a row of sums to its end, since the signs of "4.10 $ 500 $ 600" all go with what follows them.
-func precedesSign(after string) bool {
+// rowAfter follows a row of sums to its end, since the signs of "4.10 $ 500 $ 600" all go with what follows them.
+func rowAfter(after string) (r row) {
 	tail := strings.TrimLeft(after, spaces)
 	if tail == after {
-		return startsWithSign(tail)
+		return row{spare: startsWithSign(tail)}
 	}
 	for range longestRow {
 		beyond := strings.TrimLeftFunc(tail, isSign)
 		if beyond == tail || leadingDigits(beyond) > 0 {
-			return false
+			return r
 		}
 		other := strings.TrimLeft(beyond, spaces)
 		number := firstFigures.FindString(other[:min(len(other), maxStemmed)])
 		if number == "" {
 			break
 		}
-		tail = strings.TrimLeft(other[len(number):], spaces)
+		r.numbers, tail = append(r.numbers, number), strings.TrimLeft(other[len(number):], spaces)
 	}
-	return true
+	return row{spare: true}
 }
 
 func isSign(r rune) bool { return unicode.Is(unicode.Sc, r) }

@@ -77,6 +77,16 @@ func TestASumsTenthsAndAListsItemsAreFound(t *testing.T) {
 	})
 }
 
+func TestEveryPriceOfARowIsFoundWhateverItsLabel(t *testing.T) {
+	for _, label := range []string{"", "Spring", "Q1", "FY25", "Dividend 2025", "Week 7"} {
+		requireFound(t, [][2]string{
+			{"12.5", label + " $ [12.50] $ [12.50] $ [12.50]"}, {"12.5", "[12.50] € [12.50] € [12.50] € " + label},
+		})
+	}
+	requireFound(t, [][2]string{{"12.5", "Q1 $ [12.50]"}, {"12.5", "[12.50] € [12.50] € 2025"}})
+	requireMissed(t, [][2]string{{"4.1", "500.25 € 600.25 € 4.10 Flood"}, {"4.1", "4.10 € 500.25 € 600.25"}, {"4.1", "5€ 4.10 $5"}})
+}
+
 func TestAPhraseMayChangeItsReadingAtAnyWord(t *testing.T) {
 	// Each is a text, and the ways to type it.
 	places := [][]string{
