@@ -123,5 +123,6 @@ func AddTransfer(v *wire.Version, transfer *wire.Transfer) {
 	known := v.Transfers[i]
 	v.Transfers[i] = &wire.Transfer{
 		To: known.To, Passages: fingerprint.Passages(known.Passages).Union(transfer.Passages), Left: known.Left || transfer.Left,
+		Outright: known.Outright || transfer.Outright,
 	}
 }

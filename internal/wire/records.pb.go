@@ -658,6 +658,7 @@ type Transfer struct {
 	Left     bool                   `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
 	// Where to is empty: the last version that had the passages.
 	Last          uint64 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	Outright      bool   `protobuf:"varint,5,opt,name=outright,proto3" json:"outright,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +719,13 @@ func (x *Transfer) GetLast() uint64 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *Transfer) GetOutright() bool {
+	if x != nil {
+		return x.Outright
+	}
+	return false
 }
 
 // What a gateway found when it compared a version's title with its document's retracted text.
@@ -3058,12 +3066,13 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04seal\x18\x03 \x01(\fR\x04seal\"F\n" +
 	"\x04Debt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
-	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"^\n" +
+	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"z\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
 	"\bpassages\x18\x02 \x03(\aR\bpassages\x12\x12\n" +
 	"\x04left\x18\x03 \x01(\bR\x04left\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\x04R\x04last\"\x8f\x01\n" +
+	"\x04last\x18\x04 \x01(\x04R\x04last\x12\x1a\n" +
+	"\boutright\x18\x05 \x01(\bR\boutright\"\x8f\x01\n" +
 	"\n" +
 	"TitleCheck\x12)\n" +
 	"\x10retracted_chunks\x18\x01 \x01(\rR\x0fretractedChunks\x12\x1c\n" +

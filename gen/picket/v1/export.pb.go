@@ -707,7 +707,9 @@ type Transfer struct {
 	// Their hashes, as a sketch has them.
 	Passages []uint32 `protobuf:"fixed32,3,rep,packed,name=passages,proto3" json:"passages,omitempty"`
 	// In WithdrawFiles: the text is no longer in from. So a stored document at to takes its expiry and retracted text at once.
-	Left          bool `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
+	Left bool `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
+	// No import saw most of the text in both files: it was moved in one step, and not copied first.
+	Outright      bool `protobuf:"varint,5,opt,name=outright,proto3" json:"outright,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +768,13 @@ func (x *Transfer) GetPassages() []uint32 {
 func (x *Transfer) GetLeft() bool {
 	if x != nil {
 		return x.Left
+	}
+	return false
+}
+
+func (x *Transfer) GetOutright() bool {
+	if x != nil {
+		return x.Outright
 	}
 	return false
 }
@@ -833,12 +842,13 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x06digest\x18\x1f \x01(\fR\x06digest\x12!\n" +
 	"\fwords_digest\x18$ \x01(\fR\vwordsDigest\x12(\n" +
 	"\x10earlier_moved_to\x18( \x03(\tR\x0eearlierMovedToB\x11\n" +
-	"\x0f_source_version\"^\n" +
+	"\x0f_source_version\"z\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1a\n" +
 	"\bpassages\x18\x03 \x03(\aR\bpassages\x12\x12\n" +
-	"\x04left\x18\x04 \x01(\bR\x04left*C\n" +
+	"\x04left\x18\x04 \x01(\bR\x04left\x12\x1a\n" +
+	"\boutright\x18\x05 \x01(\bR\boutright*C\n" +
 	"\x06Origin\x12\x16\n" +
 	"\x12ORIGIN_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
