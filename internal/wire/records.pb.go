@@ -169,6 +169,11 @@ type Version struct {
 	TextDigest []byte `protobuf:"bytes,34,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
 	// What package wording makes of those words.
 	Wording []byte `protobuf:"bytes,45,opt,name=wording,proto3" json:"wording,omitempty"`
+	// A digest of those of the words that have no digit.
+	ProseDigest []byte `protobuf:"bytes,46,opt,name=prose_digest,json=proseDigest,proto3" json:"prose_digest,omitempty"`
+	// The last id that a feed moved here in place of other text, and the sentences that stayed from that text.
+	ReplacedBy   string   `protobuf:"bytes,47,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	KeptPassages []uint32 `protobuf:"fixed32,48,rep,packed,name=kept_passages,json=keptPassages,proto3" json:"kept_passages,omitempty"`
 	// A file's fingerprint.Sketch.
 	Sketch []byte `protobuf:"bytes,13,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Retracted is set only because the file is gone. A put needs no reinstate for that.
@@ -355,6 +360,27 @@ func (x *Version) GetTextDigest() []byte {
 func (x *Version) GetWording() []byte {
 	if x != nil {
 		return x.Wording
+	}
+	return nil
+}
+
+func (x *Version) GetProseDigest() []byte {
+	if x != nil {
+		return x.ProseDigest
+	}
+	return nil
+}
+
+func (x *Version) GetReplacedBy() string {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return ""
+}
+
+func (x *Version) GetKeptPassages() []uint32 {
+	if x != nil {
+		return x.KeptPassages
 	}
 	return nil
 }
@@ -3005,7 +3031,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xe2\v\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xcb\f\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -3023,7 +3049,11 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x0freplaced_digest\x18! \x01(\fR\x0ereplacedDigest\x12\x1f\n" +
 	"\vtext_digest\x18\" \x01(\fR\n" +
 	"textDigest\x12\x18\n" +
-	"\awording\x18- \x01(\fR\awording\x12\x16\n" +
+	"\awording\x18- \x01(\fR\awording\x12!\n" +
+	"\fprose_digest\x18. \x01(\fR\vproseDigest\x12\x1f\n" +
+	"\vreplaced_by\x18/ \x01(\tR\n" +
+	"replacedBy\x12#\n" +
+	"\rkept_passages\x180 \x03(\aR\fkeptPassages\x12\x16\n" +
 	"\x06sketch\x18\r \x01(\fR\x06sketch\x12\x1c\n" +
 	"\twithdrawn\x18\x0e \x01(\bR\twithdrawn\x12\x19\n" +
 	"\bmoved_to\x18\x0f \x01(\tR\amovedTo\x12\"\n" +

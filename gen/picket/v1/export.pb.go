@@ -503,8 +503,13 @@ type StoredDocument struct {
 	WordsDigest []byte `protobuf:"bytes,36,opt,name=words_digest,json=wordsDigest,proto3" json:"words_digest,omitempty"`
 	// The new ids that a feed has given to earlier versions.
 	EarlierMovedTo []string `protobuf:"bytes,40,rep,name=earlier_moved_to,json=earlierMovedTo,proto3" json:"earlier_moved_to,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With whole_sketches: a short hash of its words that have no digit.
+	ProseDigest []byte `protobuf:"bytes,46,opt,name=prose_digest,json=proseDigest,proto3" json:"prose_digest,omitempty"`
+	// With whole_sketches: the last id that a feed moved here in place of other text, and the sentences that stayed from that text.
+	ReplacedBy    string   `protobuf:"bytes,47,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	KeptPassages  []uint32 `protobuf:"fixed32,48,rep,packed,name=kept_passages,json=keptPassages,proto3" json:"kept_passages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredDocument) Reset() {
@@ -698,6 +703,27 @@ func (x *StoredDocument) GetEarlierMovedTo() []string {
 	return nil
 }
 
+func (x *StoredDocument) GetProseDigest() []byte {
+	if x != nil {
+		return x.ProseDigest
+	}
+	return nil
+}
+
+func (x *StoredDocument) GetReplacedBy() string {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return ""
+}
+
+func (x *StoredDocument) GetKeptPassages() []uint32 {
+	if x != nil {
+		return x.KeptPassages
+	}
+	return nil
+}
+
 // Some sentences that went from one file to another, or were copied. If they come back, they bring that file's restrictions.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -814,7 +840,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xc8\x06\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xb1\a\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -841,7 +867,11 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0emoved_whole_to\x18\x1e \x03(\tR\fmovedWholeTo\x12\x16\n" +
 	"\x06digest\x18\x1f \x01(\fR\x06digest\x12!\n" +
 	"\fwords_digest\x18$ \x01(\fR\vwordsDigest\x12(\n" +
-	"\x10earlier_moved_to\x18( \x03(\tR\x0eearlierMovedToB\x11\n" +
+	"\x10earlier_moved_to\x18( \x03(\tR\x0eearlierMovedTo\x12!\n" +
+	"\fprose_digest\x18. \x01(\fR\vproseDigest\x12\x1f\n" +
+	"\vreplaced_by\x18/ \x01(\tR\n" +
+	"replacedBy\x12#\n" +
+	"\rkept_passages\x180 \x03(\aR\fkeptPassagesB\x11\n" +
 	"\x0f_source_version\"z\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
