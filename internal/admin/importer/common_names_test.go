@@ -120,6 +120,8 @@ func TestACommonNameTellsWithinItsOwnClaim(t *testing.T) {
 		"beside another":   {"+a/3/out/x.tif ; -a/3/in/x.tif +a/3/text/in/x.md +a/3/text/out/x.md", "a/3/text/in/x.md"},
 		"scanned again":    {"+a/3/out/x.md ; +a/3/in/x.tif", ""},
 		"again, then gone": {"+a/3/text/x.md ; +a/3/in/x.tif ; ; -a/3/in/x.tif", "a/3/text/x.md"},
+		"again, in place":  {"+a/3/text/x.md ; +a/3/in/x.tif ; -a/3/in/x.tif +a/3/in/x.md ; -a/3/in/x.md", "a/3/text/x.md"},
+		"again and again":  {"+a/3/out/x.md ; +a/3/in/x.tif ; +a/3/in/x.tif ; +a/3/in/x.tif", ""},
 		"overwritten":      {"+a/3/text/x.md +a/3/in/x.tif", "a/3/text/x.md"},
 		"with its folder":  {"+a/3/text/in/x.md ; +a/3/in/x.tif", "a/3/text/in/x.md"},
 		"in place":         {"+a/3/out/x.md ; -a/3/in/x.tif +a/3/in/x.md", "a/3/in/x.md"},
@@ -163,4 +165,28 @@ func TestEntriesThatOutgrowTheirPageKeepTheirHeirs(t *testing.T) {
 		s.load("hb")
 		s.requireWalled(long+name+"-0.tif", long+name+"-1.tif")
 	}
+}
+
+func TestASecondConversionIsKnownByTheWordsOfTheFirst(t *testing.T) {
+	s := newSite(t)
+	for i := range 20 {
+		s.writeText(fmt.Sprintf("hb/%d/in/x.tif", i), fmt.Sprint(i))
+	}
+	read := func(id string, misread int) {
+		var text strings.Builder
+		for i := range 120 {
+			if fmt.Fprint(&text, " word", i); i%20 == misread {
+				text.WriteString("l")
+			}
+		}
+		s.writeText(id, text.String())
+	}
+	s.relate("doc:hb/3/in/x.tif", "blocked", "user:ben")
+	s.takeSteps("+index.md ; +3/out/x.md")
+	read("hb/3/text/x.md", 3)
+	s.takeSteps("; -3/in/x.tif")
+	read("hb/3/in/x.md", 11)
+	s.load("hb")
+	s.requireWalled("hb/3/in/x.md", "hb/3/text/x.md")
+	require.Empty(t, s.restrictionsOf("doc:hb/3/out/x.md"))
 }

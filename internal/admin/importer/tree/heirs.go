@@ -216,23 +216,46 @@ func (s *succession) madeFrom(o original, withPages, known []string) (ids []stri
 	return ids, presumed
 }
 
+// ofEarlierScan stands for the trait of the heirs that a scan has taken over. Its own conversion tells nothing of them.
+const ofEarlierScan = "earlier scan"
+
 // spareNamesakes drops the presumed heirs that have nothing of a file but its common stem, if the file's own folder shows
-// what became of it: it is converted there, or scanned again. They are then presumed to be the new scan's.
+// what became of it: it is converted there to other words, or scanned again. They are then presumed to be the new scan's.
 func (s *succession) spareNamesakes(from string, heirs []string, presumed, ofNewScan presumptions) {
+	if ofNewScan != nil {
+		ofNewScan[ofEarlierScan] = presumed[ofEarlierScan]
+		delete(presumed, ofEarlierScan)
+	}
 	home, trait := s.names.homeOf(from)
-	isConverted := s.hasText(from) || slices.ContainsFunc(heirs, func(id string) bool {
-		return s.hasText(id) && path.Dir(id) == path.Dir(from) && stem(id) == stem(from)
+	conversions := slices.DeleteFunc(append(heirs, from), func(id string) bool {
+		return !s.hasText(id) || path.Dir(id) != path.Dir(from) || stem(id) != stem(from)
 	})
+	isConverted, nextTrait := len(conversions) > 0, ofEarlierScan
 	if home == "" || !isConverted && ofNewScan == nil {
 		return
 	}
+	if isConverted {
+		nextTrait = trait
+	}
 	presumed[trait] = slices.DeleteFunc(presumed[trait], func(id string) bool {
-		isSpared := strings.HasPrefix(id, home+"/") && commonEnd(from, id) < 2 && (isConverted || !s.isFirstSeen(id))
+		isSpared := strings.HasPrefix(id, home+"/") && commonEnd(from, id) < 2 && (isConverted || !s.isFirstSeen(id)) &&
+			!s.readsLikeAny(id, conversions)
 		if isSpared && ofNewScan != nil {
-			ofNewScan[trait] = append(ofNewScan[trait], id)
+			ofNewScan[nextTrait] = append(ofNewScan[nextTrait], id)
 		}
 		return isSpared
 	})
+}
+
+// likeReadings is the least likeness of two readings of one scan, which may have a quarter of their words different.
+const likeReadings = 0.25
+
+func (s *succession) readsLikeAny(id string, conversions []string) bool {
+	sketch := sketchOf(s.stored[id])
+	if s.hasText(id) {
+		sketch = s.files[id].sketch
+	}
+	return slices.ContainsFunc(conversions, func(other string) bool { return sketch.Likeness(s.files[other].sketch) >= likeReadings })
 }
 
 // sharesOnlyForm reports whether a file in another folder has none but common pages of an original, and no rare name of it.
