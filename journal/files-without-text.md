@@ -18,9 +18,10 @@ Every import adds to them and follows them, and one that comes after the file ha
 | When it is saved | After the restrictions are carried, so an interrupted run repeats the move | |
 | Equal bytes | A guess, which only closes | A certain rename. Logos and blank forms then gave unrelated files and folders the readers of others |
 | A scan after OCR | Hashes of the decoded pixels of up to eight pages that show only pictures. Most pages of one of the two files must match | A hash for each picture, which a logo would match. One of the drawn page, which a stamp changes. A likeness of pictures: one deleted scan of a form might close every later one |
+| A rename that keeps nothing else | The inode and time of birth of the file or folder, as a guess (`tree/identity.go`). Folders have entries for that | The inode alone, which the next new claim reuses. Times of birth on Windows shares, which a copy can set. The device's number, which a restart may change. Files with hard links, which a template may share |
 | A key that may not copy restrictions | The entry keeps the move for a later import | Leaving the register unsaved, which loses the move if the file then gets text |
 
-Nothing relates a file that gets other bytes, other pixels and another name at once, or the first two in another root after the old root's import. A folder of only
+Nothing relates a file that gets other bytes, other pixels, another identity and another name at once, or the first three in another root after the old root's import. A folder of only
 such files that is renamed before this release first imports it is not followed either.
 
 ## Leads that changed nothing

@@ -1,8 +1,7 @@
 # A folder with a new name and new text sheds its wall
 
-Open.
-
 - **Found by** a follow-up of known gaps, which a model ran. See [folders of copied photos](renamed-folder-of-copied-photos-sheds-wall.md).
 - **It showed** when the walled `smith` became `case-17` on the day that a report replaced its draft. Another claim had its two photos too. The report was served.
 - **Cause.** Two files with copies beside other text are taken for a template's, so nothing pairs the folders.
-- **Why it stays.** No fix has been tried since the script was written. `TestASharedLogoPairsNoFolders` has an innocent history with such files.
+- **Fix, test and cost** are those of [a renamed claim](renamed-claim-wholly-rewritten-sheds-wall.md): the folder is known by its identity on disk.
+- **Not mended** where it has none, or is copied and deleted. `TestASharedLogoPairsNoFolders` has an innocent history that then looks the same.

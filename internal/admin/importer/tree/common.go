@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -100,7 +101,7 @@ type turnover struct {
 
 // newTurnover must come after the files with rare marks are matched.
 func (x *textlessMatcher) newTurnover() *turnover {
-	t := &turnover{textlessMatcher: x, had: map[string]bool{}, has: map[string]bool{}, paired: map[Move]bool{}}
+	t := &turnover{textlessMatcher: x, had: map[string]bool{}, has: map[string]bool{}, paired: maps.Clone(x.renamedFolders)}
 	note := func(id string, places ...string) {
 		x.addFoldersOf(id, t.had)
 		for _, place := range places {

@@ -71,7 +71,7 @@ func (m *matcher) takeCensus(plan *Plan) folderCensus {
 
 // folderMoves pairs each folder with those that have taken over from it.
 func (m *matcher) folderMoves(plan *Plan, textless *textlessMatcher) []Carry {
-	if len(plan.Moves)+len(textless.marks)+len(textless.carries) == 0 {
+	if len(plan.Moves)+len(textless.marks)+len(textless.carries)+len(textless.renamedFolders) == 0 {
 		return nil
 	}
 	c, sources := m.takeCensus(plan), map[string]int{}
@@ -98,6 +98,8 @@ func (m *matcher) folderMoves(plan *Plan, textless *textlessMatcher) []Carry {
 	for i := range moves {
 		moves[i].Exact = moves[i].Exact && sources[moves[i].To] == 1
 	}
+	shown := slices.Concat(moves, m.subfolderMoves(moves, c))
+	moves = append(moves, textless.pairByIdentity(shown, all)...)
 	moves = append(moves, m.subfolderMoves(moves, c)...)
 	moves = slices.DeleteFunc(moves, func(carry Carry) bool { return !isValidID(carry.From) || !isValidID(carry.To) })
 	slices.SortFunc(moves, func(a, b Carry) int {

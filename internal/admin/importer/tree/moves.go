@@ -146,6 +146,7 @@ func (m *matcher) matchWithFolders(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	maps.Copy(m.paired, x.renamedFolders)
 	pairAbove := func(move Move) {
 		for _, pair := range m.above(move) {
 			m.paired[pair] = true

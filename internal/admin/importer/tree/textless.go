@@ -25,6 +25,8 @@ import (
 type Textless struct {
 	// Mark stands for the file's bytes. It is empty if they couldn't be read.
 	Mark string `json:"mark,omitempty"`
+	// Identity is the one that the file has on disk, if any. A folder's entry has nothing else.
+	Identity string `json:"identity,omitempty"`
 	// Pages has the hashes of some of a scan's pages.
 	Pages []uint64 `json:"pages,omitempty"`
 	// Version is that of the id's document, if it had one. Any later version makes the entry void.
@@ -118,6 +120,8 @@ type textlessMatcher struct {
 	// left is what findLeft returns. renamedTo has the new ids of those that have kept their bytes.
 	left      []string
 	renamedTo map[string][]string
+	// renamedFolders has the folders that have kept their identity under another id.
+	renamedFolders map[Move]bool
 	// isReceiver is the files that have the bytes of one that has left.
 	isReceiver map[string]bool
 	// bequests is the moves to heirs and from other hosts, which tell nothing of folders.
@@ -142,8 +146,9 @@ func (m *matcher) findTextlessMoves(ctx context.Context) (_ *textlessMatcher, er
 	x := &textlessMatcher{
 		matcher: m, before: register, changes: map[string]*Textless{}, marks: map[string]string{}, pages: map[string]extract.Scans{},
 		givers: map[string][]string{}, hasMoved: map[string]bool{}, linkedTo: map[string]bool{}, scopeOf: m.covering(),
-		renamedTo: map[string][]string{}, isReceiver: map[string]bool{},
+		renamedTo: map[string][]string{}, isReceiver: map[string]bool{}, renamedFolders: map[Move]bool{},
 	}
+	x.identifyFolders()
 	for id, entry := range register {
 		if m.stored[id].GetVersion() > entry.Version {
 			delete(x.before, id)
@@ -170,6 +175,7 @@ func (m *matcher) findTextlessMoves(ctx context.Context) (_ *textlessMatcher, er
 	x.isCommon = x.findCommon()
 	x.matchByMarkAndName()
 	x.matchByPages(x.left)
+	x.matchByIdentity()
 	return x, nil
 }
 
@@ -375,7 +381,7 @@ func (x *textlessMatcher) followFolders(folderMoves []Carry) {
 			from := folder.From + "/" + path.Base(id)
 			doc := x.stored[from]
 			isElsewhere := x.hasMoved[from] || x.before[from].Moved || x.movedTo[from] != "" || doc.GetMovedTo() != ""
-			if isValidID(from) && !isElsewhere && (doc == nil || !x.hasText(id)) && x.isOffDisk(from) {
+			if isValidID(from) && !isElsewhere && (doc == nil || !x.hasText(id) || x.isInRenamedFolder(Move{from, id})) && x.isOffDisk(from) {
 				x.carry(from, id, folder.Exact)
 				x.changes[from] = &Textless{Version: doc.GetVersion(), Gone: true, Moved: true}
 			}
@@ -403,6 +409,9 @@ func (x *textlessMatcher) finish(plan *Plan) {
 		isSame := !x.hasChanged(id)
 		if next.Copy = x.givers[id] == nil && (isSame && old.Copy || !isSame && known[mark]); !isSame || x.givers[id] != nil {
 			x.changes[id] = &next
+		}
+		if identity := x.identityOf(id); x.changes[id] != nil || identity != old.Identity {
+			x.change(id).Identity = identity
 		}
 	}
 	x.inherit(plan.FolderMoves)
