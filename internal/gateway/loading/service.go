@@ -123,7 +123,7 @@ func (s Service) DescribeDocuments(
 		}
 		doc.HasRetractions, doc.RetractedSketch, doc.Unread = keys.HasRetractions(v), v.RetractedSketch, unread[id]
 		for _, t := range v.Transfers {
-			doc.Transfers = append(doc.Transfers, &picketv1.Transfer{From: id, To: t.To, Passages: t.Passages, Left: t.Left})
+			doc.Transfers = append(doc.Transfers, &picketv1.Transfer{From: id, To: t.To, Passages: t.Passages, Left: t.Left, Outright: t.Outright})
 		}
 		resp.Documents = append(resp.Documents, doc)
 	}
@@ -270,7 +270,7 @@ func (s Service) WithdrawFiles(
 		return nil, err
 	}
 	for _, t := range req.GetTransfers() {
-		transfer := &wire.Transfer{To: t.GetTo(), Passages: t.GetPassages(), Left: t.GetLeft()}
+		transfer := &wire.Transfer{To: t.GetTo(), Passages: t.GetPassages(), Left: t.GetLeft(), Outright: t.GetOutright()}
 		cmd.Notes = append(cmd.Notes, &wire.VersionCommand_Note{Id: t.GetFrom(), Transfer: transfer})
 	}
 	saved, err := s.Backend.Write(ctx, req, cmd)
