@@ -1,6 +1,10 @@
 package extract
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
 
 func TestHTMLLeavesOutWhatIsBlurredOrInACollapsedColumn(t *testing.T) {
 	const doubt, collapsed = "may not see", ` style="visibility:collapse"`
@@ -36,4 +40,43 @@ func TestPDFKeepsARaisedDigitOfFullSizeApartFromItsNumber(t *testing.T) {
 		reading{file: line("(We pay 500) Tj 4 Ts (12) Tj 0 Ts ( at most.) Tj"), want: "We pay 500¹² at most."},
 		reading{file: line("(We pay 500) Tj 1 Ts (12) Tj 0 Ts ( at most.) Tj"), want: "We pay 50012 at most."},
 	)
+}
+
+func TestDarkGreyOnBlackIsLeftOutInEveryFormat(t *testing.T) {
+	for _, grey := range []int{0x1a, 0x22, 0x33, 0x44, 0x99, 0xff} {
+		want := reading{want: "Fire", doubt: "may not see"}
+		word := "SECRET"
+		if grey > 0x80 {
+			want, word = reading{want: "Fire ¶ Hail"}, "Hail"
+		}
+		of := func(file string) reading { want.file = file; return want }
+		hex := strings.Repeat(fmt.Sprintf("%02X", grey), 3)
+		checkReadings(t, readHTML, of(`<p>Fire<p style="background:black;color:#`+hex+`">`+word))
+		for _, ground := range []string{`<w:highlight w:val="black"/>`, `<w:shd w:val="clear" w:fill="000000"/>`} {
+			checkReadings(t, wordReaderOf(t), of(para("Fire")+para(run(`<w:color w:val="`+hex+`"/>`+ground, word))))
+		}
+		checkReadings(t, readPages, of(fmt.Sprintf(
+			"BT /F 11 Tf 72 700 Td (Fire) Tj ET 66 494 90 20 re f %.2f g BT /F 11 Tf 72 500 Td (%s) Tj ET", float64(grey)/255, word)))
+	}
+}
+
+func TestHTMLLeavesOutWhatIsBlackedOutHoweverItsGroundIsPainted(t *testing.T) {
+	read := func(style string) (Text, error) {
+		return HTML([]byte(`<p>Fire<p style="`+style+`"><b>Hail</b>`), nil)
+	}
+	for _, style := range []string{
+		"background:currentColor", "color:red;background:no-repeat currentColor", "background:linear-gradient(#000,#000)",
+		"background-image:linear-gradient(to right, currentColor 0%, rgb(0, 0, 0) 100%)", "box-shadow:inset 0 0 0 20px #000",
+		"box-shadow:0 0 0 2em inset", "background:#fff;filter:brightness(0)",
+	} {
+		checkReadings(t, read, reading{file: style, want: "Fire", doubt: "may not see"})
+	}
+	for _, style := range []string{
+		"background:linear-gradient(#000,#000) bottom/100% 1px no-repeat", "background:linear-gradient(#000,#000);background-size:0 2px",
+		"background:linear-gradient(transparent 90%,#000)", "color:white;background:linear-gradient(#000,#000)",
+		"box-shadow:inset 0 0 0 1px #000", "box-shadow:0 0 0 20px #000", "box-shadow:inset 0 0 0 9999px rgba(0,0,0,.05)",
+		"filter:brightness(0)", "background:#fff;filter:brightness(0.9)", "background:currentColor;background-color:white",
+	} {
+		checkReadings(t, read, reading{file: style, want: "Fire ¶ Hail"})
+	}
 }

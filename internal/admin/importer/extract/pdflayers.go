@@ -59,7 +59,6 @@ func (p *pdfPage) drawWith(isDrawn func(textKey) bool) colourPicture {
 
 // judge sets the sight of each word. Text objects that overlap are drawn in turn, so that none has another's marks.
 func (p *pdfPage) judge(words []word) {
-	const mostLayers = 6
 	keys, heights := p.keysOf(words), make([][]int, len(words))
 	strengths := make([]int, len(words)) // of each word's faintest letter, since the box of another may have a neighbour's ink
 	var overlaps [][2]letterAt
@@ -73,28 +72,20 @@ func (p *pdfPage) judge(words []word) {
 			under.sight = doubtful // two objects with the same bounds can't be drawn in turn
 		}
 	})
-	layers, count := map[textKey]int{}, 0 // they count from 1
 	for i, w := range words {
 		heights[i] = make([]int, len(w.letters))
-		for _, key := range keys[i] {
-			if layers[key] == 0 && !w.invisible {
-				layer := 1
-				for slices.ContainsFunc(neighbours[key], func(other textKey) bool { return layers[other] == layer }) {
-					layer++
-				}
-				layers[key], count = layer, max(count, layer)
-			}
-			if layers[key] > mostLayers {
-				words[i].sight = doubtful
-			}
-		}
 	}
+	layers, count := layersOf(words, keys, neighbours)
+	dark := make([]int, len(words))
 	for layer := 1; layer <= min(count, mostLayers); layer++ {
 		picture := p.drawWith(func(key textKey) bool { return layers[key] == layer })
 		for i, w := range words {
 			for j, letter := range w.letters {
 				if p.err == nil && layers[keys[i][j]] == layer {
 					heights[i][j] = picture.markHeight(p.ground, widened(letter))
+					if heights[i][j] > 0 && picture.isDarkOn(p.ground, letter) {
+						dark[i]++
+					}
 					if count > 1 && heights[i][j] > 0 && isTelling(w.reading[j]) {
 						strength := picture.markStrength(p.ground, widened(letter))
 						strengths[i] = min(cmp.Or(strengths[i], strength), strength)
@@ -109,7 +100,7 @@ func (p *pdfPage) judge(words []word) {
 		case w.sight == doubtful:
 		case w.invisible:
 			w.judgeScanned(p.ground)
-		case slices.ContainsFunc(keys[i], func(key textKey) bool { return replaced[key] }):
+		case 2*dark[i] > len(w.letters), slices.ContainsFunc(keys[i], func(key textKey) bool { return replaced[key] }):
 			w.sight = doubtful
 		default:
 			w.judgeDrawn(heights[i], p.ground)
@@ -118,6 +109,28 @@ func (p *pdfPage) judge(words []word) {
 	doubtOverprinted(words, strengths, overlaps)
 	p.doubtRetyped(words, keys, heights, strengths, overlaps)
 	doubtMisplaced(words)
+}
+
+const mostLayers = 6
+
+// layersOf gives text objects that overlap different layers, which count from 1.
+func layersOf(words []word, keys [][]textKey, neighbours map[textKey][]textKey) (layers map[textKey]int, count int) {
+	layers = map[textKey]int{}
+	for i, w := range words {
+		for _, key := range keys[i] {
+			if layers[key] == 0 && !w.invisible {
+				layer := 1
+				for slices.ContainsFunc(neighbours[key], func(other textKey) bool { return layers[other] == layer }) {
+					layer++
+				}
+				layers[key], count = layer, max(count, layer)
+			}
+			if layers[key] > mostLayers {
+				words[i].sight = doubtful
+			}
+		}
+	}
+	return layers, count
 }
 
 // doubtRetyped finds the words that may lack letters, since PDFium drops one that is drawn where the same already stands.

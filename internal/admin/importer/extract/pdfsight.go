@@ -89,6 +89,14 @@ func (p colourPicture) markStrength(other colourPicture, area image.Rectangle) (
 	return most
 }
 
+// isDarkOn reports whether a letter's ground is dark, and its mark too.
+func (p colourPicture) isDarkOn(ground colourPicture, letter image.Rectangle) bool {
+	middle := middleOf(letter)
+	c := ground.RGBAAt(middle.X, middle.Y)
+	room := brightestDark - int(max(c.R, c.G, c.B))
+	return room > 0 && p.markStrength(ground, letter) < room
+}
+
 // isMuchFainter is false of a strength of 0, which is that of a word without letters, such as a row of signs.
 func isMuchFainter(strength, other int) bool { return strength > 0 && 5*strength <= 2*other }
 

@@ -52,6 +52,13 @@ func standsOut(ink, paper *colour) truth {
 	return max(maybe, truthOf(255*contrast >= leastContrast))
 }
 
+// brightestDark is out of 255. Body text is often a grey below it, which a black highlighter is meant to hide.
+const brightestDark = 80
+
+func areDark(ink, paper *colour) bool {
+	return ink != nil && paper != nil && 255*max(ink.R, ink.G, ink.B, paper.R, paper.G, paper.B) < brightestDark
+}
+
 // textShown is about an element's own text. Its children may differ.
 func (s *style) textShown() truth {
 	switch {

@@ -22,7 +22,7 @@ type style struct {
 	invisible              bool
 	fontSize, rootFontSize float64
 	ink, paper             *colour
-	// isInkUnsure says that a colour which isn't known stands on a ground that isn't pale.
+	// isInkUnsure says that a colour which isn't known stands on a ground that isn't pale, or a dark one on a dark one.
 	isInkUnsure bool
 	// boxShown is about all that the element holds, whatever styles that has.
 	boxShown truth
@@ -131,10 +131,13 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 		}
 	}
 	s.inherit()
-	s.isInkUnsure = c.knowsAllColours && s.ink == nil && s.paper != nil && !s.paper.isPale()
 	s.boxShown = min(parent.boxShown, s.showsBox())
-	if c.knowsAllColours && s.isBlurred() {
-		s.boxShown = min(s.boxShown, maybe)
+	if c.knowsAllColours {
+		s.repaint()
+		s.isInkUnsure = s.ink == nil && s.paper != nil && !s.paper.isPale() || areDark(s.ink, s.paper)
+		if s.isBlurred() {
+			s.boxShown = min(s.boxShown, maybe)
+		}
 	}
 	return &s
 }
@@ -167,7 +170,7 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 
 var (
 	bearsOnSight = regexp.MustCompile(`^(--.*|content|display|(content-)?visibility|opacity|filter|color|text-fill-color|` +
-		`float|font(-size|-family)?|background(-color|-image)?|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
+		`float|font(-size|-family)?|background(-color|-image|-size)?|box-shadow|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
 		`(margin|padding)(-left|-top)?|(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
 		`animation(-name|-fill-mode)?|mso-(hide|element|style-name))$`)
 	// A browser passes over a value that it doesn't know, which leaves an earlier "none" in force.

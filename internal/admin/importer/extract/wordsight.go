@@ -120,11 +120,15 @@ func (w *wordStyles) isRunShown(run *element, at place) truth {
 		return maybe
 	}
 	ink := hexColour(w.runProperty(run, at, "color").value())
+	// Text without a colour turns white on dark shading, but not under a highlighter.
+	paper := w.shade(w.runProperty(run, at, "shd")).over(at.paper)
 	if highlight := colourOf(w.runProperty(run, at, "highlight").value()); highlight != nil {
-		return standsOut(cmp.Or(ink, &black), highlight)
+		ink, paper = cmp.Or(ink, &black), highlight
 	}
-	// Text without a colour turns white on dark shading.
-	return standsOut(ink, w.shade(w.runProperty(run, at, "shd")).over(at.paper))
+	if w.knowsEffects && areDark(ink, paper) {
+		return maybe
+	}
+	return standsOut(ink, paper)
 }
 
 // isHollow reports whether a run's letters have neither a fill nor an outline. Programs other than Word may show them.
