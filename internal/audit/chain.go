@@ -152,7 +152,7 @@ func (s *Service) anchor(ctx context.Context, c *chain, end wire.Anchor_End) err
 	if old.GetEnd() != wire.Anchor_END_OPEN {
 		return nil
 	}
-	next.Began, next.Acknowledged = c.began, s.witness.takeDated()
+	next.Began, next.Acknowledged, next.NotesClose = c.began, s.witness.takeDated(), true
 	news := old == nil || next.Number != old.Number || end != old.End || len(next.Acknowledged) > 0
 	if !news && !c.disputed.Load() && c.failure.Load() == nil {
 		return nil

@@ -211,6 +211,11 @@ func (p *pass) end(ctx context.Context, c *trail.Chain) error {
 	}
 	next := head.Anchor(p.anchors.Position.Point.Revision, wire.Anchor_END_RECOVERED)
 	next.Began, next.RecoveredAt = c.Latest.GetBegan(), p.Clock.Now().UnixMicro()
+	if finished, err := c.Finished(ctx, p.survey, head); err != nil {
+		return err
+	} else if finished && intact {
+		next.End, next.RecoveredAt = wire.Anchor_END_CLOSED, 0
+	}
 	if !intact || c.Ended() {
 		next.End, next.LostAt = wire.Anchor_END_LOST, p.Clock.Now().UnixMicro()
 	} else if err := p.keeper.Dir(c.Gateway).Sync(c.Segments[len(c.Segments)-1]); err != nil {

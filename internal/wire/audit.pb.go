@@ -365,7 +365,9 @@ type Anchor struct {
 	// When the chain was begun, in microseconds since 1970. 0 is unknown.
 	Began int64 `protobuf:"varint,9,opt,name=began,proto3" json:"began,omitempty"`
 	// When the chain was found to have ended in a crash, if it was, in microseconds since 1970.
-	RecoveredAt   int64 `protobuf:"varint,10,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
+	RecoveredAt int64 `protobuf:"varint,10,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
+	// Its writer leaves a ClosedChain if it stops cleanly. Releases before 0.2.0 don't say so.
+	NotesClose    bool `protobuf:"varint,11,opt,name=notes_close,json=notesClose,proto3" json:"notes_close,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *Anchor) GetRecoveredAt() int64 {
 		return x.RecoveredAt
 	}
 	return 0
+}
+
+func (x *Anchor) GetNotesClose() bool {
+	if x != nil {
+		return x.NotesClose
+	}
+	return false
 }
 
 // The file trail-closed, in which a gateway that stops cleanly leaves its chain's last anchor.
@@ -1177,7 +1186,7 @@ const file_picket_wire_audit_proto_rawDesc = "" +
 	"\x14CALL_FETCH_DOCUMENTS\x10\x02\x12\x0e\n" +
 	"\n" +
 	"CALL_CHECK\x10\x03\x12\x12\n" +
-	"\x0eCALL_READ_KEPT\x10\x04\"\x90\x03\n" +
+	"\x0eCALL_READ_KEPT\x10\x04\"\xb1\x03\n" +
 	"\x06Anchor\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
@@ -1189,7 +1198,9 @@ const file_picket_wire_audit_proto_rawDesc = "" +
 	"\facknowledged\x18\b \x03(\v2\x13.picket.wire.MomentR\facknowledged\x12\x14\n" +
 	"\x05began\x18\t \x01(\x03R\x05began\x12!\n" +
 	"\frecovered_at\x18\n" +
-	" \x01(\x03R\vrecoveredAt\"X\n" +
+	" \x01(\x03R\vrecoveredAt\x12\x1f\n" +
+	"\vnotes_close\x18\v \x01(\bR\n" +
+	"notesClose\"X\n" +
 	"\x03End\x12\f\n" +
 	"\bEND_OPEN\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -306,6 +306,16 @@ func (m *Anchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NotesClose {
+		i--
+		if m.NotesClose {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.RecoveredAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredAt))
 		i--
@@ -1068,6 +1078,9 @@ func (m *Anchor) SizeVT() (n int) {
 	}
 	if m.RecoveredAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveredAt))
+	}
+	if m.NotesClose {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2237,6 +2250,26 @@ func (m *Anchor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotesClose", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NotesClose = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,6 +85,18 @@ func (c *Chain) Intact(ctx context.Context, from Source) (bool, error) {
 	return shape.End > 0 && shape.Last >= max(known.Last, c.Latest.GetNumber()), nil
 }
 
+// Finished reports whether an open chain, of a release that may have left no note of a clean stop, was closed at a head.
+// A segment has zeros after its entries until its writer closes it. It must be asked before the gateway's copy is
+// mended, since copies have no zeros either.
+func (c *Chain) Finished(ctx context.Context, from Source, head Head) (bool, error) {
+	if c.Latest.GetBegan() == 0 || c.Latest.NotesClose || c.Latest.End != wire.Anchor_END_OPEN || len(c.Segments) == 0 {
+		return false, nil
+	}
+	own, err := from.ReadOwn(ctx, c.Segments[len(c.Segments)-1])
+	shape := ShapeOf(own)
+	return !shape.Damaged && shape.End == len(own) && shape.Last == head.Number, err
+}
+
 // Reach returns the chain's head. It goes on from the latest anchor for as long as the segments do, so a loss
 // stays visible.
 func (c *Chain) Reach(ctx context.Context, from Source) (Head, error) {
