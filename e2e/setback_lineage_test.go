@@ -48,10 +48,8 @@ func TestTheSameFilesAreServedAfterLostRenamesAndRetractions(t *testing.T) {
 				isRetracted[added] = false
 				return added
 			}
-			survivedAs := map[string]string{}
 			for range 6 {
-				added := add()
-				survivedAs[added] = added
+				add()
 			}
 			f.load()
 			s.permit("folder:files viewer user:ana")
@@ -72,7 +70,7 @@ func TestTheSameFilesAreServedAfterLostRenamesAndRetractions(t *testing.T) {
 					default:
 						to := name()
 						f.move(last, to)
-						isRetracted[to], survivedAs[to], survivedAs[last] = isRetracted[last], survivedAs[last], ""
+						isRetracted[to] = isRetracted[last]
 						if delete(isRetracted, last); !isRetracted[to] {
 							vacant = append(vacant, last)
 						}
@@ -86,16 +84,10 @@ func TestTheSameFilesAreServedAfterLostRenamesAndRetractions(t *testing.T) {
 			if seed%2 == 1 {
 				f.load()
 			}
-			said := picket(t, "release", "--dir", c.Dir)
+			picket(t, "release", "--dir", c.Dir)
 			c.WaitReady()
 			require.Subset(t, want, s.texts("ana"))
 			f.load()
-			for name, is := range isRetracted { // one that has taken the name under which a retracted file survived is listed
-				if taken := survivedAs[name]; is && slices.Contains(slices.Collect(maps.Keys(isRetracted)), taken) && !isRetracted[taken] && seed%2 == 0 {
-					require.Contains(t, said, taken)
-					picket(t, "import", "--dir", c.Dir, "--reinstate-unknown", f.path(taken))
-				}
-			}
 			c.WaitReady()
 			require.NotEmpty(t, want)
 			require.ElementsMatch(t, want, s.texts("ana"))

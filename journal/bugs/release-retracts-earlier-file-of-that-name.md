@@ -5,4 +5,4 @@
 - **Cause.** The links that `release` followed joined ids, not versions.
 - **Fix.** Traced links have version numbers. A surviving file whose id retracted text came to is first moved on.
 - **Test.** `TestTheSameFilesAreServedAfterLostRenamesAndRetractions`.
-- **Cost.** The reverse is still closed, and listed: an innocent file that took the name under which a retracted one survived.
+- **Cost.** None. [The reverse](release-holds-back-later-file-of-that-name.md) has a fix of its own.

@@ -40,6 +40,8 @@ type check struct {
 	lostCopies       []string
 	// unmarked is the replaced ones with retracted text that can no longer be marked.
 	unmarked []string
+	// closed is the surviving versions of the documents that this run has retracted.
+	closed []version
 	// left is the files that the lost writes had only renamed.
 	left []*wire.VersionCommand_Withdraw
 	// superseded has the hashes of the ids that the lost writes had put.
@@ -95,7 +97,7 @@ func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
 			return err
 		}
 	}
-	if len(c.silent) > 0 {
+	if c.sayTakers(); len(c.silent) > 0 {
 		s.Say("Without %s, nobody can tell what the lost writes had purged or held. Run picket release again once they "+
 			"are back or replaced. Until then no text is erased.", strings.Join(cluster.Names(c.silent), ", "))
 		return nil
@@ -228,6 +230,27 @@ func (c *check) retract(ctx context.Context, why string, all, spare []string) er
 	return nil
 }
 
+// sayTakers names the files that an import will hold back for the text that they took from the closed ones. It leaves
+// out those that have retracted text of their own, which are listed already.
+func (c *check) sayTakers() {
+	listed := map[string]bool{}
+	for _, r := range c.retractions {
+		for _, v := range append(c.heirs(r), r.version()) {
+			listed[v.id] = true
+		}
+	}
+	var ids []string
+	for _, giver := range c.closed {
+		for _, v := range c.takers(giver) {
+			if !listed[v.id] {
+				ids = append(ids, v.id)
+			}
+		}
+	}
+	sayAll(c.Session, "These files had taken text from documents that are now retracted, so an import may hold it back. "+
+		"If nothing in one was retracted or purged, import it alone as that import says", quoted(ids))
+}
+
 // sayReach names the other documents that a retraction has reached, and those that had retractions before it.
 func (c *check) sayReach(ctx context.Context, ids []string, revision uint64) error {
 	var others, struck []string
@@ -240,6 +263,7 @@ func (c *check) sayReach(ctx context.Context, ids []string, revision uint64) err
 			if err := was.UnmarshalVT(op.Old); err != nil {
 				return err
 			}
+			c.closed = append(c.closed, version{id, cmp.Or(c.before[id], was).Number})
 			if !slices.Contains(ids, id) {
 				others = append(others, id)
 			}

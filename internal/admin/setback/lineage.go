@@ -153,6 +153,20 @@ func (g lineage) lastPlaces(start version) (ids []string) {
 	return ids
 }
 
+// takers returns the versions to which the lost writes had brought text of a version's file, and which they left in place.
+func (g lineage) takers(start version) []version {
+	all := walk(start, func(v version) (next []version) {
+		_, last := g.stay(v)
+		for _, l := range g.outOf[v.id] {
+			if g.isLost(l.at) && v.number <= l.from.number && l.from.number <= last {
+				next = append(next, l.to)
+			}
+		}
+		return next
+	})
+	return slices.DeleteFunc(all, func(v version) bool { return len(g.departures(v)) > 0 })
+}
+
 // heirs returns the versions that took text from a file after a retraction. What had gone before, that reached by itself.
 func (g lineage) heirs(r retraction) []version {
 	return walk(r.version(), func(v version) (takers []version) {

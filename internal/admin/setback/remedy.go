@@ -16,7 +16,7 @@ const editBytes = 256 << 10
 
 // apply goes in such an order that a run which takes up an interrupted one leaves nothing out.
 func (m *remedy) apply(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{m.displace, m.strike, m.forget, m.retractWhole, m.passOn} {
+	for _, step := range []func(context.Context) error{m.displace, m.strike, m.relocate, m.forget, m.retractWhole, m.passOn} {
 		if err := step(ctx); err != nil {
 			return err
 		}

@@ -28,6 +28,8 @@ type remedy struct {
 	inherits map[string][]string
 	// displaced has the surviving files that moved away before retracted text came to one of their ids.
 	displaced map[string]bool
+	// arrivals has, by its last place, each surviving file that is retracted there. See relocate.go.
+	arrivals map[string]string
 }
 
 // repeatRetractions makes each traced retraction again, unless the operator has.
@@ -51,7 +53,7 @@ func (c *check) repeatRetractions(ctx context.Context) (err error) {
 func (c *check) planRemedy(load func(string) *wire.Version) *remedy {
 	m := &remedy{
 		check: c, load: load, whole: map[string][]string{}, forgotten: map[string]bool{},
-		inherits: map[string][]string{}, displaced: map[string]bool{},
+		inherits: map[string][]string{}, displaced: map[string]bool{}, arrivals: map[string]string{},
 	}
 	names, proofs := make([][]string, len(c.retractions)), make([]*repeat, len(c.retractions))
 	for i, r := range c.retractions {
@@ -73,6 +75,7 @@ func (c *check) planRemedy(load func(string) *wire.Version) *remedy {
 			m.plan(r, proofs[i], isAnswered)
 		}
 	}
+	m.dropContested()
 	for id := range m.displaced {
 		if spare, isRetracted := m.whole[id]; isRetracted || !c.areComplete { // it may have been purged where it went
 			m.whole[id] = spare
@@ -173,10 +176,7 @@ func (m *remedy) planSurvivor(r retraction, old version, isRepeated bool) (moved
 	if !m.hasSurvived(old) {
 		return nil
 	}
-	if m.servesSurvivor(old.id) {
-		m.whole[old.id] = r.spare
-	}
-	return walk(version{old.id, m.survivor(old.id)}, func(v version) (next []version) {
+	moved = walk(version{old.id, m.survivor(old.id)}, func(v version) (next []version) {
 		for _, l := range m.outOf[v.id] {
 			if (l.vacates() || !isRepeated) && !m.isLost(l.at) && l.from.number >= v.number && !slices.Contains(r.spare, l.to.id) {
 				next = append(next, l.to)
@@ -184,4 +184,8 @@ func (m *remedy) planSurvivor(r retraction, old version, isRepeated bool) (moved
 		}
 		return next
 	})
+	if m.servesSurvivor(old.id) && (isRepeated || len(moved) > 0 || !m.planRelocation(r, old.id)) {
+		m.whole[old.id] = r.spare
+	}
+	return moved
 }
