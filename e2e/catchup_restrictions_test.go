@@ -94,7 +94,7 @@ func TestCatchUpRestrictsWhatTheBackupLacks(t *testing.T) {
 	t.Run("after an urgent revocation", func(t *testing.T) {
 		c, s := restoredFrom(t, backup)
 		s.permit("-group:claims member user:zed")
-		said := mustRun(t, "catch-up", "--dir", c.Dir, old)
+		said := mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
 		require.Contains(t, said, "Later grants are left out")
 		require.Contains(t, said, `"doc:ceo parent folder:board"`)
 		serveAgain(t, c)

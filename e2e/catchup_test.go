@@ -56,8 +56,10 @@ func TestCatchUp(t *testing.T) {
 		c, s := restored(t)
 		_, err := rig.Run(t, "catch-up", "--dir", c.Dir, filepath.Join(c.Dir, "data"))
 		require.ErrorContains(t, err, "running")
-		require.Contains(t, mustRun(t, catchUpWith(t, c, old, "[pv]*")...), `put again: "later", "redacted"`)
-		require.Contains(t, mustRun(t, catchUpWith(t, c, old, "[pv]*")...), "nothing newer")
+		picketFails(t, `put again: "later", "redacted"`, catchUpWith(t, c, old, "[pv]*")...)
+		said := mustRun(t, append(catchUpWith(t, c, old, "[pv]*"), "--allow-unrecovered")...)
+		require.Contains(t, said, `put again: "later", "redacted"`)
+		require.Contains(t, said, "nothing newer")
 		release(t, c, s)
 		require.Equal(t, []string{"kept clause", "untouched"}, s.texts("ana"))
 		require.Equal(t, []string{"kept clause", "untouched"}, s.texts("joiner"))
@@ -78,7 +80,7 @@ func TestCatchUp(t *testing.T) {
 		require.Empty(t, s.texts("public"), "a grant came without the new version before it")
 		require.Empty(t, s.texts("joiner"))
 
-		mustRun(t, "catch-up", "--dir", c.Dir, old)
+		mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
 		require.Equal(t, []string{"kept clause", "names removed"}, s.texts("ana"))
 
 		regrant := changes("group:staff member user:short-stay")

@@ -21,8 +21,8 @@ corrections, which share sentences with what they replace. The store's history s
 
 ## What is listed, and the exit status
 
-The lists are keys in the version store. `origin` is one record, and a night's documents would not fit. A later grant gives exit 0, and so does a newer version if no
-index disk was named, as 0.1.2's manual allowed. Everything else gives 1. A file that has moved since stays listed under its old id, and retracting that id
+The lists are keys in the version store. `origin` is one record, and a night's documents would not fit. Whatever is listed gives exit 1. A later direct grant is not listed, and gives 0:
+a list from an older disk could have the operator repeat a grant that was since revoked. A file that has moved since stays listed under its old id, and retracting that id
 would retract the file, so `--allow-unrecovered` is the way to finish.
 
 `status` does not fail for missing held text. Operators wait on it after a release, before the index disks turn up.

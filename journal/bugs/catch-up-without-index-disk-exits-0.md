@@ -1,9 +1,9 @@
-# A catch-up without an index disk exits with 0
-
-Open.
+# A catch-up without an index disk exited with 0
 
 - **Found by** work on [catching up late](../catching-up-late.md), which a model did.
 - **It showed** when a document got a new version after the backup, and `catch-up` was given only the stores' disks.
-  It withdrew and listed the document, and exited with 0.
-- **Cause.** A version that isn't recovered gives exit 1 only if an index disk was named.
-- **Why it stays.** 0.1.2's manual allowed such a run, and programs that follow it must keep working. No fix was tried.
+  It withdrew and listed the document, and exited with 0. So it did for the memberships and placements that it left walls-only.
+- **Cause.** Those two lists were exempt from failing, for the sake of scripts for 0.1.2.
+- **Fix.** Whatever it lists gives exit 1. `--allow-unrecovered` accepts these two lists.
+- **Test.** `TestCatchUp` and `TestWallsSetAfterACatchUpReachWhatItCouldNotGrant`.
+- **Cost.** A script for 0.1.2 that expects 0 from such a run needs the flag. Later direct grants that are left out are still only mentioned, not listed.

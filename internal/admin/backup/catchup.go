@@ -34,7 +34,7 @@ type catchUp struct {
 	best [2][]*survivor
 	// contentDirs are where the old index nodes kept their content.
 	contentDirs []string
-	// allowUnrecovered says that the operator accepts the loss of the newer versions that are listed.
+	// allowUnrecovered says that the operator accepts the loss of the newer versions, memberships and placements that are listed.
 	allowUnrecovered bool
 	// witnessDirs are where the old nodes kept what the stores had shown them.
 	witnessDirs []string

@@ -98,11 +98,10 @@ func (u *unkept) add(name, value []byte, now map[string][]byte, versionsUsed uin
 	return true, err
 }
 
-// sayUnkept only lists the newer versions if it has no index node's disk: scripts for release 0.1.2 name none, and expect exit 0.
 func (c *catchUp) sayUnkept(u unkept) {
-	if len(c.contentDirs) > 0 && !c.allowUnrecovered {
+	if !c.allowUnrecovered {
 		c.report("these have text that is newer than the backup and can't be recovered, and are not served until they are "+
-			"put again: %s; if those that are left have been moved or deleted since, pass --allow-unrecovered", u.newer)
+			"put again: %s; name any old index node's disk that you have left out, or pass --allow-unrecovered to go on without them", u.newer)
 	} else if len(u.newer) > 0 {
 		c.Say("%d documents have text that is newer than the backup, and are not served until they are put again: %s.",
 			len(u.newer), wholeList(u.newer))

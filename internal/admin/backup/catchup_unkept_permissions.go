@@ -83,7 +83,10 @@ func (c *catchUp) sayUnkeptPermissions(ctx context.Context) error {
 			}
 		}
 	}
-	if links := lacking[madeThere]; len(links) > 0 {
+	if links := lacking[madeThere]; !c.allowUnrecovered {
+		c.report("these memberships and placements, which were made by hand or by a directory, bring their walls and levels, "+
+			"and grant nothing until you repeat them: %s; repeat or revoke them, or pass --allow-unrecovered", links)
+	} else if len(links) > 0 {
 		c.Say("%d memberships and placements that were made by hand or by a directory bring their walls and levels, "+
 			"and grant nothing until you repeat them: %s.", len(links), wholeList(links))
 	}

@@ -149,7 +149,7 @@ func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	err := t.picket.Insist(t.ctx, t.r, func(err error) bool {
 		askedForText = lacksText(err)
 		return askedForText || done(err)
-	}, "catch-up", disks...)
+	}, "catch-up", append(disks, "--allow-unrecovered")...)
 	if err != nil || !askedForText {
 		return err
 	}
