@@ -27,6 +27,45 @@ const changesAPage, changesTimeout = 1000, 2 * time.Second
 
 // ListChanges implements picketv1connect.AuditServiceHandler. It merges both stores' history by time.
 func (s *Service) ListChanges(ctx context.Context, req *picketv1.ListChangesRequest) (*picketv1.ListChangesResponse, error) {
+	return s.listChanges(ctx, req, changesAPage, func(of token.Store) keys.Set { return bucketsNaming(of, req.Name) })
+}
+
+// replacedFilesMemory is how long a file of permissions stays stale once it is replaced.
+const replacedFilesMemory = 30 * 24 * time.Hour
+
+// ListChangesAcrossUpgrade implements picketv1connect.AuditServiceHandler. Its caller may lack the scope audit.
+func (s *Service) ListChangesAcrossUpgrade(
+	ctx context.Context, req *picketv1.ListChangesAcrossUpgradeRequest,
+) (*picketv1.ListChangesResponse, error) {
+	if err := validate.Known(req); err != nil {
+		return nil, err
+	}
+	list := func(pageToken string, most int) (*picketv1.ListChangesResponse, error) {
+		recent := &picketv1.ListChangesRequest{From: timestamppb.New(time.Now().Add(-replacedFilesMemory)), PageToken: pageToken}
+		return s.listChanges(ctx, recent, most, func(of token.Store) keys.Set {
+			if of == token.Versions {
+				return nil
+			}
+			return past.RuleBuckets(of)
+		})
+	}
+	first, err := list("", 1)
+	for err == nil && len(first.Changes) == 0 && first.NextPageToken != "" {
+		first, err = list(first.NextPageToken, 1)
+	}
+	if err != nil || len(first.Changes) == 0 || first.Changes[0].Source != "" {
+		return &picketv1.ListChangesResponse{}, err
+	}
+	page, err := list(req.PageToken, changesAPage)
+	for _, change := range page.GetChanges() {
+		change.Time, change.Author = nil, ""
+	}
+	return &picketv1.ListChangesResponse{Changes: page.GetChanges(), NextPageToken: page.GetNextPageToken()}, err
+}
+
+func (s *Service) listChanges(
+	ctx context.Context, req *picketv1.ListChangesRequest, most int, buckets func(token.Store) keys.Set,
+) (*picketv1.ListChangesResponse, error) {
 	from, to, err := timeRange(req.From, req.To)
 	if err = cmp.Or(err, validate.Known(req)); err != nil {
 		return nil, err
@@ -43,7 +82,7 @@ func (s *Service) ListChanges(ctx context.Context, req *picketv1.ListChangesRequ
 	var feeds [2]*changeFeed
 	for _, of := range token.Stores {
 		feeds[of] = &changeFeed{
-			log: s.logOf(of, trail.Token(at.End)), buckets: bucketsNaming(of, req.Name),
+			log: s.logOf(of, trail.Token(at.End)), buckets: buckets(of),
 			after: at.After[of], last: trail.Token(at.End).Pair[of].Revision, until: to,
 		}
 	}
@@ -62,7 +101,7 @@ func (s *Service) ListChanges(ctx context.Context, req *picketv1.ListChangesRequ
 		}
 	}
 	resp.Snapshot = s.Tokens.Encode(trail.Token(at.End))
-	for began := time.Now(); len(resp.Changes) < changesAPage && time.Since(began) < changesTimeout; {
+	for began := time.Now(); len(resp.Changes) < most && time.Since(began) < changesTimeout; {
 		of, change, ended, err := earlierOf(ctx, feeds)
 		if err != nil || ended {
 			return resp, err

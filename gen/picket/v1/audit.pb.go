@@ -850,6 +850,51 @@ func (x *ListChangesRequest) GetPageToken() string {
 	return ""
 }
 
+type ListChangesAcrossUpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A page may be empty, and not be the last.
+	PageToken     string `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangesAcrossUpgradeRequest) Reset() {
+	*x = ListChangesAcrossUpgradeRequest{}
+	mi := &file_picket_v1_audit_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangesAcrossUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangesAcrossUpgradeRequest) ProtoMessage() {}
+
+func (x *ListChangesAcrossUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_audit_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangesAcrossUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*ListChangesAcrossUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListChangesAcrossUpgradeRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListChangesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changes       []*RecordedChange      `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -865,7 +910,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_picket_v1_audit_proto_msgTypes[9]
+	mi := &file_picket_v1_audit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +922,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_audit_proto_msgTypes[9]
+	mi := &file_picket_v1_audit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +935,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_audit_proto_rawDescGZIP(), []int{9}
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListChangesResponse) GetChanges() []*RecordedChange {
@@ -940,7 +985,7 @@ type LostTime struct {
 
 func (x *LostTime) Reset() {
 	*x = LostTime{}
-	mi := &file_picket_v1_audit_proto_msgTypes[10]
+	mi := &file_picket_v1_audit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +997,7 @@ func (x *LostTime) String() string {
 func (*LostTime) ProtoMessage() {}
 
 func (x *LostTime) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_audit_proto_msgTypes[10]
+	mi := &file_picket_v1_audit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1010,7 @@ func (x *LostTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostTime.ProtoReflect.Descriptor instead.
 func (*LostTime) Descriptor() ([]byte, []int) {
-	return file_picket_v1_audit_proto_rawDescGZIP(), []int{10}
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LostTime) GetStore() string {
@@ -1017,7 +1062,7 @@ type RecordedChange struct {
 
 func (x *RecordedChange) Reset() {
 	*x = RecordedChange{}
-	mi := &file_picket_v1_audit_proto_msgTypes[11]
+	mi := &file_picket_v1_audit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1074,7 @@ func (x *RecordedChange) String() string {
 func (*RecordedChange) ProtoMessage() {}
 
 func (x *RecordedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_audit_proto_msgTypes[11]
+	mi := &file_picket_v1_audit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1087,7 @@ func (x *RecordedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedChange.ProtoReflect.Descriptor instead.
 func (*RecordedChange) Descriptor() ([]byte, []int) {
-	return file_picket_v1_audit_proto_rawDescGZIP(), []int{11}
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecordedChange) GetTime() *timestamppb.Timestamp {
@@ -1201,7 +1246,10 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\xf2\x01\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"@\n" +
+	"\x1fListChangesAcrossUpgradeRequest\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x01 \x01(\tR\tpageToken\"\xf2\x01\n" +
 	"\x13ListChangesResponse\x123\n" +
 	"\achanges\x18\x01 \x03(\v2\x19.picket.v1.RecordedChangeR\achanges\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12&\n" +
@@ -1224,11 +1272,12 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12\x1a\n" +
 	"\brevision\x18\t \x01(\x04R\brevision\x12\x16\n" +
 	"\x06source\x18\n" +
-	" \x01(\tR\x06source2\xdd\x01\n" +
+	" \x01(\tR\x06source2\xc5\x02\n" +
 	"\fAuditService\x12@\n" +
 	"\aExplain\x12\x19.picket.v1.ExplainRequest\x1a\x1a.picket.v1.ExplainResponse\x12=\n" +
 	"\x06WhoSaw\x12\x18.picket.v1.WhoSawRequest\x1a\x19.picket.v1.WhoSawResponse\x12L\n" +
-	"\vListChanges\x12\x1d.picket.v1.ListChangesRequest\x1a\x1e.picket.v1.ListChangesResponseB0Z.larkmoor.example/picket/gen/picket/v1;picketv1b\x06proto3"
+	"\vListChanges\x12\x1d.picket.v1.ListChangesRequest\x1a\x1e.picket.v1.ListChangesResponse\x12f\n" +
+	"\x18ListChangesAcrossUpgrade\x12*.picket.v1.ListChangesAcrossUpgradeRequest\x1a\x1e.picket.v1.ListChangesResponseB0Z.larkmoor.example/picket/gen/picket/v1;picketv1b\x06proto3"
 
 var (
 	file_picket_v1_audit_proto_rawDescOnce sync.Once
@@ -1243,53 +1292,56 @@ func file_picket_v1_audit_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_audit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_picket_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_picket_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_picket_v1_audit_proto_goTypes = []any{
-	(Denial_Kind)(0),              // 0: picket.v1.Denial.Kind
-	(*ExplainRequest)(nil),        // 1: picket.v1.ExplainRequest
-	(*ExplainResponse)(nil),       // 2: picket.v1.ExplainResponse
-	(*AccessPath)(nil),            // 3: picket.v1.AccessPath
-	(*Denial)(nil),                // 4: picket.v1.Denial
-	(*WhoSawRequest)(nil),         // 5: picket.v1.WhoSawRequest
-	(*WhoSawResponse)(nil),        // 6: picket.v1.WhoSawResponse
-	(*Showing)(nil),               // 7: picket.v1.Showing
-	(*TrailProblem)(nil),          // 8: picket.v1.TrailProblem
-	(*ListChangesRequest)(nil),    // 9: picket.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),   // 10: picket.v1.ListChangesResponse
-	(*LostTime)(nil),              // 11: picket.v1.LostTime
-	(*RecordedChange)(nil),        // 12: picket.v1.RecordedChange
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(Denial_Kind)(0),                        // 0: picket.v1.Denial.Kind
+	(*ExplainRequest)(nil),                  // 1: picket.v1.ExplainRequest
+	(*ExplainResponse)(nil),                 // 2: picket.v1.ExplainResponse
+	(*AccessPath)(nil),                      // 3: picket.v1.AccessPath
+	(*Denial)(nil),                          // 4: picket.v1.Denial
+	(*WhoSawRequest)(nil),                   // 5: picket.v1.WhoSawRequest
+	(*WhoSawResponse)(nil),                  // 6: picket.v1.WhoSawResponse
+	(*Showing)(nil),                         // 7: picket.v1.Showing
+	(*TrailProblem)(nil),                    // 8: picket.v1.TrailProblem
+	(*ListChangesRequest)(nil),              // 9: picket.v1.ListChangesRequest
+	(*ListChangesAcrossUpgradeRequest)(nil), // 10: picket.v1.ListChangesAcrossUpgradeRequest
+	(*ListChangesResponse)(nil),             // 11: picket.v1.ListChangesResponse
+	(*LostTime)(nil),                        // 12: picket.v1.LostTime
+	(*RecordedChange)(nil),                  // 13: picket.v1.RecordedChange
+	(*timestamppb.Timestamp)(nil),           // 14: google.protobuf.Timestamp
 }
 var file_picket_v1_audit_proto_depIdxs = []int32{
-	13, // 0: picket.v1.ExplainRequest.time:type_name -> google.protobuf.Timestamp
+	14, // 0: picket.v1.ExplainRequest.time:type_name -> google.protobuf.Timestamp
 	3,  // 1: picket.v1.ExplainResponse.grants:type_name -> picket.v1.AccessPath
 	4,  // 2: picket.v1.ExplainResponse.denials:type_name -> picket.v1.Denial
-	13, // 3: picket.v1.ExplainResponse.expires_at:type_name -> google.protobuf.Timestamp
-	13, // 4: picket.v1.ExplainResponse.snapshot_time:type_name -> google.protobuf.Timestamp
+	14, // 3: picket.v1.ExplainResponse.expires_at:type_name -> google.protobuf.Timestamp
+	14, // 4: picket.v1.ExplainResponse.snapshot_time:type_name -> google.protobuf.Timestamp
 	0,  // 5: picket.v1.Denial.kind:type_name -> picket.v1.Denial.Kind
 	3,  // 6: picket.v1.Denial.path:type_name -> picket.v1.AccessPath
-	13, // 7: picket.v1.WhoSawRequest.from:type_name -> google.protobuf.Timestamp
-	13, // 8: picket.v1.WhoSawRequest.to:type_name -> google.protobuf.Timestamp
+	14, // 7: picket.v1.WhoSawRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 8: picket.v1.WhoSawRequest.to:type_name -> google.protobuf.Timestamp
 	7,  // 9: picket.v1.WhoSawResponse.showings:type_name -> picket.v1.Showing
 	8,  // 10: picket.v1.WhoSawResponse.problems:type_name -> picket.v1.TrailProblem
 	8,  // 11: picket.v1.WhoSawResponse.uncertain:type_name -> picket.v1.TrailProblem
-	13, // 12: picket.v1.Showing.time:type_name -> google.protobuf.Timestamp
-	13, // 13: picket.v1.ListChangesRequest.from:type_name -> google.protobuf.Timestamp
-	13, // 14: picket.v1.ListChangesRequest.to:type_name -> google.protobuf.Timestamp
-	12, // 15: picket.v1.ListChangesResponse.changes:type_name -> picket.v1.RecordedChange
-	13, // 16: picket.v1.ListChangesResponse.kept_since:type_name -> google.protobuf.Timestamp
-	11, // 17: picket.v1.ListChangesResponse.lost:type_name -> picket.v1.LostTime
-	13, // 18: picket.v1.LostTime.from:type_name -> google.protobuf.Timestamp
-	13, // 19: picket.v1.LostTime.to:type_name -> google.protobuf.Timestamp
-	13, // 20: picket.v1.RecordedChange.time:type_name -> google.protobuf.Timestamp
+	14, // 12: picket.v1.Showing.time:type_name -> google.protobuf.Timestamp
+	14, // 13: picket.v1.ListChangesRequest.from:type_name -> google.protobuf.Timestamp
+	14, // 14: picket.v1.ListChangesRequest.to:type_name -> google.protobuf.Timestamp
+	13, // 15: picket.v1.ListChangesResponse.changes:type_name -> picket.v1.RecordedChange
+	14, // 16: picket.v1.ListChangesResponse.kept_since:type_name -> google.protobuf.Timestamp
+	12, // 17: picket.v1.ListChangesResponse.lost:type_name -> picket.v1.LostTime
+	14, // 18: picket.v1.LostTime.from:type_name -> google.protobuf.Timestamp
+	14, // 19: picket.v1.LostTime.to:type_name -> google.protobuf.Timestamp
+	14, // 20: picket.v1.RecordedChange.time:type_name -> google.protobuf.Timestamp
 	1,  // 21: picket.v1.AuditService.Explain:input_type -> picket.v1.ExplainRequest
 	5,  // 22: picket.v1.AuditService.WhoSaw:input_type -> picket.v1.WhoSawRequest
 	9,  // 23: picket.v1.AuditService.ListChanges:input_type -> picket.v1.ListChangesRequest
-	2,  // 24: picket.v1.AuditService.Explain:output_type -> picket.v1.ExplainResponse
-	6,  // 25: picket.v1.AuditService.WhoSaw:output_type -> picket.v1.WhoSawResponse
-	10, // 26: picket.v1.AuditService.ListChanges:output_type -> picket.v1.ListChangesResponse
-	24, // [24:27] is the sub-list for method output_type
-	21, // [21:24] is the sub-list for method input_type
+	10, // 24: picket.v1.AuditService.ListChangesAcrossUpgrade:input_type -> picket.v1.ListChangesAcrossUpgradeRequest
+	2,  // 25: picket.v1.AuditService.Explain:output_type -> picket.v1.ExplainResponse
+	6,  // 26: picket.v1.AuditService.WhoSaw:output_type -> picket.v1.WhoSawResponse
+	11, // 27: picket.v1.AuditService.ListChanges:output_type -> picket.v1.ListChangesResponse
+	11, // 28: picket.v1.AuditService.ListChangesAcrossUpgrade:output_type -> picket.v1.ListChangesResponse
+	25, // [25:29] is the sub-list for method output_type
+	21, // [21:25] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -1306,7 +1358,7 @@ func file_picket_v1_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_audit_proto_rawDesc), len(file_picket_v1_audit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/rules"
@@ -14,32 +12,34 @@ import (
 
 // A historian is a Cluster that can list its recorded changes.
 type historian interface {
-	ListChanges(context.Context, *picketv1.ListChangesRequest) (*picketv1.ListChangesResponse, error)
+	ListChangesAcrossUpgrade(context.Context, *picketv1.ListChangesAcrossUpgradeRequest) (*picketv1.ListChangesResponse, error)
 }
 
 // judgeByPast returns the files that seem to have been replaced, though the note has no digest of them.
-// If the history can't be read, it returns a warning: the load's leavers must not wait for it.
-func (s *session) judgeByPast(
-	ctx context.Context, diff *rules.Diff, note rules.Note, load age.Load,
-) (stale []age.Stale, warnings []string) {
+// If the history can't be read, that is all that may have been: the load's leavers must not wait for it.
+func (s *session) judgeByPast(ctx context.Context, diff *rules.Diff, note rules.Note, load age.Load) (stale []age.Stale) {
 	history, ok := s.cluster.(historian)
 	suspects := diff.Suspects(note, load, time.Now())
-	if !ok || len(suspects) == 0 && !note.LacksDigests() { // the first sync tells of a key that lacks the scope
-		return nil, nil
+	if !ok || len(suspects) == 0 {
+		return nil
 	}
-	past, req := rules.Past{}, &picketv1.ListChangesRequest{From: timestamppb.New(time.Now().Add(-age.Memory))}
+	past, req := rules.Past{}, &picketv1.ListChangesAcrossUpgradeRequest{}
 	for more := true; more; more = req.PageToken != "" {
-		page, err := patiently(ctx, history.ListChanges, req)
+		page, err := patiently(ctx, history.ListChangesAcrossUpgrade, req)
 		if err != nil {
-			return nil, []string{"a copy of a file that this source replaced before the upgrade may be taken for a new one, " +
-				"since the history can't be read: " + refusal.Message(err)}
+			for _, file := range suspects {
+				stale = append(stale, age.Stale{
+					File: file, Why: "it may be a file from before the upgrade, and the history can't be read: " + refusal.Message(err),
+				})
+			}
+			return stale
 		}
 		for _, change := range page.GetChanges() {
 			past.Add(change, s.sourceName())
 		}
 		req.PageToken = page.GetNextPageToken()
 	}
-	return past.Judge(suspects, diff, note, load), nil
+	return past.Judge(suspects, diff, note, load)
 }
 
 // judgeImportByPast is judgeByPast for an import, which has not read the rules. It upgrades the note.
@@ -57,7 +57,5 @@ func (l *loader) judgeImportByPast(ctx context.Context, wanted *rules.Set, note 
 	if err != nil {
 		return nil, err
 	}
-	stale, warnings := l.judgeByPast(ctx, diff, *note, load)
-	l.report.Warnings = append(l.report.Warnings, warnings...)
-	return stale, nil
+	return l.judgeByPast(ctx, diff, *note, load), nil
 }

@@ -16,15 +16,17 @@ import (
 	"larkmoor.example/picket/internal/admin/importer"
 )
 
-// recorded is a world with a history, or with none for a key that may not read it.
+// recorded is a world with a history, or with one that can't be read.
 type recorded struct {
 	*world
 	changes []*picketv1.RecordedChange
 }
 
-func (r recorded) ListChanges(context.Context, *picketv1.ListChangesRequest) (*picketv1.ListChangesResponse, error) {
+func (r recorded) ListChangesAcrossUpgrade(
+	context.Context, *picketv1.ListChangesAcrossUpgradeRequest,
+) (*picketv1.ListChangesResponse, error) {
 	if r.changes == nil {
-		return nil, errors.New("no scope audit")
+		return nil, errors.New("damaged")
 	}
 	return &picketv1.ListChangesResponse{Changes: r.changes}, nil
 }
@@ -67,9 +69,12 @@ func TestAFileThatWasReplacedUnderRelease011IsStale(t *testing.T) {
 		r.holds(honest)
 	}
 
-	report, err := sync(recorded{world: upgraded()}, tuesday...)
+	r = recorded{world: upgraded()}
+	_, err = sync(r, tuesday...)
 	require.NoError(t, err)
-	require.Len(t, report.Warnings, 1)
+	_, err = sync(r, monday...)
+	require.ErrorContains(t, err, "the history can't be read")
+	require.False(t, r.has(bensRow))
 }
 
 // The twin remembers every file. People leave, come back and are hired, in one to three files, under one release or several.

@@ -88,12 +88,11 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	now, own, load := time.Now(), current.From(s.sourceName()), files.Load(note, s.asOf, rules.Drop)
 	load.Complete = options.Complete
 	note = note.UpgradedBySync(len(own) > 0, now)
-	undigested, unread := s.judgeByPast(ctx, diff, note, load)
+	undigested := s.judgeByPast(ctx, diff, note, load)
 	stale := withoutRepeats(note.Judge(load, now), diff, func(s age.Stale) bool { return s.Amended || s.Cut || note.LacksDigests() })
 	stale = append(stale, undigested...)
 	load.Whole = len(problems)+len(malformed) == 0 // files that only get to restrict replace none
 	s.endsPins = load.Whole && len(stale) == 0 && (options.Complete || !diff.MayBeCut(note, now) && len(warnings) == 0)
-	warnings = append(warnings, unread...)
 	refusal, badRows := checkComplete(diff, note, files, len(own), options), errMalformed(malformed)
 	switch {
 	case options.DryRun:

@@ -95,6 +95,8 @@ var table = map[string]Call{
 	api.AccessServiceCanSeeProcedure:     {audit, Reports, 0},
 	api.AccessServicePreviewProcedure:    {audit, Reports, 0},
 
+	api.AuditServiceListChangesAcrossUpgradeProcedure: {permissionsOrAudit, Reports, 0},
+
 	api.RetentionServiceHoldProcedure:        {documents, Reports, Seals},
 	api.RetentionServiceReleaseHoldProcedure: {admin, Reports, 0},
 	api.RetentionServiceListKeptProcedure:    {auditOrKept, Reports, 0},

@@ -42,6 +42,9 @@ const (
 	// AuditServiceListChangesProcedure is the fully-qualified name of the AuditService's ListChanges
 	// RPC.
 	AuditServiceListChangesProcedure = "/picket.v1.AuditService/ListChanges"
+	// AuditServiceListChangesAcrossUpgradeProcedure is the fully-qualified name of the AuditService's
+	// ListChangesAcrossUpgrade RPC.
+	AuditServiceListChangesAcrossUpgradeProcedure = "/picket.v1.AuditService/ListChangesAcrossUpgrade"
 )
 
 // AuditServiceClient is a client for the picket.v1.AuditService service.
@@ -52,6 +55,9 @@ type AuditServiceClient interface {
 	WhoSaw(context.Context, *v1.WhoSawRequest) (*v1.WhoSawResponse, error)
 	// Lists who granted, revoked, put or retracted what, oldest first, up to one snapshot.
 	ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error)
+	// For a load of permissions, which needs it to know the files that were replaced under release 0.1.1. Lists the last 30 days'
+	// changes to permissions, without authors or times, and only if an earlier release made the first. Needs the scope permissions.
+	ListChangesAcrossUpgrade(context.Context, *v1.ListChangesAcrossUpgradeRequest) (*v1.ListChangesResponse, error)
 }
 
 // NewAuditServiceClient constructs a client for the picket.v1.AuditService service. By default, it
@@ -83,14 +89,21 @@ func NewAuditServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(auditServiceMethods.ByName("ListChanges")),
 			connect.WithClientOptions(opts...),
 		),
+		listChangesAcrossUpgrade: connect.NewClient[v1.ListChangesAcrossUpgradeRequest, v1.ListChangesResponse](
+			httpClient,
+			baseURL+AuditServiceListChangesAcrossUpgradeProcedure,
+			connect.WithSchema(auditServiceMethods.ByName("ListChangesAcrossUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // auditServiceClient implements AuditServiceClient.
 type auditServiceClient struct {
-	explain     *connect.Client[v1.ExplainRequest, v1.ExplainResponse]
-	whoSaw      *connect.Client[v1.WhoSawRequest, v1.WhoSawResponse]
-	listChanges *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
+	explain                  *connect.Client[v1.ExplainRequest, v1.ExplainResponse]
+	whoSaw                   *connect.Client[v1.WhoSawRequest, v1.WhoSawResponse]
+	listChanges              *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
+	listChangesAcrossUpgrade *connect.Client[v1.ListChangesAcrossUpgradeRequest, v1.ListChangesResponse]
 }
 
 // Explain calls picket.v1.AuditService.Explain.
@@ -120,6 +133,15 @@ func (c *auditServiceClient) ListChanges(ctx context.Context, req *v1.ListChange
 	return nil, err
 }
 
+// ListChangesAcrossUpgrade calls picket.v1.AuditService.ListChangesAcrossUpgrade.
+func (c *auditServiceClient) ListChangesAcrossUpgrade(ctx context.Context, req *v1.ListChangesAcrossUpgradeRequest) (*v1.ListChangesResponse, error) {
+	response, err := c.listChangesAcrossUpgrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AuditServiceHandler is an implementation of the picket.v1.AuditService service.
 type AuditServiceHandler interface {
 	// Applies the visibility rule to the stores' own records, and gives its reasons.
@@ -128,6 +150,9 @@ type AuditServiceHandler interface {
 	WhoSaw(context.Context, *v1.WhoSawRequest) (*v1.WhoSawResponse, error)
 	// Lists who granted, revoked, put or retracted what, oldest first, up to one snapshot.
 	ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error)
+	// For a load of permissions, which needs it to know the files that were replaced under release 0.1.1. Lists the last 30 days'
+	// changes to permissions, without authors or times, and only if an earlier release made the first. Needs the scope permissions.
+	ListChangesAcrossUpgrade(context.Context, *v1.ListChangesAcrossUpgradeRequest) (*v1.ListChangesResponse, error)
 }
 
 // NewAuditServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -155,6 +180,12 @@ func NewAuditServiceHandler(svc AuditServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(auditServiceMethods.ByName("ListChanges")),
 		connect.WithHandlerOptions(opts...),
 	)
+	auditServiceListChangesAcrossUpgradeHandler := connect.NewUnaryHandlerSimple(
+		AuditServiceListChangesAcrossUpgradeProcedure,
+		svc.ListChangesAcrossUpgrade,
+		connect.WithSchema(auditServiceMethods.ByName("ListChangesAcrossUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/picket.v1.AuditService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AuditServiceExplainProcedure:
@@ -163,6 +194,8 @@ func NewAuditServiceHandler(svc AuditServiceHandler, opts ...connect.HandlerOpti
 			auditServiceWhoSawHandler.ServeHTTP(w, r)
 		case AuditServiceListChangesProcedure:
 			auditServiceListChangesHandler.ServeHTTP(w, r)
+		case AuditServiceListChangesAcrossUpgradeProcedure:
+			auditServiceListChangesAcrossUpgradeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -182,4 +215,8 @@ func (UnimplementedAuditServiceHandler) WhoSaw(context.Context, *v1.WhoSawReques
 
 func (UnimplementedAuditServiceHandler) ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("picket.v1.AuditService.ListChanges is not implemented"))
+}
+
+func (UnimplementedAuditServiceHandler) ListChangesAcrossUpgrade(context.Context, *v1.ListChangesAcrossUpgradeRequest) (*v1.ListChangesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("picket.v1.AuditService.ListChangesAcrossUpgrade is not implemented"))
 }
