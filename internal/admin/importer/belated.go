@@ -3,9 +3,11 @@ package importer
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/tree"
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/succession"
 )
 
@@ -14,29 +16,40 @@ import (
 func (l *loader) findBelated(
 	ctx context.Context, stored map[string]*picketv1.StoredDocument, found []renumbering,
 ) (belated []renumbering, err error) {
-	takers, err := l.earlierTakers(ctx, stored, found)
+	present, ever, err := l.earlierTakers(ctx, stored, found)
 	if err != nil {
 		return nil, err
 	}
 	involved, known := map[string]bool{}, map[tree.Move]bool{}
+	var bringing []renumbering
+	var newIDs []string
 	for _, r := range found {
-		if known[r.Move] = true; len(takers[r.To]) > 0 {
-			for _, id := range append(postorder([]string{r.To}, takers), r.From) {
-				involved[id] = true
-			}
+		if known[r.Move] = true; (r.bringsText || r.awaitsRows) && len(ever[r.To]) > 0 {
+			involved[r.From], bringing, newIDs = true, append(bringing, r), append(newIDs, r.To)
 		}
 	}
-	if len(involved) == 0 {
+	if len(bringing) == 0 {
 		return nil, nil
+	}
+	for _, id := range postorder(newIDs, ever) {
+		involved[id] = true
 	}
 	texts, err := l.textChanges(ctx, involved)
 	if err != nil {
 		return nil, err
 	}
-	for _, r := range found {
-		for _, to := range postorder(takers[r.To], takers) {
-			move := tree.Move{From: r.From, To: to}
-			if (r.bringsText || r.awaitsRows) && to != r.From && !known[move] && hasTakenEarly(texts[r.From], texts[r.To], texts[to]) {
+	moves, err := l.lateMoves(ctx, bringing, texts)
+	for i, r := range bringing {
+		takers := slices.DeleteFunc(postorder(present[r.To], present), func(to string) bool {
+			return !hasTakenEarly(texts[r.From], texts[r.To], texts[to])
+		})
+		if len(moves[i].Passages) > 0 {
+			takers = append(takers, slices.DeleteFunc(postorder(ever[r.To], ever), func(to string) bool {
+				return !texts[to].mayKeep(moves[i])
+			})...)
+		}
+		for _, to := range takers {
+			if move := (tree.Move{From: r.From, To: to}); to != r.From && !known[move] {
 				isStored := stored[r.From] != nil
 				known[move], belated = true, append(belated, renumbering{
 					Move: move, isInService: true, isRefilled: r.isRefilled, isFresh: r.isFresh, bringsText: isStored, awaitsRows: !isStored,
@@ -45,7 +58,62 @@ func (l *loader) findBelated(
 			}
 		}
 	}
-	return belated, nil
+	return belated, err
+}
+
+// lateMoves returns the text of each move, or none if no other document can have it.
+// That lacks the sentences which many documents of the input have, unless there are no others.
+func (l *loader) lateMoves(ctx context.Context, bringing []renumbering, texts map[string]textChange) ([]succession.LateMove, error) {
+	keepers, holders, anyUnreachable := map[uint32]int{}, map[uint32]int{}, false
+	for _, text := range texts {
+		anyUnreachable = anyUnreachable || text.isUnreachable
+		for _, sentence := range text.kept() {
+			keepers[sentence]++
+		}
+	}
+	moves := make([]succession.LateMove, len(bringing))
+	for i, r := range bringing {
+		isNamedAnew := !r.isUnnamed && texts[r.To].Namings[r.From] == succession.Unheard && slices.Contains(l.input.movedFrom[r.To], r.From)
+		m := succession.NewLateMove(texts[r.From].Change, texts[r.To].Change, isNamedAnew)
+		if anyUnreachable || slices.ContainsFunc(m.Passages, func(sentence uint32) bool { return keepers[sentence] > 0 }) {
+			moves[i] = m
+			for _, sentence := range m.Passages {
+				holders[sentence] = 0
+			}
+		}
+	}
+	if len(holders) == 0 {
+		return moves, nil
+	}
+	err := l.eachText(ctx, func(id string) bool { _, isInvolved := texts[id]; return !isInvolved }, func(_ string, text succession.Text) {
+		for _, sentence := range text.Passages {
+			if _, ok := holders[sentence]; ok {
+				holders[sentence]++
+			}
+		}
+	})
+	for i, m := range moves {
+		if rare := slices.DeleteFunc(slices.Clone(m.Passages), func(s uint32) bool { return holders[s] >= stockAmong }); len(rare) > 0 {
+			moves[i].Passages = rare
+		}
+	}
+	return moves, err
+}
+
+// kept returns the stored sentences that the import leaves in a document.
+func (c textChange) kept() fingerprint.Passages {
+	if c.After.Digest == nil {
+		return c.Before.Passages
+	}
+	return c.Before.Passages.Among(c.After.Passages)
+}
+
+// mayKeep reports whether a document has a move's text already. Of one that can't be read, only a sample is known.
+func (c textChange) mayKeep(m succession.LateMove) bool {
+	if c.isUnreachable && c.After.Digest != nil {
+		return m.Reaches(c.After.Passages)
+	}
+	return m.Reaches(c.kept()) || c.isUnreachable && m.IsRelated(c.kept())
 }
 
 // hasTakenEarly reports whether a taker has text of origin that via gains only now. It reports true where it can't tell.
@@ -62,10 +130,12 @@ func hasTakenEarly(origin, via, taker textChange) bool {
 }
 
 // earlierTakers returns, by id, the stored documents that have named it, beginning with the new ids of some moves.
+// present has those that have named the version that it still has.
 func (l *loader) earlierTakers(
 	ctx context.Context, stored map[string]*picketv1.StoredDocument, found []renumbering,
-) (map[string][]string, error) {
-	takers, asked := map[string][]string{}, map[string]bool{}
+) (present, ever map[string][]string, _ error) {
+	present, ever = map[string][]string{}, map[string][]string{}
+	asked := map[string]bool{}
 	var wanted []string
 	ask := func(id string) {
 		if !asked[id] {
@@ -73,7 +143,7 @@ func (l *loader) earlierTakers(
 		}
 	}
 	add := func(from, to string) {
-		takers[from] = append(takers[from], to)
+		present[from], ever[from] = append(present[from], to), append(ever[from], to)
 		ask(to)
 	}
 	for _, r := range found {
@@ -88,7 +158,7 @@ func (l *loader) earlierTakers(
 		wanted = wanted[len(ids):]
 		resp, err := patiently(ctx, l.cluster.DescribeDocuments, &picketv1.DescribeDocumentsRequest{DocumentIds: ids})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, move := range resp.GetAwaited() {
 			add(move.GetFrom(), move.GetTo())
@@ -97,7 +167,11 @@ func (l *loader) earlierTakers(
 			for _, to := range nextIDs(doc) {
 				add(doc.GetId(), to)
 			}
+			for _, to := range doc.GetEarlierMovedTo() {
+				ever[doc.GetId()] = append(ever[doc.GetId()], to)
+				ask(to)
+			}
 		}
 	}
-	return takers, nil
+	return present, ever, nil
 }

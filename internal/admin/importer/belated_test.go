@@ -70,3 +70,58 @@ func TestAShiftOverTwoNightsClosesAnIDThatTookOneSentenceEarly(t *testing.T) {
 	s.importRecords("", record{id: "b", text: closed, from: []string{"a"}})
 	require.NotContains(t, s.readersOf("c"), "ana")
 }
+
+// c names b before b names a, and b changes in between. The twin closes c and d just if they have a's own text.
+func TestMergesInReverseCloseWhateverHappensInBetween(t *testing.T) {
+	for seed := range uint64(120) {
+		r, s := rand.New(rand.NewPCG(seed, 1)), newSite(t)
+		secret, footer := []string{"secret", "advice"}, []string{"footer"}[:r.IntN(2)]
+		night := func(id string, from []string, text ...[]string) {
+			lines := []record{{id: id, from: from, text: append(slices.Concat(text...), footer...)}}
+			for i := range 5 * len(footer) {
+				lines = append(lines, record{id: fmt.Sprint(i), text: []string{"other", "footer"}})
+			}
+			s.importRecords("", lines...)
+		}
+		public, taken := []string{"public"}, secret[:r.IntN(3)]
+		s.importRecords(folderViewers + "doc:a,parent,folder:legal\n" +
+			"doc:b,parent,folder:intranet\ndoc:c,parent,folder:intranet\ndoc:d,parent,folder:intranet\n")
+		night("a", nil, secret)
+		if r.IntN(4) > 0 {
+			night("b", nil, public)
+		}
+		night("c", nil, list("own"))
+		night("d", nil, list("last"))
+		night("c", list("b"), list("own"), public, taken)
+		night("d", list("c"), list("last", "own"), public, taken)
+		var early, between []string
+		for i := range r.IntN(4) {
+			step := list("edit", "gain", "edit c")[r.IntN(3)]
+			switch between = append(between, step); step {
+			case "edit":
+				public = append(public, fmt.Sprint("edit", i))
+			case "gain":
+				early = secret
+			default:
+				night("c", nil, list("own", "public", fmt.Sprint("more", i)), taken)
+			}
+			night("b", nil, public, early)
+		}
+		for range 2 {
+			night("b", list("a"), public, secret)
+			for _, id := range list("c", "d") {
+				require.Equal(t, len(taken) == 0, slices.Contains(s.readersOf(id), "ana"), "seed %d: %s %v %v", seed, id, between, footer)
+			}
+		}
+	}
+}
+
+func TestAMoveToAReusedIDSparesThoseThatHaveLeftIt(t *testing.T) {
+	s := newSite(t)
+	s.importRecords("doc:a,viewer,user:lee\ndoc:intake,viewer,user:lee\ndoc:claim,viewer,user:ana\n",
+		record{id: "intake", text: list("form", "flood", "stock")}, record{id: "a", text: list("form", "theft", "stock")})
+	s.importRecords("", record{id: "claim", text: list("form", "flood", "stock"), from: list("intake")})
+	s.importRecords("", record{id: "intake", text: list("form", "hail")})
+	s.importRecords("", record{id: "intake", text: list("form", "theft", "stock"), from: list("a")})
+	require.Equal(t, list("ana"), s.readersOf("claim"))
+}
