@@ -11,6 +11,7 @@ import (
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/admin/importer"
 	"larkmoor.example/picket/internal/lab/rig"
 )
@@ -93,11 +94,20 @@ func TestPermissionLoadsAndLifting(t *testing.T) {
 				_, err := try(t, args...)
 				require.ErrorContains(t, err, "give the three columns", "%s: %v", placer, args)
 			}
+			run(t, "lift", "--all", "--source", "filing")
 			require.Nil(t, s.get("pat", notes))
 			run(t, "lift", "doc:"+notes, "parent", "folder:personnel")
 			require.NotNil(t, s.get("pat", notes))
 			require.Nil(t, s.get("lee", notes))
 		}
+	})
+
+	t.Run("a key that loads permissions reads no history of a cluster that wasn't upgraded", func(t *testing.T) {
+		history := client.Service(hr, picketv1connect.NewAuditServiceClient)
+		page, err := history.ListChangesAcrossUpgrade(t.Context(), &pb.ListChangesAcrossUpgradeRequest{})
+		require.NoError(t, err)
+		require.Empty(t, page.GetChanges())
+		refused(t, errorOf(history.ListChanges(t.Context(), &pb.ListChangesRequest{})), connect.CodePermissionDenied, "audit")
 	})
 
 	t.Run("the name that was meant", func(t *testing.T) {

@@ -4,14 +4,11 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/display"
 	"larkmoor.example/picket/internal/admin/importer"
-	"larkmoor.example/picket/internal/admin/importer/rules"
 )
 
 func liftCommand() *cobra.Command {
@@ -47,9 +44,9 @@ closed, since that may be all that protects a renamed file.`,
 		}
 		held, err := importer.ListHeld(cmd.Context(), importer.Over(c), filter)
 		guesses := 0
-		if *all {
+		if *all && err == nil {
 			listed := len(held)
-			held = slices.DeleteFunc(held, func(wish rules.Wish) bool { return wish.Reason == picketv1.HeldChange_REASON_GUESSED })
+			held, err = importer.WithoutGuesses(cmd.Context(), importer.Over(c), held)
 			guesses = listed - len(held)
 		}
 		summary := fmt.Sprintf("Held back: %d. To apply them, give a row, a name or --all.", len(held))

@@ -135,7 +135,7 @@ func Held(f Fact, wish *wire.PermissionPin_Wish) *picketv1.HeldChange {
 		f.Target = wish.Target
 	}
 	held := &picketv1.HeldChange{Change: f.Change(wish.Present), Reason: picketv1.HeldChange_Reason(wish.Reason)}
-	held.Change.Source = wish.Source
+	held.Change.Source, held.Partial = wish.Source, wish.Partial && held.Reason == picketv1.HeldChange_REASON_GUESSED
 	return held
 }
 

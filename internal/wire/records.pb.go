@@ -2129,7 +2129,9 @@ type PermissionPin_Wish struct {
 	// Of a parent: the object gets the folder's walls and level whenever the source asks again.
 	Restricts bool `protobuf:"varint,6,opt,name=restricts,proto3" json:"restricts,omitempty"`
 	// Of a guessed parent: the folder that the guess took the object out of. A lift may choose either.
-	Displaced     []byte `protobuf:"bytes,7,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	Displaced []byte `protobuf:"bytes,7,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	// Of a guessed parent: some of the object's text has not come from that folder.
+	Partial       bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2211,6 +2213,13 @@ func (x *PermissionPin_Wish) GetDisplaced() []byte {
 		return x.Displaced
 	}
 	return nil
+}
+
+func (x *PermissionPin_Wish) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type VersionCommand_Put struct {
@@ -3136,14 +3145,14 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tstand_ins\x18G \x01(\bR\bstandIns\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
-	"\adetails\x18\x02 \x01(\fR\adetails\"\xaf\x03\n" +
+	"\adetails\x18\x02 \x01(\fR\adetails\"\xc9\x03\n" +
 	"\rPermissionPin\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06agreed\x18\x02 \x03(\tR\x06agreed\x127\n" +
 	"\x06wishes\x18\x03 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\x06wishes\x12\x1b\n" +
 	"\tkept_from\x18\x04 \x03(\tR\bkeptFrom\x12\x1a\n" +
 	"\breopened\x18\x05 \x01(\bR\breopened\x129\n" +
-	"\abeneath\x18\x06 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\abeneath\x1a\xc0\x01\n" +
+	"\abeneath\x18\x06 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\abeneath\x1a\xda\x01\n" +
 	"\x04Wish\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
@@ -3151,7 +3160,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06target\x18\x04 \x01(\fR\x06target\x12\x1a\n" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
-	"\tdisplaced\x18\a \x01(\fR\tdisplaced\"\x8e\x15\n" +
+	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\x8e\x15\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +

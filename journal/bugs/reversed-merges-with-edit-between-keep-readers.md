@@ -1,8 +1,10 @@
-# Merges in reverse keep the last host's readers after an edit
-
-Open.
+# Merges in reverse kept the last host's readers after an edit
 
 - **Found by** a follow-up of known gaps, which a model ran. See [merges in reverse](merges-imported-in-reverse-keep-last-hosts-readers.md).
 - **It showed** when c named b, then b gained a sentence of its own, and then b took a's text and named a. Readers of c who couldn't read a kept its text.
-- **Cause.** Not traced. `findBelated` follows only b's stored moves, and the edit probably ends the one to c.
-- **Why it stays.** No fix has been tried since the script was written.
+- **Cause.** The importer and the gateway followed only the moves from b's present version.
+- **Fix.** Both follow those from earlier versions too. Since b may have had another document then, a taker that shares none of b's own text
+  needs most of what comes from a, or all of it if that replaces b's text. For retractions, holds and expiry, any earlier taker needs most of what b gains.
+- **Test.** `TestMergesInReverseCloseWhateverHappensInBetween`, `TestARetractionOrExpiryFollowsMergesInReversePastAnEdit`, and for the other side
+  `TestAMoveToAReusedIDSparesThoseThatHaveLeftIt`.
+- **Cost.** A move to an id has the importer read every document that ever named that id. Past 16 of them, the gateway goes by their samples.

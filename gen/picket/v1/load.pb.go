@@ -469,9 +469,11 @@ type DescribeDocumentsResponse struct {
 	// 0 after the last page. Pages may show different revisions.
 	NextPage uint32 `protobuf:"varint,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	// From each of document_ids to the documents that named it in moved_from before it existed, or had their text.
-	Awaited       []*Transfer `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Awaited []*Transfer `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	// The same, of ids that have been put again since they got that text.
+	AwaitedEarlier []*Transfer `protobuf:"bytes,20,rep,name=awaited_earlier,json=awaitedEarlier,proto3" json:"awaited_earlier,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DescribeDocumentsResponse) Reset() {
@@ -521,6 +523,13 @@ func (x *DescribeDocumentsResponse) GetNextPage() uint32 {
 func (x *DescribeDocumentsResponse) GetAwaited() []*Transfer {
 	if x != nil {
 		return x.Awaited
+	}
+	return nil
+}
+
+func (x *DescribeDocumentsResponse) GetAwaitedEarlier() []*Transfer {
+	if x != nil {
+		return x.AwaitedEarlier
 	}
 	return nil
 }
@@ -882,11 +891,12 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\rR\x04page\x12#\n" +
 	"\rmake_sketches\x18\x04 \x01(\bR\fmakeSketches\x12%\n" +
-	"\x0ewhole_sketches\x18\x05 \x01(\bR\rwholeSketches\"\xa0\x01\n" +
+	"\x0ewhole_sketches\x18\x05 \x01(\bR\rwholeSketches\"\xde\x01\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\rR\bnextPage\x12-\n" +
-	"\aawaited\x18\x03 \x03(\v2\x13.picket.v1.TransferR\aawaited\"\xc1\x02\n" +
+	"\aawaited\x18\x03 \x03(\v2\x13.picket.v1.TransferR\aawaited\x12<\n" +
+	"\x0fawaited_earlier\x18\x14 \x03(\v2\x13.picket.v1.TransferR\x0eawaitedEarlier\"\xc1\x02\n" +
 	"\x14WithdrawFilesRequest\x12:\n" +
 	"\x05files\x18\x01 \x03(\v2$.picket.v1.WithdrawFilesRequest.FileR\x05files\x12\x1d\n" +
 	"\n" +
@@ -949,25 +959,26 @@ var file_picket_v1_load_proto_depIdxs = []int32{
 	1,  // 2: picket.v1.SaveRootsRequest.history:type_name -> picket.v1.SourceHistory
 	14, // 3: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
 	15, // 4: picket.v1.DescribeDocumentsResponse.awaited:type_name -> picket.v1.Transfer
-	13, // 5: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
-	15, // 6: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
-	0,  // 7: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
-	0,  // 8: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
-	2,  // 9: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
-	4,  // 10: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
-	6,  // 11: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
-	8,  // 12: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
-	10, // 13: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
-	3,  // 14: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
-	5,  // 15: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
-	7,  // 16: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
-	9,  // 17: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
-	11, // 18: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 5: picket.v1.DescribeDocumentsResponse.awaited_earlier:type_name -> picket.v1.Transfer
+	13, // 6: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
+	15, // 7: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
+	0,  // 8: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
+	0,  // 9: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
+	2,  // 10: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
+	4,  // 11: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
+	6,  // 12: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
+	8,  // 13: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
+	10, // 14: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
+	3,  // 15: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
+	5,  // 16: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
+	7,  // 17: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
+	9,  // 18: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
+	11, // 19: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_load_proto_init() }

@@ -501,6 +501,20 @@ func (m *DescribeDocumentsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AwaitedEarlier) > 0 {
+		for iNdEx := len(m.AwaitedEarlier) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AwaitedEarlier[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.Awaited) > 0 {
 		for iNdEx := len(m.Awaited) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Awaited[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -976,6 +990,12 @@ func (m *DescribeDocumentsResponse) SizeVT() (n int) {
 		for _, e := range m.Awaited {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AwaitedEarlier) > 0 {
+		for _, e := range m.AwaitedEarlier {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -2312,6 +2332,40 @@ func (m *DescribeDocumentsResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Awaited = append(m.Awaited, &Transfer{})
 			if err := m.Awaited[len(m.Awaited)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedEarlier", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedEarlier = append(m.AwaitedEarlier, &Transfer{})
+			if err := m.AwaitedEarlier[len(m.AwaitedEarlier)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -674,8 +674,10 @@ func (x *CopyRestrictions) GetShiftedVersion() uint64 {
 type HeldChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With its source. To apply it, send it in a request with lift.
-	Change        *PermissionChange `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
-	Reason        HeldChange_Reason `protobuf:"varint,2,opt,name=reason,proto3,enum=picket.v1.HeldChange_Reason" json:"reason,omitempty"`
+	Change *PermissionChange `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	Reason HeldChange_Reason `protobuf:"varint,2,opt,name=reason,proto3,enum=picket.v1.HeldChange_Reason" json:"reason,omitempty"`
+	// Of a guessed parent: some of the document's text has not come from that folder, so it could get new readers there.
+	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +724,13 @@ func (x *HeldChange) GetReason() HeldChange_Reason {
 		return x.Reason
 	}
 	return HeldChange_REASON_UNSPECIFIED
+}
+
+func (x *HeldChange) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type CheckNamesRequest struct {
@@ -3208,11 +3217,12 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x05named\x18\b \x01(\bR\x05named\x12\x12\n" +
 	"\x04anew\x18\f \x01(\bR\x04anew\x12)\n" +
 	"\x10replaced_version\x18\r \x01(\x04R\x0freplacedVersion\x12'\n" +
-	"\x0fshifted_version\x18\x0e \x01(\x04R\x0eshiftedVersion\"\x97\x02\n" +
+	"\x0fshifted_version\x18\x0e \x01(\x04R\x0eshiftedVersion\"\xb1\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x1c.picket.v1.HeldChange.ReasonR\x06reason\"\x9d\x01\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x1c.picket.v1.HeldChange.ReasonR\x06reason\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"\x9d\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_PINNED\x10\x01\x12\x16\n" +

@@ -43,7 +43,7 @@ func (l *loader) findBelated(
 		takers := slices.DeleteFunc(postorder(present[r.To], present), func(to string) bool {
 			return !hasTakenEarly(texts[r.From], texts[r.To], texts[to])
 		})
-		if len(moves[i].Passages) > 0 {
+		if len(moves[i].Passages) > 0 && !stored[r.To].GetRetracted() { // such an id records neither text nor moves
 			takers = append(takers, slices.DeleteFunc(postorder(ever[r.To], ever), func(to string) bool {
 				return !texts[to].mayKeep(moves[i])
 			})...)
@@ -71,8 +71,9 @@ func (l *loader) lateMoves(ctx context.Context, bringing []renumbering, texts ma
 			keepers[sentence]++
 		}
 	}
-	moves := make([]succession.LateMove, len(bringing))
+	moves, oldIDs := make([]succession.LateMove, len(bringing)), map[string]bool{}
 	for i, r := range bringing {
+		oldIDs[r.From] = true
 		isNamedAnew := !r.isUnnamed && texts[r.To].Namings[r.From] == succession.Unheard && slices.Contains(l.input.movedFrom[r.To], r.From)
 		m := succession.NewLateMove(texts[r.From].Change, texts[r.To].Change, isNamedAnew)
 		if anyUnreachable || slices.ContainsFunc(m.Passages, func(sentence uint32) bool { return keepers[sentence] > 0 }) {
@@ -85,7 +86,8 @@ func (l *loader) lateMoves(ctx context.Context, bringing []renumbering, texts ma
 	if len(holders) == 0 {
 		return moves, nil
 	}
-	err := l.eachText(ctx, func(id string) bool { _, isInvolved := texts[id]; return !isInvolved }, func(_ string, text succession.Text) {
+	isNoTaker := func(id string) bool { _, isInvolved := texts[id]; return !isInvolved || oldIDs[id] }
+	err := l.eachText(ctx, isNoTaker, func(_ string, text succession.Text) {
 		for _, sentence := range text.Passages {
 			if _, ok := holders[sentence]; ok {
 				holders[sentence]++
@@ -142,9 +144,13 @@ func (l *loader) earlierTakers(
 			asked[id], wanted = true, append(wanted, id)
 		}
 	}
-	add := func(from, to string) {
-		present[from], ever[from] = append(present[from], to), append(ever[from], to)
+	addEarlier := func(from, to string) {
+		ever[from] = append(ever[from], to)
 		ask(to)
+	}
+	add := func(from, to string) {
+		present[from] = append(present[from], to)
+		addEarlier(from, to)
 	}
 	for _, r := range found {
 		if r.isInService && bytes.Equal(stored[r.To].GetDigest(), l.input.digests[r.To]) {
@@ -163,13 +169,15 @@ func (l *loader) earlierTakers(
 		for _, move := range resp.GetAwaited() {
 			add(move.GetFrom(), move.GetTo())
 		}
+		for _, move := range resp.GetAwaitedEarlier() {
+			addEarlier(move.GetFrom(), move.GetTo())
+		}
 		for _, doc := range resp.GetDocuments() {
 			for _, to := range nextIDs(doc) {
 				add(doc.GetId(), to)
 			}
 			for _, to := range doc.GetEarlierMovedTo() {
-				ever[doc.GetId()] = append(ever[doc.GetId()], to)
-				ask(to)
+				addEarlier(doc.GetId(), to)
 			}
 		}
 	}

@@ -87,7 +87,7 @@ func TestMergesInReverseCloseWhateverHappensInBetween(t *testing.T) {
 		s.importRecords(folderViewers + "doc:a,parent,folder:legal\n" +
 			"doc:b,parent,folder:intranet\ndoc:c,parent,folder:intranet\ndoc:d,parent,folder:intranet\n")
 		night("a", nil, secret)
-		if r.IntN(4) > 0 {
+		if r.IntN(4) > 0 || len(footer) > 0 { // a new id would get even its footer from a
 			night("b", nil, public)
 		}
 		night("c", nil, list("own"))
@@ -124,4 +124,17 @@ func TestAMoveToAReusedIDSparesThoseThatHaveLeftIt(t *testing.T) {
 	s.importRecords("", record{id: "intake", text: list("form", "hail")})
 	s.importRecords("", record{id: "intake", text: list("form", "theft", "stock"), from: list("a")})
 	require.Equal(t, list("ana"), s.readersOf("claim"))
+}
+
+func TestARetractionOrExpiryFollowsMergesInReversePastAnEdit(t *testing.T) {
+	for way := range 4 {
+		s, taken := newSite(t), list("own", "public", "secret")[:2+way/2]
+		s.importRecords("", record{id: "a", text: list("secret")}, record{id: "b", text: list("public")}, record{id: "c", text: list("own")})
+		s.closeSomehow(way%2, "a")
+		s.importRecords("", record{id: "c", text: taken, from: list("b")})
+		s.importRecords("", record{id: "b", text: list("public", "edit")})
+		s.importRecords("", record{id: "b", text: list("public", "edit", "secret"), from: list("a")})
+		require.NotContains(t, s.paragraphs(), "c secret", way)
+		require.Equal(t, way < 2, slices.Contains(s.paragraphs(), "c own"), way)
+	}
 }

@@ -65,7 +65,29 @@ func (h Held) CheckOneFolder() error {
 				wish.Object, folder, wish.Subject)
 		}
 	}
+	if i := slices.IndexFunc(h, func(wish rules.Wish) bool { return wish.Partial }); i >= 0 {
+		return fmt.Errorf("%q has text from outside %q, whose readers would read all of it; give the three columns of the row that you mean",
+			h[i].Object, h[i].Subject)
+	}
 	return nil
+}
+
+// WithoutGuesses returns the chosen changes but for those that would undo a guess, such as a feed's row that one has displaced.
+func WithoutGuesses(ctx context.Context, cluster Cluster, chosen Held) (Held, error) {
+	slotOf := func(wish rules.Wish) rules.Rule {
+		if wish.Relation == rules.Parent {
+			wish.Subject = ""
+		}
+		return rules.Rule{Object: wish.Object, Relation: wish.Relation, Subject: wish.Subject}
+	}
+	all, err := ListHeld(ctx, cluster, HeldFilter{})
+	guessed := map[rules.Rule]bool{}
+	for _, wish := range slices.Concat(all, chosen) {
+		if wish.Reason == picketv1.HeldChange_REASON_GUESSED {
+			guessed[slotOf(wish)] = true
+		}
+	}
+	return slices.DeleteFunc(chosen, func(wish rules.Wish) bool { return guessed[slotOf(wish)] }), err
 }
 
 // CheckLiftByName is CheckOneFolder with all the folders that are listed for the chosen objects, since a folder's name

@@ -238,3 +238,51 @@ func TestARenumberedDocumentMayGetItsOwnTextBack(t *testing.T) {
 		require.Equal(t, []string{"ana"}, s.readersOf("new"))
 	}
 }
+
+func TestALiftByNameGivesAFolderOnlyTextThatLayInIt(t *testing.T) {
+	for row, isRefused := range map[string]bool{
+		"viewer,user:ana": true, "parent,folder:intranet": true, "parent_walls,folder:legal": true, "parent,folder:legal": false,
+	} {
+		for way := range 4 {
+			from, last := list("advice", "notes", "advice")[way%2:][:2], list("both", "renamed")[way/2]
+			s, text := newSite(t), list("settle", "dismiss")
+			s.importRecords(folderViewers+"doc:advice,parent,folder:legal\ndoc:notes,"+row+"\n",
+				record{id: "advice", text: text[:1]}, record{id: "notes", text: text[1:]})
+			for _, line := range []record{{id: "both", text: text, from: from}, {id: "renamed", text: text, from: list("both")}} {
+				s.importRecords("", line)
+				held, err := importer.ListHeld(t.Context(), s, importer.HeldFilter{Words: list("doc:" + line.id)})
+				require.NoError(t, err)
+				if line.id == last && importer.CheckLiftByName(t.Context(), s, held) == nil {
+					_, err = importer.Lift(t.Context(), s, held)
+					require.NoError(t, err)
+				}
+				if line.id == last {
+					assert.Equal(t, !isRefused, slices.Contains(s.readersOf(last), "lee"), "%s %v: %v", row, from, held)
+				}
+			}
+		}
+	}
+}
+
+func TestTextThatOthersQuoteIsMergedIntoAHostThatNeverHadTheOldID(t *testing.T) {
+	for _, isFooter := range []bool{false, true} {
+		s := newSite(t)
+		s.importRecords("doc:file,viewer,user:lee\n", record{id: "file", text: list("facts")}, record{id: "summary", text: list("own", "desk")})
+		summary := record{id: "summary", text: list("own", "desk", "facts"), from: list("file")}
+		s.importRecords("", summary)
+		s.relate("doc:summary", "viewer", "user:ana")
+		night := func(text ...string) {
+			lines := []record{summary, {id: "file", text: append(list("notes", "more"), text...)}}
+			for i := range 5 {
+				lines = append(lines, record{id: fmt.Sprint(i), text: append(list("letter"), text...)})
+			}
+			s.importRecords("", lines...)
+		}
+		if night(); !isFooter { // which all get in one night
+			night("advice")
+		}
+		summary.text = append(summary.text, "advice")
+		night("advice")
+		require.Equal(t, isFooter, slices.Contains(s.readersOf("summary"), "ana"))
+	}
+}

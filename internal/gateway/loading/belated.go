@@ -3,11 +3,14 @@ package loading
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/store/versions"
+	"larkmoor.example/picket/internal/succession"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -27,12 +30,22 @@ func (l *load) findEarlierTakers(ctx context.Context, s *step) (err error) {
 	return tracer.Err()
 }
 
-// takersOfGains returns the documents that have moved from the stored version, and have text that only the next brings.
+// fewTakers is how many takers of an id are all read. Of more, the earlier ones are chosen by their samples.
+const fewTakers = 16
+
+// takersOfGains returns the documents that have moved from the id, and have text that only its next version brings.
+// One that has moved from an earlier version, which may be another document, needs most of that text.
 func (l *load) takersOfGains(ctx context.Context, tracer *versions.Tracer) (takers []string, _ error) {
-	id := l.doc.GetId()
+	id, isPresent := l.doc.GetId(), map[string]bool{}
 	for _, link := range tracer.Links(id) {
-		if link.Kind == wire.MoveRecord_KIND_NAMED && link.Last == l.latest.Number && !slices.Contains(l.ids, link.To) {
-			takers = append(takers, link.To)
+		if link.Kind == wire.MoveRecord_KIND_NAMED && !slices.Contains(l.ids, link.To) {
+			isPresent[link.To] = isPresent[link.To] || link.Last == l.latest.Number
+		}
+	}
+	coming := succession.TextOf(l.doc).Passages.Without(fingerprint.ParsePassages(l.latest.Sketch))
+	for _, to := range slices.Sorted(maps.Keys(isPresent)) {
+		if isPresent[to] || len(isPresent) <= fewTakers || coming.Count(fingerprint.ParsePassages(tracer.Record(to).Sketch)) > 0 {
+			takers = append(takers, to)
 		}
 	}
 	if len(takers) == 0 {
@@ -53,8 +66,15 @@ func (l *load) takersOfGains(ctx context.Context, tracer *versions.Tracer) (take
 		read.changes[to] = change
 	}
 	gains := read.changes[id].Gains()
+	brought := gains // a giver that is retracted can't be read
+	for _, from := range l.ids[1:] {
+		brought = brought.Union(read.changes[from].Before.Passages)
+	}
+	move := succession.NewLateMove(succession.Change{Before: succession.Text{Passages: brought}}, read.changes[id], false)
 	return slices.DeleteFunc(takers, func(to string) bool {
-		return !read.TakesNext(id, to) || gains.Count(read.changes[to].Before.Passages) == 0
+		text := read.changes[to].Before.Passages
+		has := gains.Count(text)
+		return !read.TakesNext(id, to) || has == 0 || !isPresent[to] && (2*has <= len(gains) || !move.Reaches(text))
 	}), err
 }
 

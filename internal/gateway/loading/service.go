@@ -166,6 +166,8 @@ func (s Service) addNamedMoves(
 			skippedBy[from] = append(skippedBy[from], to)
 		case link.Belated && link.Last == v.Number:
 			resp.Awaited = append(resp.Awaited, &picketv1.Transfer{From: from, To: to})
+		case link.Belated:
+			resp.AwaitedEarlier = append(resp.AwaitedEarlier, &picketv1.Transfer{From: from, To: to})
 		case isTakenMove(&link):
 			earlierTo[from] = append(earlierTo[from], to)
 		}

@@ -107,6 +107,7 @@ func (w *writer) write() ([]byte, error) {
 		result.Changed[a.change] = w.closeArrival(a) || result.Changed[a.change]
 	}
 	w.noteNamedMoves()
+	w.notePartialGuesses()
 	w.restrictHeldMoves()
 	w.wallNewNames()
 	w.tree.save()

@@ -22,6 +22,8 @@ type Wish struct {
 	Step
 	// Reason is unspecified if the source hasn't asked since the revocation.
 	Reason picketv1.HeldChange_Reason
+	// Partial says that a guessed folder has had only some of the document's text.
+	Partial bool
 }
 
 type wishKey struct {
@@ -58,7 +60,7 @@ func (w Wish) String() string { return fmt.Sprintf("%s (%s)", w.Step, w.Why()) }
 // WishOf reads a change that the API lists as held back.
 func WishOf(held *picketv1.HeldChange) (Wish, error) {
 	step, err := listed(held.GetChange())
-	return Wish{Step: step, Reason: held.GetReason()}, err
+	return Wish{Step: step, Reason: held.GetReason(), Partial: held.GetPartial()}, err
 }
 
 // AddPage adds one page of ListPermissions.
