@@ -6,3 +6,5 @@ Open.
 - **It showed** when a feed merged closed advice a second time into a host that shared no other text with it, and five other documents quoted it. The host kept its readers.
 - **Cause.** A sentence that five other documents have shows no second merge.
 - **Tried.** Counting every sentence [closed innocent claims](stock-sentence-closes-renumbered-claim.md). By text and readers the two histories are alike.
+  Sparing only hosts that were renumbered failed too, since a merge's host also gets a `first_id`. Nor would it be enough:
+  the advice is served just the same from a host that was renumbered, which is the innocent claim's very history.

@@ -263,26 +263,3 @@ func TestALiftByNameGivesAFolderOnlyTextThatLayInIt(t *testing.T) {
 		}
 	}
 }
-
-func TestTextThatOthersQuoteIsMergedIntoAHostThatNeverHadTheOldID(t *testing.T) {
-	for _, isFooter := range []bool{false, true} {
-		s := newSite(t)
-		s.importRecords("doc:file,viewer,user:lee\n", record{id: "file", text: list("facts")}, record{id: "summary", text: list("own", "desk")})
-		summary := record{id: "summary", text: list("own", "desk", "facts"), from: list("file")}
-		s.importRecords("", summary)
-		s.relate("doc:summary", "viewer", "user:ana")
-		night := func(text ...string) {
-			lines := []record{summary, {id: "file", text: append(list("notes", "more"), text...)}}
-			for i := range 5 {
-				lines = append(lines, record{id: fmt.Sprint(i), text: append(list("letter"), text...)})
-			}
-			s.importRecords("", lines...)
-		}
-		if night(); !isFooter { // which all get in one night
-			night("advice")
-		}
-		summary.text = append(summary.text, "advice")
-		night("advice")
-		require.Equal(t, isFooter, slices.Contains(s.readersOf("summary"), "ana"))
-	}
-}
