@@ -34,8 +34,11 @@ func NewLateMove(origin, via Change, isNamedAnew bool) LateMove {
 	return m
 }
 
-// IsRelated reports whether a taker's text shows that the new id still has the document that it named, and no newcomer.
-func (m LateMove) IsRelated(taker fingerprint.Passages) bool {
+// Replaces reports whether the new id gets another document, and doesn't just gain text.
+func (m LateMove) Replaces() bool { return m.replaces }
+
+// isRelated reports whether a taker's text shows that the new id still has the document that it named, and no newcomer.
+func (m LateMove) isRelated(taker fingerprint.Passages) bool {
 	shared := taker.Count(m.own)
 	return len(m.own) == 0 || shared > 0 && (!m.replaces || 2*shared > len(m.own))
 }
@@ -43,5 +46,5 @@ func (m LateMove) IsRelated(taker fingerprint.Passages) bool {
 // Reaches reports whether a taker has the move's text. One that may have named another document needs more than chance gives it.
 func (m LateMove) Reaches(taker fingerprint.Passages) bool {
 	has := taker.Count(m.Passages)
-	return has > 0 && (m.IsRelated(taker) || has == len(m.Passages) || !m.replaces && 2*has > len(m.Passages))
+	return has > 0 && (m.isRelated(taker) || has == len(m.Passages) || !m.replaces && 2*has > len(m.Passages))
 }

@@ -7,4 +7,5 @@
   needs most of what comes from a, or all of it if that replaces b's text. For retractions, holds and expiry, any earlier taker needs most of what b gains.
 - **Test.** `TestMergesInReverseCloseWhateverHappensInBetween`, `TestARetractionOrExpiryFollowsMergesInReversePastAnEdit`, and for the other side
   `TestAMoveToAReusedIDSparesThoseThatHaveLeftIt`.
-- **Cost.** A move to an id has the importer read every document that ever named that id. Past 16 of them, the gateway goes by their samples.
+- **Cost.** A move to an id has the importer read every document that ever named that id. The gateway reads the takers of the last 16 versions that had any.
+  A taker whose shard is down is compared with a, unless the move replaces b's text.

@@ -75,7 +75,14 @@ func (l *loader) lateMoves(ctx context.Context, bringing []renumbering, texts ma
 	for i, r := range bringing {
 		oldIDs[r.From] = true
 		isNamedAnew := !r.isUnnamed && texts[r.To].Namings[r.From] == succession.Unheard && slices.Contains(l.input.movedFrom[r.To], r.From)
-		m := succession.NewLateMove(texts[r.From].Change, texts[r.To].Change, isNamedAnew)
+		origin, via := texts[r.From], texts[r.To]
+		if !isNamedAnew && via.isUnreachable { // it would seem to gain all that it has, on any night
+			continue
+		}
+		if isNamedAnew && origin.isUnreachable {
+			origin.Before.Passages = via.After.Passages
+		}
+		m := succession.NewLateMove(origin.Change, via.Change, isNamedAnew)
 		if anyUnreachable || slices.ContainsFunc(m.Passages, func(sentence uint32) bool { return keepers[sentence] > 0 }) {
 			moves[i] = m
 			for _, sentence := range m.Passages {
@@ -110,12 +117,12 @@ func (c textChange) kept() fingerprint.Passages {
 	return c.Before.Passages.Among(c.After.Passages)
 }
 
-// mayKeep reports whether a document has a move's text already. Of one that can't be read, only a sample is known.
+// mayKeep reports whether a document has a move's text already. One that can't be read may have that of a merge.
 func (c textChange) mayKeep(m succession.LateMove) bool {
 	if c.isUnreachable && c.After.Digest != nil {
 		return m.Reaches(c.After.Passages)
 	}
-	return m.Reaches(c.kept()) || c.isUnreachable && m.IsRelated(c.kept())
+	return m.Reaches(c.kept()) || c.isUnreachable && !m.Replaces()
 }
 
 // hasTakenEarly reports whether a taker has text of origin that via gains only now. It reports true where it can't tell.

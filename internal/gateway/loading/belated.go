@@ -1,13 +1,13 @@
 package loading
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/succession"
@@ -30,24 +30,22 @@ func (l *load) findEarlierTakers(ctx context.Context, s *step) (err error) {
 	return tracer.Err()
 }
 
-// fewTakers is how many takers of an id are all read. Of more, the earlier ones are chosen by their samples.
-const fewTakers = 16
+// namedVersions is how many of the versions that documents have moved from have their takers read. An id may be reused nightly.
+const namedVersions = 16
 
 // takersOfGains returns the documents that have moved from the id, and have text that only its next version brings.
 // One that has moved from an earlier version, which may be another document, needs most of that text.
 func (l *load) takersOfGains(ctx context.Context, tracer *versions.Tracer) (takers []string, _ error) {
 	id, isPresent := l.doc.GetId(), map[string]bool{}
-	for _, link := range tracer.Links(id) {
-		if link.Kind == wire.MoveRecord_KIND_NAMED && !slices.Contains(l.ids, link.To) {
-			isPresent[link.To] = isPresent[link.To] || link.Last == l.latest.Number
+	links := tracer.Links(id)
+	slices.SortStableFunc(links, func(a, b versions.Link) int { return cmp.Compare(b.Last, a.Last) })
+	named := map[uint64]bool{}
+	for _, link := range links {
+		if link.Kind == wire.MoveRecord_KIND_NAMED && !slices.Contains(l.ids, link.To) && (named[link.Last] || len(named) < namedVersions) {
+			named[link.Last], isPresent[link.To] = true, isPresent[link.To] || link.Last == l.latest.Number
 		}
 	}
-	coming := succession.TextOf(l.doc).Passages.Without(fingerprint.ParsePassages(l.latest.Sketch))
-	for _, to := range slices.Sorted(maps.Keys(isPresent)) {
-		if isPresent[to] || len(isPresent) <= fewTakers || coming.Count(fingerprint.ParsePassages(tracer.Record(to).Sketch)) > 0 {
-			takers = append(takers, to)
-		}
-	}
+	takers = slices.Sorted(maps.Keys(isPresent))
 	if len(takers) == 0 {
 		return nil, nil
 	}
