@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,6 +62,33 @@ func TestFoldersNeverEndAnothersWallsOnlyParent(t *testing.T) {
 				}
 				require.Equal(t, isServed && !isClosed, slices.Contains(s.rows(), "doc:hb/pay.md,parent,folder:hb"), s.rows())
 			}
+		})
+	}
+}
+
+// The twin is the history in which no export is loaded.
+func TestAnExportThatIsLoadedAgainClosesNoFile(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, isClosed := newSite(t), false
+			s.write("hb/index.md", "index")
+			s.writeText("hb/pay.md", "")
+			s.loadBesideScans("hb")
+			for _, step := range rand.New(rand.NewPCG(seed, 0)).Perm(3 + int(seed%2)) {
+				switch step {
+				case 0:
+					s.write("hb/pay.md", "pay")
+					s.loadBesideScans("hb")
+				case 3:
+					isClosed = true
+					s.relate("doc:hb/pay.md", "parent_walls", "folder:hb")
+				default:
+					s.importRecords(strings.Join(s.rows(), "\n") + "\n")
+				}
+				require.Equal(t, isClosed, slices.Contains(s.rows(), "doc:hb/pay.md,parent_walls,folder:hb"), s.rows())
+			}
+			require.Equal(t, !isClosed, slices.Contains(s.rows(), "doc:hb/pay.md,parent,folder:hb"), s.rows())
 		})
 	}
 }

@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"unique"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -108,6 +109,12 @@ func (s *State) wish(r Rule, source string) (Wish, bool) {
 func (s *State) Has(r Rule) bool {
 	now, stored := s.Get(r)
 	return stored && now.same(r)
+}
+
+// OnlyMirrors reports whether a stored rule is a file's walls-only parent that nobody but --folders has a say in.
+func (s *State) OnlyMirrors(r Rule) bool {
+	_, isClosed := s.wish(r, FolderSource)
+	return r.mirrorsUnserved() && !isClosed && strings.HasPrefix(r.Object, "doc:")
 }
 
 // From returns the rules that a source has.
