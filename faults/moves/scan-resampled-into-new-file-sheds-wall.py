@@ -1,10 +1,11 @@
-"""Promise 9. A walled scan is renamed between two imports, and run through an OCR that changes its pixels, as by
+"""Promise 9. A walled scan is replaced between two imports by a new file, from an OCR that changes its pixels, as by
 straightening it. It is served without its wall. CONTROL=1 imports between the two steps.
 """
 
 import json
 import os
 import random
+import shutil
 
 from lib import ROOT, Cluster, add, finish, port, say, write
 from reports import lines, pdf
@@ -44,7 +45,8 @@ save("scan0042.pdf", PICTURE)
 night()
 c.perms(add("folder:share", "viewer", "user:ana"), add("folder:share", "viewer", "user:ben"))
 c.cli("grant", "doc:share/scan0042.pdf", "blocked", "user:ben", "--allow-unknown")
-os.rename(ROOT + "/share/scan0042.pdf", ROOT + "/share/quill-report.pdf")
+shutil.copy(ROOT + "/share/scan0042.pdf", ROOT + "/share/quill-report.pdf")
+os.remove(ROOT + "/share/scan0042.pdf")
 if CONTROL:
     night()
 save("quill-report.pdf", RESAMPLED + "3 Tr " + lines("Mr Quill was treated for a heart condition in March."))

@@ -1,9 +1,10 @@
-"""B1. Each of 20 claims has notes/status.md. A walled claim is renamed on the day that its note
+"""B1. Each of 20 claims has notes/status.md. A walled claim is copied and deleted on the day that its note
 is rewritten. It has no other file, and the wall stays behind. CONTROL=1 imports between the two.
 """
 
 import os
 import random
+import shutil
 
 from lib import ROOT, Cluster, add, finish, port, say, write
 
@@ -25,7 +26,8 @@ for n in range(1000, 1020):
 load()
 c.perms(add("folder:claims", "viewer", "user:ana"), add("folder:claims/1000", "blocked", "user:ana"))
 assert not c.sees("ana", "claims/1000/notes/status.md")
-os.rename(ROOT + "/claims/1000", ROOT + "/claims/C1000")
+shutil.copytree(ROOT + "/claims/1000", ROOT + "/claims/C1000")
+shutil.rmtree(ROOT + "/claims/1000")
 if os.environ.get("CONTROL"):
     load()
 create("claims/C1000/notes/status.md")
