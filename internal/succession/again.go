@@ -9,6 +9,9 @@ import (
 // A feed that shifts its ids again names the same moves as one that repeats itself. If it also updates its figures, no
 // sentence shows which it is. A pair of words that only one stored text has, such as a name, still shows where that went.
 
+// manyTexts is enough to show that records differ in their words, and not just in a state that any of them may come to.
+const manyTexts = 8
+
 // MayShiftAgain reports whether a move that was named before may now put the old id's stored text in place of the new id's.
 func (l *Load) MayShiftAgain(from, to string) bool {
 	old, taker := l.changes[from], l.changes[to]
@@ -18,20 +21,28 @@ func (l *Load) MayShiftAgain(from, to string) bool {
 	if words := old.Before.WordsDigest; len(words) > 0 && bytes.Equal(words, DigestOf(taker.After.Words)) {
 		return !bytes.Equal(words, taker.Before.WordsDigest)
 	}
-	if !taker.losesOwn(old) {
+	if !taker.losesOwn(old) || l.keepsProse(from, to) {
 		return false
 	}
 	isRefilled := len(old.After.Digest) > 0
+	if l.getsProse(from, to) && !l.getsProse(from, from) && (isRefilled || len(l.census().holders) >= manyTexts) {
+		return true
+	}
 	stays := l.traces(to, taker.After, old.After)
 	if old.IsUnread && len(old.Before.Passages) == 0 { // nothing can speak for the move, so one trace may be chance
 		return !isRefilled || stays < 2
 	}
 	stays += l.traces(from, old.After, taker.After)
-	moves := l.traces(from, taker.After, old.After)
+	moves := l.moves(from, to)
 	for _, giver := range old.Givers {
-		moves += l.traces(giver, old.After, l.changes[giver].After)
+		moves += l.moves(giver, from)
 	}
 	return isRefilled && old.losesOwn(taker) && stays <= 2*moves
+}
+
+// moves counts the traces of one id's stored text that leave it for another.
+func (l *Load) moves(from, to string) int {
+	return l.traces(from, l.changes[to].After, l.changes[from].After)
 }
 
 // losesOwn reports whether a document loses most of the sentences that tell it from another.

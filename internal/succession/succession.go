@@ -19,12 +19,14 @@ type Text struct {
 	Digest   []byte
 	// Words is as from WordsOf, if it is known. Only a stored text needs a WordsDigest.
 	Words, WordsDigest []byte
+	// ProseDigest is as from ProseDigestOf, if it is known.
+	ProseDigest []byte
 }
 
 // TextOf takes a whole document.
 func TextOf(doc *picketv1.Document) Text {
 	sketch, passages := fingerprint.Outline(doc.GetChunks())
-	return Text{Passages: passages, Sketch: sketch, Digest: fingerprint.Digest(doc), Words: WordsOf(doc)}
+	return Text{Passages: passages, Sketch: sketch, Digest: fingerprint.Digest(doc), Words: WordsOf(doc), ProseDigest: ProseDigestOf(doc)}
 }
 
 func (t Text) is(other Text) bool {
@@ -56,6 +58,10 @@ func (c Change) isReplaced() bool {
 	return len(c.Before.Passages) > 0 && !c.After.hasHalfOf(c.Before.Passages)
 }
 
+func (c Change) losesAny() bool {
+	return c.After.Passages.Count(c.Before.Passages) < len(c.Before.Passages)
+}
+
 type verdict int
 
 const (
@@ -71,6 +77,8 @@ type Load struct {
 	verdicts map[[2]string]verdict
 	// holders counts the stored texts that have each trait. It is nil until it is needed.
 	holders map[uint32]int
+	// counted is nil until it is needed.
+	counted *census
 }
 
 // New takes changes by their documents' ids.
@@ -116,12 +124,13 @@ func (l *Load) judge(from, to string) verdict {
 
 func (l *Load) compare(from, to string) verdict {
 	old, taken := l.changes[from], l.changes[to].After
-	if l.HasParted(from, to) && !old.isReplaced() &&
+	if (l.HasParted(from, to) && !old.isReplaced() || l.Stays(from, to)) &&
 		!l.isGiven(from, l.changes[to].Gains().Without(old.Before.Passages), map[string]bool{}) {
 		return shifted
 	}
 	isFramed := l.isFramedShift(from, to)
-	if !isFramed && !hasLeft(old, taken) {
+	isUpdated := l.getsProse(from, to) && !l.getsProse(from, from) && old.losesAny() && taken.Passages.Count(old.Gains()) == 0
+	if !isFramed && !isUpdated && !hasLeft(old, taken) {
 		return carried
 	}
 	added := taken.Passages.Without(old.Before.Passages)

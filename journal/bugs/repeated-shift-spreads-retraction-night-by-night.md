@@ -1,8 +1,9 @@
-# A repeated shift spreads a retraction night by night
-
-Open.
+# A repeated shift spread a retraction night by night
 
 - **Found by** a check of shifted ids, which a model ran.
 - **It showed** while a feed repeated an old `moved_from` and updated its figures. In a week, 16 of 19 innocent records were held back, and listed.
-- **Cause,** from the code. A retracted giver can't be read, so `succession/again.go` takes the move for a new one. Its taker is the next night's retracted giver.
-- **Not tried.** Passing nothing on where the taker keeps a sentence that only it had.
+- **Cause.** Any edit took the retractions that an old id had got since the move, even after the two had parted. The taker was the next night's giver.
+- **Fix.** A record that [stays at its id](repeated-shift-spreads-wall-night-by-night.md) takes none, if only its figures change, or if the old id's marks find nothing new in it.
+- **Test.** `TestARepeatedShiftMovesNothingAndALaterOneMovesAll`, and `TestARecordThatStaysStillTakesTheRetractionOfASentenceThatItGains` for the other side.
+- **Cost.** The gateway reads the stored texts of edited records whose old ids have changed since their move.
+- **Left.** If the feed omits the retracted record, and the one that names it changes its words, that one is held back. It goes no further.

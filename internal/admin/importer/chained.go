@@ -98,7 +98,7 @@ func (l *loader) textChanges(ctx context.Context, ids map[string]bool) (map[stri
 		records[doc.GetId()] = doc
 		before := succession.Text{
 			Passages: fingerprint.ParsePassages(doc.GetSketch()), Sketch: fingerprint.ParseSketch(doc.GetSketch()), Digest: doc.GetDigest(),
-			WordsDigest: doc.GetWordsDigest(),
+			WordsDigest: doc.GetWordsDigest(), ProseDigest: doc.GetProseDigest(),
 		}
 		texts[doc.GetId()] = textChange{
 			Change:        succession.Change{Before: before, IsUnread: doc.GetUnread() || doc.GetRetracted() || len(doc.GetRetractedChunks()) > 0},

@@ -39,7 +39,8 @@ func (l *loader) findFreshText(ctx context.Context, stored map[string]*picketv1.
 	for move := range fresh {
 		first, hostsFirst := stored[move.From].GetFirstId(), stored[move.To].GetFirstId()
 		isReused := first != "" && hostsFirst != "" && first != hostsFirst // ids have been shifted
-		fresh[move] = texts[move.To].takesFrom(texts[move.From], isReused || changes.HasParted(move.From, move.To))
+		fresh[move] = texts[move.To].takesFrom(texts[move.From], isReused || changes.HasParted(move.From, move.To)) &&
+			!changes.OnlyUpdates(move.From, move.To)
 	}
 	if err != nil {
 		return nil, err

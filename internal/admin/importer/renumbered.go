@@ -104,7 +104,7 @@ func (l *loader) joinMoves(
 	l.turns = orderOf(within, changes)
 	found = slices.DeleteFunc(found, func(r renumbering) bool {
 		// A retracted id stores nothing of what is shifted to it, which may yet be reinstated.
-		return r.isRefilled && !r.isFresh && !stored[r.To].GetRetracted() && changes.IsOver(r.From, r.To)
+		return r.isRefilled && !r.isFresh && (!stored[r.To].GetRetracted() || changes.OnlyUpdates(r.From, r.To)) && changes.IsOver(r.From, r.To)
 	})
 	leaving := map[string]uint64{}
 	for i, r := range found {

@@ -73,8 +73,8 @@ type records struct {
 	marksRead map[string]bool
 	// links has what readLinks found.
 	links links
-	// shiftsAgain has what giversPutFirst found of the repeated moves between a request's documents.
-	shiftsAgain map[pair]bool
+	// repeats has what giversPutFirst found of a request's repeated moves.
+	repeats map[pair]repeat
 }
 
 // keysOf returns the keys in their own order, in which a store reads them fastest.

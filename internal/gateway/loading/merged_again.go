@@ -10,6 +10,13 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
+// A repeat is what the texts say of a move that was named before.
+type repeat struct{ shifts, stays, onlyUpdates bool }
+
+func (t texts) judgeRepeat(move pair) repeat {
+	return repeat{t.MayShiftAgain(move.from, move.to), t.Stays(move.from, move.to), t.OnlyUpdates(move.from, move.to)}
+}
+
 // findSecondMerges finds the old ids that need another link. A feed may name one every night, long after it has got other
 // text. That text has moved too if the document gains most of those of its sentences that it lacked.
 func (l *load) findSecondMerges(ctx context.Context) error {
@@ -32,17 +39,36 @@ func (l *load) findSecondMerges(ctx context.Context) error {
 		return 2*own.After.Passages.Count(lacked) > len(lacked)
 	}
 	for _, from := range givers {
-		shifts, isJudged := l.stored.shiftsAgain[pair{from, l.doc.GetId()}]
+		move := pair{from, l.doc.GetId()}
+		found, isJudged := l.stored.repeats[move]
 		if !isJudged {
-			shifts = read.MayShiftAgain(from, l.doc.GetId())
+			found = read.judgeRepeat(move)
 		}
-		if shifts || takes(read.changes[from].Before) || l.first[from] != nil && takes(succession.TextOf(l.first[from].doc)) {
+		if found.onlyUpdates && l.first[from] == nil {
+			l.parted = append(l.parted, from)
+			continue
+		}
+		if found.shifts || takes(read.changes[from].Before) || l.first[from] != nil && takes(succession.TextOf(l.first[from].doc)) {
 			l.put.MergedAgain = append(l.put.MergedAgain, from)
-		} else if l.first[from] == nil && !l.stored.hasRetractions(from) && read.IsOwnEdit(from, l.doc.GetId()) {
+		} else if l.first[from] == nil && (!l.stored.hasRetractions(from) && read.IsOwnEdit(from, move.to) ||
+			found.stays && !l.mayGainRetracted(ctx, from)) {
 			l.parted = append(l.parted, from)
 		}
 	}
 	return err
+}
+
+// mayGainRetracted reports whether the document has more of an id's retracted text than it serves. It reports true where it can't tell.
+func (l *load) mayGainRetracted(ctx context.Context, from string) bool {
+	past := l.recall(ctx, l.stored, []string{from})
+	stored, err := l.Backend.Content(ctx, l.doc.GetId(), l.latest)
+	if err != nil || past.unknown || past.marks.LackParts() {
+		return true
+	}
+	_, served := partition(l.latest, stored.GetChunks())
+	_, lacked := past.marks.Find(served)
+	gained, _ := lacked.Find(append(slices.Clip(l.doc.GetChunks()), &picketv1.Chunk{Text: l.doc.GetTitle()}))
+	return len(gained) > 0 || len(lacked.InMetadata(l.doc)) > 0
 }
 
 // hasChangedSinceMove reports whether a feed has moved an id to the document, but not its present version.

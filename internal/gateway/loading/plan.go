@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/store/versions"
+	"larkmoor.example/picket/internal/succession"
 	"larkmoor.example/picket/internal/wire"
 	"larkmoor.example/picket/internal/wording"
 )
@@ -86,7 +87,7 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 		return nil, err
 	}
 	stored.stale = overtaken || req.GetLoad().GetStale()
-	stored.shiftsAgain = map[pair]bool{}
+	stored.repeats = map[pair]repeat{}
 	first, err := s.giversPutFirst(ctx, req, stored)
 	if err != nil {
 		return nil, err
@@ -167,6 +168,7 @@ func (s Service) planDocument(
 		Version: &wire.Version{
 			Chunks: uint32(len(doc.GetChunks())), Expires: Micros(doc.GetExpiresAt()), SourceVersion: doc.SourceVersion,
 			Origin: wire.Version_ORIGIN_NAMED, TextDigest: textDigest(doc), Wording: wording.Of(doc.GetChunks()),
+			ProseDigest: succession.ProseDigestOf(doc),
 		},
 	}
 	latest := stored.of[doc.GetId()] // a plain put may not have read it

@@ -119,7 +119,7 @@ func (s Service) DescribeDocuments(
 			doc.Digest = v.Digest
 		}
 		if req.GetWholeSketches() {
-			doc.WordsDigest = v.TextDigest
+			doc.WordsDigest, doc.ProseDigest = v.TextDigest, v.ProseDigest
 		}
 		doc.HasRetractions, doc.RetractedSketch, doc.Unread = keys.HasRetractions(v), v.RetractedSketch, unread[id]
 		for _, t := range v.Transfers {

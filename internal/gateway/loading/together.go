@@ -47,8 +47,12 @@ func (s Service) giversPutFirst(ctx context.Context, req *picketv1.PutDocumentsR
 			}
 		}
 	}
-	hasNewGiver := func(doc *picketv1.Document) bool {
-		return slices.ContainsFunc(giversOf(doc), func(from string) bool { return !stored.isRepeat(from, doc.GetId()) })
+	repeated := stored.repeatsInDoubt(docs, func(id string) bool {
+		i, ok := position[id]
+		return ok && isReplaced(docs[i])
+	})
+	for _, move := range repeated {
+		compare(move.to)
 	}
 	var open [][2]int
 	for i, doc := range docs {
@@ -56,7 +60,7 @@ func (s Service) giversPutFirst(ctx context.Context, req *picketv1.PutDocumentsR
 			switch j, ok := position[from]; {
 			case !ok || i == j:
 			case !isReplaced(docs[j]):
-				if !stored.isRepeat(from, doc.GetId()) || hasNewGiver(docs[j]) {
+				if !stored.isRepeat(from, doc.GetId()) || stored.hasNewGiver(docs[j]) {
 					first[i] = append(first[i], j)
 				}
 			case !stored.isRepeat(from, doc.GetId()) || isReplaced(doc):
@@ -69,24 +73,45 @@ func (s Service) giversPutFirst(ctx context.Context, req *picketv1.PutDocumentsR
 	if err != nil {
 		return nil, err
 	}
+	for _, move := range repeated {
+		stored.repeats[move] = read.judgeRepeat(move)
+	}
 	for _, move := range open {
-		giver, taker := docs[move[0]], docs[move[1]]
-		takes := read.TakesNext(giver.GetId(), taker.GetId())
-		if stored.isRepeat(giver.GetId(), taker.GetId()) { // only the text can say that more has come
-			does, may := read.Relays(giver.GetId(), taker.GetId())
-			takes = does || may && hasNewGiver(giver)
-			stored.shiftsAgain[pair{giver.GetId(), taker.GetId()}] = read.MayShiftAgain(giver.GetId(), taker.GetId())
-		}
-		if takes {
+		if read.takesNext(docs[move[0]], docs[move[1]], stored) {
 			first[move[1]] = append(first[move[1]], move[0])
 		}
 	}
 	return first, nil
 }
 
+// takesNext reports whether a document takes the text that the request has for its giver.
+func (t texts) takesNext(giver, taker *picketv1.Document, stored records) bool {
+	if !stored.isRepeat(giver.GetId(), taker.GetId()) {
+		return t.TakesNext(giver.GetId(), taker.GetId())
+	}
+	does, may := t.Relays(giver.GetId(), taker.GetId()) // only the text can say that more has come
+	return does || may && stored.hasNewGiver(giver)
+}
+
 // isRepeat reports whether a feed has named a move before. It may do so every night, whatever has come to the old id since.
 func (r records) isRepeat(from, to string) bool {
 	return slices.ContainsFunc(r.links[pair{from, to}], isTakenMove)
+}
+
+func (r records) hasNewGiver(doc *picketv1.Document) bool {
+	return slices.ContainsFunc(giversOf(doc), func(from string) bool { return !r.isRepeat(from, doc.GetId()) })
+}
+
+// repeatsInDoubt returns the moves that were named before, whose new id is replaced and whose old id has changed or does now.
+func (r records) repeatsInDoubt(docs []*picketv1.Document, isReplaced func(id string) bool) (moves []pair) {
+	for _, doc := range docs {
+		for from, naming := range r.namingsOf(doc) {
+			if (naming == succession.Earlier || isReplaced(from)) && isReplaced(doc.GetId()) {
+				moves = append(moves, pair{from, doc.GetId()})
+			}
+		}
+	}
+	return moves
 }
 
 func (r records) namingsOf(doc *picketv1.Document) map[string]succession.Naming {
@@ -131,6 +156,7 @@ func (s Service) readTexts(ctx context.Context, docs map[string]*picketv1.Docume
 					}
 					change.Before, change.IsUnread = succession.TextOf(old), err != nil || len(v.RetractedChunks) > 0
 				}
+				change.Before.ProseDigest = v.ProseDigest // as the importer has it
 				if change.Before.Digest = v.Digest; change.IsUnread {
 					change.Before.Words, change.Before.WordsDigest = nil, v.TextDigest
 				} else {

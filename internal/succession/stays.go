@@ -1,0 +1,150 @@
+package succession
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"unicode"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/fingerprint"
+)
+
+// A feed may name an old shift every night, while it edits its records. What a wrong guess passes on stays, and goes
+// further on the next night. So it matters to know for certain that a document has stayed at its id.
+
+// ProseDigestOf stands for a document's words that have no digit. It is nil if there are none.
+func ProseDigestOf(doc *picketv1.Document) []byte {
+	var words []byte
+	for _, chunk := range doc.GetChunks() {
+		words = appendProse(words, chunk.GetText())
+	}
+	return DigestOf(words)
+}
+
+// appendProse takes each character of a script without spaces for a word.
+func appendProse(words []byte, text string) []byte {
+	isGap := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !unicode.IsMark(r) }
+	onlyUnspaced := func(r rune) rune {
+		if unicode.IsLetter(r) && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai) {
+			return r
+		}
+		return -1
+	}
+	for word := range strings.FieldsFuncSeq(text, isGap) {
+		if strings.ContainsFunc(word, unicode.IsDigit) {
+			word = strings.Map(onlyUnspaced, word)
+		}
+		words = append(words, word...)
+	}
+	return words
+}
+
+// Stays reports whether two ids have parted, and the texts show that the new one keeps its document and gains none of the other.
+// It can't rule out that the new id adds some text that the old one had and that can't be read.
+func (l *Load) Stays(from, to string) bool {
+	if !l.HasParted(from, to) {
+		return false
+	}
+	old, taker := l.changes[from], l.changes[to]
+	given := old.Before.Passages.Union(l.ownNext(from, to))
+	if taker.IsUnread { // it seems to gain even the form that it had
+		given = old.Before.Passages.Without(old.After.Passages).Union(l.ownNext(from, to))
+	}
+	if taker.Gains().Count(given) > 0 || l.MayShiftAgain(from, to) {
+		return false
+	}
+	if l.keepsProse(from, to) {
+		return true
+	}
+	if len(old.After.Digest) == 0 || taker.IsUnread || taker.ComesCloserTo(old.Before) || taker.ComesCloserTo(old.After) {
+		return false
+	}
+	// One id may keep a trace by chance, so its neighbours must agree.
+	witnesses := min(1, l.traces(to, taker.After, old.After)) + min(1, l.traces(from, old.After, taker.After))
+	if witnesses == 0 || l.moves(from, to) > 0 && l.getsTraces(from) {
+		return false
+	}
+	for _, id := range slices.Concat(old.Givers, l.census().takers[to]) {
+		witnesses += min(1, l.traces(id, l.changes[id].After, taker.After))
+	}
+	return witnesses >= 2+l.moves(from, to)
+}
+
+func (l *Load) getsTraces(id string) bool {
+	return slices.ContainsFunc(l.changes[id].Givers, func(giver string) bool { return l.moves(giver, id) > 0 })
+}
+
+// OnlyUpdates reports whether the new id's document stays, with other figures at most.
+func (l *Load) OnlyUpdates(from, to string) bool { return l.keepsProse(from, to) && l.Stays(from, to) }
+
+// ownNext returns the sentences that the load gives an old id, but for those of a form. The id before has those too,
+// or, if the load lacks that, the one after the new id.
+func (l *Load) ownNext(from, to string) fingerprint.Passages {
+	own := l.changes[from].After.Passages
+	for _, giver := range l.changes[from].Givers {
+		if l.isApart(giver, from) {
+			own = own.Without(l.changes[giver].After.Passages)
+		}
+		for _, next := range l.census().takers[to] {
+			if len(l.changes[giver].After.Digest) == 0 && l.isApart(to, next) {
+				own = own.Without(l.changes[next].After.Passages)
+			}
+		}
+	}
+	return own
+}
+
+// keepsProse reports whether both ids of a move change only figures, and have words that tell them from all others.
+// If the load lacks the old id, the one that names the new id stands in for it.
+func (l *Load) keepsProse(from, to string) bool {
+	keeps := func(id string) bool { return l.getsProse(id, id) }
+	old := l.changes[from]
+	if !keeps(to) || len(old.Before.ProseDigest) == 0 || l.getsProse(from, to) {
+		return false
+	}
+	if len(old.After.Digest) == 0 {
+		return slices.ContainsFunc(l.census().takers[to], func(next string) bool { return keeps(next) && l.moves(to, next) == 0 })
+	}
+	// The words may belong to the ids, like ranks, while only numbers tell the records apart.
+	figuresMove := l.moves(from, to) > 0 && l.getsTraces(from)
+	return keeps(from) && !figuresMove
+}
+
+// getsProse reports whether a document gets the words that only one stored text has, whatever its figures.
+// That says nothing in a load where many records differ only in their numbers.
+func (l *Load) getsProse(from, to string) bool {
+	digest := l.changes[from].Before.ProseDigest
+	return l.census().isTelling && l.census().holders[string(digest)] == 1 && bytes.Equal(digest, l.changes[to].After.ProseDigest)
+}
+
+// A census is what is known of all the documents together.
+type census struct {
+	// holders counts the stored texts by their ProseDigest.
+	holders   map[string]int
+	isTelling bool
+	// takers has the ids that name each id.
+	takers map[string][]string
+}
+
+func (l *Load) census() *census {
+	if l.counted != nil {
+		return l.counted
+	}
+	p, known := &census{holders: map[string]int{}, takers: map[string][]string{}}, 0
+	for id, c := range l.changes {
+		digest := c.Before.ProseDigest
+		isCounted := c.IsUnread && slices.ContainsFunc(c.Givers, func(giver string) bool { // a retracted text stays at each id that it had
+			return l.changes[giver].IsUnread && bytes.Equal(digest, l.changes[giver].Before.ProseDigest)
+		})
+		if len(digest) > 0 && !isCounted {
+			p.holders[string(digest)]++
+			known++
+		}
+		for _, giver := range c.Givers {
+			p.takers[giver] = append(p.takers[giver], id)
+		}
+	}
+	p.isTelling, l.counted = 3*len(p.holders) > 2*known, p
+	return p
+}
