@@ -247,7 +247,7 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 	// A name passes on its earlier ids before another file brings its own.
 	for _, refilled := range []bool{true, false} {
 		for _, carry := range plan.Moves {
-			if refilled != carry.Vacated {
+			if refilled != carry.Vacated && (placed || !carry.Joins) {
 				add("doc:", carry, placed || l.input.tree.Serves(carry.To))
 			}
 		}

@@ -1,50 +1,33 @@
 package tree
 
 import (
+	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"time"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
 )
 
-// An old edition of a file may turn up under a name that no file has, as when an archive is unpacked. The text that
-// has left the file since then brings it what it would bring that file. It takes nothing from the file itself.
+// Text that has gone from one file to another lives there. An old edition of the first file may bring it to any id, as
+// when an archive is unpacked. That id then gets what the text would bring the first file, and nothing of that file's own.
 
 // A Dater says when an import last saw text go from one file to another.
 type Dater func(context.Context, Move) (time.Time, error)
 
-// A departure is some text that has gone from one file to another.
-type departure struct {
-	Move
-	passages fingerprint.Passages
-}
-
-// matchOldEditions links each new file that is an edition from before a departure to the places of that text.
+// matchOldEditions links each arrival that is an edition from before a departure to the places of that text.
 func (m *matcher) matchOldEditions(ctx context.Context, dateOf Dater) error {
-	isNew := map[string]bool{}
-	for _, id := range m.newTexts() {
-		if isVacant(m.stored[id]) {
-			isNew[id] = true
-		}
-	}
-	if len(isNew) == 0 {
+	if len(m.arrivals()) == 0 {
 		return nil
 	}
-	departures := m.indexDepartures()
+	x := m.findDepartures()
 	for _, f := range m.Files {
-		if !isNew[f.ID] {
-			continue
-		}
-		for _, d := range m.undoneBy(f.ID, departures) {
+		for _, d := range x.undoneBy(f.ID) {
 			date, err := dateOf(ctx, d.Move)
 			if err != nil {
 				return err
 			}
-			if f.Modified.Before(date) {
-				m.linkOldEdition(f.ID, d, date)
+			if f.Modified.Before(date) || x.isOldByText(f.ID, d) {
+				m.linkOldEdition(f.ID, d, cmp.Or(date.UTC(), f.Modified))
 			}
 		}
 	}
@@ -52,7 +35,11 @@ func (m *matcher) matchOldEditions(ctx context.Context, dateOf Dater) error {
 }
 
 func (m *matcher) linkOldEdition(id string, d departure, date time.Time) {
-	for _, from := range m.placesOf(d.passages, m.stored[d.From]) {
+	places := m.placesOf(d.passages, m.stored[d.From])
+	if m.linked[d.Move] != nil {
+		places = append(places, d.To)
+	}
+	for _, from := range besides(id, places) {
 		l := m.link(from, id, left)
 		l.passages = l.passages.Union(d.passages.Among(m.had(from).all))
 		if len(m.keptBy(l, d.passages)) > 0 && date.After(l.predates) {
@@ -61,46 +48,13 @@ func (m *matcher) linkOldEdition(id string, d departure, date time.Time) {
 	}
 }
 
-// indexDepartures returns them by sentence. It leaves out boilerplate.
-func (m *matcher) indexDepartures() map[uint32][]*departure {
-	index := map[uint32][]*departure{}
-	for _, id := range slices.Sorted(maps.Keys(m.stored)) {
-		for _, t := range m.stored[id].GetTransfers() {
-			d := &departure{Move{id, t.GetTo()}, m.departedIn(id, t)}
-			for _, hash := range d.passages {
-				if !m.common[hash] {
-					index[hash] = append(index[hash], d)
-				}
-			}
-		}
-	}
-	return index
-}
-
-// departedIn returns the sentences of a transfer that were cut out of the giver, and not just copied or moved with it.
-func (m *matcher) departedIn(id string, t *picketv1.Transfer) fingerprint.Passages {
-	doc := m.stored[id]
-	if t.GetTo() == "" || m.isPartlyKnown(id) && (!t.GetLeft() || t.GetTo() == doc.GetMovedTo()) {
-		return nil
-	}
-	stayed := m.had(id).all
-	for _, back := range m.stored[t.GetTo()].GetTransfers() {
-		if back.GetTo() == id && back.GetLeft() && t.GetLeft() { // the giver may be stale, and closed for that
-			stayed = stayed.Without(back.GetPassages())
-		}
-	}
-	return fingerprint.Passages(t.GetPassages()).Without(stayed)
-}
-
-// undoneBy returns what a file has of the departures from the documents of which it is an edition.
-// Text that has been under its name before is left to that name's own history.
-func (m *matcher) undoneBy(id string, index map[uint32][]*departure) (undone []departure) {
-	seen := map[*departure]bool{}
-	gained := m.has(id).Without(m.had(id).all).Without(cutFrom(m.stored[id])).Without(givenBy(m.stored[id]))
+// undoneBy returns what a file gains of the departures from the documents of which it is an edition.
+func (x *departures) undoneBy(id string) (undone []departure) {
+	seen, gained := map[*departure]bool{}, x.gainedAt(id)
 	for _, hash := range gained {
-		for _, d := range index[hash] {
-			if !seen[d] && m.isEdition(id, d) && !m.areForms(id, d) {
-				undone = append(undone, departure{d.Move, gained.Among(d.passages)})
+		for _, d := range x.bySentence[hash] {
+			if !seen[d] && d.To != id && !x.hasKept(id, d) && x.isEdition(id, d) && !x.areForms(id, d) {
+				undone = append(undone, departure{d.Move, gained.Among(d.passages), d.isOutright})
 			}
 			seen[d] = true
 		}
@@ -108,23 +62,108 @@ func (m *matcher) undoneBy(id string, index map[uint32][]*departure) (undone []d
 	return undone
 }
 
+// gainedAt leaves out the text that matchReturningText follows, and what a deleted file is back with.
+func (m *matcher) gainedAt(id string) fingerprint.Passages {
+	doc := m.stored[id]
+	switch {
+	case !m.hasText(id):
+		return nil
+	case wasMovedOutright(doc):
+		return m.has(id)
+	case m.isUnchanged(id):
+		return nil
+	case len(m.files[id].succeeds) > 0:
+		return m.has(id).Without(m.had(id).all)
+	}
+	return m.has(id).Without(m.had(id).all).Without(cutFrom(doc)).Without(givenBy(doc))
+}
+
+// hasKept reports whether a renamed file just goes on having some departed text, as open or closed as it was. It doesn't
+// if it is the giver's last version, nor if it takes another file's place, and grants, with text whose home is elsewhere.
+func (x *departures) hasKept(id string, d *departure) bool {
+	former := x.formerName(id)
+	if former == "" || former == d.From && x.hasText(former) && x.takenBack[former].Count(d.passages) == 0 {
+		return false
+	}
+	return isVacant(x.stored[id]) || !x.isPasted(d) && x.takenBack[former].Count(d.passages) == 0
+}
+
+// isPasted reports whether text was cut out of a file and pasted into one that is no edition of it.
+func (m *matcher) isPasted(d *departure) bool {
+	taker := m.lastName(d.To)
+	return d.isOutright && !m.hasMostOf(taker, m.had(taker).all, m.had(d.From).all.Without(d.passages))
+}
+
+// isOldByText reports whether a file is an old edition whatever its date: it has most of the giver and nothing of its
+// own. Unless the text was cut and pasted into an unlike file, there must be no edition that it could be a copy of.
+func (x *departures) isOldByText(id string, d departure) bool {
+	giver := x.had(d.From).all.Without(d.passages)
+	if len(x.ownText(x.has(id), d.From)) > 0 || !x.hasMostOf(id, x.has(id).Without(d.passages), giver) {
+		return false
+	}
+	mayBeOriginal := func(other string) bool {
+		had := x.had(other).all
+		return !isVacant(x.stored[other]) && had.Count(d.passages) == len(d.passages) &&
+			(other == d.From || x.takenBack[other].Count(d.passages) == 0) && x.hasMostOf(id, had.Without(d.passages), giver)
+	}
+	if isPasted := x.isPasted(&d); isPasted || mayBeOriginal(x.lastName(d.To)) {
+		return isPasted
+	}
+	for other := range x.stored {
+		if mayBeOriginal(other) {
+			return false
+		}
+	}
+	return true
+}
+
+// ownText returns those of some sentences that a document is not known to have ever had, there or under a later name.
+func (m *matcher) ownText(text fingerprint.Passages, id string) fingerprint.Passages {
+	for _, name := range m.namesOf(id) {
+		text = text.Without(m.had(name).all).Without(cutFrom(m.stored[name])).Without(givenBy(m.stored[name]))
+	}
+	return text
+}
+
+// hasMostOf reports whether some text of a file is a copy of most of another text.
+func (m *matcher) hasMostOf(id string, text, other fingerprint.Passages) bool {
+	shared := text.Among(other)
+	o := overlap{old: len(other), new: len(text), shared: len(shared)}
+	if m.hasText(id) {
+		o.twice = m.countedTwice(id, shared)
+	}
+	return len(shared) > 0 && o.isCopy()
+}
+
 // isEdition reports whether a file, apart from the departed text, has most of the giver, or is mostly what that once had.
 func (m *matcher) isEdition(id string, d *departure) bool {
-	doc, now, rest := m.stored[d.From], m.had(d.From).all, m.has(id).Without(d.passages)
-	shared, ever := rest.Among(now), rest.Among(now.Union(cutFrom(doc)).Union(givenBy(doc)))
-	o := overlap{old: len(now), new: len(rest), shared: len(shared), twice: m.countedTwice(id, shared)}
-	return len(shared) > 0 && o.isCopy() || len(ever) > 0 && 3*len(ever) >= 2*len(rest)
+	if d.isOutright && m.hasMostOf(id, m.has(id), m.had(d.From).all) { // the giver may have taken all of the text back
+		return true
+	}
+	rest := m.has(id).Without(d.passages)
+	return m.hasMostOf(id, rest, m.had(d.From).all.Without(d.passages)) || len(rest) > 0 && 3*len(m.ownText(rest, d.From)) <= len(rest)
 }
 
-// areForms reports whether a file and the taker were both made from the giver, as from a template: the taker has
-// half of what the giver still has, and the file has text that neither is known to have had.
+// areForms reports whether a file and the taker were both made from the giver, as from a template. The file is filled
+// in: it has text that neither is known to have had, and not just one for one in place of sentences that both have.
+// The taker has half of the giver, and is filled in too, or else is a blank that was copied before the giver was reworded.
 func (m *matcher) areForms(id string, d *departure) bool {
-	doc, now, taker := m.stored[d.From], m.had(d.From).all, m.had(d.To).all.Without(d.passages)
-	own, shared := m.has(id).Without(now).Without(cutFrom(doc)).Without(givenBy(doc)).Without(taker), taker.Among(now)
+	now, taker := m.had(d.From).all, m.had(d.To).all.Without(d.passages)
+	own, shared := m.ownText(m.has(id), d.From).Without(taker), taker.Among(now)
 	o := overlap{old: len(now), new: len(taker), shared: len(shared), twice: m.countedTwice(id, shared)}
-	return !m.isPartlyKnown(d.From) && len(own) > 0 && len(shared) > 0 && o.isTelling() && o.hasHalf()
+	isFilledIn := len(own) > 0 && len(own) != len(shared.Without(m.has(id)))
+	return !m.isPartlyKnown(d.From) && isFilledIn && len(shared) > 0 && o.isTelling() && o.hasHalf() &&
+		(len(m.ownText(taker, d.From)) > 0 || !d.isOutright && len(shared) < len(now))
 }
 
-func (m *matcher) isPartlyKnown(id string) bool {
-	return m.unread[id] || isVacant(m.stored[id]) && m.isSampled(id)
+// undoesMove reports whether a file is back at an id from which it was moved, while a link's giver keeps it.
+// A later edition is not, and nor is a blank form.
+func (m *matcher) undoesMove(l *link) bool {
+	doc := m.stored[l.To]
+	if !m.hasText(l.To) || !wasMovedOutright(doc) || len(m.files[l.To].succeeds) > 0 || l.From != m.lastName(l.To) {
+		return false
+	}
+	kept := m.keptBy(l, m.has(l.To))
+	return 2*len(kept) > len(m.has(l.To)) && m.twins[m.files[l.To].sketch] < manyFiles &&
+		(m.isUnchanged(l.To) || !m.hasText(l.From) || !m.files[l.To].modified.After(m.files[l.From].modified))
 }

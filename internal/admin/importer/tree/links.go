@@ -54,8 +54,25 @@ func (m *matcher) link(from, to string, b bond) *link {
 }
 
 func (m *matcher) move(from, to string) {
+	if f := m.files[to]; f != nil {
+		f.succeeds = append(f.succeeds, from)
+	}
 	m.link(from, to, derives|left|succeeds)
 	m.movedTo[from] = cmp.Or(m.movedTo[from], to)
+}
+
+// formerName returns the document whose file an arrival is, unchanged, or "" if there is none.
+func (m *matcher) formerName(id string) string {
+	if !m.hasText(id) {
+		return ""
+	}
+	for _, from := range m.files[id].succeeds {
+		doc := m.stored[from]
+		if (!isVacant(doc) || doc.GetMovedTo() == id && isVacant(m.stored[id])) && m.files[id].sketch == sketchOf(doc) {
+			return from
+		}
+	}
+	return ""
 }
 
 // takePart links a document to an arrival that is made from text which it has lost.
@@ -107,10 +124,17 @@ func (m *matcher) derive(plan *Plan) error {
 func (m *matcher) carryOf(l *link) Carry {
 	c := Carry{Move: l.Move, Exact: m.isExact(l), Vacated: m.HasLeft(l.From), Succeeds: l.is(succeeds)}
 	c.Regains, c.Predates = m.regains(l), l.predates
+	c.Joins = !c.Exact && c.Vacated && m.joins(l.Move)
 	if c.Succeeds && !c.Vacated && m.hasText(l.From) {
 		c.RefilledAfter = m.stored[l.From].GetVersion()
 	}
 	return c
+}
+
+// joins reports whether text goes to a new id that another document's file is only renamed to.
+func (m *matcher) joins(move Move) bool {
+	former := m.formerName(move.To)
+	return m.stored[move.To] == nil && former != "" && former != move.From
 }
 
 // transferOf returns nil for a rename, whose withdrawal says all. Over another file, a transfer would reach that one.
@@ -123,7 +147,28 @@ func (m *matcher) transferOf(l *link) *picketv1.Transfer {
 	if l.is(derives) {
 		passages = passages.Union(m.has(l.To).Among(m.had(l.From).all))
 	}
-	return &picketv1.Transfer{From: l.From, To: l.To, Passages: passages, Left: l.is(left)}
+	return &picketv1.Transfer{From: l.From, To: l.To, Passages: passages, Left: l.is(left), Outright: m.isOutright(l, passages)}
+}
+
+// isOutright reports whether most of a link's sentences that leave the giver's id are new to the taker under any name.
+func (m *matcher) isOutright(l *link, passages fingerprint.Passages) bool {
+	if !m.hasText(l.To) {
+		return false
+	}
+	gone := passages.Without(m.has(l.From))
+	if !isVacant(m.stored[l.From]) {
+		gone = gone.Among(m.had(l.From).all)
+	}
+	moved := gone
+	if !isVacant(m.stored[l.To]) {
+		moved = moved.Without(m.had(l.To).all)
+	}
+	for _, from := range m.files[l.To].succeeds {
+		if from != l.From {
+			moved = moved.Without(m.had(from).all)
+		}
+	}
+	return 2*len(moved) > len(gone)
 }
 
 // isMovedFrom says which list of a file's put names the giver. One that is wholly retracted needs to pass on no

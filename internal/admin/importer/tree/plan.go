@@ -64,7 +64,9 @@ type Carry struct {
 	Vacated bool
 	// Succeeds says that the old id's document is withdrawn in favour of the new one.
 	Succeeds bool
-	// Regains says that the new id gains text which was cut out of it, and which the old id's file keeps.
+	// Joins says that the new id is that of a third file, which is only renamed and so has a place of its own.
+	Joins bool
+	// Regains says that the new id gains text which was cut out of it or moved away, and which the old id's file keeps.
 	Regains bool
 	// Predates, unless it is zero, says that the new id is an earlier edition of a file which lost text then, and that the
 	// old id's file keeps that text.

@@ -54,7 +54,7 @@ func (t *Tree) Changes(plan *Plan) map[string]*Changes {
 		}
 	}
 	for _, transfer := range plan.Transfers {
-		if from := transfer.GetFrom(); transfer.GetLeft() {
+		if from := transfer.GetFrom(); transfer.GetLeft() || transfer.GetOutright() {
 			of(from).Replaced = append(of(from).Replaced, Move{from, transfer.GetTo()}.Digest())
 		}
 	}

@@ -96,6 +96,9 @@ func (m *matcher) finishTransfers(gained map[string]fingerprint.Passages) {
 	for _, from := range slices.Sorted(maps.Keys(m.stored)) {
 		for _, transfer := range m.stored[from].GetTransfers() {
 			to := transfer.GetTo()
+			if transfer.GetLeft() && m.joins(Move{from, to}) {
+				m.link(from, to, left)
+			}
 			if gained[to] == nil {
 				continue
 			}
@@ -191,15 +194,18 @@ func (m *matcher) matchReturningText() {
 }
 
 // regains reports whether a link brings a file sentences that were cut out of it, and that the giver's file keeps.
-// What a file had when it was moved or deleted was not cut out of it.
+// What a file had when it was deleted was not cut out of it.
 func (m *matcher) regains(l *link) bool {
 	doc := m.stored[l.To]
+	if m.undoesMove(l) {
+		return true
+	}
 	if !m.hasText(l.To) || m.isUnchanged(l.To) || len(doc.GetTransfers()) == 0 {
 		return false
 	}
 	gained := m.keptBy(l, m.has(l.To).Without(m.had(l.To).all))
 	return slices.ContainsFunc(doc.GetTransfers(), func(t *picketv1.Transfer) bool {
-		isWhole := isVacant(doc) && t.GetTo() == doc.GetMovedTo() && m.isSampled(l.To) // had knows only part of it
+		isWhole := isVacant(doc) && m.isSampled(l.To) && (t.GetTo() == doc.GetMovedTo() || !isCutOut(doc, t)) // had knows only part of it
 		return !isWhole && gained.Count(t.GetPassages()) > 0
 	})
 }

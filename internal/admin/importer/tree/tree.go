@@ -18,6 +18,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/source"
@@ -80,7 +81,10 @@ type scope struct {
 }
 
 type file struct {
-	path string
+	path     string
+	modified time.Time
+	// succeeds is the documents that the plan finds it to have taken over from.
+	succeeds []string
 	// The rest is set by Note, unless the file has no text.
 	chunks   int
 	sketch   fingerprint.Sketch
@@ -151,7 +155,7 @@ func (t *Tree) add(ctx context.Context, p place) error {
 			return err
 		}
 		if f.ID = t.idOf(filepath.Join(p.real, below)); t.files[f.ID] == nil {
-			t.files[f.ID], t.Files = &file{path: f.Path}, append(t.Files, f)
+			t.files[f.ID], t.Files = &file{path: f.Path, modified: f.Modified}, append(t.Files, f)
 		}
 	}
 	for _, name := range others {
