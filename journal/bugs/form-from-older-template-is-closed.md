@@ -8,5 +8,5 @@
 - **Not chosen.** Counting only text that arrives as it leaves would miss a move that is made over two nights. Passing over every
   taker that is a copy would serve the uncut edition of a file whose full text was kept in a closed folder.
 - **Test.** `TestAFormFromAnOlderTemplateIsNoOldEditionOfIt`, with the editions that stay closed.
-- **Cost.** If the closed file is a copy of the open one, an old edition with a sentence that no import has seen passes for a form, and is served.
+- **Cost.** If the closed file is an edited copy of the open one, an old edition with an added sentence that no import has seen passes for a form, and is served.
 - **Left.** A blank copy of the old template is still closed. So is a form, if more than half of the template is new.

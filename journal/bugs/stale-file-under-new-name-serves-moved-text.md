@@ -12,4 +12,4 @@
 - **Tests.** `stale_editions_test.go`, with the copies, drafts and moves that stay served.
 - **Cost.** A copy that keeps its date (`cp -p`) of an old edition which is still in service is closed too, and so is one that an import has missed before it turns up under another name. If the time of a move is forgotten,
   or an earlier release saw it, the date of the root's newest file stands in, so a later draft that has the text may be closed.
-- **Left.** An old edition with today's date is an ordinary copy. So is the copy of a file that has moved whole.
+- **Left.** The copy of a file that has moved whole is an ordinary copy. For an edition with today's date, see [the rule for old editions](../old-editions.md).

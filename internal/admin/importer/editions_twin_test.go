@@ -270,3 +270,20 @@ func TestHonestNightsWithOldTextCloseNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestARenamedFileTakesTheWallOfACopyThatIsDeletedThatDay(t *testing.T) {
+	s, text := newSite(t), paragraphs("o", 6)
+	s.write(editionGiver, text...)
+	s.write("intranet/a.md", append([]string{"a"}, text...)...)
+	s.write(oldEdition, append([]string{"b"}, text...)...)
+	s.load("intranet")
+	s.relate("doc:"+oldEdition, "blocked", "user:eve")
+	s.remove(oldEdition)
+	s.move(editionGiver, "intranet/guide.md")
+	s.loadInSteps(func() {
+		if s.live()["intranet/guide.md"] != nil {
+			require.Contains(t, s.rows(), "doc:intranet/guide.md,blocked,user:eve")
+		}
+	}, "intranet")
+	require.Contains(t, s.live(), "intranet/guide.md")
+}
