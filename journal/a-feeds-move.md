@@ -35,6 +35,7 @@ If a load also replaces the old id, the new id may have the text from before or 
 
 A move that was named before passes on more only if the new id gains text of the old id's own givers. Otherwise a footer that
 is added to all documents would run down every old shift. A shift in a feed's very first load can't be told from a chain.
+New figures in every sentence are no move either, if [the other words stay at their ids](bugs/repeated-shift-spreads-wall-night-by-night.md).
 
 ## Which walls leave with a shifted text
 

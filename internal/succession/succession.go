@@ -49,6 +49,8 @@ type Change struct {
 	Namings map[string]Naming
 	// FirstID is the stored document's, if that has ever moved.
 	FirstID string
+	// Leftover is the stored document's.
+	Leftover Leftover
 }
 
 // Gains returns the sentences that are new to the document.

@@ -7,9 +7,7 @@
   `DescribeDocuments` reports the moves that were named early, as `awaited`.
 - **Test.** `TestMergesInAnyOrderCloseJustTheIDsThatHaveClosedText`.
 - **Cost.** An import with moves describes their new ids once more. Between the two imports nothing says whose the text is, so c serves it.
-- **Left.** If b is shifted to c, and a to b on a later night, c is closed for a footer that it always shared with a. Passing over a taker that has
-  b's old text and only part of its new was tried, and leaks: `TestAShiftOverTwoNightsClosesAnIDThatTookOneSentenceEarly`.
-  The two differ only in c's earlier sentences, which the importer can't read. A fix needs the put that names a move to record what it gains.
+- **Then** [a shared footer closed an id](shift-over-two-nights-closes-id-with-shared-footer.md).
 
 ## A new id that its feed files in an open folder
 

@@ -48,7 +48,7 @@ func (l *loader) findBelated(
 				return !texts[to].mayKeep(moves[i])
 			})...)
 		}
-		for _, to := range takers {
+		for _, to := range withoutLeftovers(takers, r.Move, texts, ever) {
 			if move := (tree.Move{From: r.From, To: to}); to != r.From && !known[move] {
 				isStored := stored[r.From] != nil
 				known[move], belated = true, append(belated, renumbering{
@@ -59,6 +59,25 @@ func (l *loader) findBelated(
 		}
 	}
 	return belated, err
+}
+
+// withoutLeftovers drops the takers whose share in a move's text is older than the only link by which it could have come.
+func withoutLeftovers(takers []string, move tree.Move, texts map[string]textChange, next map[string][]string) []string {
+	if len(takers) == 0 {
+		return nil
+	}
+	givers := map[string][]string{}
+	for _, from := range postorder([]string{move.To}, next) {
+		for _, to := range next[from] {
+			givers[to] = append(givers[to], from)
+		}
+	}
+	origin, via := texts[move.From], texts[move.To]
+	brought := via.Gains().Union(origin.Before.Passages).Union(origin.After.Passages.Among(via.After.Passages))
+	return slices.DeleteFunc(takers, func(to string) bool {
+		from := slices.Compact(slices.Clone(givers[to]))
+		return len(from) == 1 && !origin.isUnreachable && texts[to].SharesOnlyLeftover(from[0], brought)
+	})
 }
 
 // lateMoves returns the text of each move, or none if no other document can have it.

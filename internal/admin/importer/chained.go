@@ -110,6 +110,7 @@ func (l *loader) textChanges(ctx context.Context, ids map[string]bool) (map[stri
 		text := texts[id]
 		text.Givers = slices.Concat(l.input.giversOf(id), l.unnamed[id])
 		text.FirstID, text.Namings = records[id].GetFirstId(), map[string]succession.Naming{}
+		text.Leftover = succession.Leftover{Giver: records[id].GetReplacedBy(), Passages: records[id].GetKeptPassages()}
 		for _, from := range text.Givers {
 			if slices.Contains(nextIDs(records[from]), id) {
 				text.Namings[from] = succession.Present

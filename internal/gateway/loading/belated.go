@@ -72,6 +72,9 @@ func (l *load) takersOfGains(ctx context.Context, tracer *versions.Tracer) (take
 	return slices.DeleteFunc(takers, func(to string) bool {
 		text := read.changes[to].Before.Passages
 		has := gains.Count(text)
+		if read.changes[to].SharesOnlyLeftover(id, brought) {
+			return true
+		}
 		return !read.TakesNext(id, to) || has == 0 || !isPresent[to] && (2*has <= len(gains) || !move.Reaches(text))
 	}), err
 }

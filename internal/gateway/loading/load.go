@@ -75,6 +75,7 @@ func (l *load) plan(ctx context.Context) (step, error) {
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_OUTDATED), nil
 	}
+	l.noteLeftovers(ctx)
 	written := l.write()
 	err := l.findEarlierTakers(ctx, &written)
 	return written, err

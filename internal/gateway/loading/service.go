@@ -120,6 +120,7 @@ func (s Service) DescribeDocuments(
 		}
 		if req.GetWholeSketches() {
 			doc.WordsDigest, doc.ProseDigest = v.TextDigest, v.ProseDigest
+			doc.ReplacedBy, doc.KeptPassages = v.ReplacedBy, v.KeptPassages
 		}
 		doc.HasRetractions, doc.RetractedSketch, doc.Unread = keys.HasRetractions(v), v.RetractedSketch, unread[id]
 		for _, t := range v.Transfers {

@@ -156,6 +156,7 @@ func (s Service) readTexts(ctx context.Context, docs map[string]*picketv1.Docume
 					}
 					change.Before, change.IsUnread = succession.TextOf(old), err != nil || len(v.RetractedChunks) > 0
 				}
+				change.Leftover = succession.Leftover{Giver: v.ReplacedBy, Passages: v.KeptPassages}
 				change.Before.ProseDigest = v.ProseDigest // as the importer has it
 				if change.Before.Digest = v.Digest; change.IsUnread {
 					change.Before.Words, change.Before.WordsDigest = nil, v.TextDigest
