@@ -1,5 +1,5 @@
-"""A feed shifted its ids once, and goes on naming the same moved_from. Three records then get a wall. Each night only
-the figures change, and no record moves. The walls creep to the neighbours. CONTROL=1 names moved_from only once.
+"""A feed repeats an old shift, omits its retracted records, and changes a word in the others. The record after each
+retracted one is held back. CONTROL=1 names moved_from only once.
 """
 
 import json
@@ -19,6 +19,10 @@ def load(names, day, shifted):
         n = NAMES.index(name)
         text = f"The claim of {name} for water damage has been open for {day + 7 * n + 3} days."
         text += f" Its reserve now stands at {1000 + 313 * n + 10 * day} euros."
+        text += f" {name} reported a burst pipe in the cellar of the house."
+        if day > 1 and i in CLOSED:
+            continue
+        text += " The claim is with the " + ("adjuster." if day > 1 else "clerk.")
         docs.append(doc(f"r{i}", text, moved_from=[f"r{i - 1}"] if shifted and i else []))
     c.cli("import", "--source", "feed", write("feed.jsonl", "".join(json.dumps(d) + "\n" for d in docs)))
 
@@ -33,7 +37,8 @@ load(NAMES[1:], 0, False)
 load(NAMES, 0, True)
 repeats = not os.environ.get("CONTROL")
 load(NAMES, 1, repeats)
-c.perms(*[add(f"doc:r{i}", "blocked", "user:ana") for i in CLOSED])
+for i in CLOSED:
+    c.cli("retract", f"r{i}")
 say("at once:", hidden("ana"))
 for day in range(2, 9):
     load(NAMES, day, repeats)
