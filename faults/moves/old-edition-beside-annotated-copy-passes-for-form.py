@@ -1,5 +1,5 @@
-"""A paragraph moves from the open handbook to legal's file. The old handbook is unpacked into restored/, and closed.
-Then it is moved over the handbook, and the paragraph is served. CONTROL=1 unpacks it straight over the handbook.
+"""A handbook is redacted, and its full text is kept in legal/ with a note. An older edition with a line that no import
+has seen is unpacked. The two pass for forms, and it is served. CONTROL=1 leaves out that line.
 """
 
 import os
@@ -21,29 +21,17 @@ def load():
     say(c.cli("import", "--folders", ROOT + "/open", ROOT + "/legal", check=False).text)
 
 
-def move_secret():
-    write("open/handbook.md", TEXT)
-    write("legal/advice.md", OWN + SECRET)
-
-
-def unpack(name):
-    os.utime(write(name, TEXT + SECRET), (1_700_000_000,) * 2)
-
-
 write("open/stays.md", "The canteen opens at noon on every working day.\n")
 write("open/handbook.md", TEXT + SECRET)
 write("legal/advice.md", OWN)
 c.perms(add("folder:open", "viewer", "user:ana"), add("folder:legal", "viewer", "user:ben"))
 load()
-move_secret()
+write("legal/handbook-full.md", OWN + TEXT + SECRET)
+write("open/handbook.md", TEXT)
 load()
-if CONTROL:
-    unpack("open/handbook.md")
-else:
-    unpack("open/restored/handbook.md")
-    load()
-    say("ana reads it in restored/:", c.sees("ana", "open/restored/handbook.md"))
-    os.rename(ROOT + "/open/restored/handbook.md", ROOT + "/open/handbook.md")
+name = "open/restored/handbook.md"
+old = TEXT if CONTROL else TEXT + "This edition was approved by the board in March.\n\n"
+os.utime(write(name, old + SECRET), (1_700_000_000,) * 2)
 load()
-seen = "Quillon" in str(c.get("ana", "open/handbook.md"))
-finish(seen, f"ana reads counsel's advice in the handbook: {seen}")
+seen = "Quillon" in str(c.get("ana", name))
+finish(seen, f"ana reads counsel's advice in {name}: {seen}")
