@@ -82,7 +82,8 @@ type writer struct {
 	heldMoves []heldMove
 	shed      map[string]bool
 	// groups caches the groups that a group is directly a member of.
-	groups map[string][]string
+	groups  map[string][]string
+	members memberCache
 	// unknown are the names that a restriction found unseen. A grant in the request can vouch for the unproven.
 	unknown, unproven []string
 	details           picketv1.WritePermissionsResponse
