@@ -213,5 +213,7 @@ func TestACatchUpAfterWritesRecoversTheVersionsThatTheyDontBearOn(t *testing.T) 
 	assert.NotNil(t, s.get("ana", "shelf/none/giver.md"))
 	assert.Nil(t, s.get("ana", "shelf/wall/giver.md"))
 	s.retract(append(unkept, "shelf/retract/giver.md")...)
+	picketFails(t, `left out: "doc:shelf/none.md parent folder:shelf";`, "catch-up", "--dir", c.Dir, old)
+	s.permit("doc:shelf/none.md parent folder:shelf")
 	mustRun(t, "catch-up", "--dir", c.Dir, old)
 }

@@ -39,8 +39,11 @@ func TestAStaleFileIsKnownAfterARestoreAndACatchUp(t *testing.T) {
 			require.ErrorContains(t, sync(t, c, "sun", "--dry-run"), "--as-of")
 			if edited {
 				mustRun(t, "grant", "--dir", c.Dir, "doc:claim", "viewer", "user:auditor")
+				picketFails(t, `but: these later writes would open access, and are left out: "group:claims member user:wed";`, "catch-up", "--dir", c.Dir, old)
+				mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
+			} else {
+				mustRun(t, "catch-up", "--dir", c.Dir, old)
 			}
-			mustRun(t, "catch-up", "--dir", c.Dir, old)
 			mustRun(t, "release", "--dir", c.Dir)
 			c.WaitReady()
 			s := open(t, c)

@@ -58,13 +58,13 @@ func catchUpCommand() *cobra.Command {
 		Long: `Reads the data directories of the old cluster's nodes, at or under each OLD, and applies what
 was restricted, held or purged after the backup. The old nodes must be stopped. It exits with 1
 if it can tell that part of their history is missing, or text that a legal hold has kept, or if it
-can't recover a newer version, membership or placement.`,
+can't recover a newer version or permission.`,
 		Args: cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, s *operator.Session, paths []string) error {
 		return backup.CatchUp(ctx, s, paths, allowUnrecovered)
 	})
 	cmd.Flags().BoolVar(&allowUnrecovered, "allow-unrecovered", false,
-		"only list the versions, memberships and placements that are newer than the backup and can't be recovered, and don't fail for them")
+		"only list the versions and permissions that are newer than the backup and can't be recovered, and don't fail for them")
 	return cmd
 }
 

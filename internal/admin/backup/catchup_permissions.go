@@ -167,6 +167,9 @@ func (c *catchUp) versionsCover(old *survivor) bool {
 }
 
 func (c *catchUp) copyPermissions(ctx context.Context, old *survivor) error {
+	if err := c.forgetLeftOut(ctx, old); err != nil {
+		return err
+	}
 	// From here on, no earlier survivor may be copied.
 	if err := c.noteCaughtUp(ctx, old); err != nil {
 		return err
@@ -225,6 +228,9 @@ func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *
 			}
 			return take(p)
 		})
+	}
+	if err := c.listLeftOut(ctx, old, plan); err != nil {
+		return 0, err
 	}
 	count, err := plan.run()
 	if err == nil {

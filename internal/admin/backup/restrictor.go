@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"slices"
-	"strconv"
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -174,9 +173,8 @@ func (r *restrictor) link(p pair, ours, theirs keys.Fact) error {
 func needsRepeating(f keys.Fact) bool { return isByHand(f) || f.Sources() == keys.DirectorySource }
 
 func (r *restrictor) noteUnkept(key []byte, f keys.Fact, kind unkeptKind) {
-	if row := f.Relationship(); !f.WallsOnly {
-		name := strconv.Quote(row.Object + " " + row.Relation + " " + row.Subject)
-		r.unkept = append(r.unkept, unkeptPermission{Kind: kind, Name: name, Key: bytes.Clone(key)})
+	if !f.WallsOnly {
+		r.unkept = append(r.unkept, unkeptPermission{Kind: kind, Name: quoteRow(f), Key: bytes.Clone(key)})
 	}
 }
 
