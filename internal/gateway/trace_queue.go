@@ -33,6 +33,9 @@ type traceQueue struct {
 	path string
 	// added has room for one signal.
 	added chan struct{}
+	// fileMu is held while the file is written. mu never is, since the disk may hang.
+	fileMu sync.Mutex
+	disk   durable.Watchdog
 
 	mu      sync.Mutex
 	waiting []queuedTrace
@@ -42,9 +45,17 @@ type traceQueue struct {
 	since int64
 	// retired counts the removed gateways that since allows for.
 	retired int
-	// saved counts the first of the waiting traces, which are all that the file has, unless it isStale.
+	// saved counts the first of the waiting traces, which are all that the file has after the running save, unless it isStale.
 	saved   int
 	isStale bool
+	// nextSave waits for its turn at the file, or is nil.
+	nextSave *traceSave
+}
+
+// A traceSave is one write of the file. err is set before ended is closed.
+type traceSave struct {
+	ended chan struct{}
+	err   error
 }
 
 type queuedTrace struct {
@@ -129,38 +140,71 @@ func (q *traceQueue) done(n int) {
 		return
 	}
 	if q.saved, q.isStale = max(0, q.saved-n), true; q.saved == 0 {
-		_ = q.saveLocked() // a trace that stays in the file is only written twice
+		q.beginSave() // a trace that stays in the file is only written twice
 	}
 }
 
 // save makes the queue outlast the process.
-func (q *traceQueue) save() error {
+func (q *traceQueue) save() error { return q.saveUnless(nil) }
+
+// saveUnless is save, but waits no longer once needless is closed.
+func (q *traceQueue) saveUnless(needless <-chan struct{}) error {
 	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.saveLocked()
+	save := q.beginSave()
+	q.mu.Unlock()
+	select {
+	case <-save.ended:
+		return save.err
+	case <-q.disk.Hung():
+		return durable.ErrHung
+	case <-needless:
+		return nil
+	}
 }
 
-func (q *traceQueue) saveLocked() (err error) {
-	encode := func(traces []queuedTrace) (data []byte) {
-		for _, t := range traces {
-			data = appendTraceRecord(data, t.trace)
-		}
-		return data
+// beginSave returns a save that has yet to look at the queue. It needs q.mu.
+func (q *traceQueue) beginSave() *traceSave {
+	if q.nextSave == nil {
+		q.nextSave = &traceSave{ended: make(chan struct{})}
+		go q.runSave(q.nextSave)
 	}
+	return q.nextSave
+}
+
+func (q *traceQueue) runSave(save *traceSave) {
+	defer close(save.ended)
+	q.fileMu.Lock()
+	defer q.fileMu.Unlock()
+	q.mu.Lock()
+	unsaved, isStale := q.waiting[q.saved:], q.isStale
+	if isStale {
+		unsaved = q.waiting
+	}
+	var records []byte
+	for _, t := range unsaved {
+		records = appendTraceRecord(records, t.trace)
+	}
+	q.nextSave, q.saved, q.isStale = nil, len(q.waiting), false
+	q.mu.Unlock()
+	if save.err = q.disk.Do(func() error { return q.writeFile(records, isStale) }); save.err != nil {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.isStale = true
+	}
+}
+
+func (q *traceQueue) writeFile(records []byte, anew bool) error {
 	switch dir := filepath.Dir(q.path); {
-	case q.isStale:
-		if len(q.waiting) == 0 {
+	case anew:
+		if len(records) == 0 {
 			_ = os.Truncate(q.path, 0) // this works on a full disk too
 		}
-		data := append([]byte(traceFileFormat), encode(q.waiting)...)
-		err = errors.Join(durable.MakeDir(dir), renameio.WriteFile(q.path, data, 0o600, renameio.WithTempDir(dir)), durable.SyncDir(dir))
-	case q.saved < len(q.waiting):
-		err = extendFile(q.path, encode(q.waiting[q.saved:]))
+		data := append([]byte(traceFileFormat), records...)
+		return errors.Join(durable.MakeDir(dir), renameio.WriteFile(q.path, data, 0o600, renameio.WithTempDir(dir)), durable.SyncDir(dir))
+	case len(records) > 0:
+		return extendFile(q.path, records)
 	}
-	if q.isStale = err != nil; !q.isStale {
-		q.saved = len(q.waiting)
-	}
-	return err
+	return nil
 }
 
 func extendFile(path string, tail []byte) error {

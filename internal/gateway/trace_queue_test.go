@@ -4,15 +4,57 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/wire"
 )
 
 func openTraces(dir string) *traceQueue {
 	q := &traceQueue{}
 	q.open(dir)
 	return q
+}
+
+// awaitSaves begins none itself.
+func (q *traceQueue) awaitSaves() {
+	q.fileMu.Lock()
+	q.mu.Lock()
+	next := q.nextSave
+	q.mu.Unlock()
+	if q.fileMu.Unlock(); next != nil {
+		<-next.ended
+	}
+}
+
+func TestTracesAreWrittenAndRetractionsAnsweredWhileTheDiskHangs(t *testing.T) {
+	w := &write{gateway: &gateway{}, command: &wire.Command{}}
+	q := &w.traces
+	q.open(t.TempDir())
+	require.NoError(t, os.Remove(q.path))
+	require.NoError(t, syscall.Mkfifo(q.path, 0o600))
+	answered := make(chan error, 1)
+	retract := func() { answered <- w.leaveTrace(&wire.Point{}, make([]byte, 2<<20)) }
+	go retract()
+	unread, err := os.Open(q.path) // this returns once the save has begun, which the pipe has no room for
+	require.NoError(t, err)
+	for _, then := range []func(){retract, func() {}} {
+		q.done(len(q.next(t.Context())))
+		require.NoError(t, <-answered)
+		var status wire.NodeStatus
+		q.report(&status)
+		require.False(t, status.OwesTraces)
+		go then()
+	}
+
+	q.add([]byte("owed"))
+	require.NoError(t, unread.Close())
+	require.NoError(t, q.save())
+	left, err := os.ReadFile(q.path)
+	require.NoError(t, err)
+	require.Equal(t, appendTraceRecord([]byte(traceFileFormat), []byte("owed")), left)
 }
 
 func TestSavedTracesOutlastTheProcessUntilTheyAreWritten(t *testing.T) {
@@ -32,6 +74,7 @@ func TestSavedTracesOutlastTheProcessUntilTheyAreWritten(t *testing.T) {
 				delete(owed, string(written.trace))
 			}
 			q.done(n)
+			q.awaitSaves()
 		default:
 			wasEmpty, has := len(q.waiting) == 0, map[string]bool{}
 			q = openTraces(dir)
@@ -52,6 +95,7 @@ func TestTheFileOfTracesIsEmptiedAfterASaveHasFailed(t *testing.T) {
 	require.Error(t, q.save())
 	require.NoError(t, os.WriteFile(q.path, []byte(traceFileFormat+"\x05tr"), 0o600)) // as a full disk leaves it
 	q.done(1)
+	q.awaitSaves()
 	left, err := os.ReadFile(q.path)
 	require.NoError(t, err)
 	require.Equal(t, traceFileFormat, string(left))

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/durable"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -16,24 +18,38 @@ import (
 const (
 	// tracePatience is how long a write waits for its trace. It must work while the permission store is down.
 	tracePatience = 100 * time.Millisecond
-	traceRetry    = 250 * time.Millisecond
+	// hungTracePatience is for when the disk hangs. That makes each write to a store take a second, and one may be ahead.
+	hungTracePatience = 3 * time.Second
+	traceRetry        = 250 * time.Millisecond
 )
 
-// leaveTrace takes a wire.VersionResult.Trace. It returns once that is in the permission store or on the gateway's disk.
+// leaveTrace takes a wire.VersionResult.Trace. It returns once that is in the permission store or on the gateway's disk,
+// or the disk has failed or hung.
 func (w *write) leaveTrace(at *wire.Point, rest []byte) error {
 	head, err := (&wire.RetractionTrace{At: at}).MarshalVT()
 	if err != nil {
 		return err
 	}
 	written := w.traces.add(append(head, rest...)) // two encoded messages read as one
-	if w.command.Stamp != nil {                    // or else the store has just failed to answer
+	isWrittenIn := func(patience time.Duration) bool {
+		if w.command.Stamp == nil { // the store has just failed to answer
+			return false
+		}
 		select {
 		case <-written:
-			return nil
-		case <-time.After(tracePatience):
+			return true
+		case <-time.After(patience):
+			return false
 		}
 	}
-	if err := w.traces.save(); err != nil {
+	if isWrittenIn(tracePatience) {
+		return nil
+	}
+	err = w.traces.saveUnless(written)
+	if errors.Is(err, durable.ErrHung) && isWrittenIn(hungTracePatience) {
+		return nil
+	}
+	if err != nil {
 		w.Log.Warn("the traces of retractions can't be saved, and are lost if the gateway stops", "cause", err)
 	}
 	return nil
@@ -53,6 +69,7 @@ func (g *gateway) noteRemovals() {
 
 // writeTraces tries each batch until the permission store has it.
 func (g *gateway) writeTraces(ctx context.Context) {
+	defer func() { _ = g.traces.save() }() // so that no write of the file outlasts the gateway
 	for batch := g.traces.next(ctx); batch != nil; batch = g.traces.next(ctx) {
 		w, raw := g.ownWrite(), &wire.RawWrite{}
 		w.store, w.command.Bulk = token.Permissions, false

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -13,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"larkmoor.example/picket/internal/durable"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	// readAttempts is how often the medium must fail a read before the file counts as damaged.
 	readAttempts = 3
 	// hangAfter is how long one operation may take before the disk counts as failing.
-	hangAfter = 10 * time.Second
+	hangAfter = durable.HangAfter
 )
 
 // A WatchedFS stands between Pebble and a disk that may be full or failing. Pebble
@@ -81,7 +82,7 @@ func isUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
 
-var errHung = fmt.Errorf("an operation has taken over %v", hangAfter)
+var errHung = durable.ErrHung
 
 // timed runs an operation, which counts as blocked from hangAfter until it ends.
 func (w *WatchedFS) timed(operation func() error) error {
