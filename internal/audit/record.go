@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -90,7 +91,7 @@ func (s *Service) Ready() error {
 	if c == nil {
 		return errNoTrail(*s.problem.Load())
 	}
-	if err := c.stream.Ready(); err != nil {
+	if err := cmp.Or(c.Hung(), c.stream.Ready()); err != nil {
 		return errNoTrail(err.Error())
 	}
 	return nil

@@ -78,11 +78,16 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	return status, nil
 }
 
+// isReady asks the trail afresh, so that a gateway that refuses reads for want of it never says yes.
+func (g *gateway) isReady() bool {
+	return g.health.Load().Ready && (g.audit == nil || g.audit.Ready() == nil)
+}
+
 func (g *gateway) readyz(w http.ResponseWriter, _ *http.Request) {
 	if g.Endpoint != nil {
 		w.Header().Set(header.Embeds, "1")
 	}
-	if g.health.Load().Ready {
+	if g.isReady() {
 		_, _ = w.Write([]byte("ready\n"))
 	} else { // it needs no credential, so it names no node
 		http.Error(w, "not ready: see picket status", http.StatusServiceUnavailable)
@@ -93,7 +98,7 @@ func (g *gateway) readyz(w http.ResponseWriter, _ *http.Request) {
 type healthChecker struct{ g *gateway }
 
 func (h healthChecker) Check(context.Context, *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
-	if h.g.health.Load().Ready {
+	if h.g.isReady() {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"larkmoor.example/picket/internal/durable"
 )
 
 const (
@@ -15,7 +18,10 @@ const (
 	defaultSegmentAge   = time.Hour
 )
 
-var errClosed = errors.New("the trail is closed")
+var (
+	errClosed = errors.New("the trail is closed")
+	errHung   = fmt.Errorf("its disk hangs: %w", durable.ErrHung)
+)
 
 // Options shape a Writer.
 type Options struct {
@@ -36,6 +42,7 @@ type Writer struct {
 	wake, stop  chan struct{}
 	ended, grew chan struct{}
 	file        *file // the flusher's
+	disk        durable.Watchdog
 
 	mu sync.Mutex
 	// waiting is the group that new entries join, or nil. head includes it.
@@ -111,7 +118,7 @@ func (w *Writer) nextSegment() *group {
 // error the entry may be in the trail, but its response must not be sent.
 func (w *Writer) Append(ctx context.Context, start int64, payload []byte) (uint64, error) {
 	w.mu.Lock()
-	if err := w.err; err != nil {
+	if err := cmp.Or(w.err, w.Hung()); err != nil {
 		w.mu.Unlock()
 		return 0, err
 	}
@@ -122,8 +129,20 @@ func (w *Writer) Append(ctx context.Context, start int64, payload []byte) (uint6
 	select {
 	case <-g.done:
 		return f.Number, g.err
+	case <-w.disk.Hung():
+		return 0, errHung
 	case <-ctx.Done():
 		return 0, ctx.Err()
+	}
+}
+
+// Hung returns an error for as long as a write hangs. The chain goes on if that write succeeds in the end.
+func (w *Writer) Hung() error {
+	select {
+	case <-w.disk.Hung():
+		return errHung
+	default:
+		return nil
 	}
 }
 
@@ -177,7 +196,7 @@ func (w *Writer) flush() bool {
 	if g == nil {
 		return true
 	}
-	g.err = w.write(g)
+	g.err = w.disk.Do(func() error { return w.write(g) })
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
