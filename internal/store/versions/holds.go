@@ -142,6 +142,9 @@ func (w *writer) release(r *wire.VersionCommand_Retention) {
 	for _, op := range w.scan(keys.KeptPrefix(r.Id)) {
 		if kept := w.kept(op.Key); kept != nil {
 			w.unlist(provisionalKey(op.Key))
+			if !w.protocol3 {
+				kept.Since = min(kept.Since, r.Minute) // a majority's clocks vouch for this one, but not for a hold's
+			}
 			w.keepFrom(r.Minute, r.Id, op.Key, kept)
 		}
 	}

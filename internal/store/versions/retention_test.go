@@ -17,12 +17,12 @@ func TestASweepDropsOnlyWhatIsDueAndNotHeld(t *testing.T) {
 	s, err := state.Open(disk.Disk{FS: vfs.NewMem(), Dir: "/", Log: slog.New(slog.DiscardHandler)}, 0)
 	require.NoError(t, err)
 	defer s.Close()
-	index := uint64(0)
+	index, protocol := uint64(0), uint32(0)
 	// apply returns the kept versions that the command dropped.
 	apply := func(c *wire.VersionCommand) (dropped []string) {
 		body, _ := c.MarshalVT()
 		command, _ := (&wire.Command{Body: body}).MarshalVT()
-		entry, _ := (&wire.LogEntry{Command: command}).MarshalVT()
+		entry, _ := (&wire.LogEntry{Command: command, Protocol: protocol}).MarshalVT()
 		index++
 		effect, err := s.Apply(Machine{}, &wire.EntryID{Term: 1, Index: index}, entry)
 		require.NoError(t, err)
@@ -58,4 +58,11 @@ func TestASweepDropsOnlyWhatIsDueAndNotHeld(t *testing.T) {
 	retain(&wire.VersionCommand_Retention{Id: "held", Minute: 35})
 	require.Empty(t, sweep(35))
 	require.Equal(t, []string{keys.CopyPrefix + "held"}, sweep(36))
+
+	keep("ahead", 1500)
+	retain(&wire.VersionCommand_Retention{Id: "ahead", Hold: &wire.HoldRecord{Reason: "matter"}})
+	protocol = wire.Protocol
+	retain(&wire.VersionCommand_Retention{Id: "ahead", Minute: 40})
+	require.Empty(t, sweep(40))
+	require.Equal(t, []string{keys.CopyPrefix + "ahead"}, sweep(41), "a copy that a fast clock dated")
 }
