@@ -20,6 +20,9 @@ type Client struct {
 	// that a fence must not wait behind.
 	quick []*quickLink
 	bulk  []*transport.Peer
+	// probes are connections that may stick without holding up anything: see deaf.go.
+	probes    []*transport.Peer
+	isProbing atomic.Bool
 	// reader is the replica that the next read asks first.
 	reader  atomic.Int32
 	witness Witness
@@ -38,11 +41,12 @@ type Client struct {
 	doubted bool // the leader has failed a write
 }
 
-// NewClient returns a client of the named replicas. dial is called twice for each, and may return one connection.
+// NewClient returns a client of the named replicas. dial is called three times for each, and may return one connection.
 func NewClient(voters []string, dial func(name string) *transport.Peer) *Client {
 	c := &Client{moved: make(chan struct{}), witness: Witness{changed: make(chan struct{}, 1)}}
 	for _, name := range voters {
 		c.quick, c.bulk = append(c.quick, &quickLink{Peer: dial(name)}), append(c.bulk, dial(name))
+		c.probes = append(c.probes, dial(name))
 	}
 	c.beginRound = c.sendRiders
 	c.reader.Store(rand.Int32N(int32(len(voters))))
@@ -54,6 +58,7 @@ func (c *Client) Close() {
 	for i := range c.quick {
 		c.quick[i].Close()
 		c.bulk[i].Close()
+		c.probes[i].Close()
 	}
 }
 

@@ -147,7 +147,7 @@ func (c *Client) offer(ctx context.Context, command []byte, ahead *Ahead) (*wire
 	}
 	watch := time.NewTicker(watchEvery)
 	defer watch.Stop()
-	for {
+	for sent := time.Now(); ; {
 		select {
 		case a := <-answered:
 			if transient(a.err) {
@@ -169,7 +169,9 @@ func (c *Client) offer(ctx context.Context, command []byte, ahead *Ahead) (*wire
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-watch.C:
-			c.askWhoLeads()
+			if c.askWhoLeads(); time.Since(sent) >= probeAfter {
+				c.suspect(leader, term)
+			}
 		}
 	}
 }

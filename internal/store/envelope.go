@@ -22,7 +22,7 @@ type peerCall struct {
 func (l *incarnation) Send(to int, m *wire.Envelope) {
 	encoded, err := m.MarshalVT()
 	isHeartbeat := replica.IsHeartbeat(m)
-	if err != nil || isHeartbeat && l.withholdsHeartbeat(to) {
+	if err != nil || isHeartbeat && l.withholdsHeartbeat(to) || len(m.Raft) > 0 && l.server.isGivingWay.Load() {
 		return
 	}
 	// A heartbeat overtakes the entries only while those are getting through. Otherwise it shares their fate.

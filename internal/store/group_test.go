@@ -73,11 +73,12 @@ type group struct {
 }
 
 type member struct {
-	addr  atomic.Value
-	dir   string
-	fs    vfs.FS
-	stop  func() error
-	ended func() bool
+	addr   atomic.Value
+	dir    string
+	fs     vfs.FS
+	stop   func() error
+	ended  func() bool
+	server *transport.Server
 }
 
 func newGroup(t testing.TB, replicas int, logKeep uint64) *group {
@@ -161,6 +162,7 @@ func (g *group) start(i int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	go func() { ended <- store.Run(ctx, config) }()
+	m.server = server
 	m.ended = func() bool { return len(ended) > 0 }
 	m.stop = func() error {
 		defer server.Close()

@@ -13,6 +13,8 @@ const (
 	MethodGet      Method = 5 // GetRequest, GetResponse
 	MethodEnvelope Method = 6 // Envelope, one-way between replicas
 	MethodCheckID  Method = 7 // GetRequest with only a request id and its author, GetResponse
+	MethodProbe    Method = 8 // any bytes, Empty
+	MethodGiveWay  Method = 9 // Point with only the term whose leader is to go, Empty
 	// MethodAcceptLoss lets a majority of empty disks go on from what the others hold: Empty, Empty.
 	MethodAcceptLoss Method = 20
 	// MethodTestify is a store's call to a witness, which is any node outside it: Empty, Testimony.
