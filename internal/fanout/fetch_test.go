@@ -2,12 +2,42 @@ package fanout
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/wire"
 )
+
+func TestALargeReplyThatIsArrivingIsSeldomAskedForAgain(t *testing.T) {
+	for _, c := range []struct {
+		isArriving bool
+		takes      time.Duration
+		copies     int32
+	}{{true, 4 * time.Second, 1}, {true, 12 * time.Second, 2}, {false, 4 * time.Second, 3}} {
+		runScript(t, 1, 3, func(s *script) {
+			blob := s.blobAt(0, "text")
+			change(s.nodes[0], func(n *fakeNode) {
+				n.isSending.Store(c.isArriving)
+				n.blob, n.delay = blob, func(m wire.Method, _ string) time.Duration {
+					if m == wire.MethodFetch && n.large > 0 {
+						return c.takes
+					}
+					return time.Millisecond
+				}
+			})
+			_, err := s.FetchRemains(s.t.Context(), s.layout, content.Key{Doc: "0", ID: 1}, 0)
+			require.NoError(s.t, err)
+			var copies int32
+			for _, n := range s.nodes[0] {
+				copies += n.patient.Load()
+			}
+			require.Equal(s.t, c.copies, copies)
+		})
+	}
+}
 
 func TestContentIsAbsentOnlyIfEveryNodeThatCouldHaveItSaysSo(t *testing.T) {
 	runScript(t, 2, 2, func(s *script) {

@@ -33,6 +33,8 @@ type replica struct {
 
 func (r *replica) up() bool { return r.unanswered.Load() < silentProbes }
 
+func (r *replica) isSendingLarge() bool { return r.routes[largeRoute].peer.Receiving() }
+
 // inDoubt reports whether the replica is probed at every turn, so that it is found down or ready as soon in a shard
 // of any size.
 func (r *replica) inDoubt() bool {
@@ -57,7 +59,11 @@ func (r *replica) queue(
 	via routeID, m wire.Method, req []byte, timeout time.Duration, done func([]byte, error),
 ) transport.Call {
 	r.silence.owed.Add(1)
-	return r.routes[via].peer.Queue(m, req, timeout, func(resp []byte, err error) {
+	queue := Peer.Queue
+	if via == largeRoute {
+		queue = Peer.QueuePatiently
+	}
+	return queue(r.routes[via].peer, m, req, timeout, func(resp []byte, err error) {
 		r.silence.owed.Add(-1)
 		if refusal.ReasonOf(err) != refusal.Unreachable {
 			r.unanswered.Store(0)

@@ -43,6 +43,8 @@ const (
 // A Peer is a *transport.Peer, except in tests.
 type Peer interface {
 	Queue(m wire.Method, req []byte, timeout time.Duration, done func([]byte, error)) transport.Call
+	QueuePatiently(m wire.Method, req []byte, timeout time.Duration, done func([]byte, error)) transport.Call
+	Receiving() bool
 	Close()
 }
 

@@ -50,8 +50,10 @@ type fakeNode struct {
 	calls  map[wire.Method]int
 	routes map[string]*fakePeer
 	// large and mostLarge count the unbounded fetches under way.
-	large, mostLarge int
-	cancelled        atomic.Int32
+	large, mostLarge   int
+	cancelled, patient atomic.Int32
+	// isSending says that its replies take their time on the way, and not before they leave.
+	isSending atomic.Bool
 }
 
 type fakePeer struct {
@@ -142,6 +144,13 @@ func resume(nodes ...*fakeNode) {
 }
 
 func (p *fakePeer) Close() {}
+
+func (p *fakePeer) Receiving() bool { return p.isSending.Load() }
+
+func (p *fakePeer) QueuePatiently(m wire.Method, body []byte, limit time.Duration, done func([]byte, error)) transport.Call {
+	p.patient.Add(1)
+	return p.Queue(m, body, limit, done)
+}
 
 func (p *fakePeer) Queue(m wire.Method, body []byte, _ time.Duration, done func([]byte, error)) transport.Call {
 	p.mu.Lock()

@@ -76,6 +76,8 @@ type call struct {
 	// timeout is 0 if the call has no deadline.
 	timeout  time.Duration
 	deadline time.Time
+	// isPatient says that the timeout starts again if a message is arriving at the deadline.
+	isPatient bool
 }
 
 func (c *call) Flush() {
@@ -167,6 +169,16 @@ func (p *Peer) Queue(m Method, req []byte, timeout time.Duration, done func(resp
 	return p.queue(m, req, timeout, done)
 }
 
+// QueuePatiently is Queue for a reply that may be large for its link. The timeout starts again if it ends while
+// a message is arriving, which is that reply or is ahead of it.
+func (p *Peer) QueuePatiently(m Method, req []byte, timeout time.Duration, done func(resp []byte, err error)) Call {
+	c := p.queue(m, req, timeout, done)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.isPatient = true
+	return c
+}
+
 // Send queues a message that gets no reply, and reports whether it could.
 // Messages arrive in order, or are lost.
 func (p *Peer) Send(m Method, req []byte) bool {
@@ -246,7 +258,10 @@ func (p *Peer) expire() {
 		if c.timeout <= 0 {
 			continue
 		}
-		if c.deadline = c.deadline.Add(stall); c.deadline.After(now) {
+		if c.deadline = c.deadline.Add(stall); !c.deadline.After(now) && c.isPatient && c.link.receiving.Load() {
+			c.deadline = now.Add(c.timeout)
+		}
+		if c.deadline.After(now) {
 			p.expireBy(c.deadline, now)
 		} else {
 			late = append(late, c)

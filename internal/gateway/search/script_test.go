@@ -264,6 +264,12 @@ func (fakeShard) Close()  {}
 func (fakeShard) Flush()  {}
 func (fakeShard) Cancel() {}
 
+func (fakeShard) Receiving() bool { return false }
+
+func (n fakeShard) QueuePatiently(m wire.Method, body []byte, limit time.Duration, done func([]byte, error)) transport.Call {
+	return n.Queue(m, body, limit, done)
+}
+
 func (n fakeShard) Queue(m wire.Method, body []byte, _ time.Duration, done func([]byte, error)) transport.Call {
 	n.running.Go(func() {
 		if m == wire.MethodFetch && n.onFetch != nil {
