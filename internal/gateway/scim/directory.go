@@ -255,7 +255,13 @@ func (s *step) moveMembers(groupID string, ids []string, wanted map[string]bool)
 		} else {
 			delete(member.Groups, groupID)
 			s.delete(memberKey(groupID, member.id))
-			s.leave(member.Names[0], group.Names[0])
+			names, err := s.namesHeldBy(member)
+			if err != nil {
+				return err
+			}
+			for _, name := range names {
+				s.leave(name, group.Names[0])
+			}
 		}
 		if err := s.save(member); err != nil {
 			return err

@@ -213,6 +213,46 @@ func TestAUserWhoIsRenamedInCaseAloneStaysActive(t *testing.T) {
 	}
 }
 
+func TestANameThatOnlyLostItsCaseIsASpelling(t *testing.T) {
+	g := newRig(t)
+	kim := "/Users/" + g.user("kim")
+	g.write("hr", "doc:a,viewer,user:kim")
+	for _, name := range []string{"Kim", "KIM"} {
+		g.set(kim, "userName", name)
+		require.False(t, g.has("user:kim,suspended,true"), name)
+		g.set(kim, "active", false)
+		require.True(t, g.has("user:kim,suspended,true"), name)
+		g.set(kim, "active", true)
+		require.False(t, g.has("user:kim,suspended,true"), name)
+		g.write("", "doc:new-"+name+",blocked,user:"+name, "doc:old-"+name+",blocked,user:kim")
+		require.True(t, g.has("doc:new-"+name+",blocked,user:kim") && g.has("doc:old-"+name+",blocked,user:"+name), name)
+	}
+	g.set(kim, "userName", "lee")
+	for _, name := range []string{"kim", "Kim", "KIM"} {
+		require.True(t, g.has("user:"+name+",suspended,true"), name)
+	}
+	g.write("", "user:lee,suspended,true")
+	g.set(kim, "userName", "Lee")
+	require.True(t, g.has("user:lee,suspended,true") && g.has("user:Lee,suspended,true"), "a person's suspension stays")
+}
+
+func TestARemovalHoldsWhenAUserReturnsToAnEarlierName(t *testing.T) {
+	g := newRig(t)
+	id := g.user("smith")
+	user, deals := "/Users/"+id, "/Groups/"+g.group("deals", id)
+	g.write("hr", "group:deals,member,user:smith")
+	g.set(user, "userName", "jones")
+	g.set(user, "userName", "brown")
+	g.patch(http.StatusOK, deals, "add", "members", []object{{"value": g.user("jones")}})
+	g.patch(http.StatusOK, deals, "remove", "members", []object{{"value": id}})
+	require.True(t, g.has("group:deals,member,user:jones"), "that name is another's")
+	g.set(user, "userName", "smith")
+	g.write("hr", "group:deals,member,user:smith")
+	require.False(t, g.has("group:deals,member,user:smith"))
+	g.patch(http.StatusOK, deals, "add", "members", []object{{"value": id}})
+	require.True(t, g.has("group:deals,member,user:smith"))
+}
+
 func TestARevocationUnderAnyNameOfAGroupHolds(t *testing.T) {
 	g := newRig(t)
 	ana, ben, cy := g.user("ana"), g.user("ben"), g.user("cy")

@@ -54,7 +54,7 @@ type record struct {
 	Former []string `json:"former,omitempty"`
 	// Foreign are other users' earlier names that differ from one of this user's only in case.
 	Foreign []string `json:"foreign,omitempty"`
-	// Spelling is the one other spelling that release 0.1.2 kept for a user. The store now links them all.
+	// Spelling is another spelling of a user's that is still linked as an old name is. Release 0.1.2 stored one.
 	Spelling string `json:"spelling,omitempty"`
 	// Groups has the first name of each group that it is directly in, by that group's id.
 	Groups map[string]string `json:"groups"`

@@ -57,6 +57,9 @@ func (s *step) nameUser(r *record, name string) error {
 			return err
 		}
 		s.vacate(old, name)
+		if isSameButForCase(old, name) {
+			r.Spelling = old
+		}
 		for _, group := range slices.Sorted(maps.Values(r.Groups)) {
 			s.join(name, group)
 			s.leave(old, group).Missing = true // or it would be forwarded to the new name
@@ -134,17 +137,24 @@ func (s *step) suspendUser(r *record) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range append(doubtful, r.Names[0]) {
+	names, err := s.namesHeldBy(r)
+	for _, name := range append(doubtful, names...) {
 		s.suspend(name)
 	}
+	return err
+}
+
+// namesHeldBy returns a record's first name, and the former ones that nobody else has taken.
+func (s *step) namesHeldBy(r *record) ([]string, error) {
+	names := []string{r.Names[0]}
 	for _, name := range r.Former {
 		if holder, err := s.holder(name); err != nil {
-			return err
+			return nil, err
 		} else if holder == r.id {
-			s.suspend(name)
+			names = append(names, name)
 		}
 	}
-	return nil
+	return names, nil
 }
 
 // linkSpellings passes over the names that are, or were, somebody else's in the directory. Where there is
