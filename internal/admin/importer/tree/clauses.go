@@ -83,7 +83,8 @@ func (x *ledger) giversOf(hash uint32, cut fingerprint.Passages) (ids []string) 
 // From any other file it may as well have been copied.
 func (x *ledger) isKeptOnlyByDrafts(w *whereabouts, id string) bool {
 	return !slices.ContainsFunc(w.keepers, func(keeper string) bool {
-		return isVacant(x.stored[id]) || !x.isAlike(keeper, id)
+		theirs, own := x.had(keeper).all, x.had(id).all
+		return isVacant(x.stored[id]) || !x.isAlike(keeper, id) && 2*theirs.Count(own) <= max(len(theirs), len(own))
 	})
 }
 

@@ -108,12 +108,16 @@ func (m *matcher) findLinks(ctx context.Context, plan *Plan) error {
 	}
 	m.common = m.newLedger().findCommon() // which, unlike the rest of a ledger, the links below don't change
 	m.matchParts()
+	first := len(m.links)
 	m.matchEarlierParts()
+	m.dropFormsSince(first)
+	first = len(m.links)
 	x := m.newLedger()
 	x.matchClauses(plan)
 	m.finishTransfers(x.gained)
 	m.matchReturningText()
 	x.followCopies(plan)
+	m.dropFormsSince(first)
 	x.doubtOtherHosts()
 	m.followCopiesOfFound(plan)
 	m.findWaiting(plan)

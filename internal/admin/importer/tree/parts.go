@@ -93,7 +93,9 @@ func (m *matcher) matchParts() {
 	if x := m.indexPassages(m.newTexts()); len(x.arrivals) > 0 {
 		for _, id := range slices.Sorted(maps.Keys(m.stored)) {
 			m.matchPartsOf(x, m.stored[id], m.gone[id])
+			m.matchGrownCopies(x, m.stored[id])
 		}
+		m.matchAlike(x)
 	}
 }
 
@@ -132,6 +134,21 @@ func (m *matcher) matchPartsOf(x passageIndex, doc *picketv1.StoredDocument, gon
 					m.link(from, part, derives)
 				}
 			}
+		}
+	}
+}
+
+// matchGrownCopies holds back the text of a short retracted file from the arrivals that have all of it, as a third of theirs.
+func (m *matcher) matchGrownCopies(x passageIndex, doc *picketv1.StoredDocument) {
+	if !doc.GetHasRetractions() || m.hasArrived(doc) {
+		return
+	}
+	from := doc.GetId()
+	all := m.had(from).all
+	byArrival, _ := x.shared(all, m.firstID(from), false)
+	for _, id := range slices.Sorted(maps.Keys(byArrival)) {
+		if id != from && len(byArrival[id]) == len(all) && 3*len(all) >= len(m.files[id].passages) {
+			m.link(from, id, quotes)
 		}
 	}
 }

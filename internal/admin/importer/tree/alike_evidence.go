@@ -1,0 +1,243 @@
+package tree
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"unicode"
+
+	"larkmoor.example/picket/internal/fingerprint"
+)
+
+// The text that drafts or form letters share doesn't tell which of them a file is made from. A document's particulars
+// do, which are the sentences that most of the others lack. Where those don't, its name and folder may.
+
+const (
+	// fewestPeers is how many alike files it takes to show what is a form's.
+	fewestPeers = 2
+	// Among a few files of one folder, one passes for a draft if it has only fewChanges, or fewer than a form of its length has fields.
+	fewChanges            = 2
+	formSentencesPerField = 8
+	// mostHolders bounds the work for a sentence that thousands of files have.
+	mostHolders = 2 * manyFiles
+)
+
+// A crowd finds the files that are like a document.
+type crowd struct {
+	*matcher
+	// holders has, for the sentences of some documents, a few of those whose files had them when the import began.
+	holders map[uint32][]string
+	// neighbours has a few more in each of those documents' folders.
+	neighbours map[string]map[uint32][]string
+}
+
+func (m *matcher) newCrowd(ids []string) crowd {
+	x := crowd{m, map[uint32][]string{}, map[string]map[uint32][]string{}}
+	if len(ids) == 0 {
+		return x
+	}
+	for _, id := range ids {
+		x.neighbours[path.Dir(id)] = map[uint32][]string{}
+		for _, hash := range m.known(id) {
+			x.holders[hash] = nil
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.stored)) {
+		if m.wasGone(id) {
+			continue
+		}
+		near := x.neighbours[path.Dir(id)]
+		for _, hash := range m.had(id).all {
+			if known, sought := x.holders[hash]; sought && len(known) < mostHolders {
+				x.holders[hash] = append(known, id)
+			} else if sought && near != nil && len(near[hash]) <= fewestPeers {
+				near[hash] = append(near[hash], id)
+			}
+		}
+	}
+	return x
+}
+
+// known returns a document's sentences. Most of those of a long file that has gone are only in its transfers.
+func (m *matcher) known(id string) fingerprint.Passages {
+	all := m.had(id).all
+	if m.isSampled(id) && m.wasGone(id) {
+		for _, transfer := range m.stored[id].GetTransfers() {
+			if m.had(id).all.Count(transfer.GetPassages()) > 0 {
+				all = all.Union(transfer.GetPassages())
+			}
+		}
+	}
+	return all
+}
+
+// A comparison is of a document and a file.
+type comparison struct {
+	Move
+	// old is the document's sentences. The file has shared of them, and added others.
+	old, shared fingerprint.Passages
+	added       int
+	// peers is the other documents that have most of shared, and rivals those that have all of it.
+	peers, rivals []string
+	// particulars counts the document's. The file has kept of them.
+	particulars, kept int
+	// unique and keptUnique count those that no peer has.
+	unique, keptUnique int
+}
+
+// isRefilled reports whether the file differs in several places, as two letters from one form do.
+func (c *comparison) isRefilled() bool { return c.particulars-c.kept > 1 && c.added > 1 }
+
+// fitsForm reports whether the file has most of the peers' text, and, if they are few, about as much besides as the document.
+func (c *comparison) fitsForm() bool {
+	return c.particulars > 0 && 3*(len(c.shared)-c.kept) > 2*(len(c.old)-c.particulars) && (c.isCrowded() || c.added <= 2*c.particulars)
+}
+
+func (c *comparison) isCrowded() bool { return len(c.peers) >= manyFiles }
+
+func (x crowd) compare(move Move) *comparison {
+	has := x.passagesOf(move.To)
+	c := &comparison{Move: move, old: x.known(move.From)}
+	c.shared = c.old.Among(has)
+	c.added = len(has) - len(c.shared)
+	seen := map[string]bool{move.From: true, move.To: true}
+	near := x.neighbours[path.Dir(move.From)]
+	for _, hash := range c.shared {
+		for _, id := range slices.Concat(x.holders[hash], near[hash]) {
+			if seen[id] {
+				continue
+			}
+			seen[id] = true
+			n := x.had(id).all.Count(c.shared)
+			if 2*n > len(c.shared) {
+				c.peers = append(c.peers, id)
+			}
+			if n == len(c.shared) {
+				c.rivals = append(c.rivals, id)
+			}
+		}
+	}
+	var particulars, unique fingerprint.Passages
+	for _, hash := range c.old {
+		n := countOf(c.peers, func(id string) bool { return x.had(id).all.Has(hash) })
+		if 2*n <= len(c.peers) {
+			particulars = append(particulars, hash)
+		}
+		if n == 0 {
+			unique = append(unique, hash)
+		}
+	}
+	c.particulars, c.kept, c.unique, c.keptUnique = len(particulars), has.Count(particulars), len(unique), has.Count(unique)
+	return c
+}
+
+func countOf[T any](items []T, counts func(T) bool) (n int) {
+	for _, item := range items {
+		if counts(item) {
+			n++
+		}
+	}
+	return n
+}
+
+// A kinship is what a file seems to be to a document that it resembles.
+type kinship int
+
+const (
+	// another is a file from the same form.
+	another kinship = iota
+	unsure
+	// likely is a file that is made from the document, or from one of its peers.
+	likely
+	// evident is a file that has what sets the document apart.
+	evident
+)
+
+// kinshipOf is told whether the document has just lost the text.
+func (x crowd) kinshipOf(c *comparison, justLost bool) kinship {
+	keepsMost := 2*c.kept > c.particulars || 2*c.kept == c.particulars && (justLost || c.kept > c.added)
+	switch {
+	case len(c.rivals) == 0 && keepsMost && (!c.isRefilled() || 2*c.keptUnique >= c.unique), c.keepsOwnName():
+		return evident
+	case c.added == 0, len(c.shared) == len(c.old), c.keptUnique > 1 && 2*c.keptUnique > c.added, x.keepsOwnWords(c):
+		return likely
+	}
+	return x.kinshipByPlace(c, justLost)
+}
+
+func (x crowd) kinshipByPlace(c *comparison, justLost bool) kinship {
+	from, to := path.Dir(c.From), path.Dir(c.To)
+	peersIn := func(folder string) int {
+		return countOf(c.peers, func(id string) bool { return path.Dir(id) == folder })
+	}
+	isSeries := 2*countOf(c.peers, func(id string) bool { return unnumbered(id) == unnumbered(c.From) }) > len(c.peers)
+	endsSeries := isSeries && unnumbered(c.To) != unnumbered(c.From) && // as from offer-v3 to offer-final
+		(!c.isCrowded() || slices.ContainsFunc(wordsOf(stem(c.From)), func(word string) bool {
+			return slices.Contains(wordsOf(stem(c.To)), word)
+		}))
+	changes := min(c.particulars-c.kept, c.added)
+	isRevised := !c.isCrowded() && (changes <= fewChanges || changes*formSentencesPerField < len(c.old))
+	switch {
+	case from == to && peersIn(from) == 0:
+		return likely
+	case (endsSeries || isRevised) && peersIn(from) > 0 && (from == to || peersIn(to) == 0):
+		return likely
+	case !c.isRefilled() && !c.isCrowded():
+		return likely
+	case !x.showsForm(c), !c.fitsForm(), !c.isRefilled() && peersIn(from) > 0:
+		return unsure
+	case !c.isCrowded() && isSeries && (peersIn(from) > 0 || justLost && x.stored[c.To] == nil && x.isOffDisk(from)):
+		return unsure
+	}
+	return another
+}
+
+// showsForm reports whether enough files were there before to show what is a form's.
+func (x crowd) showsForm(c *comparison) bool {
+	return len(c.peers) >= fewestPeers || len(c.peers) == fewestPeers-1 && x.isUnchanged(c.To)
+}
+
+func wordsOf(name string) []string {
+	return strings.FieldsFunc(loose(name), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+}
+
+// unnumbered is the same for files whose names differ only in numbers.
+func unnumbered(id string) string {
+	return strings.Join(strings.FieldsFunc(stem(id), unicode.IsDigit), "")
+}
+
+// keepsOwnName reports whether the file's id has all the words that set the document's apart from each of its peers'.
+func (c *comparison) keepsOwnName() bool {
+	words := func(id string) []string {
+		_, below, _ := strings.Cut(strings.TrimSuffix(id, path.Ext(id)), "/")
+		return wordsOf(below)
+	}
+	peers := make([][]string, len(c.peers))
+	for i, id := range c.peers {
+		peers[i] = words(id)
+	}
+	own, kept := ownAndKept(words(c.From), peers, words(c.To))
+	return own > 0 && kept == own
+}
+
+// keepsOwnWords reports whether the file has most of the sampled pairs of words that only the document has. They outlast an edit of their sentence.
+func (x crowd) keepsOwnWords(c *comparison) bool {
+	if !x.hasText(c.To) {
+		return false
+	}
+	peers := make([][]uint32, len(c.peers))
+	for i, id := range c.peers {
+		peers[i] = sketchOf(x.stored[id]).Pairs()
+	}
+	own, kept := ownAndKept(sketchOf(x.stored[c.From]).Pairs(), peers, x.files[c.To].sketch.Pairs())
+	return !c.isRefilled() && 2*kept > own
+}
+
+// ownAndKept counts the items that no peer has, and those of them that the taker has.
+func ownAndKept[T comparable](items []T, peers [][]T, taker []T) (own, kept int) {
+	items = slices.DeleteFunc(items, func(item T) bool {
+		return slices.ContainsFunc(peers, func(peer []T) bool { return slices.Contains(peer, item) })
+	})
+	return len(items), countOf(items, func(item T) bool { return slices.Contains(taker, item) })
+}

@@ -1,0 +1,28 @@
+# Alike files
+
+Sentence by sentence, what drafts or form letters share was boilerplate if they came in one import, and each one's own if they came on separate nights.
+The first leaked, and the second closed every new customer's letter. So among alike files, whole ones are compared (`tree/alike.go`).
+The rule: a file comes from the one whose particulars it keeps. If it keeps nobody's, it is the next draft or another letter, by how much differs, and by its name and folder.
+
+| not chosen | why |
+| --- | --- |
+| Counting alike files only from 16 | One retracted letter of a dozen would close each new one |
+| Passing on the walls that all the alike files have | The importer would have to read all permissions |
+
+The twin has 1 to 40 files. These are 1,200 of its histories, which also guided the rule; the suite runs 160.
+
+| | before | after |
+| --- | --: | --: |
+| a restricted file is served | 144 | 0 |
+| another customer's letter is closed | 317 | 1 |
+
+Honest nights on the sample contracts and policies closed as many files as before.
+
+## What is left
+
+- Two letters don't show what is the form's, so each passes for a copy of the other.
+- Fewer than 16 letters in one folder that differ in only two sentences pass for drafts.
+- Among more than 16 drafts, `v40` that becomes `v41` with its one particular changed passes for another letter.
+- So does a draft whose three or more particulars all change as it is renamed, unless it is long or the drafts are numbered.
+- A date that only a deleted letter and a new one have is a sentence that has moved.
+- Of two identical files, one is edited and moved to a folder that is imported later. That may look like a move to its twin, and a copy.
