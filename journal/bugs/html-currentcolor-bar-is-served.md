@@ -5,4 +5,4 @@
 - **Cause.** Only a background's named colour counted as the ground. A gradient made it unknown, which counted as legible.
 - **Fix.** `repaint` gives the ground that those paint. A gradient with a size is passed over, since links are underlined that way.
 - **Test.** `TestHTMLLeavesOutWhatIsBlackedOutHoweverItsGroundIsPainted`.
-- **Cost.** None was seen.
+- **Cost.** The first fix [hid Bootstrap's tables](bootstrap-tables-are-left-out.md) and [framed text](text-in-dark-frame-is-left-out.md).

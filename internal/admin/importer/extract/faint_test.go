@@ -67,7 +67,7 @@ func TestHTMLLeavesOutWhatIsBlackedOutHoweverItsGroundIsPainted(t *testing.T) {
 	for _, style := range []string{
 		"background:currentColor", "color:red;background:no-repeat currentColor", "background:linear-gradient(#000,#000)",
 		"background-image:linear-gradient(to right, currentColor 0%, rgb(0, 0, 0) 100%)", "box-shadow:inset 0 0 0 20px #000",
-		"box-shadow:0 0 0 2em inset", "background:#fff;filter:brightness(0)",
+		"box-shadow:0 0 0 2em currentColor inset", "background:#fff;filter:brightness(0)",
 	} {
 		checkReadings(t, read, reading{file: style, want: "Fire", doubt: "may not see"})
 	}
@@ -76,6 +76,9 @@ func TestHTMLLeavesOutWhatIsBlackedOutHoweverItsGroundIsPainted(t *testing.T) {
 		"background:linear-gradient(transparent 90%,#000)", "color:white;background:linear-gradient(#000,#000)",
 		"box-shadow:inset 0 0 0 1px #000", "box-shadow:0 0 0 20px #000", "box-shadow:inset 0 0 0 9999px rgba(0,0,0,.05)",
 		"filter:brightness(0)", "background:#fff;filter:brightness(0.9)", "background:currentColor;background-color:white",
+		"--state:initial;box-shadow:inset 0 0 0 9999px var(--state,transparent)", "box-shadow:inset 0 0 0 9999px var(--unset)",
+		"padding:40px;box-shadow:inset 0 0 0 10px #333", "background:linear-gradient(#fff,#fff) padding-box,linear-gradient(#000,#000)",
+		"background:linear-gradient(#000,#000) 0 1.1em no-repeat", "color-scheme:dark;background:#242424",
 	} {
 		checkReadings(t, read, reading{file: style, want: "Fire ¶ Hail"})
 	}

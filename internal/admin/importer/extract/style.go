@@ -24,6 +24,8 @@ type style struct {
 	ink, paper             *colour
 	// isInkUnsure says that a colour which isn't known stands on a ground that isn't pale, or a dark one on a dark one.
 	isInkUnsure bool
+	// hasDarkScheme says that text which is given no colour is pale.
+	hasDarkScheme bool
 	// boxShown is about all that the element holds, whatever styles that has.
 	boxShown truth
 }
@@ -134,7 +136,9 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 	s.boxShown = min(parent.boxShown, s.showsBox())
 	if c.knowsAllColours {
 		s.repaint()
-		s.isInkUnsure = s.ink == nil && s.paper != nil && !s.paper.isPale() || areDark(s.ink, s.paper)
+		s.hasDarkScheme = s.hasDarkScheme || hasAny(s.values["color-scheme"], "dark") && !hasAny(s.values["color-scheme"], "light")
+		isInkPale := s.hasDarkScheme && s.ink == &black
+		s.isInkUnsure = s.ink == nil && s.paper != nil && !s.paper.isPale() || areDark(s.ink, s.paper) && !isInkPale
 		if s.isBlurred() {
 			s.boxShown = min(s.boxShown, maybe)
 		}
@@ -170,7 +174,7 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 
 var (
 	bearsOnSight = regexp.MustCompile(`^(--.*|content|display|(content-)?visibility|opacity|filter|color|text-fill-color|` +
-		`float|font(-size|-family)?|background(-color|-image|-size)?|box-shadow|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
+		`float|font(-size|-family)?|background(-color|-image|-size)?|box-shadow|color-scheme|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
 		`(margin|padding)(-left|-top)?|(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
 		`animation(-name|-fill-mode)?|mso-(hide|element|style-name))$`)
 	// A browser passes over a value that it doesn't know, which leaves an earlier "none" in force.
