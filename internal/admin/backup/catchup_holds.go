@@ -22,7 +22,8 @@ import (
 // so do the copies that it keeps, even if that leaves a purge undone.
 type legalHolds struct {
 	*catchUp
-	old *survivor
+	old    *survivor
+	edited *edits
 	// of has each document that either side holds.
 	of map[string]*heldDocument
 	// purges are the survivor's that are later than ours.
@@ -52,7 +53,7 @@ type heldDocument struct {
 
 func (c *catchUp) readHolds(ctx context.Context, old *survivor, edited *edits) (*legalHolds, error) {
 	h := &legalHolds{
-		catchUp: c, old: old, of: map[string]*heldDocument{}, purged: map[string]*purge{},
+		catchUp: c, old: old, edited: edited, of: map[string]*heldDocument{}, purged: map[string]*purge{},
 		ourPurges: map[string]*wire.PurgeRecord{}, purgedHere: map[string]bool{},
 	}
 	err := compare(ctx, c.Session, old, keys.NewSet(keys.Retention), func(p pair) error {

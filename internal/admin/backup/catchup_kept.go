@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/gateway/loading"
 	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
@@ -23,7 +25,9 @@ type wantedCopy struct {
 	theirs content.Key
 	// retracted has the chunks that are not to be kept.
 	retracted []uint32
-	saved     bool
+	// replaces drops the copy that we have, in the same step.
+	replaces []*wire.RawWrite_Entry
+	saved    bool
 }
 
 // keepVersions makes the copies that the survivor has and we lack, and those that a new hold needs of our own versions.
@@ -32,6 +36,9 @@ func (h *legalHolds) keepVersions(ctx context.Context) error {
 	wanted, err := h.theirCopies(ctx)
 	if err == nil {
 		err = h.wantTheirLatest(ctx, wanted)
+	}
+	if err == nil {
+		err = h.trimCopies(ctx)
 	}
 	if err != nil || len(wanted) == 0 && len(h.of) == 0 {
 		return err
@@ -55,6 +62,62 @@ func (h *legalHolds) keepVersions(ctx context.Context) error {
 		}
 	}
 	return cmp.Or(err, out.flush())
+}
+
+// trimCopies takes what the old cluster had retracted out of the copies that puts have made here. A hold keeps all.
+func (h *legalHolds) trimCopies(ctx context.Context) error {
+	trimmed := map[*wantedCopy]*wire.Version{}
+	err := compare(ctx, h.Session, h.old, keys.NewSet(keys.Retention), func(p pair) error {
+		if p.ours == nil || !bytes.HasPrefix(p.key, keys.AllKeptPrefix) || !h.isKeptOnlyForAPutHere(p.key) {
+			return nil
+		}
+		kept, theirKept, err := parsePair[wire.KeptVersion](p)
+		of := &wire.VersionCommand_CopyOf{Id: keys.KeptDocument(p.key), Number: keys.KeptNumber(p.key), Since: kept.Since}
+		theirs, theirErr := h.old.version(cmp.Or(theirKept.Copy, of.Id))
+		isThatVersion := p.theirs == nil && theirs.Number == of.Number || p.theirs != nil && !theirs.Retracted // or else their copy is lost
+		if err = cmp.Or(err, theirErr); err != nil || !isThatVersion || keys.RetractedExtent(theirs) == 0 {
+			return err
+		}
+		ours, err := h.readVersion(ctx, kept.Copy)
+		if err != nil || ours.Retracted {
+			return err
+		}
+		drop := slices.Concat(h.unchanged(of.Id), swap(bytes.Clone(p.key), string(p.ours.Value), ""),
+			[]*wire.RawWrite_Entry{{Key: keys.VersionKey(kept.Copy), Delete: true}})
+		if keys.WhollyRetracted(theirs) {
+			drop = append(drop, &wire.RawWrite_Entry{Key: slices.Concat(keys.ProvisionalPrefix, p.key), Delete: true})
+			_, err = write(ctx, h.Session, token.Versions, operator.Write{Entries: drop, Bulk: true})
+			return err
+		}
+		if !keys.RetractsAll(ours, theirs.RetractedChunks) {
+			trimmed[&wantedCopy{of: of, theirs: content.Key{Doc: kept.Copy}, retracted: theirs.RetractedChunks, replaces: drop}] = ours
+		}
+		return nil
+	})
+	if err != nil || len(trimmed) == 0 {
+		return err
+	}
+	return withIndex(ctx, h.Session, int64(len(trimmed)), func(x *index) error {
+		_, layout, err := x.layout(ctx)
+		for w, ours := range trimmed {
+			if err != nil {
+				break
+			}
+			var blob content.Blob
+			if blob, err = x.remains(ctx, layout, w.theirs.Doc, ours); blob != nil {
+				w.theirs.Doc = keys.CopyPrefix + cryptorand.Text()
+				err = h.saveCopy(ctx, x, w, blob.Blank(ours.RetractedChunks))
+			}
+		}
+		return err
+	})
+}
+
+// isKeptOnlyForAPutHere reports whether a client is known to have superseded one of the old cluster's versions, and not held it.
+func (h *legalHolds) isKeptOnlyForAPutHere(kept []byte) bool {
+	doc := keys.KeptDocument(kept)
+	return keys.KeptNumber(kept) <= h.origin.VersionsUsed && h.edited.mayHaveChanged(kept) &&
+		!h.isHeld(doc) && !h.edited.mayHaveChanged(keys.Under(keys.HoldsPrefix, doc))
 }
 
 // confirmCopies ends the provisional state of the copies that the survivor keeps for good. A retraction would drop them.
@@ -88,7 +151,7 @@ func (h *legalHolds) theirCopies(ctx context.Context) (map[string]*wantedCopy, e
 			return err
 		}
 		record, err := h.old.version(kept.Copy)
-		wanted[string(p.key)] = &wantedCopy{of: of, theirs: content.Key{Doc: kept.Copy, ID: record.Content}}
+		wanted[string(p.key)] = &wantedCopy{of: of, theirs: content.Key{Doc: kept.Copy, ID: record.Content}, retracted: record.RetractedChunks}
 		return err
 	})
 }
@@ -206,9 +269,10 @@ func (h *legalHolds) copyOurs(ctx context.Context, x *index, docs []string, want
 
 // saveCopy keeps some content as a version's copy. The store ignores it if this cluster has purged that version.
 func (h *legalHolds) saveCopy(ctx context.Context, x *index, w *wantedCopy, blob content.Blob) error {
+	omission := loading.ErasableWith(blob, w.retracted)
 	blob = blob.Blank(w.retracted)
 	d := &document{
-		content: blob.Document(),
+		content: omission.From(blob.Document()),
 		version: &wire.Version{Content: rand.Uint64(), Chunks: uint32(blob.Chunks()), RetractedChunks: blob.Blanks()},
 	}
 	if d.content.Id, w.saved = w.theirs.Doc, true; !keys.IsCopy(w.theirs.Doc) {
@@ -219,6 +283,9 @@ func (h *legalHolds) saveCopy(ctx context.Context, x *index, w *wantedCopy, blob
 	return x.save(ctx, []*document{d}, func(epoch uint64) error {
 		put := &wire.VersionCommand_Put{Id: d.content.Id, Version: d.version, CopyOf: w.of}
 		command := &wire.VersionCommand{Puts: []*wire.VersionCommand_Put{put}, Epoch: &epoch}
+		if w.replaces != nil {
+			command.Raw = &wire.RawWrite{Entries: w.replaces}
+		}
 		_, err := send(ctx, h.Session, token.Versions, operator.Write{Bulk: true}, command)
 		return err
 	})
