@@ -97,30 +97,38 @@ func (c *catchUp) carryRenames(ctx context.Context, old *survivor, r *renames, e
 		copied[[2]string{from, to}] = true
 		return copies.add(copyOf(from, to, vacated))
 	}
+	var leftFolders, leftFiles [][2]string // the renames out of a folder that the old cluster may have restricted
 	for _, start := range slices.Sorted(maps.Keys(r.madeHere)) {
 		name := permissions.DepartedID(start)
 		ours, theirs := r.ours.present(start), r.theirs.present(name)
 		for _, from := range except(theirs, ours) {
-			if from == name && edited.caughtUp != nil && !edited.caughtUp[name] {
-				continue
-			}
 			for _, to := range except(ours, theirs) {
-				// An id that has been refilled here is in use, and may start no link.
-				if err := add(from, to, from != name || name == start); err != nil {
-					return err
+				switch {
+				case from != name || edited.caughtUp == nil || edited.caughtUp[name]:
+					// An id that has been refilled here is in use, and may start no link.
+					if err := add(from, to, from != name || name == start); err != nil {
+						return err
+					}
+				case strings.HasPrefix(name, "folder:") && isNews(name):
+					leftFolders = append(leftFolders, [2]string{from, to})
+				case strings.HasPrefix(name, "doc:") && isNews(name):
+					leftFiles = append(leftFiles, [2]string{from, to})
 				}
 			}
 		}
 	}
-	takers := map[string]bool{}
 	for from, to := range c.wallsToCarry(isNews) {
-		takers[strconv.Quote(to)] = true
-		if err := add(from, to, false); err != nil {
+		leftFiles = append(leftFiles, [2]string{from, to})
+	}
+	takers := map[string]bool{}
+	for _, ids := range slices.Concat(leftFolders, leftFiles) { // a file keeps no wall that its new folder has
+		takers[strconv.Quote(ids[1])] = true
+		if err := add(ids[0], ids[1], false); err != nil {
 			return err
 		}
 	}
 	if len(takers) > 0 {
-		c.Say("These get the present walls and levels of the files that their text came from, which the old cluster may have restricted: %s. "+
+		c.Say("These get the present walls and levels of the places that they or their text came from, which the old cluster may have restricted: %s. "+
 			"See picket revoke.", wholeList(slices.Collect(maps.Keys(takers))))
 	}
 	out := c.writer(ctx, token.Permissions)

@@ -223,7 +223,7 @@ func (c *catchUp) restrictPermissions(ctx context.Context, old *survivor, ours *
 			if isLifted, err := c.isLiftedHere(ctx, old, ours, p); err != nil || isLifted || users.isDirectorys(p.key, p.theirs, keys.Suspended) {
 				return err
 			}
-			if (ours.areOursAlone(p) || users.hasLeftThere(p)) && pins[string(keys.PinKey(p.key))] == nil {
+			if (ours.areOursAlone(p) || users.hasLeftThere(p) || onlyLackedText(p)) && pins[string(keys.PinKey(p.key))] == nil {
 				p.theirs = p.ours
 			}
 			return take(p)

@@ -33,9 +33,14 @@ func (c *catchUp) mergeRegister(ctx context.Context, old *survivor, edited *edit
 		}
 	}
 	merged, out := theirs, c.writer(ctx, old.of)
+	var err error
 	if !isBehind {
-		var err error
 		if merged, err = importer.MergeRegisters(begun, ours, theirs); err != nil {
+			return err
+		}
+	}
+	if !isBehind || edited.before == nil || len(edited.written) > 0 { // an import may have run here
+		if merged, err = importer.NoteLateEntries(ours, merged, c.origin.VersionsUsed); err != nil {
 			return err
 		}
 	}

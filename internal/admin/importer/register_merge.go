@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"reflect"
@@ -11,7 +12,7 @@ import (
 
 // MergeRegisters returns our pages with another cluster's entries: those that we lack, and those that we still have as
 // they were in the pages from which both began. Where both have changed an entry, ours tells of the later disk.
-func MergeRegisters(begun, ours, theirs [][]byte) (merged [][]byte, _ error) {
+func MergeRegisters(begun, ours, theirs [][]byte) ([][]byte, error) {
 	was, wasErr := parseRegister(begun)
 	our, ourErr := parseRegister(ours)
 	their, theirErr := parseRegister(theirs)
@@ -31,13 +32,36 @@ func MergeRegisters(begun, ours, theirs [][]byte) (merged [][]byte, _ error) {
 			changes[id] = &entry
 		}
 	}
-	for page := 0; page < len(ours) || len(unplaced) > 0; page++ {
-		entries, _ := parseRegister(ours[min(page, len(ours)):min(page+1, len(ours))]) // as above
+	return changeRegister(ours, changes, unplaced), nil
+}
+
+// NoteLateEntries returns merged pages in which the files that ours didn't know are to be compared with what imports have
+// found meanwhile. The documents that those put have versions above putAfter.
+func NoteLateEntries(ours, merged [][]byte, putAfter uint64) ([][]byte, error) {
+	our, ourErr := parseRegister(ours)
+	all, allErr := parseRegister(merged)
+	if err := errors.Join(ourErr, allErr); err != nil {
+		return nil, err
+	}
+	changes := map[string]*tree.Textless{}
+	for id, entry := range all {
+		if entry.Mark != "" && entry.Late == nil && (!entry.Moved || entry.Sought) && (entry.Mark != our[id].Mark || our[id].Late != nil) {
+			entry.Late = cmp.Or(our[id].Late, &tree.Late{PutAfter: putAfter})
+			changes[id] = &entry
+		}
+	}
+	return changeRegister(merged, changes, nil), nil
+}
+
+// changeRegister takes pages that are known to parse.
+func changeRegister(pages [][]byte, changes map[string]*tree.Textless, unplaced []string) (merged [][]byte) {
+	for page := 0; page < len(pages) || len(unplaced) > 0; page++ {
+		entries, _ := parseRegister(pages[min(page, len(pages)):min(page+1, len(pages))])
 		var encoded []byte
 		encoded, unplaced = changeRegisterPage(entries, changes, unplaced)
 		merged = append(merged, encoded)
 	}
-	return merged, nil
+	return merged
 }
 
 func parseRegister(pages [][]byte) (map[string]tree.Textless, error) {

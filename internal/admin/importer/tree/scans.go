@@ -30,7 +30,7 @@ func (x *textlessMatcher) readPages() {
 		anyScan = anyScan || len(entry.Pages) > 0 && (!entry.Moved || entry.Sought)
 	}
 	if anyScan {
-		x.readPagesOf(x.newTexts())
+		x.readPagesOf(append(x.newTexts(), x.missedTexts()...))
 	}
 }
 

@@ -48,6 +48,8 @@ type Textless struct {
 	Sought bool `json:"sought,omitempty"`
 	// Folders is the names that the file's folder has got since it went.
 	Folders []string `json:"folders,omitempty"`
+	// Late is set if a catch-up brought the entry after imports had run without it.
+	Late *Late `json:"late,omitempty"`
 }
 
 // markSize is how much of each end of a file its mark covers.
@@ -176,6 +178,7 @@ func (m *matcher) findTextlessMoves(ctx context.Context) (_ *textlessMatcher, er
 	x.matchByMarkAndName()
 	x.matchByPages(x.left)
 	x.matchByIdentity()
+	x.matchLate()
 	return x, nil
 }
 
@@ -422,6 +425,7 @@ func (x *textlessMatcher) finish(plan *Plan) {
 			plan.Guesses = append(plan.Guesses, Guess{Move: carry.Move})
 		}
 	}
+	x.noteCompared()
 	plan.Register = x.changes
 }
 
