@@ -40,6 +40,16 @@ func (l *Load) IsOver(from, to string) bool {
 	return l.HasParted(from, to) && !mayTake && !l.TakesNext(from, to)
 }
 
+// IsOvertaken reports whether a finished move brings nothing more, and its old id has taken in a document that is foreign to the new one.
+func (l *Load) IsOvertaken(origin, from, to string) bool {
+	first, old, taker := l.changes[origin], l.changes[from], l.changes[to]
+	given, has := first.Before.Passages.Union(first.After.Passages), taker.After.Passages
+	own := has.Without(old.Before.Passages)
+	shared := has.Without(own).Without(given) // what all three have may be a footer
+	return len(old.Before.Passages) > 0 && len(own) > len(shared) && len(given.Without(has)) > 0 &&
+		own.Count(given.Union(old.After.Passages)) == 0
+}
+
 // IsOwnEdit reports whether two ids have parted, and an edit of the new one has nothing of the old one's stored text.
 func (l *Load) IsOwnEdit(from, to string) bool {
 	old, taker := l.changes[from], l.changes[to]

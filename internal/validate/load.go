@@ -86,6 +86,10 @@ func checkHistory(history *picketv1.SourceHistory) error {
 // DescribeDocuments checks a request.
 func DescribeDocuments(req *picketv1.DescribeDocumentsRequest) error {
 	switch {
+	case req.GetSample() && (req.GetPrefix() != "" || len(req.GetDocumentIds()) > 0):
+		return invalid(errors.New("sample goes with neither document_ids nor prefix"))
+	case req.GetSample():
+		return invalid(checkKnown(req))
 	case req.GetPrefix() == "":
 		return invalid(checkKnown(req), checkDocumentIDs(req.GetDocumentIds()))
 	case len(req.GetDocumentIds()) > 0 || req.GetMakeSketches() || req.GetWholeSketches():

@@ -5,4 +5,4 @@
 - **Cause.** The export listed the walls-only parent that `--folders` gives such a file. Loaded, that was [a feed's word](walls-only-file-opens-when-it-gains-text.md). No release had it.
 - **Fix.** The export leaves out a file's walls-only parent if only `--folders` has it, and nobody has closed it.
 - **Test.** `TestAnExportThatIsLoadedAgainClosesNoFile`.
-- **Cost.** That includes one which a catch-up adds for `--folders`, until the next import. `export --source folders` lists them all.
+- **Cost.** At first that [dropped a wall after a catch-up](export-after-catch-up-drops-folders-wall.md). `export --source folders` lists all such rows.

@@ -4,7 +4,6 @@
 - **It showed** when c named b, then b gained a's text, and only a third import named a. b was closed, but c still served the text.
 - **Cause.** Only what b gained in the import that named a counted as a's text, and that was nothing.
 - **Fix.** When a move is first named and its new id gains none of the text, or has it all, all of the old id's text counts (`succession.LateMove`).
-  Sentences that five other documents of the input have are left out, unless there are no others.
+  Sentences that five other documents have are left out, unless there are no others.
 - **Test.** `TestMergesInReverseCloseWhateverHappensInBetween`.
-- **Cost.** In an import of few documents, a footer that c shares with a closes c to the readers that a lacks.
-- **Left.** This carries readers, walls and levels. A retraction or expiry that a had before b names it doesn't reach c.
+- **Cost.** Among few documents, a footer that c shares with a closes c to the readers that a lacks.

@@ -383,7 +383,7 @@ func (x *SaveRootsResponse) GetToken() string {
 
 type DescribeDocumentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Exactly one of document_ids (1 to 10,000) and prefix.
+	// Exactly one of document_ids (1 to 10,000), prefix and sample.
 	DocumentIds []string `protobuf:"bytes,1,rep,name=document_ids,json=documentIds,proto3" json:"document_ids,omitempty"`
 	Prefix      string   `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// With prefix: 0, and then the last response's next_page.
@@ -393,6 +393,8 @@ type DescribeDocumentsRequest struct {
 	// With document_ids: reads the text of served documents and of deleted files on hold, and gives each a sketch with all of its
 	// sentences, not a sample. A document whose text can't be read within seconds keeps its own.
 	WholeSketches bool `protobuf:"varint,5,opt,name=whole_sketches,json=wholeSketches,proto3" json:"whole_sketches,omitempty"`
+	// Up to 1,000 documents, whatever their ids.
+	Sample        bool `protobuf:"varint,20,opt,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +460,13 @@ func (x *DescribeDocumentsRequest) GetMakeSketches() bool {
 func (x *DescribeDocumentsRequest) GetWholeSketches() bool {
 	if x != nil {
 		return x.WholeSketches
+	}
+	return false
+}
+
+func (x *DescribeDocumentsRequest) GetSample() bool {
+	if x != nil {
+		return x.Sample
 	}
 	return false
 }
@@ -885,13 +894,14 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\v2\x0f.picket.v1.RootR\x04root\x12+\n" +
 	"\bexpected\x18\x02 \x01(\v2\x0f.picket.v1.RootR\bexpected\")\n" +
 	"\x11SaveRootsResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xb5\x01\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xcd\x01\n" +
 	"\x18DescribeDocumentsRequest\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\rR\x04page\x12#\n" +
 	"\rmake_sketches\x18\x04 \x01(\bR\fmakeSketches\x12%\n" +
-	"\x0ewhole_sketches\x18\x05 \x01(\bR\rwholeSketches\"\xde\x01\n" +
+	"\x0ewhole_sketches\x18\x05 \x01(\bR\rwholeSketches\x12\x16\n" +
+	"\x06sample\x18\x14 \x01(\bR\x06sample\"\xde\x01\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\rR\bnextPage\x12-\n" +

@@ -427,6 +427,18 @@ func (m *DescribeDocumentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sample {
+		i--
+		if m.Sample {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.WholeSketches {
 		i--
 		if m.WholeSketches {
@@ -966,6 +978,9 @@ func (m *DescribeDocumentsRequest) SizeVT() (n int) {
 	}
 	if m.WholeSketches {
 		n += 2
+	}
+	if m.Sample {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2197,6 +2212,26 @@ func (m *DescribeDocumentsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WholeSketches = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sample", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sample = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

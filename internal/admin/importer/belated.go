@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/tree"
@@ -81,7 +82,7 @@ func withoutLeftovers(takers []string, move tree.Move, texts map[string]textChan
 }
 
 // lateMoves returns the text of each move, or none if no other document can have it.
-// That lacks the sentences which many documents of the input have, unless there are no others.
+// That lacks the sentences which many other documents have, unless there are no others.
 func (l *loader) lateMoves(ctx context.Context, bringing []renumbering, texts map[string]textChange) ([]succession.LateMove, error) {
 	keepers, holders, anyUnreachable := map[uint32]int{}, map[uint32]int{}, false
 	for _, text := range texts {
@@ -120,12 +121,45 @@ func (l *loader) lateMoves(ctx context.Context, bringing []renumbering, texts ma
 			}
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	readStored := sync.OnceValue(func() map[uint32]int { return l.countStoredSentences(ctx, texts) })
 	for i, m := range moves {
-		if rare := slices.DeleteFunc(slices.Clone(m.Passages), func(s uint32) bool { return holders[s] >= stockAmong }); len(rare) > 0 {
+		via := texts[bringing[i].To]
+		had, ofVia, ofOrigin := via.Before.Passages, via.kept(), texts[bringing[i].From].kept()
+		isStock := func(s uint32) bool {
+			// The new id may always have had it, and a feed of changes has too few documents to show that.
+			one := fingerprint.Passages{s}
+			mayBeOld := had.Count(one) > 0 && keepers[s] > ofOrigin.Count(one)+ofVia.Count(one)
+			return holders[s] >= stockAmong || mayBeOld && holders[s]+readStored()[s] >= stockAmong
+		}
+		if rare := slices.DeleteFunc(slices.Clone(m.Passages), isStock); len(rare) > 0 {
 			moves[i].Passages = rare
 		}
 	}
-	return moves, err
+	return moves, nil
+}
+
+// countStoredSentences counts in a sample of the documents that are neither involved nor in the input, and haven't moved.
+// What can't be read counts for nothing, which only closes more.
+func (l *loader) countStoredSentences(ctx context.Context, involved map[string]textChange) map[uint32]int {
+	resp, _ := patiently(ctx, l.cluster.DescribeDocuments, &picketv1.DescribeDocumentsRequest{Sample: true, WholeSketches: true})
+	sketches, holders := map[string][]byte{}, map[uint32]int{}
+	for _, doc := range resp.GetDocuments() {
+		if _, isInvolved := involved[doc.GetId()]; !isInvolved && doc.GetMovedTo() == "" && !doc.GetRetracted() {
+			sketches[doc.GetId()] = doc.GetSketch()
+		}
+	}
+	for _, id := range l.input.ids {
+		delete(sketches, id)
+	}
+	for _, sketch := range sketches {
+		for _, sentence := range fingerprint.ParsePassages(sketch) {
+			holders[sentence]++
+		}
+	}
+	return holders
 }
 
 // kept returns the stored sentences that the import leaves in a document.

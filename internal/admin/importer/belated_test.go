@@ -138,3 +138,92 @@ func TestARetractionOrExpiryFollowsMergesInReversePastAnEdit(t *testing.T) {
 		require.Equal(t, way < 2, slices.Contains(s.paragraphs(), "c own"), way)
 	}
 }
+
+// The twin closes c just if it has any of a's own text, whether the feed has all documents or only the changed ones.
+func TestALateNamedMergeSparesATakerWithOnlyTheFooter(t *testing.T) {
+	for seed := range uint64(40) {
+		r, s := rand.New(rand.NewPCG(seed, 2)), newSite(t)
+		secret, footer := list("secret", "advice", "sum"), list("footer", "terms", "address", "notice")[:1+r.IntN(4)]
+		taken, isFull, isSplit := secret[:r.IntN(2)*(1+r.IntN(3))], r.IntN(3) == 0, r.IntN(2) == 0
+		line := func(id string, from []string, text ...[]string) record {
+			return record{id: id, from: from, text: append(slices.Concat(text...), footer...)}
+		}
+		var others []record
+		for i := range 6 {
+			others = append(others, line(fmt.Sprint(i), nil, list(fmt.Sprint("other", i))))
+		}
+		s.importRecords(folderViewers+"doc:a,parent,folder:legal\ndoc:b,parent,folder:intranet\ndoc:c,parent,folder:intranet\n",
+			append(others, line("a", nil, secret), line("b", nil, list("public")))...)
+		if !isFull {
+			others = nil
+		}
+		if !isSplit {
+			s.importRecords("", line("c", nil, list("own")))
+		}
+		s.importRecords("", append(others, line("c", list("b"), list("own", "public"), taken))...)
+		s.importRecords("", append(others, line("b", nil, list("public"), secret))...)
+		for range 2 {
+			s.importRecords("", append(others, line("b", list("a"), list("public"), secret))...)
+			require.NotContains(t, s.readersOf("b"), "ana", seed)
+			require.Equal(t, len(taken) == 0, slices.Contains(s.readersOf("c"), "ana"), seed)
+		}
+	}
+}
+
+// The twin is the feed that names the split only once.
+func TestARepeatedSplitTakesNothingFromALaterMerge(t *testing.T) {
+	for way := range 32 {
+		closure, taken, namesOnce, staysInFeed := way%4, list("secret")[:way/4%2], way/8%2 == 0, way/16 == 0
+		history := func(repeated []string) (isWalled bool, served []string) {
+			s, closed := newSite(t), record{id: "a", text: list("secret", "advice")}
+			s.importRecords("doc:a,viewer,user:ben\ndoc:b,viewer,user:ben\ndoc:c,viewer,user:ben\n", closed, record{id: "b", text: list("rest", "part")})
+			s.closeSomehow(closure, "a")
+			part := record{id: "c", text: append(list("part"), taken...), from: list("b")}
+			s.importRecords("", record{id: "b", text: list("rest")}, part)
+			part.from = repeated
+			night := []record{{id: "b", text: list("rest", "secret", "advice"), from: list("a")}, part}
+			if staysInFeed {
+				night = append(night, closed)
+			}
+			for range 3 {
+				if s.importRecords("", night...); namesOnce {
+					night[0].from = nil
+				}
+			}
+			return slices.Contains(s.rows(), "doc:c,blocked,user:ben"), s.paragraphs()
+		}
+		isWalled, served := history(list("b"))
+		require.Equal(t, closure == 2 && len(taken) > 0, isWalled, way)
+		if _, want := history(nil); len(taken) == 0 {
+			require.Equal(t, want, served, way)
+		}
+	}
+}
+
+func TestARetractionOrExpiryFollowsMergesInReverseThatAreNamedLate(t *testing.T) {
+	for seed := range uint64(60) {
+		r, s := rand.New(rand.NewPCG(seed, 3)), newSite(t)
+		secret, footer := list("secret", "advice")[:1+r.IntN(2)], list("footer", "terms", "address")[:r.IntN(4)]
+		way, taken, public := []int{0, 1, 3}[r.IntN(3)], secret[:r.IntN(2)*len(secret)], list("public")
+		night := func(id string, from []string, text ...[]string) {
+			s.importRecords("", record{id: id, from: from, text: append(slices.Concat(text...), footer...)})
+		}
+		night("a", nil, secret)
+		night("b", nil, public)
+		night("c", nil, list("own"))
+		s.closeSomehow(way, "a")
+		night("c", list("b"), list("own"), public, taken)
+		night("d", list("c"), list("last", "own"), public, taken)
+		for i := range 1 + r.IntN(2) {
+			night("b", nil, public, secret)
+			public = append(public, list(fmt.Sprint("edit", i))[:r.IntN(2)]...)
+		}
+		for range 2 {
+			night("b", list("a"), public, secret)
+			for _, id := range list("c", "d") {
+				require.NotContains(t, s.paragraphs(), id+" secret", "seed %d, way %d", seed, way)
+				require.Equal(t, len(taken) == 0 || way == 3, slices.Contains(s.paragraphs(), id+" own"), "seed %d, way %d", seed, way)
+			}
+		}
+	}
+}

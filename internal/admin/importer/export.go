@@ -3,20 +3,38 @@ package importer
 import (
 	"context"
 	"io"
+	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"larkmoor.example/picket/internal/admin/importer/rules"
 )
 
 // Export writes the permissions of one revision, sorted, as Import and Sync read them. It leaves out the walls-only
-// parents that only mirror a file's place: in a feed, such a row would keep the file closed once it has text.
+// parents that only mirror the place of a file that nobody can read: in a feed, such a row would keep it closed once it has text.
 func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
-	current, err := newSession(cluster, nil).readPermissions(ctx, withSources)
+	s := newSession(cluster, nil)
+	current, err := s.readPermissions(ctx, withSources)
 	if err != nil {
 		return err
 	}
-	return writeExport(out, current, slices.DeleteFunc(current.Sorted(), current.OnlyMirrors))
+	unread := current.OnlyMirrored()
+	// An export needs neither the version store nor a key for documents. A file without a viewer is closed with no row too.
+	ctx, cancel := context.WithTimeout(ctx, versionsPatience)
+	defer cancel()
+	docs, _ := catalog{s}.Describe(ctx, slices.Collect(maps.Keys(unread)), false)
+	for _, doc := range docs {
+		unread[doc.GetId()] = doc.GetRetracted() || doc.GetWithdrawn()
+	}
+	return writeExport(out, current, slices.DeleteFunc(current.Sorted(), func(r rules.Rule) bool {
+		id, isFile := strings.CutPrefix(r.Object, "doc:")
+		return isFile && r.Relation == rules.Parent && unread[id]
+	}))
 }
+
+// versionsPatience is how long a command about permissions waits for an answer of the version store that it can do without.
+const versionsPatience = 5 * time.Second
 
 // ExportSource is Export for the permissions that one source has.
 func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Writer) error {

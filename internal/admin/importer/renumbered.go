@@ -117,11 +117,14 @@ func (l *loader) joinMoves(
 	}
 	found = append(found, findChained(found, changes)...)
 	belated, err := l.findBelated(ctx, stored, found)
+	if err != nil {
+		return nil, err
+	}
 	found = append(found, belated...)
 	for i, r := range found {
 		found[i].replacedVersion = leaving[r.To]
 	}
-	return found, err
+	return l.withoutOvertaken(ctx, stored, found)
 }
 
 // hasRowsFor reports whether the import may have rows of the old id that were written for the text that moves.

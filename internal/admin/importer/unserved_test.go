@@ -92,3 +92,20 @@ func TestAnExportThatIsLoadedAgainClosesNoFile(t *testing.T) {
 		})
 	}
 }
+
+// A catch-up gives --folders such a parent for a file that is served.
+func TestAnExportKeepsTheWallsOfAFileThatMayBeRead(t *testing.T) {
+	for way := range 4 {
+		s, isServed, hasViewer := newSite(t), way%2 == 1, way/2 == 1
+		s.write("hb/index.md", "index")
+		s.writeText("hb/pay.md", "")
+		s.loadBesideScans("hb")
+		if isServed {
+			require.NoError(t, s.putByHand("hb/pay.md", false, "pay"))
+		}
+		if hasViewer {
+			s.relate("doc:hb/pay.md", "viewer", "user:ben")
+		}
+		require.Equal(t, isServed || hasViewer, slices.Contains(s.rows(), "doc:hb/pay.md,parent_walls,folder:hb"), way)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/succession"
@@ -69,7 +70,14 @@ func (l *load) takersOfGains(ctx context.Context, tracer *versions.Tracer) (take
 		brought = brought.Union(read.changes[from].Before.Passages)
 	}
 	move := succession.NewLateMove(succession.Change{Before: succession.Text{Passages: brought}}, read.changes[id], false)
+	if err != nil {
+		return nil, err
+	}
+	hasWhole, err := l.takersOfWholes(ctx, takers, stored, read)
 	return slices.DeleteFunc(takers, func(to string) bool {
+		if hasWhole[to] {
+			return false
+		}
 		text := read.changes[to].Before.Passages
 		has := gains.Count(text)
 		if read.changes[to].SharesOnlyLeftover(id, brought) {
@@ -77,6 +85,43 @@ func (l *load) takersOfGains(ctx context.Context, tracer *versions.Tracer) (take
 		}
 		return !read.TakesNext(id, to) || has == 0 || !isPresent[to] && (2*has <= len(gains) || !move.Reaches(text))
 	}), err
+}
+
+// takersOfWholes is for text that the id got before it names the giver, so that nothing tells that from a footer which
+// all have. A taker needs a retracted clause, or all that the id has of the giver, which must be nearly all.
+func (l *load) takersOfWholes(ctx context.Context, takers []string, stored records, read texts) (map[string]bool, error) {
+	id, found := l.doc.GetId(), map[string]bool{}
+	isNearlyAll := func(lacked, all int) bool { return 4*lacked < all }
+	own := read.changes[id]
+	for _, from := range l.doc.GetMovedFrom() {
+		giver := l.stored.of[from]
+		if giver == nil || from == id || l.stored.isRepeat(from, id) {
+			continue
+		}
+		given, marks := read.changes[from].Before.Passages, l.recall(ctx, l.stored, []string{from}).marks
+		early := given.Among(own.Before.Passages).Among(own.After.Passages)
+		marked, absent := marks.Find(l.doc.GetChunks())
+		held, _ := partition(&wire.Version{RetractedChunks: marked}, l.doc.GetChunks())
+		_, sentences := fingerprint.Outline(held)
+		hadMarked := 2*own.Before.Passages.Count(sentences) > len(sentences)
+		for _, to := range takers {
+			lacked := given.Among(own.After.Passages).Without(read.changes[to].Before.Passages)
+			found[to] = found[to] || len(lacked) == 0 && isNearlyAll(len(given)-len(early), len(given)) && len(giver.RetractedChunks) == 0
+			if v := stored.of[to]; found[to] || !hadMarked || v == nil || v.Retracted {
+				continue
+			}
+			doc, err := l.Backend.Content(ctx, to, stored.of[to])
+			if err != nil && !errors.Is(err, ErrErased) {
+				return nil, err
+			}
+			if has, lacks := marks.Find(doc.GetChunks()); keys.WhollyRetracted(giver) {
+				found[to] = len(lacks.Without(absent)) == 0 && isNearlyAll(len(lacks), len(marks))
+			} else {
+				found[to] = len(has) > 0
+			}
+		}
+	}
+	return found, nil
 }
 
 // retractFromTakers adds what findEarlierTakers has found to a command. The request may be putting those documents too.

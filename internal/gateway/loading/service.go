@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -88,7 +90,9 @@ func (s Service) DescribeDocuments(
 	}
 	var found records
 	resp := &picketv1.DescribeDocumentsResponse{}
-	if req.GetPrefix() != "" {
+	if req.GetSample() {
+		found.of, err = s.readSample(ctx)
+	} else if req.GetPrefix() != "" {
 		found.of, resp.NextPage, err = s.readPage(ctx, req.GetPrefix(), req.GetPage())
 	} else if found, err = s.readDocuments(ctx, req.GetDocumentIds()); err == nil && req.GetMakeSketches() {
 		_, err = s.makeSketches(ctx, found)
@@ -196,6 +200,28 @@ func (s Service) readPage(ctx context.Context, prefix string, first uint32) (map
 		}
 	}
 	return found, next % keys.Partitions, nil
+}
+
+// readSample returns the first records by partition, which a hash of the id chooses.
+func (s Service) readSample(ctx context.Context) (map[string]*wire.Version, error) {
+	const most, step = 1000, 8
+	found := map[string]*wire.Version{}
+	for next := uint32(0); next < keys.Partitions && len(found) < most; {
+		req := &wire.GetRequest{}
+		for end := min(2*next+step, keys.Partitions); next < end; next++ {
+			req.Prefixes = append(req.Prefixes, keys.Bucket(next).Key(""))
+		}
+		part, err := s.readRecords(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range slices.Sorted(maps.Keys(part.of)) {
+			if len(found) < most && !keys.IsCopy(id) {
+				found[id] = part.of[id]
+			}
+		}
+	}
+	return found, nil
 }
 
 // makeSketches gives a sketch to the records that lack one and still have content, and returns notes that would store

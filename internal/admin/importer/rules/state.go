@@ -111,10 +111,22 @@ func (s *State) Has(r Rule) bool {
 	return stored && now.same(r)
 }
 
-// OnlyMirrors reports whether a stored rule is a file's walls-only parent that nobody but --folders has a say in.
-func (s *State) OnlyMirrors(r Rule) bool {
-	_, isClosed := s.wish(r, FolderSource)
-	return r.mirrorsUnserved() && !isClosed && strings.HasPrefix(r.Object, "doc:")
+// OnlyMirrored returns the ids of the files that have no viewer, and a walls-only parent that nobody but --folders has a say in.
+func (s *State) OnlyMirrored() map[string]bool {
+	ids := map[string]bool{}
+	for r := range s.All() {
+		if id, ok := strings.CutPrefix(r.Object, "doc:"); ok && r.mirrorsUnserved() {
+			if _, isClosed := s.wish(r, FolderSource); !isClosed {
+				ids[id] = true
+			}
+		}
+	}
+	for r := range s.All() {
+		if id, ok := strings.CutPrefix(r.Object, "doc:"); ok && r.Relation == Viewer {
+			delete(ids, id)
+		}
+	}
+	return ids
 }
 
 // From returns the rules that a source has.
