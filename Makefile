@@ -32,8 +32,9 @@ faults: python
 	$(PYTHON_TOOLS)/ruff check --no-cache faults
 	$(PYTHON_TOOLS)/ruff format --check --no-cache faults
 	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy faults/run.py
-	-$(MAKE) bin/picket-c850a07 bin/picket-bf3c720
-	OLD=$(CURDIR)/bin/picket-c850a07 PREVIOUS=$(CURDIR)/bin/picket-bf3c720 $(PYTHON_TOOLS)/python faults/run.py
+	-$(MAKE) bin/picket-a0ee20a bin/picket-c850a07 bin/picket-bf3c720
+	FIRST=$(CURDIR)/bin/picket-a0ee20a OLD=$(CURDIR)/bin/picket-c850a07 PREVIOUS=$(CURDIR)/bin/picket-bf3c720 \
+		$(PYTHON_TOOLS)/python faults/run.py
 
 # An earlier release, by its commit.
 bin/picket-%:
