@@ -68,6 +68,7 @@ func TestHTMLLeavesOutWhatIsBlackedOutHoweverItsGroundIsPainted(t *testing.T) {
 		"background:currentColor", "color:red;background:no-repeat currentColor", "background:linear-gradient(#000,#000)",
 		"background-image:linear-gradient(to right, currentColor 0%, rgb(0, 0, 0) 100%)", "box-shadow:inset 0 0 0 20px #000",
 		"box-shadow:0 0 0 2em currentColor inset", "background:#fff;filter:brightness(0)",
+		"box-shadow:0 0 0 2em inset", "background:linear-gradient(#000,#000) no-repeat", "background:#fff linear-gradient(#000,#000)",
 	} {
 		checkReadings(t, read, reading{file: style, want: "Fire", doubt: "may not see"})
 	}

@@ -11,17 +11,19 @@ var noBrightness = regexp.MustCompile(`^brightness\(\s*` + nearZero + `\s*\)`)
 // repaint gives an element the plain ground that it has by other means than a background's colour.
 func (s *style) repaint() {
 	background := s.values["background-image"]
+	gradient := slices.IndexFunc(background, func(word string) bool { return strings.Contains(word, "gradient(") })
+	// One with a size, a place or other layers is mostly an underline or a border.
+	isPartial := s.value("background-size") != "" || hasAny(background, "/", ",") || slices.ContainsFunc(background, isLength)
 	switch {
 	case slices.Contains(background, "currentcolor") && s.value("background-color") == "":
 		s.paper = s.ink
-	// A gradient with a size, a place or other layers is mostly an underline or a border.
-	case len(background) == 1 && strings.Contains(background[0], "gradient(") && s.value("background-size") == "":
-		if stops := s.coloursIn(lex(background[0])[0].inner.words()); len(slices.Compact(stops)) == 1 && stops[0].A == 1 {
+	case gradient >= 0 && !isPartial:
+		if stops := s.coloursIn(lex(background[gradient])[0].inner.words()); len(slices.Compact(stops)) == 1 && stops[0].A == 1 {
 			s.paper = &stops[0]
 		}
 	}
 	if shadow := s.values["box-shadow"]; slices.Contains(shadow, "inset") && !slices.Contains(shadow, ",") {
-		lengths := slices.DeleteFunc(slices.Clone(shadow), func(word string) bool { _, _, is := number(word); return !is })
+		lengths := slices.DeleteFunc(slices.Clone(shadow), func(word string) bool { return !isLength(word) })
 		if colours := s.coloursIn(shadow); len(lengths) == 4 && len(colours) > 0 {
 			padding, _ := pixels(s.value("padding-top"))
 			if spread, _ := pixels(lengths[3]); 2*(spread-padding) >= s.fontSize {
@@ -32,6 +34,19 @@ func (s *style) repaint() {
 	if s.value("background-color") != "" && slices.ContainsFunc(s.values["filter"], noBrightness.MatchString) {
 		s.boxShown = min(s.boxShown, maybe)
 	}
+}
+
+func isLength(word string) bool {
+	_, _, is := number(word)
+	return is
+}
+
+// withShadowsColour gives the text's colour to a shadow that names none. A function, such as var(), may name one.
+func withShadowsColour(d declaration, words []string) []string {
+	if d.name == "box-shadow" && !strings.Contains(d.value.String(), "(") {
+		return append(words, "currentcolor")
+	}
+	return words
 }
 
 func (s *style) coloursIn(words []string) (colours []colour) {

@@ -120,7 +120,7 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 		for _, d := range declarations {
 			words := c.substitute(d.value, &s, 0).words()
 			if c.knowsAllColours {
-				words = withPlainColours(d.name, words)
+				words = withShadowsColour(d, withPlainColours(d.name, words))
 			}
 			s.set(d.name, words)
 		}
