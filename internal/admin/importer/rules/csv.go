@@ -146,7 +146,10 @@ func (s *Set) addRow(r Rule, at textfile.Position, end *fileEnd, counted []bool)
 		s.digest.add(r)
 		end.count(r)
 	case place < len(counted) && !counted[place]:
-		counted[place] = true
+		if s.shared == nil {
+			s.shared = map[slot]bool{}
+		}
+		counted[place], s.shared[r.slot()] = true, true
 		end.count(r)
 	}
 	return err

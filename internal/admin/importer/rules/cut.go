@@ -21,7 +21,7 @@ type fileEnd struct {
 	// prefixes has part of what that was after each row.
 	prefixes []uint32
 	last     Rule
-	// tail has the last rows, and sometimes a few more.
+	// tail has the last rows that are no repeats, and sometimes a few more.
 	tail []Rule
 	// unterminated says that the last line has no line end.
 	unterminated bool
@@ -40,13 +40,14 @@ type fileEnd struct {
 func (e *fileEnd) add(r Rule) {
 	e.unsorted = e.unsorted || r.Object < e.last.Object
 	e.last = r
+}
+
+// count is for a row that the file has for the first time. A cut before a repeat of it wouldn't show.
+func (e *fileEnd) count(r Rule) {
 	if len(e.tail) == 8*mostLostAtTheEnd {
 		e.tail = append(e.tail[:0], lastRows(e.tail, mostLostAtTheEnd)...)
 	}
 	e.tail = append(e.tail, r)
-}
-
-func (e *fileEnd) count(r Rule) {
 	e.digest.add(r)
 	e.prefixes = push(e.prefixes, uint32(e.digest))
 }

@@ -19,6 +19,10 @@ type Note struct {
 	// Last has the ends of the last sync's files, and Lost the earlier ends that those lack.
 	Last []Tail `json:"last"`
 	Lost []Tail `json:"lost"`
+	// Imported has the ends of the files that were imported since, the latest last.
+	Imported []ImportedEnds `json:"imported,omitempty"`
+	// Omitted is the last sync's Omission.
+	Omitted Omission `json:"omitted,omitzero"`
 	// BlindUntil is when the last end that there was no room for would have been forgotten.
 	BlindUntil time.Time `json:"blind_until,omitzero"`
 	// Syncs counts those that have begun.

@@ -8,6 +8,8 @@ const (
 	// mostSeries bounds a note's size. An import that is still running when this many others have begun is stopped.
 	mostSeries = 64
 	sampleRows = 16
+	// editionShare is how much of an import's sample its next edition has.
+	editionShare = 0.5
 )
 
 // A Series is the editions of one export that a source imports, night after night. A source may import several
@@ -33,23 +35,36 @@ func (s *Set) sample() (sample []uint32) {
 	return sample
 }
 
-// seriesOf returns the place of the series that the set is most like, or -1 if it is an edition of none.
-func (n Note) seriesOf(wanted *Set) (best int) {
-	found := map[uint32]bool{}
-	for _, series := range n.Series {
-		for _, row := range series.Sample {
-			found[row] = false
-		}
+// shares returns how much of each sample the set has.
+func (s *Set) shares(samples [][]uint32) (shares []float64) {
+	if len(samples) == 0 {
+		return nil
 	}
-	for r := range wanted.All() {
+	found := map[uint32]bool{}
+	for _, row := range slices.Concat(samples...) {
+		found[row] = false
+	}
+	for r := range s.All() {
 		if _, sampled := found[rowDigest(r)]; sampled {
 			found[rowDigest(r)] = true
 		}
 	}
-	best, bestShare := -1, 0.5
-	for i, series := range n.Series {
-		shared := slices.DeleteFunc(slices.Clone(series.Sample), func(row uint32) bool { return !found[row] })
-		if share := float64(len(shared)) / float64(len(series.Sample)); share >= bestShare {
+	for _, sample := range samples {
+		shared := slices.DeleteFunc(slices.Clone(sample), func(row uint32) bool { return !found[row] })
+		shares = append(shares, float64(len(shared))/float64(len(sample)))
+	}
+	return shares
+}
+
+// seriesOf returns the place of the series that the set is most like, or -1 if it is an edition of none.
+func (n Note) seriesOf(wanted *Set) (best int) {
+	var samples [][]uint32
+	for _, series := range n.Series {
+		samples = append(samples, series.Sample)
+	}
+	best, bestShare := -1, editionShare
+	for i, share := range wanted.shares(samples) {
+		if share >= bestShare {
 			best, bestShare = i, share
 		}
 	}

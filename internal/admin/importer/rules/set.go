@@ -25,6 +25,8 @@ type Set struct {
 	// from says where each rule stood, if the set was read from files.
 	from []textfile.Position
 	ends []fileEnd
+	// shared has the rows that stand in more than one file.
+	shared map[slot]bool
 	// digest is that of all the files' rows.
 	digest digest
 	// vouched has the names of the files' known rows.
@@ -109,7 +111,7 @@ func (s *Set) Get(r Rule) (Rule, bool) {
 
 // without returns a set that was read from files, less some of its rows.
 func (s *Set) without(drop func(place int) bool) *Set {
-	rest := &Set{ends: s.ends, digest: s.digest, vouched: s.vouched, weakened: s.weakened, malformed: s.malformed}
+	rest := &Set{ends: s.ends, shared: s.shared, digest: s.digest, vouched: s.vouched, weakened: s.weakened, malformed: s.malformed}
 	for place, r := range s.rules {
 		if !drop(place) {
 			rest.Put(r)

@@ -26,8 +26,21 @@ type Tail struct {
 	// Written is when the end was lost, if it has been.
 	Written time.Time `json:"written,omitzero"`
 	Rows    []Rule    `json:"rows"`
+	// Own has the last two rows that no other file had, if those aren't the last of Rows.
+	Own []Rule `json:"own,omitempty"`
 	// Terminated says that the last line had a line end.
 	Terminated bool `json:"terminated,omitempty"`
+}
+
+// witnesses returns the pairs of last rows whose absence shows a cut. Another file may make up for all but a file's own.
+func witnesses(tails []Tail) (pairs []Tail) {
+	for _, t := range tails {
+		pairs = append(pairs, Tail{File: t.File, Rows: lastRows(t.Rows, 2)})
+		if len(t.Own) > 0 {
+			pairs = append(pairs, Tail{File: t.File, Rows: t.Own})
+		}
+	}
+	return pairs
 }
 
 // lacks reports whether the set has none of a tail's last n rows.
@@ -54,19 +67,23 @@ func (d *Diff) hasLost(t Tail) bool {
 // MayBeCut reports whether the wanted files lack the end of an earlier one. Their missing rows
 // still close access, but they don't show that the source agrees with a revocation.
 func (d *Diff) MayBeCut(note Note, now time.Time) bool {
-	return now.Before(note.BlindUntil) || slices.ContainsFunc(slices.Concat(note.Last, note.Lost), d.hasLost)
+	ends := note.latestEnds(d.wanted, now)
+	return now.Before(note.BlindUntil) || slices.ContainsFunc(slices.Concat(ends, note.Lost), d.hasLost) ||
+		d.omission(note, ends) != Omission{}
 }
 
 // WithTails returns the note with the ends of a sync's files. whole is the operator's word that no end is lost.
 // An end that is lost is looked for as long as a replaced file is, in case the cut is repeated.
 func (n Note) WithTails(d *Diff, whole bool, now time.Time) Note {
-	earlier := slices.Clone(n.Lost)
-	for _, t := range n.Last {
-		earlier = append(earlier, Tail{File: t.File, Written: now, Rows: lastRows(t.Rows, 2)})
+	earlier, ends := slices.Clone(n.Lost), n.latestEnds(d.wanted, now)
+	for _, t := range ends {
+		t.Written = now
+		earlier = append(earlier, t)
 	}
+	n.Imported, n.Omitted = nil, d.omission(n, ends)
 	n.Lost = slices.DeleteFunc(earlier, func(t Tail) bool { return whole || !d.hasLost(t) || now.Sub(t.Written) >= age.Memory })
 	if whole {
-		n.BlindUntil = time.Time{}
+		n.BlindUntil, n.Omitted = time.Time{}, Omission{}
 	}
 	var allFit bool
 	if n.Last, allFit = d.wanted.tails(len(d.wanted.ends)); !allFit {
@@ -80,12 +97,15 @@ func (n Note) WithTails(d *Diff, whole bool, now time.Time) Note {
 
 // tails returns the last rows of as many files as a note has room for. Some first ones get enough for LostEnd, and the rest two.
 func (s *Set) tails(long int) (tails []Tail, allFit bool) {
-	size, rows := 0, mostLostAtTheEnd+1
+	size, rows, own := 0, mostLostAtTheEnd+1, s.ownEnds()
 	for i, end := range s.ends {
 		if i == long {
 			rows = 2
 		}
 		t := Tail{File: filepath.Base(end.file), Rows: lastRows(end.tail, rows), Terminated: !end.unterminated}
+		if !slices.Equal(own[end.file], lastRows(t.Rows, 2)) {
+			t.Own = own[end.file]
+		}
 		encoded, _ := json.Marshal(t) // it has only strings and numbers
 		if size += len(encoded); size > mostTailBytes {
 			return tails, false
@@ -93,6 +113,20 @@ func (s *Set) tails(long int) (tails []Tail, allFit bool) {
 		tails = append(tails, t)
 	}
 	return tails, true
+}
+
+// ownEnds returns, by file, the last two rows that no other has. It is empty if no files share a row.
+func (s *Set) ownEnds() map[string][]Rule {
+	if len(s.shared) == 0 {
+		return nil
+	}
+	own := map[string][]Rule{}
+	for place, at := range slices.Backward(s.from) {
+		if r := s.rules[place]; len(own[at.File]) < 2 && !s.shared[r.slot()] {
+			own[at.File] = slices.Insert(own[at.File], 0, r)
+		}
+	}
+	return own
 }
 
 // hasFileOf reports whether a tail's file may be among the set's, and wasn't left out of the command. Names may have dates.

@@ -1,0 +1,131 @@
+package importer_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// loadExport puts a joiner at the top of each file, whose name makes it a new one.
+func (w *world) loadExport(command, joiner string, files [][]string) error {
+	var paths []string
+	for i, rows := range files {
+		top := fmt.Sprint("group:new", i, ",member,user:", joiner)
+		paths = append(paths, w.named(fmt.Sprint("part", i, ".csv"), 0, append(list(top), rows...)...))
+	}
+	return w.run(command, noDate, paths...)
+}
+
+// joinedExport has rows that repeat within its files, and between them.
+func joinedExport(r *rand.Rand) [][]string {
+	files, rows := make([][]string, 1+r.IntN(3)), members(9)
+	for i := range files {
+		for range 7 {
+			files[i] = append(files[i], rows[r.IntN(len(rows))])
+		}
+	}
+	return files
+}
+
+func reordered(r *rand.Rand, files [][]string) (other [][]string) {
+	for _, rows := range files {
+		rows = slices.Clone(rows)
+		r.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+		other = append(other, rows)
+	}
+	return other
+}
+
+// revokeLost revokes by hand each row that a cut takes from an export.
+func (w *world) revokeLost(whole, cut [][]string) (lost []string) {
+	for _, row := range slices.Concat(whole...) {
+		if !slices.Contains(slices.Concat(cut...), row) {
+			w.byHand("-" + row)
+			lost = append(lost, row)
+		}
+	}
+	return lost
+}
+
+func TestACutExportLeavesWhatItsWholeTwinDoes(t *testing.T) {
+	for seed := range uint64(5) {
+		r := rand.New(rand.NewPCG(seed, 5))
+		whole := joinedExport(r)
+		for point := range 7 * len(whole) {
+			cut, other := slices.Clone(whole), r.IntN(len(whole))
+			cut[other] = whole[other][:4+r.IntN(4)]
+			cut[point/7] = whole[point/7][:point%7]
+			for _, first := range list("sync", "import") {
+				after := func(second [][]string) string {
+					w := newWorld(t)
+					require.NoError(t, w.loadExport(first, "a", whole))
+					w.revokeLost(whole, cut)
+					require.NoError(t, w.loadExport("sync", "b", second))
+					require.NoError(t, w.loadExport("sync", "c", second))
+					require.NoError(t, w.loadExport("sync", "d", whole))
+					return w.export()
+				}
+				require.Equal(t, after(whole), after(cut), "%s of %q, cut to %q", first, whole, cut)
+			}
+		}
+	}
+}
+
+func TestACutOfAnExportInAnotherOrderEndsNoPin(t *testing.T) {
+	rows := members(9)
+	for turn := 1; turn < len(rows); turn++ {
+		turned := slices.Concat(rows[turn:], rows[:turn])
+		// A cut right after the old last row leaves the old order, and so is the file of some honest leavers.
+		for point := range len(rows) {
+			if point == len(rows)-turn || point == len(rows)-turn-1 {
+				continue
+			}
+			w, whole, cut := newWorld(t), [][]string{rows}, [][]string{turned[:point]}
+			require.NoError(t, w.loadExport("sync", "a", whole))
+			lost := w.revokeLost(whole, cut)
+			require.NoError(t, w.loadExport("sync", "b", cut))
+			require.NoError(t, w.loadExport("sync", "b", cut))
+			require.NoError(t, w.loadExport("sync", "c", whole))
+			require.False(t, slices.ContainsFunc(lost, w.has), cut)
+		}
+	}
+}
+
+func TestACutOfWhatWasImportedBetweenSyncsEndsNoPin(t *testing.T) {
+	rows := members(12)
+	for _, imports := range [][][]string{{rows}, {rows[6:]}, {rows, rows[:8]}} {
+		w := newWorld(t)
+		require.NoError(t, w.loadExport("sync", "a", [][]string{rows[:6]}))
+		for i, imported := range imports {
+			require.NoError(t, w.loadExport("import", fmt.Sprint("b", i), [][]string{imported}))
+		}
+		w.byHand("-" + rows[9])
+		require.NoError(t, w.loadExport("sync", "c", [][]string{rows[:8]}))
+		require.NoError(t, w.loadExport("sync", "d", [][]string{rows[:8]}))
+		require.NoError(t, w.loadExport("sync", "e", [][]string{rows}))
+		require.False(t, w.has(rows[9]), imports)
+	}
+}
+
+func TestAnHonestExportRehiresWithoutAnOperator(t *testing.T) {
+	for seed := range uint64(60) {
+		r, w := rand.New(rand.NewPCG(seed, 6)), newWorld(t)
+		without := joinedExport(r)
+		without[0] = append(numbered(2, "group:own,member,user:o%d"), without[0]...)
+		with := slices.Clone(without)
+		with[0] = append(list(bensRow), with[0]...)
+		require.NoError(t, w.loadExport(list("sync", "import")[seed%2], "a", with))
+		w.byHand("-" + bensRow)
+		w.load("hr", numbered(3, "group:visitors,member,user:v%d")...)
+		if seed%3 == 0 {
+			require.NoError(t, w.loadExport("sync", "b", reordered(r, without)))
+			without, with = reordered(r, without), reordered(r, with)
+		}
+		require.NoError(t, w.loadExport("sync", "c", without))
+		require.NoError(t, w.loadExport("sync", "d", with))
+		require.True(t, w.has(bensRow), "seed %d", seed)
+	}
+}
