@@ -79,7 +79,7 @@ func TestACutOfAnExportInAnotherOrderEndsNoPin(t *testing.T) {
 	for turn := 1; turn < len(rows); turn++ {
 		turned := slices.Concat(rows[turn:], rows[:turn])
 		// A cut right after the old last row leaves the old order, and so is the file of some honest leavers.
-		for point := range len(rows) {
+		for point := range rows {
 			if point == len(rows)-turn || point == len(rows)-turn-1 {
 				continue
 			}

@@ -192,13 +192,13 @@ func (s *slot) decideRestriction(e edit) {
 		s.missRestriction(e)
 	case len(s.others(e.source)) > 0:
 		s.deferEdit(e, pinned)
-		if !s.has(e.source) {
-			s.keepBeneath(e.source, e.strength())
-		} else if e.spansNames && e.mayLift && !e.overtaken {
+		s.keepBeneath(e.source, e.strength())
+		if s.has(e.source) && e.spansNames && e.mayLift && !e.overtaken {
 			s.dropSources(e.source) // so the user's names are resumed together, with the last source
 		}
 	case s.fact.Relation == keys.Level:
 		s.deferEdit(e, lowerLevel)
+		s.keepBeneath(e.source, e.strength()) // another feed may yet share the level, and have it lifted
 	case !e.mayLift:
 		s.deferEdit(e, noRight)
 	default: // the source's own wall or suspension, and a row that says so
@@ -223,6 +223,7 @@ func (s *slot) missRestriction(e edit) {
 	default:
 		s.dropSources(e.source)
 		s.dropRequest(e.source)
+		s.dropBeneath(e.source)
 	}
 }
 

@@ -85,3 +85,34 @@ func (w *writer) keepGroupWalls(principal, group string, objects []string) {
 		}
 	}
 }
+
+// liftsLiveWall reports whether an edit would lift the kept copy of a wall that another name of its principal is still behind.
+// No load would make it again, since none of that name's rows changes.
+func (w *writer) liftsLiveWall(s *slot, e edit) bool {
+	if !e.lift || w.protocol3 || s.fact.Relation != keys.Blocked || !s.has(keys.Kept) {
+		return false
+	}
+	principal := string(s.fact.Target)
+	names := w.namesThatReach(principal)
+	for _, name := range names {
+		own := w.principals(principal)
+		for _, group := range slices.Sorted(maps.Keys(w.principals(name))) {
+			if !own[group] && !slices.Contains(names, group) && w.has(keys.FactKey(s.fact.Name(), keys.Blocked, group)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (w *writer) namesThatReach(principal string) []string {
+	if w.otherNames == nil {
+		w.otherNames = map[string][]string{}
+		for _, old := range slices.Concat(w.suffixes(keys.Derived.Key(oldUserPrefix)), w.oldGroups()) {
+			for _, to := range w.reach(old)[1:] {
+				w.otherNames[to.name] = append(w.otherNames[to.name], old)
+			}
+		}
+	}
+	return w.otherNames[principal]
+}

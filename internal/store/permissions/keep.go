@@ -150,13 +150,15 @@ func (w *writer) restrictInPlace(s *slot, wanted []byte, source string) {
 type inherited struct {
 	walls []folderWall
 	level uint8
+	// hidden is instead of level, if the object's own is as high.
+	hidden uint8
 }
 
 type folderWall struct{ folder, principal string }
 
 // restrictionsLost returns those that an object would have in one folder, and not in another.
 func (w *writer) restrictionsLost(object string, from, to *folder) (lost inherited) {
-	remaining, level := map[*folder]bool{}, w.single(object, keys.Level).Level()
+	remaining, level := map[*folder]bool{}, uint8(0)
 	for f := range w.tree.chain(to) {
 		remaining[f], level = true, max(level, w.single(f.name, keys.Level).Level())
 	}
@@ -172,6 +174,9 @@ func (w *writer) restrictionsLost(object string, from, to *folder) (lost inherit
 				lost.walls = append(lost.walls, folderWall{left.name, principal})
 			}
 		}
+	}
+	if lost.level <= w.single(object, keys.Level).Level() {
+		lost.level, lost.hidden = 0, lost.level
 	}
 	return lost
 }
@@ -189,6 +194,8 @@ func (w *writer) keep(object string, r inherited, source string) {
 	}
 	if r.level > 0 {
 		w.keepLevel(object, r.level, source)
+	} else if r.hidden > 0 && !w.protocol3 {
+		w.keepHiddenLevel(object, r.hidden, source)
 	}
 }
 

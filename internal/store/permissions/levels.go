@@ -16,9 +16,8 @@ func (s *slot) raise(target []byte, source string) {
 		s.keepBeneath(other, s.strength())
 	}
 	s.put(target, source)
-	beneath := slices.DeleteFunc(s.pin.GetBeneath(), func(claim *wire.PermissionPin_Wish) bool {
-		return claim.Source == source
-	})
+	s.dropBeneath(source)
+	beneath := s.pin.GetBeneath()
 	if s.pin = nil; len(beneath) > 0 {
 		s.ensurePin().Beneath = beneath
 	}
@@ -28,6 +27,9 @@ func (s *slot) raise(target []byte, source string) {
 func (s *slot) keepBeneath(source string, level int) {
 	if s.protocol3 || s.fact.Relation != keys.Level || level == 0 {
 		return
+	}
+	if s.has(source) && source != keys.Kept { // its claim is the present level, so an earlier request of its own was none
+		s.dropBeneath(source)
 	}
 	pin := s.ensurePin()
 	for _, claim := range pin.Beneath {
@@ -39,12 +41,33 @@ func (s *slot) keepBeneath(source string, level int) {
 	pin.Beneath = append(pin.Beneath, &wire.PermissionPin_Wish{Source: source, Present: true, Target: []byte{byte(level)}})
 }
 
+func (s *slot) dropBeneath(source string) {
+	if s.pin != nil {
+		s.pin.Beneath = slices.DeleteFunc(s.pin.Beneath, func(claim *wire.PermissionPin_Wish) bool { return claim.Source == source })
+	}
+}
+
+// keepHiddenLevel keeps a folder's level beneath an object's own. It counts as the moving feed's, so that a lift of
+// that feed's own level ends both. Once another's lift has uncovered it, the feed's next sync lists it.
+func (w *writer) keepHiddenLevel(object string, level uint8, source string) {
+	before := w.load(keys.FactKey(object, keys.Level, ""))
+	if len(before.others(keys.Kept)) == 0 {
+		return
+	}
+	if source == keys.ByHand || source == keys.FolderSource { // which never sync
+		source = keys.Kept
+	}
+	after := before.clone()
+	after.keepBeneath(source, int(level))
+	w.store(before, after)
+}
+
 // lower lifts a level to what a feed has requested, or to the highest beneath it if that is more.
 func (s *slot) lower(e edit, why reason) {
-	claims := s.pin.Beneath
 	if why != kept { // otherwise the request only names the level that was there before
-		claims = slices.DeleteFunc(claims, func(claim *wire.PermissionPin_Wish) bool { return claim.Source == e.source })
+		s.dropBeneath(e.source)
 	}
+	claims := s.pin.Beneath
 	s.remove()
 	s.pin = nil
 	for _, claim := range claims {

@@ -84,6 +84,8 @@ type writer struct {
 	// groups caches the groups that a group is directly a member of.
 	groups  map[string][]string
 	members memberCache
+	// otherNames has, by user or group, the names whose walls reach it. It is nil until it is needed.
+	otherNames map[string][]string
 	// unknown are the names that a restriction found unseen. A grant in the request can vouch for the unproven.
 	unknown, unproven []string
 	details           picketv1.WritePermissionsResponse
@@ -139,7 +141,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	after := before.clone()
 	after.keepsPins = w.req.KeepPins
 	placesWallsOnly := e.wallsOnly && before.fact.Relation == keys.Parent
-	if before.outranksMirror(e) {
+	if before.outranksMirror(e) || w.liftsLiveWall(before, e) {
 		return false
 	}
 	deferred, allowed := false, true
