@@ -23,7 +23,8 @@ func coresIn(chunks []*picketv1.Chunk) iter.Seq[core] {
 	return func(yield func(core) bool) {
 		for _, chunk := range chunks {
 			var cores []core
-			for _, whole := range writtenSentences(unaccented(withoutMarkup(withoutMarksWhere(chunk.GetText(), isLikelyMark)))) {
+			text := withoutMarksWhere(withPlainBounds(chunk.GetText()), isLikelyMark)
+			for _, whole := range writtenSentences(unaccented(withoutMarkup(text))) {
 				cores = append(cores, coresOf(whole)...)
 				if parted := withoutMarksOnFigures(whole, endsAStatement); parted != whole {
 					for _, part := range writtenSentences(parted) {

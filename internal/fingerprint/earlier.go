@@ -58,7 +58,15 @@ func (m Marks) Settled(space Space) Marks {
 // SettledBy returns the marks that end the doubt about text which is served again. Reinstating it has left those of its
 // marks in whose spelling no text is looked for.
 func (m Marks) SettledBy(served []*picketv1.Chunk) Marks {
-	own := Mark(served, nil)
+	var pieces []mark // those releases ended a sentence at every abbreviation
+	for _, chunk := range served {
+		for _, text := range markedSpellings(chunk) {
+			for piece := range sentencesOf(headingLine.ReplaceAllString(text+"\n\n"+undecorated(text), "")) {
+				pieces = append(pieces, markPassage(piece, sentence))
+			}
+		}
+	}
+	own := Union(Mark(served, nil), setOf(pieces))
 	return asCurrent(slices.DeleteFunc(m.inDoubt(), func(each mark) bool { return !own.hasCurrent(each) }))
 }
 
@@ -86,6 +94,9 @@ func (m Marks) Missing(chunks []*picketv1.Chunk, space Space) Marks {
 		for text := range sentencesOf(headingLine.ReplaceAllString(chunk.GetText(), "")) {
 			if own := markPassage(text, kindOf(text)); doubted.hasAs(own, earlierSentence, earlierAnywhere) {
 				missing = append(append(missing, own), markParts(text)...)
+				if plain := withPlainBounds(text); plain != text {
+					missing = append(missing, Mark([]*picketv1.Chunk{{Text: plain}}, nil).list()...)
+				}
 				missing = append(append(missing, markSkeletons(text)...), markRows(text, func() map[string]bool { return nil })...)
 			}
 		}

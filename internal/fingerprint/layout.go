@@ -14,13 +14,18 @@ import (
 
 // Some of a passage's letters and digits belong to its format: another format leaves them out, or writes others.
 // So a sentence is marked, and looked for, both with and without them. Each pattern's groups are what stays.
-var decorations = []decoration{
+var decorations = slices.Concat(inlineDecorations, clauseDecorations)
+
+var inlineDecorations = []decoration{
 	// Markdown's pictures, the targets of its links, its raised numbers and its tags.
 	{has("]"), regexp.MustCompile(`!\[[^\]\n]*\]\([^)\n]*\)|\]\((?:[^()\n]|\([^()\n]*\))*\)|\]\[[^\]\n]*\]`)},
 	{has("<"), regexp.MustCompile(`(?i:<sup>\s*(?:<a [^<>]*>)?[\[(]?\d{1,3}(?:, ?\d{1,3})*[\])]?(?:</a>)?\s*</sup>)|</?[a-zA-Z]+(?:\s[^<>]*)?/?>`)},
 	// The marks of footnotes.
 	{has("^"), regexp.MustCompile(`\^\d{1,3}(?:,\d{1,3})*\^`)},
 	{mayHaveFootnotes, regexp.MustCompile(`\[\^[^\]\s]+\]|\[\d{1,3}\]|[⁰¹²³⁴-⁹]+`)},
+}
+
+var clauseDecorations = []decoration{
 	// The numbers and letters of clauses: within a sentence, after one, and at the start of a line.
 	{has(")"), regexp.MustCompile(`([:;,] (?:and |or )?)\(?(?:[a-z]|` + roman + `|\d{1,2})\)\s`)},
 	{mayHaveClauseAfterStop, regexp.MustCompile(`(\. )` + clauseNumber)},

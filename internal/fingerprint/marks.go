@@ -147,14 +147,9 @@ func Join(sets ...Marks) Marks { return setOf(slices.Concat(sets...).list()) }
 var (
 	headingLine = regexp.MustCompile(`(?m)^ {0,3}#{1,6}[ \t].*$`)
 	// A sentence also ends with its paragraph, and before an item of a list or a row of a table.
+	// Stored marks were cut by this pattern, so other ends belong in bounds.go.
 	sentenceBreak = regexp.MustCompile(`[.!?]["'”’)*_]*(?:\s|$)|[。！？]|\n\s*(?:\n|[-*+|] )`)
 )
-
-// endsWithStop reports whether a text finishes its last sentence.
-func endsWithStop(text string) bool {
-	last, _ := utf8.DecodeLastRuneInString(strings.TrimRight(strings.TrimRight(text, " \t\n\f\r"), `"'”’)*_`))
-	return strings.ContainsRune(".!?。！？", last)
-}
 
 // firstSentence returns the length of a text's first sentence. The pattern is spared what comes before any of its signs.
 func firstSentence(text string) int {
@@ -214,10 +209,14 @@ func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bo
 }
 
 // servedAmong returns the marks whose text some chunks have. Every retraction waits
-// for it, so it tries other spellings only if the chunks have some text as it stands.
+// for it, so it tries other spellings only if the chunks have some text in its own letters.
 func servedAmong(marks []mark, kept []*picketv1.Chunk) map[mark]bool {
 	f := newFinder(marks, kept)
-	if f.findAll(marks, kept); len(f.found) > 0 {
+	f.findAll(marks, kept)
+	if plain, changed := rewritten(kept, withPlainBounds); changed && len(f.found) == 0 {
+		f.in(plain).findAll(marks, plain)
+	}
+	if len(f.found) > 0 {
 		f.findRespelt(marks, kept)
 	}
 	return f.found
@@ -252,18 +251,30 @@ func markSentences(text string) (marks []mark) {
 	if strings.Contains(text, "#") {
 		text = headingLine.ReplaceAllString(text, "")
 	}
-	for whole := range sentencesOf(text) {
-		if m := markPassage(whole, kindOf(whole)); m.length() >= shortSentence {
-			marks = append(marks, m)
+	var starts []int // of the pieces of one sentence
+	end := 0
+	for piece := range sentencesOf(text) {
+		starts, end = append(starts, end), end+len(piece)
+		if endsFalsely(text[starts[0]:end], text[end:]) {
+			continue
 		}
-		if number := numberingOf(whole); number != "" {
-			if m := markPassage(whole[len(number):], kindOf(whole)); m.length() >= shortSentence {
-				marks = append(marks, m)
+		for i, start := range starts {
+			if rest := text[start:end]; i == 0 || isNearAnEnd(i, len(starts)) && !isOnlyAName(rest) {
+				marks = append(marks, markSentence(rest)...)
 			}
 		}
-		marks = append(append(marks, markParts(whole)...), markSkeletons(whole)...)
+		marks, starts = append(marks, markShortSentences(piece)...), starts[:0]
 	}
-	return append(marks, markShortSentences(text)...)
+	return marks
+}
+
+func markSentence(whole string) (marks []mark) {
+	for _, text := range slices.Compact([]string{whole, whole[len(numberingOf(whole)):]}) {
+		if m := markPassage(text, kindOf(whole)); m.length() >= shortSentence {
+			marks = append(marks, m)
+		}
+	}
+	return slices.Concat(marks, markParts(whole), markSkeletons(whole))
 }
 
 func sentencesOf(text string) iter.Seq[string] {
@@ -473,14 +484,14 @@ func (f *finder) findCutOff(marks []mark, chunks []*picketv1.Chunk) {
 // lastStop returns where the last finished sentence ends in the folded text.
 func (f *finder) lastStop(chunks []*picketv1.Chunk) int {
 	for i, chunk := range slices.Backward(chunks) {
-		end, stop := 0, 0
-		for text := range sentencesOf(chunk.GetText()) {
+		plain, end, stop := withPlainBounds(chunk.GetText()), 0, 0
+		for text := range sentencesOf(plain) {
 			if end += len(text); endsWithStop(text) {
 				stop = end
 			}
 		}
 		if stop > 0 {
-			return max(0, f.ends[i]-len(fold(chunk.GetText()[stop:])))
+			return max(0, f.ends[i]-len(fold(plain[stop:])))
 		}
 	}
 	return 0

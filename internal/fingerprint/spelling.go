@@ -21,6 +21,15 @@ func spellings(chunks []*picketv1.Chunk) (others [][]*picketv1.Chunk) {
 	if mended, changed := rewritten(chunks, ungarbled); changed {
 		chunks, others = mended, append(others, mended)
 	}
+	others = append(others, respellings(chunks)...)
+	if plain, changed := rewritten(chunks, withPlainBounds); changed {
+		others = append(append(others, plain), respellings(plain)...)
+	}
+	return others
+}
+
+// respellings returns those that have other letters.
+func respellings(chunks []*picketv1.Chunk) (others [][]*picketv1.Chunk) {
 	for _, respell := range []func(string) string{unaccented, withoutAccentedLetters, umlautsSpeltOut, withoutMarksOnNouns} {
 		if other, changed := rewritten(chunks, respell); changed {
 			others = append(others, other)

@@ -1,0 +1,135 @@
+package fingerprint
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func isHeld(marks Marks, text string) bool {
+	positions, _ := marks.Find(texts(text, "So is hail."))
+	return len(positions) > 0
+}
+
+// checkBounds retracts a layout with one remark. The twin knows which remark it wrote into the later text.
+func checkBounds(t *testing.T, layout, secret, other string) {
+	t.Helper()
+	write := func(remark, state string) string {
+		return strings.NewReplacer("REMARK", remark, "STATE", state, "SUM", fmt.Sprint(300*len(state))).Replace(layout)
+	}
+	before, after := write(secret, "Open"), write(secret, "Closed")
+	marks := Mark(texts(before), nil)
+	assert.True(t, isHeld(marks, after), "%q", before)
+	assert.True(t, isHeld(marks, secret), "alone: %q", before)
+	assert.Equal(t, other == secret, isHeld(marks, write(other, "Closed")), "%q for %q", other, before)
+	_, absent := marks.Find(texts(before))
+	assert.Empty(t, absent, "reinstating %q leaves marks", before)
+	_, had := Outline(texts(before))
+	_, moved := Outline(texts(secret + "."))
+	assert.NotEmpty(t, moved.Among(had), "a move out of %q", before)
+}
+
+func checkLayouts(t *testing.T, layouts ...string) {
+	t.Helper()
+	r := rand.New(rand.NewPCG(9, 10))
+	for _, layout := range layouts {
+		for range 4 {
+			checkBounds(t, layout, strings.TrimSuffix(aRemark(r), "."), strings.TrimSuffix(aRemark(r), "."))
+		}
+	}
+}
+
+func TestASentenceIsKnownHoweverItEnds(t *testing.T) {
+	var layouts []string
+	for _, stop := range []string{".", "!", ".“", ".»", ".«", ".]", "?›", "।", "۔", "։", "።", "؟", "…", "．", "。」", ".</b>"} {
+		for _, gap := range []string{" ", "", "\u00a0", "\u00a0 ", "\u2003", "\v", "\u2028", "\u200b", "&nbsp;", "<br>", "</p><p>", "[1] "} {
+			layouts = append(layouts, "Your claim is STATE as of today"+stop+gap+"REMARK"+stop+gap+"Our file is STATE for now.")
+		}
+	}
+	checkLayouts(t, layouts...)
+	checkBounds(t, "REMARK। दावे की स्थिति अब STATE है।", "दावेदार ने खुद गैरेज में आग लगाई थी", "दावेदार ने खुद घर में आग बुझाई थी")
+	checkBounds(t, "REMARK สถานะSTATE", "ผู้เรียกร้องยอมรับว่าจุดไฟเผาโรงรถเอง", "ผู้เรียกร้องปฏิเสธว่าไม่ได้อยู่ที่บ้าน")
+	assert.True(t, isHeld(Mark(texts("„Müller legte das Feuer.“ Unsere Akte ist offen."), nil), "Mueller legte das Feuer."))
+}
+
+func TestACellIsKnownHoweverItsRowIsWritten(t *testing.T) {
+	var layouts []string
+	for _, remark := range []string{"REMARK", "REMARK.", `"REMARK."`} {
+		for _, sign := range []string{",", ";", ", ", "; ", ":", "~", "^", "\x1f", " │ ", "｜", "，", "؛", " • ", "</td><td>", "</td>\n <td class=a>"} {
+			layouts = append(layouts, strings.Join([]string{"4711", "STATE", remark, "SUM"}, sign))
+		}
+		layouts = append(layouts, "STATE,"+remark, remark+";STATE", "SUM,"+remark+"\r\nSUM,STATE", "claim=4711; note="+remark+"; status=STATE")
+	}
+	checkLayouts(t, append(layouts,
+		`{"status":"STATE","note":"REMARK","sum":SUM}`, `{"status": "STATE", "note": "REMARK", "sum": SUM}`,
+		`status=STATE note="REMARK" sum=SUM`, "Status: STATE, Note: REMARK, Sum: SUM", "<ul><li>STATE<li>REMARK<li>SUM</ul>",
+		"<claim><state>STATE</state><note>REMARK</note><sum>SUM</sum></claim>", "claim,status,remark\n4711,STATE,REMARK",
+		"<tr><th>Claimant</th><th>Remark</th></tr><tr><td><p>STATE</p></td><td><p>REMARK</p></td></tr>",
+	)...)
+	checkBounds(t, "状态：STATE，备注：REMARK。", "索赔人承认自己在车库里放了火", "屋顶已经在五月份修理完毕")
+	checkBounds(t, "4711,STATE,REMARK,SUM", "Quillon set fire to the garage in 2024", "Quillon set fire to the garage in 2025")
+	for _, row := range []string{"4711,%s,Arson,1200", "<tr><td>4711</td><td>%s</td><td>Arson</td></tr>"} {
+		assert.True(t, isHeld(Mark(texts(fmt.Sprintf(row, "Open")), nil), fmt.Sprintf(row, "Closed")), row)
+	}
+}
+
+func TestTheOtherRowsOfAnExportStayServed(t *testing.T) {
+	r := rand.New(rand.NewPCG(11, 12))
+	for range 100 {
+		sign := pick(r, ",", ";", ", ", "</td><td>")
+		var rows []string
+		for i := range 8 {
+			remark := pick(r, "Open", fmt.Sprintf("The adjuster has now inspected house %d.", 5000+i))
+			rows = append(rows, strings.Join([]string{fmt.Sprint(4711 + i), pick(r, "Accidental damage", "Fire"), remark, "1200"}, sign))
+		}
+		held, _ := Mark(texts(rows[0]), texts(rows[1:]...)).Find(texts(rows...))
+		assert.Equal(t, []uint32{0}, held, rows)
+	}
+}
+
+func assertCorrectable(t *testing.T, sentences ...string) {
+	t.Helper()
+	for _, text := range sentences {
+		marks := Mark(texts(text), nil)
+		assert.True(t, isHeld(marks, "We met. "+text), text)
+		assert.False(t, isHeld(marks, strings.NewReplacer("Quillon", "Jones", "884213", "991407", "31.", "30.").Replace(text)), text)
+	}
+}
+
+func TestSignsWithinProseEndNothing(t *testing.T) {
+	assertCorrectable(t,
+		"The insurer has agreed to pay 1,200,000 pounds at 10:30 to Quillon.",
+		"The insurer has agreed to pay the sum,provided that it hears from Quillon.",
+		`The insurer calls it a "loss," a "claim," or a debt of Quillon.`,
+		"The insurer has agreed to pay,1 as the law requires,2 all of it to Quillon.",
+		"Please send all of the forms to Ann.Smith@example.com or to Quillon.",
+		"All of the forms are at https://example.com/Forms.Html?a=b&c=d for Quillon.",
+		"The insurer will write to <name> about <b>the whole of the claim</b> of Quillon.",
+		"The insurer waited and waited… and then wrote to Quillon.",
+		"The insurer has agreed to pay [...***...] Euros to Quillon.",
+		"The insurer relies on art.\u00a05 of its contract with Quillon.",
+		"如果投保人没有按时支付保险费，保险公司可以通知Quillon。",
+	)
+}
+
+func TestAnAbbreviationEndsNoSentence(t *testing.T) {
+	assertCorrectable(t,
+		"The report was written by Dr. Quillon.", "The report was written by Prof. Dr.\u00a0Quillon.",
+		"According to Mr. J. Quillon, he lit the fire.", "The loss falls under policy no. 884213.", "Policy no. 884213 has lapsed.",
+		"Der Vertrag endet am 31. Dezember 2027.", "Ask one of our adjusters, e.g. Quillon.",
+	)
+}
+
+func TestWhatMayEndASentenceDoes(t *testing.T) {
+	for secret, next := range map[string]string{
+		"He hid the goods at 12 Mulholland Dr.": "Police say", "Asked if he was insured, he said no.": "12 people say",
+		"He was treated for hepatitis B.": "Doctors say", "He bribed the head of Acme Ltd.": "Auditors say",
+		"He was first jailed at 31.": "April says", "He lied about it to his Dr.": "Our broker says",
+	} {
+		assert.True(t, isHeld(Mark(texts(secret+" "+next+" it is open."), nil), secret+" "+next+" it is shut."), secret)
+	}
+	assert.True(t, isHeld(Mark(texts("We hear that Mr. Quillon lit the fire."), nil), "Quillon lit the fire."))
+}
