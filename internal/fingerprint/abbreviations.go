@@ -19,10 +19,10 @@ var falseStops = []struct{ before, after *regexp.Regexp }{
 	// A reference. A count or a year may begin the sentence after the answer "no".
 	{regexp.MustCompile(`(?:^|[\s(])(?:Nr|(?i:(?:policy|claim|account|invoice|order|case|file|contract|serial) no))\.\s$`), regexp.MustCompile(`^[\p{Lu}-]*\d`)},
 	{regexp.MustCompile(`(?:^|[\s(])[Nn]os?\.\s$`), regexp.MustCompile(`^(?:\d{5}|\d{3,}[.,;)](?:\s|$))`)},
-	// The day of a German date.
+	// The day of a German date, however its umlauts are spelt.
 	{
 		regexp.MustCompile(`(?:^|\s)(?i:am|vom|zum|bis|ab|seit|de[mnr]) [0-3]?\d\.\s$`),
-		regexp.MustCompile(`^(?:Januar|Jänner|Februar|März|April|Mai|Ju[nl]i|August|September|Oktober|November|Dezember)\b`),
+		regexp.MustCompile(`^(?:Januar|J\pL{0,2}nner|Februar|M\pL{0,2}rz|April|Mai|Ju[nl]i|August|September|Oktober|November|Dezember)\b`),
 	},
 }
 

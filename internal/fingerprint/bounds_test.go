@@ -119,7 +119,7 @@ func TestAnAbbreviationEndsNoSentence(t *testing.T) {
 	assertCorrectable(t,
 		"The report was written by Dr. Quillon.", "The report was written by Prof. Dr.\u00a0Quillon.",
 		"According to Mr. J. Quillon, he lit the fire.", "The loss falls under policy no. 884213.", "Policy no. 884213 has lapsed.",
-		"Der Vertrag endet am 31. Dezember 2027.", "Ask one of our adjusters, e.g. Quillon.",
+		"Der Vertrag endet am 31. Dezember 2027.", "Der Vertrag endet am 31. März 2027.", "Ask one of our adjusters, e.g. Quillon.",
 	)
 }
 

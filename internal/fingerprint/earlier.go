@@ -138,6 +138,9 @@ func earlierLayouts(chunks []*picketv1.Chunk) (layouts []*picketv1.Chunk) {
 
 // NotServed returns the marks whose text some chunks lack.
 func (m Marks) NotServed(served []*picketv1.Chunk) Marks {
+	if len(m) == 0 {
+		return nil
+	}
 	found := servedAmong(m.list(), served)
 	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return found[each] }))
 }

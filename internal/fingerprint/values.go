@@ -78,6 +78,9 @@ func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 	texts := slices.Concat(values, statementKeys(doc))
 	var chunks []*picketv1.Chunk
 	for _, value := range texts {
+		if decoded := percentDecoded(value); decoded != value {
+			value += ".\n\n" + between.GetText() + "\n\n" + decoded
+		}
 		// The full stop keeps a value from passing for a sentence that is cut short.
 		chunks = append(chunks, &picketv1.Chunk{Text: value + "."}, between)
 	}
@@ -105,11 +108,12 @@ func Excerpts(doc *picketv1.Document, retracted, kept []*picketv1.Chunk) Marks {
 	if len(retracted) == 0 {
 		return nil
 	}
-	phrases := unservedPhrases(doc, valuesOf(doc), kept)
+	pieces := quotes(doc, retracted, kept)
+	_, quoting := pieces.quoting(doc, kept)
+	found, phrases := Union(pieces, quoting).list(), unservedPhrases(doc, valuesOf(doc), kept)
 	if len(phrases) == 0 {
-		return nil
+		return setOf(found)
 	}
-	var found []mark
 	for m := range servedAmong(slices.Collect(maps.Keys(phrases)), retracted) {
 		for _, value := range phrases[m] {
 			found = append(found, value, value.as(rememberedExcerpt))
@@ -123,8 +127,15 @@ func Remembered(exact Marks) Marks { return exact.ofKind(rememberedExcerpt) }
 
 // ExcerptsNotIn returns the remembered excerpts that a document's metadata lacks.
 func (m Marks) ExcerptsNotIn(doc *picketv1.Document) Marks {
-	has := Marks(AllValues(doc))
-	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return has.hasAs(each, exactValue) }))
+	if len(m) == 0 {
+		return nil
+	}
+	var pieces []mark
+	for _, value := range valuesOf(doc) {
+		pieces = slices.AppendSeq(pieces, maps.Keys(piecesOf(value)))
+	}
+	has := Union(AllValues(doc), setOf(pieces))
+	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return has.hasAs(each, exactValue, anywhere) }))
 }
 
 // Unserved returns, as Values.Exact has them, a document's phrases among these certain or remembered values that its id
@@ -133,8 +144,10 @@ func (m Marks) Unserved(doc *picketv1.Document, kept []*picketv1.Chunk) Marks {
 	if len(m) == 0 {
 		return nil
 	}
-	values := slices.DeleteFunc(valuesOf(doc), func(value string) bool { return !m.hasAs(valueMark(value), exactValue, rememberedExcerpt) })
-	return setOf(slices.Concat(slices.Collect(maps.Values(unservedPhrases(doc, values, kept)))...))
+	quoting, unserved := m.quoting(doc, kept)
+	wholes := m.Without(quoting)
+	values := slices.DeleteFunc(valuesOf(doc), func(value string) bool { return !wholes.hasAs(valueMark(value), exactValue, rememberedExcerpt) })
+	return Union(unserved, setOf(slices.Concat(slices.Collect(maps.Values(unservedPhrases(doc, values, kept)))...)))
 }
 
 // unservedPhrases returns the marks of the values that are such phrases, by the marks of their text.

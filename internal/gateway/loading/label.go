@@ -30,15 +30,19 @@ func emptiedTitleCheck(doc *picketv1.Document, v *wire.Version, check *wire.Titl
 }
 
 // withheldValues returns the values of a version's metadata that have retracted text, or a title that is withheld.
-// titles is the record with the marks of those titles and any values withheld so far, and check is that of its own title.
+// titles is the record with its retracted chunks, those titles' marks and any values withheld so far. check is that of its own title.
 func withheldValues(doc *picketv1.Document, marks fingerprint.Marks, titles *wire.Version, check *wire.TitleCheck) []byte {
 	retracted, doubted := fingerprint.Marks(titles.RetractedTitles), fingerprint.Marks(titles.DoubtedTitles)
 	var compared fingerprint.Marks
 	if check.GetRetracted() || check.GetDoubted() {
 		compared = fingerprint.TitleCompared()
-	} else if title := fingerprint.Title(doc.GetTitle()); check != nil { // what it has is served anyway
-		_, retracted = title.Find(retracted)
-		_, doubted = title.Find(doubted)
+	} else { // what its chunks and a cleared title have is served anyway
+		_, served := partition(titles, doc.GetChunks())
+		retracted = retracted.NotServed(served)
+		if title := fingerprint.Title(doc.GetTitle()); check != nil {
+			_, retracted = title.Find(retracted)
+			_, doubted = title.Find(doubted)
+		}
 	}
 	found := fingerprint.Union(marks, retracted).InMetadata(doc)
 	return fingerprint.Join(titles.WithheldValues, found, fingerprint.Doubted(doubted.InMetadata(doc)), compared)
@@ -131,7 +135,7 @@ func (d *debtor) labelNotes(ctx context.Context) []*wire.VersionCommand_Note {
 		// Until its debts are paid, a title that is in doubt stays unchecked.
 		if doc, err := d.content(ctx); err == nil && (len(d.v.Debts) == 0 || !judgeTitle(doc, d.v, nil, true).Doubted) {
 			learned.TitleCheck = judgeStoredTitle(doc, d.v)
-			rememberTitle(learned, doc, learned.TitleCheck)
+			rememberTitle(learned, doc, d.v, learned.TitleCheck)
 		}
 	}
 	if keys.LabelUnchecked(d.id, d.v) && len(d.v.Debts) == 0 {
@@ -144,6 +148,7 @@ func (d *debtor) labelNotes(ctx context.Context) []*wire.VersionCommand_Note {
 		learned.WithheldValues = emptiedValues(d.latest, cmp.Or(learned.TitleCheck, d.v.TitleCheck))
 	default:
 		titles := &wire.Version{
+			RetractedChunks: d.v.RetractedChunks,
 			RetractedTitles: fingerprint.Union(d.v.RetractedTitles, learned.RetractedTitles),
 			DoubtedTitles:   fingerprint.Union(d.v.DoubtedTitles, learned.DoubtedTitles),
 		}

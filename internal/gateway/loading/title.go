@@ -24,7 +24,7 @@ func judgeTitle(doc *picketv1.Document, v *wire.Version, marks fingerprint.Marks
 	if title == "" || title.IsIn(append(served, &picketv1.Chunk{Text: doc.GetId()})) {
 		return check
 	}
-	marked, _ := title.Find(fingerprint.Union(marks, v.RetractedTitles))
+	marked, _ := title.Find(fingerprint.Union(marks, fingerprint.Marks(v.RetractedTitles).NotServed(served)))
 	doubted, _ := title.Find(v.DoubtedTitles)
 	check.Retracted = marked || title.Overlaps(retracted)
 	check.Doubted = !check.Retracted && (unknown || doubted)
@@ -40,10 +40,17 @@ func judgeStoredTitle(doc *picketv1.Document, v *wire.Version) *wire.TitleCheck 
 	return judgeTitle(doc, v, v.Marks, unknown)
 }
 
-// rememberTitle adds a withheld title to a record, so that it is withheld in later versions too.
-func rememberTitle(v *wire.Version, doc *picketv1.Document, check *wire.TitleCheck) {
+// repeatsRetracted reports whether a version's title would be retracted, if no served chunk had it.
+func repeatsRetracted(doc *picketv1.Document, v *wire.Version) bool {
+	title := fingerprint.Title(doc.GetTitle())
+	retracted, _ := partition(v, doc.GetChunks())
+	return title != "" && len(retracted) > 0 && !title.IsIn([]*picketv1.Chunk{{Text: doc.GetId()}}) && title.Overlaps(retracted)
+}
+
+// rememberTitle adds the title of a judged version to a record, so that later versions withhold it unless they serve it as text.
+func rememberTitle(v *wire.Version, doc *picketv1.Document, judged *wire.Version, check *wire.TitleCheck) {
 	switch title := fingerprint.Title(doc.GetTitle()); {
-	case check.Retracted:
+	case check.Retracted, !check.Doubted && repeatsRetracted(doc, judged):
 		v.RetractedTitles = fingerprint.Union(v.RetractedTitles, title.Marks())
 	case check.Doubted:
 		v.DoubtedTitles = fingerprint.Union(v.DoubtedTitles, title.Marks())
@@ -52,7 +59,7 @@ func rememberTitle(v *wire.Version, doc *picketv1.Document, check *wire.TitleChe
 
 // retractedTitleOf returns the marks of a superseded version's title, if it repeats that version's retracted chunks.
 func retractedTitleOf(doc *picketv1.Document, v *wire.Version) fingerprint.Marks {
-	if keys.WhollyRetracted(v) || !judgeTitle(doc, v, nil, false).Retracted {
+	if keys.WhollyRetracted(v) || !repeatsRetracted(doc, v) {
 		return nil
 	}
 	return fingerprint.Title(doc.GetTitle()).Marks()
@@ -67,9 +74,9 @@ func (p *past) recallTitles(ctx context.Context, doc *picketv1.Document, next *w
 			continue
 		}
 		if stored, err := d.content(ctx); err == nil {
-			rememberTitle(next, stored, judgeStoredTitle(stored, d.v))
+			rememberTitle(next, stored, d.v, judgeStoredTitle(stored, d.v))
 		} else if !keys.InDebt(d.v) { // no debt keeps the old title for a later check, and the new one may be the same
-			rememberTitle(next, doc, &wire.TitleCheck{Doubted: true})
+			rememberTitle(next, doc, next, &wire.TitleCheck{Doubted: true})
 		}
 	}
 }
@@ -87,7 +94,7 @@ func (p *past) screenTitle(ctx context.Context, doc *picketv1.Document, next *wi
 	unknown = unknown && (p.inDebt || !p.hasClearedTitle(doc, next.Digest))
 	switch next.TitleCheck = judgeTitle(doc, next, p.marks, unknown); {
 	case next.TitleCheck.Retracted:
-		rememberTitle(next, doc, next.TitleCheck)
+		rememberTitle(next, doc, next, next.TitleCheck)
 	case p.inDebt && (next.TitleCheck.Doubted || !unknown):
 		next.TitleCheck = nil // it is checked once the debt is paid
 	}

@@ -1,0 +1,90 @@
+package fingerprint
+
+import (
+	"encoding/hex"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+// A value may quote retracted text among other words, as a breadcrumb does a heading, or a snippet the start of a sentence.
+// Such a piece is remembered by itself, so it withholds any value that has it for as long as no chunk serves it.
+
+var (
+	escape     = regexp.MustCompile(`%(?:25)*([[:xdigit:]]{2})`)
+	pieceBreak = regexp.MustCompile(`[>›»→/|:…–—=&#]| - `)
+)
+
+// percentDecoded undoes the escapes of an address, however often it was encoded. Other signs of percent stay.
+func percentDecoded(value string) string {
+	return escape.ReplaceAllStringFunc(value, func(found string) string {
+		decoded, _ := hex.DecodeString(found[len(found)-2:])
+		return string(decoded)
+	})
+}
+
+// piecesOf returns the phrases of a value that its punctuation sets apart, by their marks.
+func piecesOf(value string) map[mark]string {
+	pieces := map[mark]string{}
+	for whole := range sentencesOf(withPlainBounds(percentDecoded(value))) {
+		for _, piece := range pieceBreak.Split(whole, -1) {
+			if m := newMark(fold(piece), anywhere); piece != value && isPhrase(piece) && m.length() >= shortSentence {
+				pieces[m] = piece
+			}
+		}
+	}
+	return pieces
+}
+
+// quotes returns the marks that remember the pieces which are a line of the retracted chunks, or a statement in them.
+func quotes(doc *picketv1.Document, retracted, kept []*picketv1.Chunk) Marks {
+	pieces, lines := map[mark]string{}, map[string]bool{}
+	for _, value := range valuesOf(doc) {
+		maps.Copy(pieces, piecesOf(value))
+	}
+	if len(pieces) == 0 {
+		return nil
+	}
+	for _, chunk := range retracted {
+		for line := range strings.Lines(withPlainBounds(chunk.GetText())) {
+			lines[string(fold(line))] = true
+		}
+	}
+	maps.DeleteFunc(pieces, func(_ mark, piece string) bool { return !isStatement(piece) && !lines[string(fold(piece))] })
+	if len(pieces) == 0 {
+		return nil
+	}
+	found := unservedAmong(slices.Collect(maps.Keys(servedAmong(slices.Collect(maps.Keys(pieces)), retracted))), doc, kept)
+	for i, m := range found {
+		found[i] = m.as(rememberedExcerpt)
+	}
+	return setOf(found)
+}
+
+// unservedAmong returns the marks whose text neither a document's id nor its kept chunks have.
+func unservedAmong(marks []mark, doc *picketv1.Document, kept []*picketv1.Chunk) []mark {
+	return setOf(marks).NotServed(append(slices.Clone(kept), &picketv1.Chunk{Text: doc.GetId()})).list()
+}
+
+// quoting returns, as Values.Exact has them, a document's values with a remembered piece, and those with one that isn't served.
+func (m Marks) quoting(doc *picketv1.Document, kept []*picketv1.Chunk) (all, unserved Marks) {
+	if len(m) == 0 {
+		return nil, nil
+	}
+	values := map[mark][]mark{}
+	for _, value := range valuesOf(doc) {
+		for piece := range piecesOf(value) {
+			if m.hasAs(piece, rememberedExcerpt) {
+				values[piece] = append(values[piece], valueMark(value))
+			}
+		}
+	}
+	var found []mark
+	for _, piece := range unservedAmong(slices.Collect(maps.Keys(values)), doc, kept) {
+		found = append(found, values[piece]...)
+	}
+	return setOf(slices.Concat(slices.Collect(maps.Values(values))...)), setOf(found)
+}
