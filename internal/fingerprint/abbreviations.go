@@ -28,6 +28,12 @@ var falseStops = []struct{ before, after *regexp.Regexp }{
 
 // endsFalsely reports whether a piece of text ends with a full stop after which its sentence surely goes on in the rest.
 func endsFalsely(piece, rest string) bool {
+	// The patterns are slow, and most sentences end with a longer word than theirs.
+	words, hasStop := strings.CutSuffix(strings.TrimSpace(piece), ".")
+	last := words[len(strings.TrimRightFunc(words, unicode.IsLetter)):]
+	if !hasStop || len(last) > len("Mrs") && last != "Prof" && last != "Messrs" {
+		return false
+	}
 	piece, rest = piece[max(0, len(piece)-nearby):], strings.TrimLeft(rest[:min(len(rest), nearby)], "\u00a0\u202f")
 	if next, _, _ := strings.Cut(rest, " "); openers[next] || joiners[strings.ToLower(next)] && unicode.IsUpper(firstRune(next)) {
 		return false

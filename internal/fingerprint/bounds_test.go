@@ -133,3 +133,13 @@ func TestWhatMayEndASentenceDoes(t *testing.T) {
 	}
 	assert.True(t, isHeld(Mark(texts("We hear that Mr. Quillon lit the fire."), nil), "Quillon lit the fire."))
 }
+
+func TestAQuantityIsNoClauseNumber(t *testing.T) {
+	for text, isClause := range map[string]bool{
+		"%s GB of mail may be kept by each member of staff.": false, "Only %s GB of mail may be kept by each member of staff.": false,
+		"%s EUR per mile is paid to each member of staff.": false, "%s GB residents are not covered by this policy.": true,
+		"%s TB of the lungs is not covered by this policy.": true,
+	} {
+		assert.Equal(t, isClause, isHeld(Mark(texts(fmt.Sprintf(text, "2.2")), nil), fmt.Sprintf(text, "2.3")), text)
+	}
+}

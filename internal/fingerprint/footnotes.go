@@ -133,7 +133,7 @@ func areUnlikeDecimals(before, digits, after string) bool {
 		return false
 	case openers[words[0]]:
 		return true
-	case currency.MatchString(next):
+	case currency.MatchString(next), unit.MatchString(next):
 		return false
 	case capitalised.MatchString(next), words[0] == "I", words[0] == "A":
 		return (isLone || isWhole) && (endsWithStop(next) || isStatement(next))
@@ -142,8 +142,10 @@ func areUnlikeDecimals(before, digits, after string) bool {
 	}
 }
 
+const currencyCode = `USD|EUR|GBP|CHF|JPY|CNY|CAD|AUD|NZD|INR|SEK|NOK|DKK`
+
 // currency is a code, or a name with which its line or sentence ends.
-var currency = regexp.MustCompile(`^(?:(?:USD|EUR|GBP|CHF|JPY|CNY|CAD|AUD|NZD|INR|SEK|NOK|DKK)\b|` +
+var currency = regexp.MustCompile(`^(?:(?:` + currencyCode + `)\b|` +
 	`(?:\p{Lu}\S* ){0,2}(?i:dollars|euros?|pounds|sterling|francs|yen|yuan|rupees|pesos|kron[eo]r)(?:\.|\s*\n|\s*$))`)
 
 // restOfLine returns a text up to the end of its cell or line. A line that breaks off between two words goes on in the next.

@@ -1,6 +1,9 @@
 package fingerprint
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+)
 
 // A clause that moves gets another number. So a sentence is known both with and without the one that it begins with.
 const (
@@ -20,10 +23,18 @@ var numbering = regexp.MustCompile(`^[\s>*_|#+§•"'”’)-]*(?:` +
 	`((?:` + clauseLabel + `)?(?:` + numeral + `\s*)?(?:` + bracketed + `)+)|` +
 	`(` + clauseLabel + `(?:[IVXL]{1,8}|[A-Z])|(?:` + clauseLabel + `)?` + numeral + `)[*_:]*[\s|:–—-]+[*_"“]*\p{Lu})`)
 
+// unit can't begin a clause, as "GB residents" or "TB of the lungs" can.
+var unit = regexp.MustCompile(`^ ?(?:[KMG]B|[KMGTP](?:iB|bps|bit|Hz|Wh?)|` + currencyCode + `) (?:of|per) `)
+
+// isQuantity reports whether a place in a text lies between a figure and its unit.
+func isQuantity(text string, at int) bool {
+	return isDigit(lastRune(strings.TrimRight(text[:at], " "))) && unit.MatchString(text[at:])
+}
+
 // numberingOf returns the beginning of a sentence that is only its number, such as "4.2", "(a)" or "Clause 4".
 func numberingOf(sentence string) string {
 	at := numbering.FindStringSubmatchIndex(sentence[:min(len(sentence), longestNumbering)])
-	if at == nil {
+	if at == nil || isQuantity(sentence, max(at[3], at[5])) {
 		return ""
 	}
 	return sentence[:max(at[3], at[5])]

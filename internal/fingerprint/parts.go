@@ -129,7 +129,7 @@ func startsAfterLabel(text string) (starts []int) {
 	for word := range strings.FieldsSeq(text) {
 		start := end + strings.Index(text[end:], word)
 		first, _ := utf8.DecodeRuneInString(strings.TrimLeft(word, `*_"“`))
-		if previous != "" && !goesOn(strings.ToLower(previous)) && unicode.IsUpper(first) {
+		if previous != "" && !goesOn(strings.ToLower(previous)) && unicode.IsUpper(first) && !isQuantity(text, start) {
 			starts = append(starts, start)
 		}
 		if words++; words > statementWords {
