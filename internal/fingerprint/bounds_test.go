@@ -110,6 +110,7 @@ func TestSignsWithinProseEndNothing(t *testing.T) {
 		"The insurer will write to <name> about <b>the whole of the claim</b> of Quillon.",
 		"The insurer waited and waited… and then wrote to Quillon.",
 		"The insurer has agreed to pay [...***...] Euros to Quillon.",
+		"Note: the insurer will pay for the whole of the loss, as follows: half to Quillon.",
 		"The insurer relies on art.\u00a05 of its contract with Quillon.",
 		"如果投保人没有按时支付保险费，保险公司可以通知Quillon。",
 	)

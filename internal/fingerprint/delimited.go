@@ -55,7 +55,10 @@ func withPlainFields(line string) string {
 	if !strings.Contains(line, "=") && !strings.Contains(line, "：") && strings.Count(line, ":") < 2 {
 		return line
 	}
-	if len(fieldName.FindAllStringIndex(line, 2)) > 1 {
+	// Two names must be written alike, which those of "Note: we pay it, as follows: half now" are not.
+	isLower := func(name string) bool { return !strings.ContainsFunc(name, unicode.IsUpper) }
+	names := fieldName.FindAllString(line, 3)
+	if len(names) > 2 || len(names) == 2 && (isLower(names[0]) == isLower(names[1]) || !strings.HasSuffix(names[1], ": ")) {
 		line = strings.TrimPrefix(fieldName.ReplaceAllString(line, plainBar+"$1$2: "), plainBar)
 	}
 	return strings.ReplaceAll(line, "：", ": ")

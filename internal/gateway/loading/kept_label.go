@@ -14,7 +14,7 @@ func ErasableWith(blob content.Blob, retracted []uint32) content.Omission {
 	doc, v := blob.Document(), &wire.Version{Chunks: uint32(blob.Chunks()), RetractedChunks: retracted}
 	marks := fingerprint.Mark(partition(v, doc.GetChunks()))
 	v.TitleCheck = judgeTitle(doc, v, marks, false)
-	rememberTitle(v, doc, v.TitleCheck)
+	rememberTitle(v, doc, v, v.TitleCheck)
 	v.WithheldValues = fingerprint.Union(withheldValues(doc, marks, v, v.TitleCheck), excerpts(doc, v))
 	if isEmptied(v) {
 		v.TitleCheck = emptiedTitleCheck(doc, v, v.TitleCheck)
