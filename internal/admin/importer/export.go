@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"larkmoor.example/picket/internal/admin/importer/rules"
 )
@@ -32,9 +31,6 @@ func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
 		return isFile && r.Relation == rules.Parent && unread[id]
 	}))
 }
-
-// versionsPatience is how long a command about permissions waits for an answer of the version store that it can do without.
-const versionsPatience = 5 * time.Second
 
 // ExportSource is Export for the permissions that one source has.
 func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Writer) error {

@@ -120,7 +120,12 @@ func (l *loader) load(ctx context.Context) error {
 	if err := l.retractOutside(ctx); err != nil {
 		return err
 	}
-	plan, replacing, err := l.planPermissions(ctx)
+	var replacing bool
+	plan, err := restrictingFirst(l.session, func() (plan rules.Plan, err error) {
+		l.mayPostpone = l.mayPostpone && len(l.input.ids) == 0 // documents need the version store before this
+		plan, replacing, err = l.planPermissions(ctx)
+		return plan, err
+	})
 	if onlyRestricted(err) {
 		if l.unread != nil {
 			err = l.unread

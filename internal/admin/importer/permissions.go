@@ -145,7 +145,7 @@ func (s *session) checkNames(
 		return nil, wanted, nil
 	}
 	doubts, unknown := wanted.Doubts(current, documents, mode), map[string]string{}
-	for names := range slices.Chunk(doubts.Names(), validate.MaxItems) {
+	for names := range slices.Chunk(s.checkable(ctx, doubts.Names(), current, unknown), validate.MaxItems) {
 		resp, err := patiently(ctx, s.cluster.CheckNames, &picketv1.CheckNamesRequest{Names: names})
 		if err != nil {
 			return nil, nil, err
@@ -208,7 +208,7 @@ func (s *session) plan(ctx context.Context, diff *rules.Diff, replacing bool) (r
 
 func (s *session) planInSteps(ctx context.Context, diff *rules.Diff) (rules.Plan, error) {
 	stored, err := s.readStored(ctx)
-	if connect.CodeOf(err) == connect.CodePermissionDenied { // so any document may have content
+	if errors.Is(err, errVersionsSilent) || connect.CodeOf(err) == connect.CodePermissionDenied { // so any document may have content
 		stored, err = diff.Documents(), nil
 	}
 	for id := range s.turns { // a new one may be put with the stored ones of its group
@@ -244,6 +244,9 @@ func (s *session) readPermissions(ctx context.Context, what listing) (current *r
 
 // readStored lists the documents that have content, as "doc:id".
 func (s *session) readStored(ctx context.Context) (stored []string, err error) {
+	if s.isVersionStoreSilent(ctx) {
+		return nil, errVersionsSilent
+	}
 	advance := s.progress.begin("listing documents", -1)
 	_, err = list(func(token string) (*picketv1.ListDocumentsResponse, error) {
 		if token == "" {

@@ -48,6 +48,7 @@ type session struct {
 	asOf  time.Time
 	wrote atomic.Bool
 	permissionWrites
+	nameChecks
 	// turns has the documents that an import puts in order. See ordered.go.
 	turns map[string]turn
 }

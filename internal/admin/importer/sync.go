@@ -54,7 +54,9 @@ type SyncReport struct {
 func Sync(ctx context.Context, cluster Cluster, paths []string, options SyncOptions) (*SyncReport, error) {
 	s := newSession(cluster, options.Progress)
 	s.source, s.allowUnknown, s.asOf = options.Source, options.AllowUnknown, options.AsOf
-	report, err := untilNoteHolds(func() (*SyncReport, error) { return s.sync(ctx, paths, options) })
+	report, err := restrictingFirst(s, func() (*SyncReport, error) {
+		return untilNoteHolds(func() (*SyncReport, error) { return s.sync(ctx, paths, options) })
+	})
 	if err != nil {
 		return nil, s.explain(err)
 	}

@@ -1,0 +1,67 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/rules"
+)
+
+// A revocation must not wait for the version store, though a load asks that which documents exist.
+
+// versionsPatience is how long a command about permissions waits for an answer of the version store that it can do without.
+const versionsPatience = 5 * time.Second
+
+var errVersionsSilent = errors.New("the version store hasn't said which documents exist")
+
+// nameChecks is the part of a session that lets it restrict before the names of documents are checked.
+type nameChecks struct {
+	mayPostpone, hasPostponed bool
+}
+
+// restrictingFirst runs a load. If that could only restrict, for want of the version store, it runs it again and waits.
+func restrictingFirst[T any](s *session, load func() (T, error)) (T, error) {
+	s.nameChecks = nameChecks{mayPostpone: true}
+	result, err := load()
+	if !s.hasPostponed || !onlyRestricted(err) {
+		return result, err
+	}
+	s.nameChecks, s.confirmed = nameChecks{}, false
+	s.progress.begin("restrictions are saved; waiting for the version store", -1)
+	return load()
+}
+
+// checkable returns the names to ask about. If the version store is silent, and the load may postpone them, it leaves
+// out those of documents. Any that current lacks counts as misspelt: once its row was stored, nothing would check it.
+func (s *session) checkable(ctx context.Context, names []string, current *rules.State, unknown map[string]string) []string {
+	isDocument := func(name string) bool { return strings.HasPrefix(name, "doc:") }
+	if !s.mayPostpone || !slices.ContainsFunc(names, isDocument) {
+		return names
+	}
+	if s.hasPostponed = s.hasPostponed || s.isVersionStoreSilent(ctx); !s.hasPostponed {
+		return names
+	}
+	for _, name := range names {
+		if isDocument(name) {
+			unknown[name] = name
+		}
+	}
+	for r := range cmp.Or(current, &rules.State{}).All() {
+		delete(unknown, r.Object)
+	}
+	return slices.DeleteFunc(names, isDocument)
+}
+
+// isVersionStoreSilent asks it for one record.
+func (s *session) isVersionStoreSilent(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx) // with a deadline, the client might give up early
+	defer cancel()
+	timer := time.AfterFunc(versionsPatience, cancel)
+	_, err := s.cluster.CheckNames(ctx, &picketv1.CheckNamesRequest{Names: []string{"doc:any"}})
+	return !timer.Stop() && err != nil
+}
