@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,8 +28,6 @@ type editionHistory struct {
 	current, holder string
 	formerNames     []string
 	names           int
-	// isKeptWhole says that the holder is an old edition itself, so that one with today's date is an ordinary copy of it.
-	isKeptWhole bool
 }
 
 func (h *editionHistory) newName() string {
@@ -47,12 +48,9 @@ func (h *editionHistory) renameCurrent() {
 	h.current, h.formerNames = name, append(h.formerNames, h.current)
 }
 
-// unpack writes an old edition. One with text that no import has seen is told from a new draft only by its date.
+// unpack writes an old edition. Only its date tells it from a new draft.
 func (h *editionHistory) unpack(name string) {
 	text, kind := append([]string{"secret"}, h.open...), h.random.IntN(4)
-	if h.isKeptWhole {
-		kind = max(kind, 1)
-	}
 	h.t.Log("unpack", name, kind)
 	switch h.names++; kind {
 	case 2:
@@ -60,9 +58,8 @@ func (h *editionHistory) unpack(name string) {
 	case 3:
 		text = append(text, fmt.Sprint("line", h.names))
 	}
-	if h.write(name, text...); kind > 0 {
-		h.backdate(name)
-	}
+	h.write(name, text...)
+	h.backdate(name)
 	h.hasSecret[name] = true
 }
 
@@ -91,7 +88,6 @@ func (h *editionHistory) night() {
 		}
 	case step == 6:
 		h.unpack(h.current)
-		h.backdate(h.current)
 	default:
 		h.unpack(h.newName())
 	}
@@ -121,7 +117,7 @@ func TestOldEditionsAreClosedAndNoOthers(t *testing.T) {
 			h.holder = []string{h.holder, "legal/new.md", "legal/full.md"}[way]
 			t.Log("the secret goes to", h.holder)
 			h.write(h.holder, append([]string{"secret"}, [][]string{paragraphs("l", 4), paragraphs("m", 4), h.open}[way]...)...)
-			if h.isKeptWhole = way == 2; !h.isKeptWhole && h.random.IntN(2) == 0 {
+			if way != 2 && h.random.IntN(2) == 0 {
 				h.unpack(h.newName())
 			}
 			for range 6 {
@@ -186,13 +182,21 @@ func TestAMovedFileAtItsOldPlaceIsClosedUnlessItIsALaterEdition(t *testing.T) {
 		move := func(s *site) { s.move(editionGiver, moved) }
 		restore := func(s *site) { s.write(editionGiver, text...) }
 		edit := func(s *site) { s.write(editionGiver, edited...) }
+		older := func(s *site) { edit(s); s.backdate(editionGiver) }
+		archive := func(s *site) { s.write(moved, text...); s.remove(editionGiver) }
+		moveLater := func(s *site) {
+			require.NoError(s.t, os.Chtimes(s.path(editionGiver), time.Time{}, time.Now().Add(-time.Minute)))
+			move(s)
+		}
 		draft := func(s *site) { s.write("intranet/draft.md", edited...); s.backdate("intranet/draft.md") }
 		for name, c := range map[string]struct {
 			nights   []func(*site)
 			isServed bool
 		}{
 			"as it left":        {nights: []func(*site){move, restore}},
-			"an older edition":  {nights: []func(*site){move, func(s *site) { edit(s); s.backdate(editionGiver) }}},
+			"an older edition":  {nights: []func(*site){moveLater, older}},
+			"beside an archive": {[]func(*site){archive, older}, true},
+			"a known edition":   {nights: []func(*site){edit, restore, archive, older}},
 			"edited on the way": {nights: []func(*site){func(s *site) { move(s); s.write(moved, edited...) }, restore}},
 			"moved on":          {nights: []func(*site){move, func(s *site) { s.move(moved, "legal/b.md") }, restore}},
 			"a later edition":   {[]func(*site){move, edit}, true},
@@ -235,7 +239,11 @@ func TestHonestNightsWithOldTextCloseNothing(t *testing.T) {
 				{private: with("old", "york"), copied: with("old", "leeds"), editionGiver: with("new")},
 				{"team/b.md": with("old", "hull"), "team/blank.md": with("old")},
 			},
-			"a mirror follows a move": {{copied: with("old")}, {editionGiver: both, editionHolder: {"l", "m", "old"}}, {copied: both}},
+			"a twin that kept the text is copied": {
+				{archived: with("old")}, {editionGiver: both, editionHolder: {"l", "m", "old"}}, {"intranet/hull.md": with("old")},
+			},
+			"a draft is saved as part is published": {{archived: with("old"), editionGiver: both, editionHolder: {"l", "m", "old"}}},
+			"a mirror follows a move":               {{copied: with("old")}, {editionGiver: both, editionHolder: {"l", "m", "old"}}, {copied: both}},
 			"a move is undone and copied": {
 				{editionGiver: both, editionHolder: {"l", "m", "old"}},
 				{editionGiver: with("old"), editionHolder: {"l", "m"}},
@@ -269,6 +277,68 @@ func TestHonestNightsWithOldTextCloseNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnOldEditionWithATypoIsNoForm(t *testing.T) {
+	for word, isServed := range map[string]bool{"vistor": false, "visiter": false, "visitro": false, "vissitor": false, "Hollis": true} {
+		s := newSite(t)
+		s.relate("folder:legal", "viewer", "user:lee")
+		s.relate("folder:intranet/restored", "viewer", "user:ana")
+		text := prose("a") + "\n\n" + prose("b") + "\n\nThe badge for visitor is kept at the front desk.\n\n"
+		s.writeText(editionGiver, text+prose("cut"))
+		s.load("intranet")
+		s.writeText(editionHolder, text+prose("cut")+"\n\n"+prose("york"))
+		s.load("intranet", "legal")
+		s.writeText(editionGiver, text+prose("reworded"))
+		s.load("intranet", "legal")
+		s.writeText(oldEdition, strings.Replace(text, "visitor", word, 1)+prose("cut"))
+		s.backdate(oldEdition)
+		s.load("intranet", "legal")
+		require.Equal(t, isServed, slices.Contains(s.readersOf(oldEdition), "ana"), word)
+	}
+}
+
+func TestAnOldEditionOfAFileThatWasCutAndRenamedIsClosed(t *testing.T) {
+	const copied = "intranet/restored/copy.md"
+	for _, length := range []int{6, 60} {
+		for _, parts := range []int{1, 2} {
+			s, open := newSite(t), paragraphs("o", length)
+			s.relate("folder:legal", "viewer", "user:lee")
+			s.relate("folder:intranet/restored", "viewer", "user:ana")
+			s.write(editionGiver, append([]string{"secret"}, open...)...)
+			s.write(editionHolder, "l", "m")
+			s.load("intranet", "legal")
+			s.remove(editionGiver)
+			for part := range slices.Chunk(open, length/parts) {
+				s.write("intranet/"+part[0]+".md", part...)
+			}
+			s.write(editionHolder, "l", "m", "secret")
+			s.load("intranet", "legal")
+			s.write(oldEdition, append([]string{"secret"}, open...)...)
+			s.write(copied, open[length-length/parts:]...)
+			s.backdate(oldEdition)
+			s.backdate(copied)
+			s.load("intranet", "legal")
+			require.Empty(t, s.readersOf(oldEdition), "%d in %d", length, parts)
+			require.Equal(t, []string{"ana"}, s.readersOf(copied), "%d in %d", length, parts)
+		}
+	}
+}
+
+func TestACopyOfOnePartOfASplitFileIsNoOldEdition(t *testing.T) {
+	s, open := newSite(t), paragraphs("o", 6)
+	s.relate("folder:legal", "viewer", "user:lee")
+	s.relate("folder:intranet/restored", "viewer", "user:ana")
+	s.write(editionGiver, append([]string{"part"}, open...)...)
+	s.load("intranet")
+	s.remove(editionGiver)
+	s.write("intranet/rest.md", open...)
+	s.write(editionHolder, open[0], "part")
+	s.load("intranet", "legal")
+	s.write(oldEdition, open[0], "part")
+	s.backdate(oldEdition)
+	s.load("intranet", "legal")
+	require.Equal(t, []string{"ana"}, s.readersOf(oldEdition))
 }
 
 func TestARenamedFileTakesTheWallOfACopyThatIsDeletedThatDay(t *testing.T) {

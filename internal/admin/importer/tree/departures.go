@@ -85,6 +85,9 @@ func (x *departures) departedIn(id string, t *picketv1.Transfer) fingerprint.Pas
 	stayed := x.had(id).all
 	if isCutOut(x.stored[id], t) { // the giver may be an old edition by now, and closed for that
 		stayed = stayed.Without(x.takenBack[x.lastName(id)])
+		if last := x.lastName(id); last != id && !x.isPartlyKnown(last) { // it may have been renamed as it was cut
+			stayed = stayed.Among(x.had(last).all)
+		}
 	}
 	return fingerprint.Passages(t.GetPassages()).Without(stayed)
 }

@@ -3,6 +3,7 @@ package tree
 import (
 	"cmp"
 	"context"
+	"path"
 	"time"
 
 	"larkmoor.example/picket/internal/fingerprint"
@@ -26,7 +27,7 @@ func (m *matcher) matchOldEditions(ctx context.Context, dateOf Dater) error {
 			if err != nil {
 				return err
 			}
-			if f.Modified.Before(date) || x.isOldByText(f.ID, d) {
+			if !f.Modified.After(date) || x.predatesCut(f.ID, d) {
 				m.linkOldEdition(f.ID, d, cmp.Or(date.UTC(), f.Modified))
 			}
 		}
@@ -94,27 +95,12 @@ func (m *matcher) isPasted(d *departure) bool {
 	return d.isOutright && !m.hasMostOf(taker, m.had(taker).all, m.had(d.From).all.Without(d.passages))
 }
 
-// isOldByText reports whether a file is an old edition whatever its date: it has most of the giver and nothing of its
-// own. Unless the text was cut and pasted into an unlike file, there must be no edition that it could be a copy of.
-func (x *departures) isOldByText(id string, d departure) bool {
-	giver := x.had(d.From).all.Without(d.passages)
-	if len(x.ownText(x.has(id), d.From)) > 0 || !x.hasMostOf(id, x.has(id).Without(d.passages), giver) {
-		return false
-	}
-	mayBeOriginal := func(other string) bool {
-		had := x.had(other).all
-		return !isVacant(x.stored[other]) && had.Count(d.passages) == len(d.passages) &&
-			(other == d.From || x.takenBack[other].Count(d.passages) == 0) && x.hasMostOf(id, had.Without(d.passages), giver)
-	}
-	if isPasted := x.isPasted(&d); isPasted || mayBeOriginal(x.lastName(d.To)) {
-		return isPasted
-	}
-	for other := range x.stored {
-		if mayBeOriginal(other) {
-			return false
-		}
-	}
-	return true
+// predatesCut reports whether a file is a plain copy of the giver from before an edit that this import is the first to see.
+// One in the giver's own folder is its author's backup.
+func (m *matcher) predatesCut(id string, d departure) bool {
+	isCutNow := m.hasText(d.From) && m.had(d.From).all.Count(d.passages) > m.has(d.From).Count(d.passages)
+	return isCutNow && path.Dir(id) != path.Dir(d.From) && !m.files[id].modified.After(m.files[d.From].modified) &&
+		len(m.ownText(m.has(id), d.From)) == 0 && m.hasMostOf(id, m.has(id), m.had(d.From).all.Without(d.passages))
 }
 
 // ownText returns those of some sentences that a document is not known to have ever had, there or under a later name.
@@ -141,19 +127,22 @@ func (m *matcher) isEdition(id string, d *departure) bool {
 		return true
 	}
 	rest := m.has(id).Without(d.passages)
-	return m.hasMostOf(id, rest, m.had(d.From).all.Without(d.passages)) || len(rest) > 0 && 3*len(m.ownText(rest, d.From)) <= len(rest)
+	// A giver that ended as it was cut has had no rewriting since, and a copy of one of its parts is no edition.
+	endedWithCut := isVacant(m.stored[d.From]) && !m.isSampled(d.From) && m.had(d.From).all.Count(d.passages) == len(d.passages)
+	return m.hasMostOf(id, rest, m.had(d.From).all.Without(d.passages)) ||
+		!endedWithCut && len(rest) > 0 && 3*len(m.ownText(rest, d.From)) <= len(rest)
 }
 
 // areForms reports whether a file and the taker were both made from the giver, as from a template. The file is filled
-// in: it has text that neither is known to have had, and not just one for one in place of sentences that both have.
+// in: it has text that neither is known to have had, and not just their own sentences with typos.
 // The taker has half of the giver, and is filled in too, or else is a blank that was copied before the giver was reworded.
 func (m *matcher) areForms(id string, d *departure) bool {
 	now, taker := m.had(d.From).all, m.had(d.To).all.Without(d.passages)
 	own, shared := m.ownText(m.has(id), d.From).Without(taker), taker.Among(now)
 	o := overlap{old: len(now), new: len(taker), shared: len(shared), twice: m.countedTwice(id, shared)}
-	isFilledIn := len(own) > 0 && len(own) != len(shared.Without(m.has(id)))
-	return !m.isPartlyKnown(d.From) && isFilledIn && len(shared) > 0 && o.isTelling() && o.hasHalf() &&
-		(len(m.ownText(taker, d.From)) > 0 || !d.isOutright && len(shared) < len(now))
+	return !m.isPartlyKnown(d.From) && len(own) > 0 && len(shared) > 0 && o.isTelling() && o.hasHalf() &&
+		(len(m.ownText(taker, d.From)) > 0 || !d.isOutright && len(shared) < len(now)) &&
+		(len(own) != len(shared.Without(m.has(id))) || m.hasOwnWord(id, m.lastName(d.To)))
 }
 
 // undoesMove reports whether a file is back at an id from which it was moved, while a link's giver keeps it.
@@ -165,5 +154,12 @@ func (m *matcher) undoesMove(l *link) bool {
 	}
 	kept := m.keptBy(l, m.has(l.To))
 	return 2*len(kept) > len(m.has(l.To)) && m.twins[m.files[l.To].sketch] < manyFiles &&
-		(m.isUnchanged(l.To) || !m.hasText(l.From) || !m.files[l.To].modified.After(m.files[l.From].modified))
+		(m.isUnchanged(l.To) || !m.hasText(l.From) || !m.files[l.To].modified.After(m.files[l.From].modified) && !m.replacesArchived(l))
+}
+
+// replacesArchived reports whether a file has sentences that no edition had, and the link's giver is a plain copy of the
+// last one. Such a copy bears the date of the move, which says nothing of which edition is the later.
+func (m *matcher) replacesArchived(l *link) bool {
+	archived := m.files[l.From]
+	return archived.sketch == sketchOf(m.stored[l.To]) && len(m.ownText(m.has(l.To), l.To)) > 0 && wasWrittenAt(archived.path)
 }

@@ -3,3 +3,5 @@
 package tree
 
 func identityAt(string) string { return "" }
+
+func wasWrittenAt(string) bool { return false }
