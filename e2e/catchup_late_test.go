@@ -123,7 +123,8 @@ func TestCatchingUpBeforeOrAfterAnImportClosesTheSame(t *testing.T) {
 				return served
 			}
 			// Files that only the old cluster had lack their folders until the next import, and the catch-up says so.
-			onlyParents := regexp.MustCompile(`but: these later writes [^;]*; [^;]*--allow-unrecovered\s*$`)
+			onlyParents := regexp.MustCompile(`but: these later writes would open access, and are left out: ` +
+				`("(doc|folder):[^" ]+ parent folder:[^" ]+",?\s*)+; [^;]*--allow-unrecovered\s*$`)
 			if said, err := rig.Run(t, "catch-up", "--dir", c.Dir, old); err != nil && !onlyParents.MatchString(err.Error()) {
 				require.ErrorContains(t, err, "were put in this cluster", said)
 			}

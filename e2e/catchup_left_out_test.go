@@ -41,3 +41,25 @@ func TestACatchUpNamesTheOpeningsThatItLeavesOut(t *testing.T) {
 	mustRun(t, "sync", "--dir", c.Dir, "--source", "hr", feed)
 	mustRun(t, "catch-up", "--dir", c.Dir, old)
 }
+
+func TestACatchUpNeitherLiftsNorListsWhatAPersonHasClosedAgain(t *testing.T) {
+	t.Parallel()
+	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
+		s := open(t, c)
+		s.permit("doc:a viewer user:bob", "doc:a viewer user:zed", "doc:a viewer user:rae")
+		s.permit("doc:a blocked user:bob", "-doc:a viewer user:rae")
+		mustRun(t, "suspend", "--dir", c.Dir, "user:zed")
+		mustRun(t, "backup", "--dir", c.Dir, backup)
+		s.permit("-doc:a blocked user:bob", "doc:a viewer user:rae")
+		mustRun(t, "resume", "--dir", c.Dir, "user:zed")
+		retire(t, c, old)
+	}))
+	c, s := restoredFrom(t, backup)
+	s.permit("doc:a blocked user:bob")
+	picketFails(t, `left out: "doc:a viewer user:rae", "user:zed suspended false";`, "catch-up", "--dir", c.Dir, old)
+	s.permit("-doc:a viewer user:rae")
+	mustRun(t, "suspend", "--dir", c.Dir, "user:zed")
+	mustRun(t, "catch-up", "--dir", c.Dir, old)
+}

@@ -18,6 +18,9 @@ var (
 	ImportedPrefix = Derived.Key("imported/")
 )
 
+// ClosedHerePrefix and a fact's key exist in the permission store of a restored cluster, once a person has closed that again.
+var ClosedHerePrefix = Derived.Key("Closed/")
+
 // HoldsData reports whether a key in the bucket shows that a store has been used.
 // The buckets after Seen only describe the records of earlier ones.
 func (b Bucket) HoldsData() bool { return b <= Seen && b != Control }

@@ -149,6 +149,23 @@ func (u unkeptPermission) isStillLeftOut(value []byte, exists, isRevoked bool) b
 	return opensMore(p) && (!isRevoked || u.WasRevoked)
 }
 
+// withoutClosedAgain leaves out the items that a person has answered here, by repeating the restriction or revocation.
+func (c *catchUp) withoutClosedAgain(ctx context.Context, items []unkeptPermission) ([]unkeptPermission, error) {
+	if len(items) == 0 {
+		return nil, nil
+	}
+	edited, err := c.readEdits(ctx, token.Permissions)
+	if err != nil {
+		return nil, err
+	}
+	closed, err := c.Read(ctx, token.Permissions, &wire.GetRequest{Prefixes: [][]byte{keys.ClosedHerePrefix}})
+	return slices.DeleteFunc(items, func(item unkeptPermission) bool {
+		key := keys.Under(keys.ClosedHerePrefix, string(item.Key))
+		_, isClosed := closed.Values[string(key)]
+		return isClosed && edited.mayHaveChanged(key) // and not by a catch-up
+	}), err
+}
+
 // withoutUnserved names the items, except the parents that mirror the place of a file which isn't served, or of a folder
 // with no other item beneath it. They lose nobody anything, and no import may ever repeat them.
 func (c *catchUp) withoutUnserved(ctx context.Context, items []unkeptPermission) (names []string, _ error) {

@@ -110,6 +110,9 @@ func (c *catchUp) sayUnkeptPermissions(ctx context.Context) error {
 		c.Say("%d memberships and placements that were made by hand or by a directory bring their walls and levels, "+
 			"and grant nothing until you repeat them: %s.", len(links), wholeList(links))
 	}
+	if openings, err = c.withoutClosedAgain(ctx, openings); err != nil {
+		return err
+	}
 	writes, err := c.withoutUnserved(ctx, openings)
 	if err != nil {
 		return err

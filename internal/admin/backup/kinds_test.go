@@ -79,6 +79,7 @@ var kinds = []struct {
 	{"ExportKey", token.Permissions, keys.ExportKey("s"), fate{true, "none: it only orders the loads that are running"}},
 	{"RetractionTraceKey", token.Permissions, keys.RetractionTraceKey, fate{true, "none: the write that sets it deletes it"}},
 	{"HoldKey", token.Permissions, keys.HoldKey, clustersOwn},
+	{"ClosedHerePrefix", token.Permissions, keys.ClosedHerePrefix, clustersOwn},
 	{"AdminKeysKey", token.Permissions, keys.AdminKeysKey, clustersOwn},
 	{"RestoredKey", token.Permissions, keys.RestoredKey, clustersOwn},
 }

@@ -61,7 +61,7 @@ func belongs(s token.Store, key []byte) bool {
 			keys.HeldHereKey(""), keys.ConfirmedHerePrefix, keys.ImportedPrefix, keys.Sources.Key(keys.CopiesSource))
 	}
 	own := [][]byte{keys.HoldKey, keys.AdminKeysKey, keys.RestoredKey}
-	return !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })
+	return !hasAnyPrefix(key, keys.ClosedHerePrefix) && !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })
 }
 
 func hasAnyPrefix(key []byte, prefixes ...[]byte) bool {

@@ -90,30 +90,93 @@ func (w *writer) keepRevocations(r restrictions, to, source string) (changed boo
 	for _, origin := range w.pinnedFolders(r.folder) {
 		left[origin] = folderID(r.folder.name)
 	}
-	for _, origin := range slices.Sorted(maps.Keys(left)) {
+	origins, readers := slices.Sorted(maps.Keys(left)), []string(nil)
+	if len(origins) > 0 {
+		readers = w.readersOf(w.restrictionsOf(to).own)
+	}
+	for _, origin := range origins {
+		walled := w.exitOf(r.name, origin).Walled
+		if len(walled) > 0 && w.isBackIn(origin, in) {
+			walled = slices.DeleteFunc(walled, func(principal string) bool {
+				return w.isKeptOut(principal, readers) && w.dropStandIn(to, principal)
+			})
+		}
 		if !w.noteLeft(to, origin, left[origin]) {
 			continue
 		}
-		had := slices.Concat(w.readersOf(r.own), w.viewers(left[origin]))
-		gained := slices.DeleteFunc(w.readersOf(w.restrictionsOf(to).own), func(reader string) bool { return !w.isKeptOut(reader, had) })
-		if len(gained) == 0 {
-			continue
+		e := exit{id: to, origin: origin, Had: slices.Concat(w.readersOf(r.own), w.viewers(left[origin])), Walled: walled}
+		changed = w.wallRegainers(&e, e.Had, readers, source) || changed
+		w.saveExit(e, readers)
+	}
+	return changed
+}
+
+// wallRegainers walls an id off from those who were revoked from its origin, and whom some readers let in and others did not.
+func (w *writer) wallRegainers(e *exit, had, readers []string, source string) (changed bool) {
+	gained, in := w.keptOutOf(readers, had), w.folderOf(e.id)
+	if len(gained) == 0 {
+		return false
+	}
+	fromOutside := w.withoutOwnViewers(gained, e.origin, in)
+	wall := func(revoked string, had, grants []string) {
+		if isGroup(revoked) {
+			grants = fromOutside
 		}
-		fromOutside := w.withoutOwnViewers(gained, origin, in)
-		for _, revoked := range w.revokedFrom(origin, fromOutside) {
-			grants := gained
-			if isGroup(revoked) {
-				grants = fromOutside
-			}
-			for _, principal := range w.regainers(revoked, had, grants) {
-				if w.countWall(to); w.err == nil && !w.isWalled(in, principal) {
-					changed = changed || !w.has(keys.FactKey(to, keys.Blocked, principal))
-					w.keepWall(to, principal, origin, source)
-				}
+		for _, principal := range w.regainers(revoked, had, grants) {
+			e.Walled = append(e.Walled, principal)
+			if w.countWall(e.id); w.err == nil && !w.isWalled(in, principal) {
+				changed = changed || !w.has(keys.FactKey(e.id, keys.Blocked, principal))
+				w.keepWall(e.id, principal, e.origin, source)
 			}
 		}
 	}
+	revoked := w.revokedFrom(e.origin, fromOutside)
+	for _, viewer := range revoked.viewers {
+		wall(viewer, had, gained)
+	}
+	// A feed may have moved the folder's own rows to its new name already.
+	lay, _ := w.get(indexKey(leftPrefix, e.id, e.origin))
+	own := slices.Concat(w.endedGrants(e.origin), w.endedGrants("folder:"+string(lay)))
+	for _, viewer := range revoked.above {
+		wall(viewer, had, slices.Concat(fromOutside, w.keptOutOf(gained, own)))
+	}
+	for _, viewer := range revoked.onceAbove {
+		wall(viewer, slices.Concat(had, own), gained)
+	}
 	return changed
+}
+
+// keptOutOf returns the principals that have none of some viewers' grants.
+func (w *writer) keptOutOf(principals, viewers []string) []string {
+	return slices.DeleteFunc(slices.Clone(principals), func(principal string) bool { return !w.isKeptOut(principal, viewers) })
+}
+
+// isBackIn reports whether a folder's revocations hold in a place by themselves.
+func (w *writer) isBackIn(origin string, in *folder) bool {
+	return w.laterName(origin, in) != nil || slices.Contains(w.pinnedFolders(in), origin)
+}
+
+// dropStandIn removes an object's wall if it only stands for the revocations of folders that the object is back in.
+func (w *writer) dropStandIn(object, principal string) (isGone bool) {
+	in, before := w.folderOf(object), w.load(keys.FactKey(object, keys.Blocked, principal))
+	seen := map[string]bool{object: true}
+	for queue := []*slot{before}; len(queue) > 0; queue = queue[1:] {
+		if len(queue[0].others(keys.Kept)) > 0 || len(queue[0].pin.GetKeptFrom()) == 0 {
+			return !before.present
+		}
+		for _, origin := range queue[0].pin.KeptFrom {
+			standsIn := slices.Contains(w.exitOf(w.copying.From, origin).Walled, principal) && w.isBackIn(origin, in)
+			if !standsIn && !seen[origin] { // it may be a folder that left with the object, and kept the wall for it
+				seen[origin], queue = true, append(queue, w.load(keys.FactKey(origin, keys.Blocked, principal)))
+			}
+		}
+	}
+	after := before.clone()
+	after.remove()
+	after.pin = nil
+	w.noteFormer(before, after)
+	w.store(before, after)
+	return true
 }
 
 // readersOf returns the viewers that an object's slots give it, or will once its file has text.
@@ -132,29 +195,91 @@ func (w *writer) readersOf(own []*slot) (readers []string) {
 // withoutOwnViewers leaves out the readers that a place has from within a folder, if it lies in that under a later name.
 // They are often a part of a revoked group, and their rows may have left the old name.
 func (w *writer) withoutOwnViewers(readers []string, origin string, in *folder) []string {
-	names := w.reach(origin)
-	for f := range w.tree.chain(in) {
-		if slices.ContainsFunc(names, func(p place) bool { return p.name == f.name }) {
-			above := w.readersOf([]*slot{w.load(keys.FactKey(f.name, keys.Parent, ""))})
-			return slices.DeleteFunc(above, func(reader string) bool { return !slices.Contains(readers, reader) })
-		}
+	f := w.laterName(origin, in)
+	if f == nil {
+		return readers
 	}
-	return readers
+	above := w.readersOf([]*slot{w.load(keys.FactKey(f.name, keys.Parent, ""))})
+	return slices.DeleteFunc(slices.Clone(readers), func(reader string) bool { return w.isKeptOut(reader, above) })
 }
 
-// revokedFrom returns the users and groups that a folder has been taken from. If that isn't known, it is all of the suspects.
-func (w *writer) revokedFrom(name string, suspects []string) (principals []string) {
+// laterName returns the folder at or above a place that is the origin, under any of its names, or nil.
+// If it was divided, and one part has kept the end of its name, the others are not it.
+func (w *writer) laterName(origin string, in *folder) *folder {
+	names := w.reach(origin)
+	var namesakes []string
+	for _, next := range w.linksFrom(origin) {
+		if path.Base(string(folderID(next.name))) == path.Base(string(folderID(origin))) {
+			namesakes = append(namesakes, next.name)
+		}
+	}
+	if len(namesakes) > 0 {
+		names = w.reach(namesakes...)
+	}
+	for f := range w.tree.chain(in) {
+		if slices.ContainsFunc(names, func(p place) bool { return p.name == f.name }) {
+			return f
+		}
+	}
+	return nil
+}
+
+// revocations are the users and groups that a folder has been taken from.
+type revocations struct {
+	viewers []string
+	// above are the viewers of its revoked parents. onceAbove were, and a feed may have moved their rows to a new name.
+	above, onceAbove []string
+}
+
+// revokedFrom takes the suspects for the viewers of a parent that isn't known.
+func (w *writer) revokedFrom(name string, suspects []string) (r revocations) {
 	for _, viewer := range w.suffixes(keys.PinKey(keys.FactKey(name, keys.Viewer, ""))) {
 		if s := w.load(keys.FactKey(name, keys.Viewer, viewer)); s.pin.GetClosed() && !s.present {
-			principals = append(principals, viewer)
+			r.viewers = append(r.viewers, viewer)
 		}
 	}
+	var queue []string
 	for _, id := range w.revokedParents(name) {
-		if principals = append(principals, w.viewers(id)...); id == nil {
-			principals = append(principals, suspects...)
+		if id == nil {
+			r.above = append(r.above, suspects...)
+		} else {
+			r.above, queue = append(r.above, w.viewers(id)...), append(queue, "folder:"+string(id))
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(principals)))
+	for seen := map[string]bool{name: true}; len(queue) > 0; queue = queue[1:] {
+		switch at := queue[0]; {
+		case seen[at] || slices.Contains(r.above, at):
+		case isPrincipal(at):
+			r.onceAbove = append(r.onceAbove, at)
+		default:
+			queue = slices.Concat(queue, w.targets(at, keys.Viewer), w.endedGrants(at))
+			if parent := w.load(keys.FactKey(at, keys.Parent, "")); parent.grants() {
+				queue = append(queue, "folder:"+string(parent.target))
+			}
+		}
+		seen[queue[0]] = true
+	}
+	return r
+}
+
+// endedPrefix, a folder and a viewer or parent say that the folder has lost that, at a time when some folder had a pin.
+const endedPrefix = "q2"
+
+// noteEnded follows a change to a fact.
+func (w *writer) noteEnded(before, after *slot) {
+	if w.protocol3 || before.fact.Bucket != keys.Folders || !before.grants() || before.fact.Restricts() || after.sameFact(before) ||
+		!w.isUsed(keys.PinKey(keys.Folders.Key(""))) {
+		return
+	}
+	lost := string(before.fact.Target)
+	if before.fact.Relation == keys.Parent {
+		lost = "folder:" + lost
+	}
+	w.setDerived(endedPrefix, before.fact.Name(), lost, nil)
+}
+
+func (w *writer) endedGrants(name string) []string {
+	return w.suffixes(indexKey(endedPrefix, name, ""))
 }
 
 // A memberCache is what a command has learned of groups' members since it last changed any.

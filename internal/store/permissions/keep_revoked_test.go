@@ -127,3 +127,117 @@ func TestAFoldersRevocationOutlivesTheOldIDsRowsUntilItIsLifted(t *testing.T) {
 	f.moveInto("share", &copying{From: "doc:new", To: "doc:newer", Vacated: true})
 	require.Equal(t, []string{"ana"}, f.whoReads("doc:newer"))
 }
+
+// The twin is a store whose feed gives the new place its readers before the text moves.
+func TestAFoldersRevocationsHoldWhetherTheSyncOrTheImportComesFirst(t *testing.T) {
+	closed, served := 0, 0
+	for seed := range uint64(400) {
+		r := rand.New(rand.NewPCG(seed, 13))
+		user := func() string { return pick(r, "user:ana", "user:ben", "user:cy") }
+		rows := []string{
+			"folder:hr,viewer," + pick(r, user(), "group:a"), "folder:pay,viewer," + user(), "group:a,member," + user(), "group:a,member," + user(),
+		}
+		night := []string{
+			pick(r, "folder:archive", "folder:root", "doc:1") + ",viewer," + pick(r, user(), "group:a", "group:new"),
+			"folder:archive,parent,folder:root", "group:new,member," + pick(r, user(), "group:a"),
+		}
+		r.Shuffle(len(night), func(i, j int) { night[i], night[j] = night[j], night[i] })
+		revoked, batch, isRenamed := pick(r, rows[0], "folder:pay,parent,folder:hr"), 1+r.IntN(3), r.IntN(2) == 0
+		var got [2][]string
+		for order := range got {
+			f := newShare(t)
+			f.write(&request{Source: "acl", AllowUnknown: true}, rows...)
+			lost := f.whoReads("doc:0")
+			f.write(&request{KeepWalls: true}, "-"+revoked)
+			lost = slices.DeleteFunc(lost, func(user string) bool { return slices.Contains(f.whoReads("doc:0"), user) })
+			for step := range 2 {
+				if step == order {
+					f.moveInto("archive", &copying{From: "doc:0", To: "doc:1", Vacated: true})
+					continue
+				}
+				if isRenamed {
+					f.write(&request{Source: "acl"}, "-"+rows[0])
+				}
+				for part := range slices.Chunk(night, batch) {
+					f.write(&request{Source: "acl", AllowUnknown: true}, part...)
+				}
+			}
+			got[order] = f.whoReads("doc:1")
+			for _, user := range lost {
+				require.NotContains(t, got[order], user, "seed %d, order %d: %q, -%s, %q", seed, order, rows, revoked, night)
+			}
+			closed, served = closed+len(lost), served+len(got[order])
+		}
+		require.Equal(t, got[1], got[0], "seed %d: %q, -%s, %q", seed, rows, revoked, night)
+	}
+	require.Greater(t, min(closed, served), 200)
+}
+
+func newPayroll(t *testing.T) fixture {
+	f := newShare(t, "folder:share,viewer,group:staff", "group:staff,member,user:ana", "group:staff,member,user:ben", "folder:pay,viewer,user:ben")
+	f.write(&request{KeepWalls: true}, "-folder:pay,parent,folder:hr")
+	return f
+}
+
+func TestARevokedParentCountsAfterItsOwnRowsHaveGone(t *testing.T) {
+	f := newPayroll(t)
+	f.write(&request{Source: keys.FolderSource}, "-folder:hr,parent,folder:share")
+	f.moveInto("general", &copying{From: "doc:0", To: "doc:1", Vacated: true})
+	require.NotContains(t, f.whoReads("doc:1"), "ana")
+}
+
+func TestTextThatReturnsToARevokedFolderHasItsReadersAgain(t *testing.T) {
+	f := newPayroll(t)
+	f.place(keys.FolderSource, "folder:sub0", "pay")
+	f.place(keys.FolderSource, "doc:in0", "sub0")
+	for step, folder := range []string{"general", "pay", "general", "share", "pay", "general"} {
+		move := func(id, into string) {
+			f.moveInto(into, &copying{From: fmt.Sprint(id, step), To: fmt.Sprint(id, step+1), Vacated: true})
+		}
+		move("doc:", folder)
+		move("folder:sub", folder)
+		move("doc:in", fmt.Sprint("sub", step+1))
+		for _, id := range []string{"doc:", "doc:in"} {
+			require.Equal(t, map[string][]string{"pay": {"ben"}}[folder], f.whoReads(fmt.Sprint(id, step+1)), "%s, step %d", id, step)
+		}
+	}
+	f.write(&request{}, "doc:6,blocked,group:staff")
+	f.moveInto("pay", &copying{From: "doc:6", To: "doc:7", Vacated: true})
+	require.Empty(t, f.whoReads("doc:7"), "a person's wall stays")
+}
+
+func TestLaterGrantsThatAPersonMeansKeepNoWall(t *testing.T) {
+	f := newPayroll(t)
+	f.place(keys.FolderSource, "doc:a", "pay")
+	f.place(keys.FolderSource, "doc:x", "pay")
+	f.moveInto("vault", &copying{From: "doc:a", To: "doc:b", Vacated: true})
+	f.write(&request{}, "doc:b,viewer,user:ana")
+	f.moveInto("general", &copying{From: "doc:x", To: "doc:y", Vacated: true})
+	f.write(&request{}, "-doc:y,blocked,group:staff")
+	f.write(&request{Source: "acl"}, "folder:general,viewer,group:staff", "group:staff,member,user:cy")
+
+	f.moveInto("hr", &copying{From: "folder:pay", To: "folder:wages", Vacated: true})
+	f.moveInto("wages", &copying{From: "doc:0", To: "doc:1", Vacated: true})
+	f.write(&request{}, "folder:wages,parent,folder:hr")
+	require.Equal(t, []string{"ana", "ben", "cy"}, f.whoReads("doc:1"))
+	require.NotContains(t, fmt.Sprint(f.rows()), "blocked")
+}
+
+func TestAPartOfARevokedFolderThatMovesDoesNotPassForIt(t *testing.T) {
+	f := newPayroll(t)
+	for _, to := range []string{"folder:people/pay", "folder:archive"} {
+		f.moveInto("hr", &copying{From: "folder:pay", To: to, Vacated: true, Guessed: true})
+	}
+	f.moveInto("archive", &copying{From: "doc:0", To: "doc:1", Vacated: true})
+	f.write(&request{Source: "acl"}, "folder:archive,viewer,group:staff")
+	require.NotContains(t, f.whoReads("doc:1"), "ana")
+}
+
+func TestARenamedFolderKeepsAReaderWhoAlsoViewsItsRevokedParent(t *testing.T) {
+	f := newPayroll(t)
+	f.write(&request{Source: "acl"}, "folder:hr,viewer,user:cy", "folder:pay,viewer,user:cy")
+	f.write(&request{Source: "acl"}, "-folder:pay,viewer,user:cy", "folder:wages,viewer,user:cy")
+	f.moveInto("hr", &copying{From: "folder:pay", To: "folder:wages", Vacated: true})
+	f.moveInto("wages", &copying{From: "doc:0", To: "doc:1", Vacated: true})
+	require.Equal(t, []string{"cy"}, f.whoReads("doc:1"))
+}

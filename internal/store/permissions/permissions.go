@@ -84,6 +84,8 @@ type writer struct {
 	// groups caches the groups that a group is directly a member of.
 	groups  map[string][]string
 	members memberCache
+	// newGrants is by the fact's key.
+	newGrants map[string]newGrant
 	// otherNames has, by user or group, the names whose walls reach it. It is nil until it is needed.
 	otherNames map[string][]string
 	// unknown are the names that a restriction found unseen. A grant in the request can vouch for the unproven.
@@ -97,6 +99,7 @@ func (w *writer) write() ([]byte, error) {
 	}
 	w.walls = openIndexes(w.records)
 	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
+	w.newGrants = map[string]newGrant{}
 	w.prefetch(w.req.Changes)
 	result := wire.PermissionResult{Changed: make([]bool, len(w.req.Changes))}
 	arrivals := w.findArrivals()
@@ -112,6 +115,7 @@ func (w *writer) write() ([]byte, error) {
 	w.noteNamedMoves()
 	w.notePartialGuesses()
 	w.restrictHeldMoves()
+	w.judgeNewGrants()
 	w.wallNewNames()
 	w.tree.save()
 	if w.req.CheckEffect {
@@ -168,6 +172,8 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	saved := w.save(before, after, source)
 	w.guardChange(change, saved)
 	w.guardSources(before, after)
+	w.noteGrant(before, after, source)
+	w.noteClosedAgain(before, after, e)
 	if isHeldMove || placesWallsOnly && !bytes.Equal(after.target, target) {
 		w.heldMoves = append(w.heldMoves, heldMove{key: key, wanted: target, source: source})
 		if w.protocol3 {
