@@ -1,8 +1,11 @@
 package fingerprint
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math"
+	"slices"
+	"unicode"
 
 	"github.com/zeebo/xxh3"
 
@@ -30,18 +33,39 @@ func (f *folded) sketch() (s Sketch) {
 	digest := sha256.Sum256(f.text)
 	copy(s.text[:], digest[:])
 	var least [sketchBins]uint64
+	f.eachPair(func(pair []byte) {
+		hash := xxh3.Hash(pair)
+		if bin, value := binOf(hash); s.bins[bin] == 0 || hash < least[bin] {
+			least[bin], s.bins[bin] = hash, value
+		}
+	})
+	return s
+}
+
+func binOf(hash uint64) (bin int, value byte) {
+	return int(hash % sketchBins), 1 + byte(hash/sketchBins%math.MaxUint8)
+}
+
+func pairKey(bin int, value byte) uint32 { return uint32(bin)<<8 | uint32(value) }
+
+func (f *folded) eachPair(visit func(pair []byte)) {
 	previous, current := 0, 0 // where the last two words start
 	for end := 1; end < len(f.gaps); end++ {
-		if f.gaps[end] != betweenWords {
-			continue
+		if f.gaps[end] == betweenWords {
+			visit(f.text[previous:end])
+			previous, current = current, end
 		}
-		hash := xxh3.Hash(f.text[previous:end])
-		if bin := hash % sketchBins; s.bins[bin] == 0 || hash < least[bin] {
-			least[bin], s.bins[bin] = hash, 1+byte(hash/sketchBins%math.MaxUint8)
-		}
-		previous, current = current, end
 	}
-	return s
+}
+
+// PairsWithDigits returns the keys that a text's pairs of words with a digit would have among a sketch's Pairs.
+func PairsWithDigits(chunks []*picketv1.Chunk) (keys Passages) {
+	foldChunks(chunks).eachPair(func(pair []byte) {
+		if bytes.ContainsFunc(pair, unicode.IsDigit) {
+			keys = append(keys, pairKey(binOf(xxh3.Hash(pair))))
+		}
+	})
+	return slices.Clone(keys.Union(nil))
 }
 
 // ParseSketch returns the sketch that begins a record, or else the zero Sketch.
@@ -76,7 +100,7 @@ func (s Sketch) Likeness(other Sketch) float64 {
 func (s Sketch) Pairs() (keys []uint32) {
 	for i, bin := range s.bins {
 		if bin != 0 {
-			keys = append(keys, uint32(i)<<8|uint32(bin))
+			keys = append(keys, pairKey(i, bin))
 		}
 	}
 	return keys

@@ -62,17 +62,40 @@ func (l *Load) Stays(from, to string) bool {
 	}
 	// One id may keep a trace by chance, so its neighbours must agree.
 	witnesses := min(1, l.traces(to, taker.After, old.After)) + min(1, l.traces(from, old.After, taker.After))
-	if witnesses == 0 || l.moves(from, to) > 0 && l.getsTraces(from) {
+	if witnesses == 0 || l.seemsToShift(from, to) {
 		return false
 	}
 	for _, id := range slices.Concat(old.Givers, l.census().takers[to]) {
-		witnesses += min(1, l.traces(id, l.changes[id].After, taker.After))
+		// One that keeps its words says nothing of two that don't.
+		if !l.getsProse(id, id) || l.getsProse(from, from) || l.getsProse(to, to) {
+			witnesses += min(1, l.traces(id, l.changes[id].After, taker.After))
+		}
 	}
 	return witnesses >= 2+l.moves(from, to)
 }
 
-func (l *Load) getsTraces(id string) bool {
-	return slices.ContainsFunc(l.changes[id].Givers, func(giver string) bool { return l.moves(giver, id) > 0 })
+// Though nothing shifts, a record may get the figure that its neighbour had: one in byChance, and mostByChance in a load.
+const (
+	byChance        = 10
+	mostByChance    = 4
+	tracesOfAFigure = 2
+)
+
+// seemsToShift reports whether traces go along a move, one of the nearest that can be read, or many in the load.
+// A move alone may show none: its old id may be retracted, and pairs of words are only sampled.
+func (l *Load) seemsToShift(from, to string) bool {
+	c := l.census()
+	if c.traced > 2 && byChance*c.traced > min(c.read, byChance*mostByChance) || l.loseNumbers(from, to) {
+		return true
+	}
+	isTelling := c.traced > 1 || l.changes[from].IsUnread || l.changes[to].IsUnread || l.moves(from, to) > tracesOfAFigure
+	return isTelling && (c.nearTraces[from] || c.nearTraces[to])
+}
+
+// loseNumbers reports whether neither id is seen to keep a number of its own, such as a claim's, though most documents do.
+func (l *Load) loseNumbers(from, to string) bool {
+	c := l.census()
+	return 4*len(c.keepsNumber) > 3*c.compared && len(l.changes[to].Before.Passages) > 0 && !c.keepsNumber[from] && !c.keepsNumber[to]
 }
 
 // OnlyUpdates reports whether the new id's document stays, with other figures at most.
@@ -100,15 +123,14 @@ func (l *Load) ownNext(from, to string) fingerprint.Passages {
 func (l *Load) keepsProse(from, to string) bool {
 	keeps := func(id string) bool { return l.getsProse(id, id) }
 	old := l.changes[from]
-	if !keeps(to) || len(old.Before.ProseDigest) == 0 || l.getsProse(from, to) {
+	// The words may belong to the ids, like ranks, while only numbers tell the records apart.
+	if !keeps(to) || len(old.Before.ProseDigest) == 0 || l.getsProse(from, to) || l.seemsToShift(from, to) {
 		return false
 	}
 	if len(old.After.Digest) == 0 {
 		return slices.ContainsFunc(l.census().takers[to], func(next string) bool { return keeps(next) && l.moves(to, next) == 0 })
 	}
-	// The words may belong to the ids, like ranks, while only numbers tell the records apart.
-	figuresMove := l.moves(from, to) > 0 && l.getsTraces(from)
-	return keeps(from) && !figuresMove
+	return keeps(from)
 }
 
 // getsProse reports whether a document gets the words that only one stored text has, whatever its figures.
@@ -125,6 +147,13 @@ type census struct {
 	isTelling bool
 	// takers has the ids that name each id.
 	takers map[string][]string
+	// nearTraces has the ids of the moves that traces go along, and those that only unread texts part from them.
+	nearTraces map[string]bool
+	// traced counts those moves, and read all that could show a trace.
+	traced, read int
+	// keepsNumber has those of the compared documents that keep a number which no other has.
+	keepsNumber map[string]bool
+	compared    int
 }
 
 func (l *Load) census() *census {
@@ -146,5 +175,41 @@ func (l *Load) census() *census {
 		}
 	}
 	p.isTelling, l.counted = 3*len(p.holders) > 2*known, p
+	l.followTraces(p)
 	return p
+}
+
+func (l *Load) followTraces(p *census) {
+	p.nearTraces, p.keepsNumber = map[string]bool{}, map[string]bool{}
+	var mark func(id string)
+	mark = func(id string) {
+		if p.nearTraces[id] {
+			return
+		}
+		p.nearTraces[id] = true
+		for _, giver := range l.changes[id].Givers {
+			if l.changes[giver].IsUnread {
+				mark(giver)
+			}
+		}
+		if l.changes[id].IsUnread {
+			for _, taker := range p.takers[id] {
+				mark(taker)
+			}
+		}
+	}
+	for to, c := range l.changes {
+		p.compared += min(1, len(c.Before.Passages), len(c.After.Passages))
+		if l.traces(to, Text{Passages: c.After.numbers}, Text{}) > 0 {
+			p.keepsNumber[to] = true
+		}
+		for _, from := range c.Givers {
+			p.read += min(1, len(l.changes[from].Before.Passages))
+			if l.moves(from, to) > 0 {
+				p.traced++
+				mark(from)
+				mark(to)
+			}
+		}
+	}
 }

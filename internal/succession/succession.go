@@ -21,12 +21,17 @@ type Text struct {
 	Words, WordsDigest []byte
 	// ProseDigest is as from ProseDigestOf, if it is known.
 	ProseDigest []byte
+	// numbers is known only of a whole document.
+	numbers fingerprint.Passages
 }
 
 // TextOf takes a whole document.
 func TextOf(doc *picketv1.Document) Text {
 	sketch, passages := fingerprint.Outline(doc.GetChunks())
-	return Text{Passages: passages, Sketch: sketch, Digest: fingerprint.Digest(doc), Words: WordsOf(doc), ProseDigest: ProseDigestOf(doc)}
+	return Text{
+		Passages: passages, Sketch: sketch, Digest: fingerprint.Digest(doc), Words: WordsOf(doc), ProseDigest: ProseDigestOf(doc),
+		numbers: fingerprint.PairsWithDigits(doc.GetChunks()),
+	}
 }
 
 func (t Text) is(other Text) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -52,5 +53,34 @@ func TestAShiftOverSeveralNightsClosesOnlyTheIDsWithClosedText(t *testing.T) {
 		for i := 3; i < ids && !takesEarly; i++ {
 			require.True(t, isRead(i), "seed %d, id %d", seed, i)
 		}
+	}
+}
+
+func TestAFooterSparesNoIDThatHasAdviceInAnotherForm(t *testing.T) {
+	const (
+		advice = "Counsel advises settling for two million. Our own surveyor missed the faulty sprinklers. "
+		edited = "Counsel now advises settling for two million. "
+		public = "Complain within six months of the letter. "
+		footer = "Larkmoor Insurance is authorised and regulated by the Financial Conduct Authority."
+	)
+	plain := feedLine("c", public+footer, "b")
+	with := func(field string) string { return "{" + field + ", " + plain[1:] }
+	late := feedLine("b", advice+footer, "a")
+	for name, nights := range map[string][]string{
+		"none":            {plain, late},
+		"edited":          {feedLine("c", public+edited+footer, "b"), late},
+		"short":           {feedLine("c", public+"Pay 2m. "+footer, "b"), late},
+		"title":           {with(fmt.Sprintf(`"title": %q`, advice)), late},
+		"metadata":        {with(fmt.Sprintf(`"metadata": {"note": %q}`, advice)), late},
+		"a night later":   {plain, feedLine("c", public+edited+footer), late},
+		"with the second": {plain, feedLine("c", public+edited+footer) + late},
+	} {
+		s := newSite(t)
+		s.loadLines(feedLine("a", advice+footer), feedLine("b", public), feedLine("c", "The leaflet explains how to make a claim online. "+footer))
+		s.closeSomehow(2, "a")
+		for _, night := range nights {
+			s.loadLines(night)
+		}
+		assert.Equal(t, name != "none", slices.Contains(s.wallRows(), "doc:c,blocked,user:ben"), name)
 	}
 }

@@ -167,3 +167,109 @@ func TestARecordThatStaysStillTakesTheRetractionOfASentenceThatItGains(t *testin
 		require.NotContains(t, s.paragraphs(), "4 first3")
 	}
 }
+
+// loadQueue loads texts by their places. A later night names a shift.
+func (s *site) loadQueue(texts []string, isLater bool) {
+	var feed strings.Builder
+	for i, text := range texts {
+		var from []string
+		if isLater && i > 0 {
+			from = []string{fmt.Sprint(i - 1)}
+		}
+		feed.WriteString(feedLine(fmt.Sprint(i), text, from...))
+	}
+	s.writeText("feed.jsonl", feed.String())
+	_, err := s.try(importer.Options{}, "feed.jsonl")
+	require.NoError(s.t, err)
+}
+
+// Records differ only in numbers, and each id has a clerk. The twin is the list of claims.
+func TestRestrictionsFollowAShiftPastWordsThatBelongToTheIDs(t *testing.T) {
+	for seed := range 24 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := claimsFeed{site: newSite(t), r: rand.New(rand.NewPCG(uint64(seed), 7))}
+			way, hasNewFigures, claims := seed%3, seed/3%2, []int{1, 2, 3, 4, 5, 6, 7, 8, 9}
+			night := func(n, at int) {
+				claims = slices.Insert(claims, at, 10+n)
+				var texts []string
+				for i, claim := range claims {
+					if i == len(f.names) {
+						f.names = append(f.names, f.word())
+					}
+					texts = append(texts, fmt.Sprintf("Claim C%d is made under policy P%d. Its reserve stands at %d euros. "+
+						"This place in the queue is handled by clerk %s.", 4000+claim, 9000+claim, 711*claim+n*hasNewFigures, f.names[i]))
+				}
+				f.loadQueue(texts, n > 0)
+			}
+			night(0, 0)
+			night(1, 0)
+			closed := 2 + f.r.IntN(6)
+			for i := range 2 {
+				f.closeSomehow(way, fmt.Sprint(closed+i))
+			}
+			night(2, seed/6%2*closed)
+			for _, i := range []int{closed + 1, closed + 2} {
+				if way == 2 {
+					require.Contains(t, f.wallRows(), fmt.Sprintf("doc:%d,blocked,user:ben", i))
+				} else {
+					require.Contains(t, f.closed(), i)
+				}
+			}
+		})
+	}
+}
+
+// One record takes its neighbour's place, and no sentence of it stays as it was.
+func TestRestrictionsFollowOneNumberedRecordWithNewFigures(t *testing.T) {
+	for seed := range 18 {
+		f := claimsFeed{site: newSite(t), r: rand.New(rand.NewPCG(uint64(seed), 9))}
+		for range 12 {
+			f.names = append(f.names, f.word())
+		}
+		night := func(claims []int, isLater bool) {
+			var texts []string
+			for i, claim := range claims {
+				name := fmt.Sprintf("C%d under policy P%d", 4000+claim, 9000+claim)
+				if seed >= 12 {
+					name = fmt.Sprintf("N%[1]c under policy P%[1]c", 'a'+claim)
+				}
+				texts = append(texts, fmt.Sprintf("Claim %s has a reserve of %d euros. This place is handled by clerk %s.",
+					name, f.r.IntN(100_000), f.names[i]))
+			}
+			f.loadQueue(texts, isLater)
+		}
+		claims, closed := f.r.Perm(12), 2+f.r.IntN(8)
+		night(claims[1:], false)
+		night(claims, true)
+		f.closeSomehow(seed%3, fmt.Sprint(closed))
+		claims[closed], claims[closed+1] = 20, claims[closed]
+		night(claims, true)
+		isWalled := slices.Contains(f.wallRows(), fmt.Sprintf("doc:%d,blocked,user:ben", closed+1))
+		require.True(t, isWalled || slices.Contains(f.closed(), closed+1), "seed %d", seed)
+	}
+}
+
+func TestANewFigureThatMakesARetractedSentenceIsHeldBack(t *testing.T) {
+	for _, way := range []int{0, 3} {
+		f := claimsFeed{site: newSite(t), r: rand.New(rand.NewPCG(0, 8))}
+		textOf := func(i, offer int) string {
+			return fmt.Sprintf("The claim of %[1]s is for water damage to the house. %[1]s reported a burst pipe in the cellar. "+
+				"The highest offer that we would make for the flood is %d euros.", f.names[i], 1000+313*offer)
+		}
+		var texts []string
+		for i := range 10 {
+			f.names = append(f.names, f.word())
+			texts = append(texts, textOf(i, i))
+		}
+		f.loadQueue(texts[1:], false)
+		f.loadQueue(texts, true)
+		f.closeSomehow(way, "3")
+		texts[3] = textOf(3, 77)
+		f.loadQueue(texts, true)
+		require.NotContains(t, f.closed(), 4)
+		texts[4] = textOf(4, 3)
+		f.loadQueue(texts, true)
+		require.Contains(t, f.closed(), 4, "way %d", way)
+	}
+}

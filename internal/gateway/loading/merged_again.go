@@ -45,7 +45,9 @@ func (l *load) findSecondMerges(ctx context.Context) error {
 			found = read.judgeRepeat(move)
 		}
 		if found.onlyUpdates && l.first[from] == nil {
-			l.parted = append(l.parted, from)
+			if !l.stored.hasRetractions(from) || !l.mayGainRetracted(ctx, from) {
+				l.parted = append(l.parted, from)
+			}
 			continue
 		}
 		if found.shifts || takes(read.changes[from].Before) || l.first[from] != nil && takes(succession.TextOf(l.first[from].doc)) {
