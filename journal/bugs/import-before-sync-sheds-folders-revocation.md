@@ -10,5 +10,5 @@
 - **Tests.** `TestAFoldersRevocationsHoldWhetherTheSyncOrTheImportComesFirst`, `TestAPartOfARevokedFolderThatMovesDoesNotPassForIt`,
   and for the other side `TestLaterGrantsThatAPersonMeansKeepNoWall`.
 - **Cost.** A few keys for each such id, which stay. A new grant on a folder reads each such id beneath it, and may wall it however long ago it moved.
-- **Not covered.** These count as meant: a person's later grant on the id itself or membership, a later grant on the revoked folder under its new name,
+- **Not covered.** These count as meant: a person's later grant on the id itself or membership, most later grants on the revoked folder under its new name,
   and a membership after the id's wall was lifted.

@@ -200,7 +200,26 @@ func (w *writer) withoutOwnViewers(readers []string, origin string, in *folder) 
 		return readers
 	}
 	above := w.readersOf([]*slot{w.load(keys.FactKey(f.name, keys.Parent, ""))})
-	return slices.DeleteFunc(slices.Clone(readers), func(reader string) bool { return w.isKeptOut(reader, above) })
+	return slices.DeleteFunc(slices.Clone(readers), func(reader string) bool {
+		return w.isKeptOut(reader, above) && !w.bypassesParent(origin, f, reader)
+	})
+}
+
+// bypassesParent reports whether a viewer of a folder's later name is one that it could have had only from its revoked parent.
+// Unless the name ends alike, nobody can tell that from another folder, into which it was emptied.
+func (w *writer) bypassesParent(origin string, later *folder, viewer string) bool {
+	if endAlike(origin, later.name) || !w.has(keys.FactKey(later.name, keys.Viewer, viewer)) || len(w.revokedParents(later.name)) == 0 ||
+		w.has(keys.FactKey(origin, keys.Viewer, viewer)) || w.has(indexKey(endedPrefix, origin, viewer)) {
+		return false
+	}
+	revoked := w.revokedFrom(origin, nil)
+	return slices.ContainsFunc(slices.Concat(revoked.above, revoked.onceAbove), func(principal string) bool {
+		return principal == viewer || isGroup(principal) && !w.isKeptOut(principal, []string{viewer})
+	})
+}
+
+func endAlike(a, b string) bool {
+	return path.Base(string(folderID(a))) == path.Base(string(folderID(b)))
 }
 
 // laterName returns the folder at or above a place that is the origin, under any of its names, or nil.
@@ -209,7 +228,7 @@ func (w *writer) laterName(origin string, in *folder) *folder {
 	names := w.reach(origin)
 	var namesakes []string
 	for _, next := range w.linksFrom(origin) {
-		if path.Base(string(folderID(next.name))) == path.Base(string(folderID(origin))) {
+		if endAlike(next.name, origin) {
 			namesakes = append(namesakes, next.name)
 		}
 	}

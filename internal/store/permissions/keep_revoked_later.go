@@ -136,12 +136,15 @@ func (w *writer) judgeAgain(e exit, joiners []string, source string) {
 }
 
 // readersByAge returns an id's viewers, and those of the parents that the request has replaced. The fresh ones are the request's.
-// What a person gives the id itself isn't fresh, nor is a grant within the origin, whose own pins have let it pass.
+// What a person gives the id itself isn't fresh, nor are most grants within the origin, whose own pins let them pass.
 func (w *writer) readersByAge(e exit) (old, fresh, replaced []string) {
 	within, isBeyondNewParent := w.laterName(e.origin, w.folderOf(e.id)), false
 	isFresh := func(key []byte, object string) bool {
 		g, isNew := w.newGrants[string(key)]
-		return isNew && within == nil && (object != e.id || g.source != keys.ByHand)
+		if isNew && within != nil {
+			return g.source != keys.ByHand && w.bypassesParent(e.origin, within, string(g.before.fact.Target))
+		}
+		return isNew && (object != e.id || g.source != keys.ByHand)
 	}
 	for _, object := range w.placesOf(e.id) {
 		for _, viewer := range w.targets(object, keys.Viewer) {

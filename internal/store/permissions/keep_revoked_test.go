@@ -241,3 +241,18 @@ func TestARenamedFolderKeepsAReaderWhoAlsoViewsItsRevokedParent(t *testing.T) {
 	f.moveInto("wages", &copying{From: "doc:0", To: "doc:1", Vacated: true})
 	require.Equal(t, []string{"cy"}, f.whoReads("doc:1"))
 }
+
+func TestARevokedFolderThatIsEmptiedIntoAnOpenOneStaysClosed(t *testing.T) {
+	for order := range 2 {
+		f := newPayroll(t)
+		for step := range 2 {
+			if step == order {
+				f.write(&request{Source: "acl"}, "folder:archive,viewer,group:staff")
+				continue
+			}
+			f.moveInto("hr", &copying{From: "folder:pay", To: "folder:archive", Vacated: true})
+			f.moveInto("archive", &copying{From: "doc:0", To: "doc:1", Vacated: true})
+		}
+		require.NotContains(t, f.whoReads("doc:1"), "ana", "order %d", order)
+	}
+}
