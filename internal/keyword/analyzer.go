@@ -129,7 +129,7 @@ func (a *analyzer) appendWords(ws []word, text string, skimmer *Skimmer) (_ []wo
 		w.meaning = *a.recall(spelling, text[at:at+length])
 		at += length
 		w.end = int32(at)
-		if !standsAlone || w.letters == 0 {
+		if !standsAlone || w.letters == 0 || w.digits > 0 {
 			ws, at = a.settleLast(text, ws)
 		} else {
 			at++ // what ends a short word starts none
@@ -155,6 +155,8 @@ func (a *analyzer) settleLast(text string, ws []word) (settled []word, end int) 
 	if w.letters == 0 {
 		extendAmount(text, ws)
 		a.ambiguous = a.ambiguous || otherFraction(text, ws) != "" || isList(text, w)
+	} else {
+		a.ambiguous = a.ambiguous || isGlued(text, w)
 	}
 	return ws, int(w.end)
 }

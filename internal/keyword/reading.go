@@ -11,7 +11,7 @@ import (
 // a footnote's mark or a power. The first reading takes the words apart and leaves superscripts out: "third party",
 // "subsidence". The second puts them together: "insurance", "m2". A query is read in the second way.
 // In a chunk, the second reading also spells a sum's fraction the other way, and takes apart a number that may be a
-// list. A chunk matches by either reading, and a phrase may change between them at any word.
+// list, and the words of glued.go. A chunk matches by either reading, and a phrase may change between them at any word.
 
 // A reading is a text's words, and the terms in them.
 type reading struct {
@@ -37,6 +37,13 @@ func (t *analyzed) readAgain(text string, ofChunk bool) {
 		w := t.words[i]
 		if ofChunk && isList(text, &w) {
 			ws, differs = appendItems(ws, text, &w), true
+			continue
+		}
+		if ofChunk && isGlued(text, &w) {
+			ws, differs = appendUnglued(ws, text, &w), true
+			for i+1 < len(t.words) && t.words[i+1].start < ws[len(ws)-1].end {
+				i++
+			}
 			continue
 		}
 		if i+1 < len(t.words) && isBroken(text, &w, &t.words[i+1]) {

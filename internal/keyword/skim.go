@@ -72,7 +72,7 @@ func (s *Skimmer) skip(before []word, text string, at int) (end, count int) {
 		if text[after] == ',' || text[after] == '.' {
 			after++
 		}
-		if byte(spelling.first) < 'a' || text[after] != ' ' || s.wants(spelling.first) {
+		if byte(spelling.first) < 'a' || text[after] != ' ' || s.wants(spelling.first) || startsWithSum(text[at:after]) {
 			break
 		}
 		end, count, at = at+length, count+1, after+1

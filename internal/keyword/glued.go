@@ -1,0 +1,49 @@
+package keyword
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A sum may run on from its currency's code, as in GBP1,250, and a time from its date, as in 2026-03-14T09:30.
+// A chunk's second reading takes them apart.
+
+var currencyCodes = strings.Fields("USD EUR GBP JPY CHF CAD AUD NZD CNY RMB HKD SGD INR KRW SEK NOK DKK PLN CZK HUF ZAR BRL MXN AED SAR")
+
+var dateAndHour = regexp.MustCompile(`^\d{4}-\d\d-\d\dT\d\d`)
+
+// startsWithSum reports whether a text begins with a currency's code and a digit.
+func startsWithSum(text string) bool {
+	return len(text) > 3 && text[3]-'0' <= 9 && slices.Contains(currencyCodes, text[:3])
+}
+
+// seamOf returns where the first part of such a word ends, and where the second starts. Both are 0 for any other word.
+func seamOf(text string, w *word) (end, start int32) {
+	const beforeDay = int32(len("2026-03-"))
+	switch {
+	case w.digits == 0 || w.letters == 0:
+	case w.letters == 3 && startsWithSum(text[w.start:w.end]):
+		return w.start + 3, w.start + 3
+	case w.joiner == '-' && w.digits >= 4 && w.start >= beforeDay && dateAndHour.MatchString(text[w.start-beforeDay:w.end]):
+		return w.start + 2, w.start + 3
+	}
+	return 0, 0
+}
+
+func isGlued(text string, w *word) bool {
+	end, _ := seamOf(text, w)
+	return end > 0
+}
+
+// appendUnglued appends both parts of a word. The second takes in the rest of its amount.
+func appendUnglued(ws []word, text string, w *word) []word {
+	end, start := seamOf(text, w)
+	for _, part := range []word{{start: w.start, end: end, joiner: w.joiner}, {start: start, end: w.end}} {
+		part.meaning = meaningOf(fold(text[part.start:part.end]), false)
+		ws = append(ws, part)
+	}
+	extendAmount(text, ws)
+	ws[len(ws)-2].rejoined, ws[len(ws)-1].rejoined = true, true
+	return ws
+}
