@@ -97,11 +97,16 @@ func dropHidden(markdown string) (*shownMarkdown, error) {
 }
 
 func sightsOf(source []byte) (sights, ast.Node, error) {
-	all, tildes := make(sights, len(source)), &tildeParser{InlineParser: extension.NewStrikethroughParser()}
-	reader := goldmark.New(goldmark.WithExtensions(extension.Table),
-		goldmark.WithParserOptions(parser.WithInlineParsers(util.Prioritized(tildes, 500)))).Parser()
-	document := reader.Parse(text.NewReader(source))
-	tildes.strike(source, all)
+	all := make(sights, len(source))
+	parse := func(onlyDouble bool) ast.Node {
+		tildes := util.Prioritized(&tildeParser{source: source, all: all, onlyDouble: onlyDouble}, 500)
+		return goldmark.New(goldmark.WithExtensions(extension.Table),
+			goldmark.WithParserOptions(parser.WithInlineParsers(tildes))).Parser().Parse(text.NewReader(source))
+	}
+	if bytes.Contains(source, []byte("~~")) {
+		parse(true)
+	}
+	document := parse(false)
 	return all, document, hideByHTML(source, rawSpans(source, document, all), all)
 }
 
@@ -129,44 +134,52 @@ func doubtIndented(source []byte, document ast.Node, all sights) error {
 	})
 }
 
-// A tildeParser notes the runs of tildes that it meets, since the tree doesn't say where struck text begins and ends.
+// A tildeParser marks what lies between two runs of tildes. Double ones are paired first, in a pass of their own, and
+// hide it. Viewers differ about those that are then left.
 type tildeParser struct {
-	parser.InlineParser
-	runs []*parser.Delimiter
+	source     []byte
+	all        sights
+	onlyDouble bool
+	// pair reaches from one to the other of the runs that were last tried, and sight is what they would make of it.
+	pair  span
+	sight sight
 }
 
-func (p *tildeParser) Parse(parent ast.Node, block text.Reader, context parser.Context) ast.Node {
-	node := p.InlineParser.Parse(parent, block, context)
-	if run, ok := node.(*parser.Delimiter); ok {
-		p.runs = append(p.runs, run)
+func (*tildeParser) Trigger() []byte { return []byte{'~'} }
+
+func (*tildeParser) IsDelimiter(b byte) bool { return b == '~' }
+
+func (p *tildeParser) Parse(_ ast.Node, block text.Reader, context parser.Context) ast.Node {
+	const longest = 3 // as in ~~~5 days~~
+	before := block.PrecendingCharacter()
+	line, segment := block.PeekLine()
+	if before == '~' || p.all[segment.Start] == hidden {
+		return nil
 	}
-	return node
+	run := parser.ScanDelimiter(line, before, 1, p)
+	if run == nil || run.Length > longest || p.onlyDouble && run.Length != 2 {
+		return nil
+	}
+	run.Segment = segment.WithStop(segment.Start + run.Length)
+	block.Advance(run.Length)
+	context.PushDelimiter(run)
+	return run
 }
 
-// strike hides what lies between two runs. Viewers differ about single tildes.
-// Those that begin within a word mark a subscript or a range.
-func (p *tildeParser) strike(source []byte, all sights) {
-	slices.SortFunc(p.runs, func(a, b *parser.Delimiter) int { return a.Segment.Start - b.Segment.Start })
-	var open []*parser.Delimiter
-	for _, run := range p.runs {
-		last := len(open) - 1
-		switch {
-		case run.Length == run.OriginalLength: // it has no partner
-		case last < 0 || !run.CanClose:
-			open = append(open, run)
-		default:
-			struck := maybeHidden
-			before, _ := utf8.DecodeLastRune(source[:open[last].Segment.Start])
-			if open[last].OriginalLength == 1 && (unicode.IsLetter(before) || unicode.IsDigit(before) || before == '%') {
-				struck = shown
-			}
-			if run.OriginalLength > 1 && open[last].OriginalLength > 1 {
-				struck = hidden
-			}
-			all.raise(span{open[last].Segment.Start, run.Segment.Start + run.OriginalLength}, struck)
-			open = open[:last]
-		}
+func (p *tildeParser) CanOpenCloser(opener, closer *parser.Delimiter) bool {
+	p.pair, p.sight = span{opener.Segment.Start, closer.Segment.Start + closer.OriginalLength}, maybeHidden
+	before, _ := utf8.DecodeLastRune(p.source[:p.pair.start])
+	if p.onlyDouble {
+		p.sight = hidden
+	} else if opener.OriginalLength != 2 && (unicode.IsLetter(before) || unicode.IsDigit(before) || before == '%') {
+		p.sight = shown // it marks a subscript or a range
 	}
+	return closer.Char == '~' && min(opener.OriginalLength, closer.OriginalLength) <= 2
+}
+
+func (p *tildeParser) OnMatch(length int) ast.Node {
+	p.all.raise(p.pair, p.sight)
+	return ast.NewEmphasis(length)
 }
 
 var (
