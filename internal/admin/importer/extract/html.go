@@ -185,12 +185,33 @@ func (p *page) readBox(n *html.Node, s *style) {
 		p.endsTerm = unicode.IsDigit(p.lastLetter())
 		p.readElement(n, s)
 		p.endsTerm = unicode.IsDigit(p.lastLetter())
-	case !p.asPrevious && s.isSetApart():
-		p.endsNumber = unicode.IsDigit(p.lastLetter())
+	case p.asPrevious:
 		p.readElement(n, s)
-		p.endsNumber = unicode.IsDigit(p.lastLetter())
 	default:
+		before, after := s.sideRoom()
+		if s.isSetApart() { // it may be a word's large initial
+			before, after = roomInNumber, roomInNumber
+		} else if before == roomInNumber && n.FirstChild != nil && thousands.MatchString(n.FirstChild.Data) {
+			before = 0
+		}
+		p.leaveRoom(before)
 		p.readElement(n, s)
+		p.leaveRoom(after)
+	}
+}
+
+// So many pixels part a number, and a word. Highlights and code have less padding.
+const roomInNumber, roomInWord = 4, 8
+
+// thousands matches a group of a number's digits, which a thin space may stand before.
+var thousands = regexp.MustCompile(`^\d{3}$`)
+
+func (p *page) leaveRoom(width float64) {
+	switch {
+	case width >= roomInWord:
+		p.endsTerm = p.endsTerm || isAlphanumeric(p.lastLetter()) || strings.ContainsRune(".,:", p.lastLetter())
+	case width >= roomInNumber:
+		p.endsNumber = unicode.IsDigit(p.lastLetter())
 	}
 }
 

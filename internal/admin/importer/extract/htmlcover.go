@@ -1,6 +1,8 @@
 package extract
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -15,15 +17,20 @@ func (s *style) isPositioned() bool {
 	return hasAny(s.values["position"], "absolute", "relative", "fixed", "sticky")
 }
 
+func (s *style) isOpaqueInFront(fill *colour) bool {
+	if !hasAny(s.values["position"], "absolute", "fixed") || s.invisible || s.boxShown == no || strings.HasPrefix(s.value("z-index"), "-") {
+		return false
+	}
+	opacity, _, isSet := number(s.value("opacity"))
+	return fill != nil && fill.A >= 1 && (!isSet || opacity >= 1)
+}
+
 // isCover reports whether a box is opaque, and lies over what stands beside it. Nothing is laid out, so that is known
 // only of one that fills its parent, and suspected of a dark one that is more than a line, a dot or a check box.
 func (s *style) isCover() bool {
 	const thickestLine, widestDot = 8, 16 // pixels
-	if !hasAny(s.values["position"], "absolute", "fixed") || s.invisible || s.boxShown == no || strings.HasPrefix(s.value("z-index"), "-") {
-		return false
-	}
 	fill := colourOf(s.value("background-color"))
-	if opacity, _, isSet := number(s.value("opacity")); fill == nil || fill.A < 1 || isSet && opacity < 1 {
+	if !s.isOpaqueInFront(fill) {
 		return false
 	}
 	isZero := func(word string) bool { n, _, ok := number(word); return ok && n <= 0 }
@@ -36,6 +43,45 @@ func (s *style) isCover() bool {
 	}
 	return spans("width", "left", "right") && spans("height", "top", "bottom") ||
 		fill.isDark() && exceeds(widestDot, "width", "left", "right") && exceeds(thickestLine, "height", "top", "bottom")
+}
+
+// isBar reports whether an empty box is plain, and either just fills its parent or is dark grey and the size of some words.
+// It asks more than isCover, since icons and effects have such colours too.
+func (s *style) isBar() bool {
+	const widestIcon, lowest, highest = 32, 0.7, 2 // pixels, and ems
+	fill := colourOf(s.value("background-color"))
+	if cmp.Or(s.value("background-color"), s.value("background-image")) == "currentcolor" {
+		fill = s.ink
+	}
+	isSet := func(name string) bool { return !slices.Contains([]string{"", "none", "normal", "auto"}, s.value(name)) }
+	if s.value("position") != "absolute" || !s.isOpaqueInFront(fill) ||
+		slices.ContainsFunc(strings.Fields("transform translate scale clip-path mask mask-image mix-blend-mode"), isSet) {
+		return false
+	}
+	isAtEdge := func(side string) bool {
+		distance, ok := pixels(cmp.Or(s.value(side), s.value("inset-"+side)))
+		return ok && math.Abs(distance) <= s.fontSize/4
+	}
+	fills := func(size, from, to string) bool {
+		if isSet(size) {
+			return s.value(size) == "100%" && (isAtEdge(from) || !isSet(from) && (isAtEdge(to) || !isSet(to)))
+		}
+		return isAtEdge(from) && isAtEdge(to)
+	}
+	isWide, isTall, ems := fills("width", "left", "right"), fills("height", "top", "bottom"), s.length("height")/s.fontSize
+	return isWide && isTall ||
+		areDark(fill, fill) && (isWide || s.length("width") > widestIcon) && (isTall || lowest <= ems && ems <= highest)
+}
+
+// isBarOver is false if anything that the parent holds may be lifted above the box, which is then a backdrop.
+func (p *page) isBarOver(bar *style, parent *html.Node) bool {
+	var lifts func(*html.Node, *style) bool
+	lifts = func(outer *html.Node, s *style) bool {
+		return slices.ContainsFunc(p.boxesIn(box{outer, s}), func(b box) bool {
+			return p.cascade.step() && !isBlank(b.Node) && (b.style.isPositioned() || b.style.value("z-index") != "" || lifts(b.Node, b.style))
+		})
+	}
+	return bar.parent.isPositioned() && bar.isBar() && !lifts(parent, bar.parent)
 }
 
 func (s *style) isDarkCover() bool {
@@ -71,7 +117,7 @@ func (p *page) coverOf(n *html.Node, s *style) *style {
 		if n.FirstChild == nil && s.length("top") > 0 && s.length("width") > 0 && s.isDarkCover() {
 			return s
 		}
-	} else if s.isDarkCover() || !isWrapped && s.isCover() {
+	} else if s.isDarkCover() || !isWrapped && (s.isCover() || isBlank(n) && p.isBarOver(s, n.Parent)) {
 		return s
 	}
 	return nil
@@ -111,7 +157,8 @@ func onlyChild(parent *html.Node) (only *html.Node) {
 }
 
 // generatedCover returns an element's ::before or ::after, if that may cover what it holds.
-func (c *cascade) generatedCover(n *html.Node, s *style, isAfter bool) *style {
+func (p *page) generatedCover(n *html.Node, s *style, isAfter bool) *style {
+	c := p.cascade
 	var matches []match
 	for _, i := range c.generated {
 		if r := &c.rules[i]; r.isAfter == isAfter && n.Type == html.ElementNode && c.step() && r.host(n) {
@@ -124,7 +171,8 @@ func (c *cascade) generatedCover(n *html.Node, s *style, isAfter bool) *style {
 		return nil
 	}
 	slices.SortStableFunc(matches, precedence)
-	if own := c.compute(matches, nil, s); own.value("content") != "none" && own.value("position") == "absolute" && own.isDarkCover() {
+	own := c.compute(matches, nil, s)
+	if own.value("content") != "none" && own.value("position") == "absolute" && (own.isDarkCover() || p.isBarOver(own, n)) {
 		return own
 	}
 	return nil
@@ -148,7 +196,7 @@ func (p *page) coveredIn(parent *html.Node, s *style) map[*html.Node]bool {
 			covers = append(covers, cover{own, len(children)})
 		}
 	}
-	add(p.cascade.generatedCover(parent, s, false))
+	add(p.generatedCover(parent, s, false))
 	for n := range parent.ChildNodes() {
 		child := &style{}
 		if n.Type == html.ElementNode {
@@ -161,7 +209,7 @@ func (p *page) coveredIn(parent *html.Node, s *style) map[*html.Node]bool {
 		}
 		children = append(children, child)
 	}
-	if add(p.cascade.generatedCover(parent, s, true)); covers == nil {
+	if add(p.generatedCover(parent, s, true)); covers == nil {
 		return nil
 	}
 	// These are the least distances of a child's text from the top and the left of what a box is placed by.

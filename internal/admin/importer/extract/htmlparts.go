@@ -58,10 +58,10 @@ func (p *page) readTable(n *html.Node, s *style) {
 		p.readRows(parts, len(parts) == 1, nil)
 		return
 	}
-	collapsed := p.collapsedColumns(parts)
+	columns := p.columnStyles(parts)
 	for _, part := range parts {
 		if rows := p.boxesIn(part); slices.Contains([]string{"thead", "tbody", "tfoot"}, part.Data) {
-			p.readRows(rows, len(parts) == 1 && len(rows) == 1, collapsed)
+			p.readRows(rows, len(parts) == 1 && len(rows) == 1, columns)
 		} else {
 			p.readBox(part.Node, part.style)
 		}
@@ -74,7 +74,7 @@ type span struct {
 	lastRow int
 }
 
-func (p *page) readRows(rows []box, isOnlyRow bool, collapsed []bool) {
+func (p *page) readRows(rows []box, isOnlyRow bool, columns []*style) {
 	spans := map[int]span{} // by column
 	wasCovered := p.isCovered
 	defer func() { p.isCovered = wasCovered }()
@@ -91,7 +91,10 @@ func (p *page) readRows(rows []box, isOnlyRow bool, collapsed []bool) {
 		boxes := p.boxesIn(row)
 		for _, b := range boxes {
 			passSpans()
-			p.isCovered = wasCovered || len(cells) < len(collapsed) && collapsed[len(cells)]
+			if p.isCovered = wasCovered; len(cells) < len(columns) {
+				column := columns[len(cells)]
+				p.isCovered, b.style = wasCovered || column.isCollapsed(), p.styleInColumn(b, column)
+			}
 			c := p.captureCell(func() {
 				if b.style.boxShown != no {
 					p.readElement(b.Node, b.style)

@@ -3,6 +3,7 @@ package extract
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"net/url"
 	"path"
 	"regexp"
@@ -58,8 +59,26 @@ func withPlainColours(property string, words []string) []string {
 
 // isSetApart reports whether an element's digits would be seen as another number than those beside it.
 func (s *style) isSetApart() bool {
+	const leastShift = 2 // pixels
+	if s.value("position") == "relative" && math.Abs(cmp.Or(s.length("top"), s.length("bottom"))) >= leastShift {
+		return true
+	}
 	return hasAny(s.values["float"], "left", "right") || hasAny(s.values["position"], "absolute", "fixed") ||
 		s.fontSize < smallerType*s.parent.fontSize && !hasAny([]string{s.value("vertical-align")}, "", "baseline")
+}
+
+// sideRoom returns how far margins and padding keep an element's text from what is before and after it, in pixels.
+func (s *style) sideRoom() (before, after float64) {
+	for _, name := range []string{"margin", "padding"} {
+		both, last := s.values[name+"-inline"], ""
+		if len(both) > 0 {
+			last = both[len(both)-1]
+		}
+		left, _ := pixels(cmp.Or(s.value(name+"-inline-start"), s.value(name+"-inline"), s.value(name+"-left")))
+		right, _ := pixels(cmp.Or(s.value(name+"-inline-end"), last, s.value(name+"-right")))
+		before, after = before+left, after+right
+	}
+	return before, after
 }
 
 var blur = regexp.MustCompile(`blur\(\s*([^)\s]+)`)
@@ -73,8 +92,8 @@ func (s *style) isBlurred() bool {
 	})
 }
 
-// collapsedColumns says of each column that a table declares whether browsers leave it out. Not all of them do.
-func (p *page) collapsedColumns(parts []box) (collapsed []bool) {
+// columnStyles has one for each column that a table declares.
+func (p *page) columnStyles(parts []box) (styles []*style) {
 	for _, group := range parts {
 		if p.asPrevious || group.Data != "colgroup" {
 			continue
@@ -84,13 +103,30 @@ func (p *page) collapsedColumns(parts []box) (collapsed []bool) {
 			columns = []box{group}
 		}
 		for _, c := range columns {
-			isCollapsed := cmp.Or(c.style.value("visibility"), group.style.value("visibility")) == "collapse"
-			for range min(max(1, numberIn(c.Node, "span", 1)), mostColumns-len(collapsed)) {
-				collapsed = append(collapsed, isCollapsed)
+			for range min(max(1, numberIn(c.Node, "span", 1)), mostColumns-len(styles)) {
+				styles = append(styles, c.style)
 			}
 		}
 	}
-	return collapsed
+	return styles
+}
+
+// isCollapsed reports whether browsers leave a column out. Not all of them do.
+func (s *style) isCollapsed() bool {
+	return cmp.Or(s.value("visibility"), s.parent.value("visibility")) == "collapse"
+}
+
+// styleInColumn gives a cell its column's ground, which lies under those of its row and its group of rows.
+func (p *page) styleInColumn(b box, column *style) *style {
+	row, group := *b.style.parent, b.style.parent.parent
+	if column.paper == group.parent.paper || column.invisible || row.paper == nil {
+		return b.style
+	}
+	row.paper = colourOf(row.value("background-color")).over(colourOf(group.value("background-color")).over(column.paper))
+	for n := range b.Descendants() {
+		delete(p.styles, n)
+	}
+	return p.cascade.styleOf(b.Node, &row)
 }
 
 var voidElements = strings.Fields("area base br col embed hr img input link meta param source track wbr")

@@ -17,6 +17,8 @@ type layout struct {
 	height int
 	// across and down are the page's thin straight lines.
 	across, down []image.Rectangle
+	// struck has the letters that are struck out, from left to right. The older readings have none.
+	struck []image.Rectangle
 	// spelled has the page's words that have a hyphen.
 	spelled map[string]bool
 	// lines is the open paragraph.
@@ -62,6 +64,7 @@ func (p *drawnPage) writeTo(b *builder) (isStampedScan bool) {
 		l.height = heights[len(heights)*2/3]
 		if words = l.withDrawnSigns(words, p); !b.asPrevious {
 			l.joinSpacedLetters(words)
+			l.struck = slices.SortedFunc(slices.Values(p.struckLetters), byLeftEdge)
 		}
 		segments := l.segments(words)
 		if !b.asPrevious {
@@ -157,7 +160,7 @@ func (l *layout) segments(words []word) (all []segment) {
 			end++
 		}
 		for _, part := range l.splitLine(words[:end]) {
-			s := segment{words: part, box: extent(part), order: len(all)}
+			s := segment{words: part, box: l.withStruck(extent(part)), order: len(all)}
 			// A dash or a blank to fill in has next to no height of its own.
 			s.box.Min.Y = min(s.box.Min.Y, s.box.Max.Y-l.height*2/3)
 			all = append(all, s)
@@ -199,7 +202,8 @@ func (l *layout) splitLine(line []word) (parts [][]word) {
 	spaces := spacesIn(line)
 	usual := append(slices.Sorted(slices.Values(spaces)), 0)[len(spaces)/6]
 	start, isRuled := 0, false
-	for i, width := range spaces {
+	for i := range spaces {
+		width := l.freeSpace(line[i].box(), line[i+1].box())
 		isWide := width >= height && (width > 2*usual || width > 2*height || len(spaces) <= 2)
 		hasRule := l.isRuledBetween(line[i].box(), line[i+1].box())
 		isIndent := i == start && width < 4*height && listMarker.MatchString(line[i].text()) &&
@@ -220,7 +224,7 @@ func (l *layout) addLines(segments []segment) {
 			l.lines[last] = slices.Concat(l.lines[last], apart(l.lines[last], s), s.words)
 			continue
 		}
-		if last >= 0 && (l.usual.parts(l.lines[last], s.words) || space(extent(l.lines[last]), s.box) > 4*l.height) {
+		if last >= 0 && (l.usual.parts(l.lines[last], s.words) || space(l.withStruck(extent(l.lines[last])), s.box) > 4*l.height) {
 			l.endLines()
 		}
 		l.lines = append(l.lines, s.words)

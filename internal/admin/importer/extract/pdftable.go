@@ -95,7 +95,7 @@ func columnsOf(known []image.Rectangle, segments []segment) (columns []image.Rec
 	for _, s := range segments {
 		boxes = append(boxes, s.box)
 	}
-	slices.SortFunc(boxes, func(a, b image.Rectangle) int { return cmp.Compare(a.Min.X, b.Min.X) })
+	slices.SortFunc(boxes, byLeftEdge)
 	for _, box := range boxes {
 		if last := len(columns) - 1; last >= 0 && box.Min.X < columns[last].Max.X {
 			columns[last] = columns[last].Union(box)

@@ -175,7 +175,8 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 var (
 	bearsOnSight = regexp.MustCompile(`^(--.*|content|display|(content-)?visibility|opacity|filter|color|text-fill-color|` +
 		`float|font(-size|-family)?|background(-color|-image|-size)?|box-shadow|color-scheme|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
-		`(margin|padding)(-left|-top)?|(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
+		`(margin|padding)(-left|-right|-top|-inline(-start|-end)?)?|mask(-image)?|mix-blend-mode|` +
+		`(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
 		`animation(-name|-fill-mode)?|mso-(hide|element|style-name))$`)
 	// A browser passes over a value that it doesn't know, which leaves an earlier "none" in force.
 	validDisplay = regexp.MustCompile(`^(|none|contents|inherit|initial|unset|revert(-layer)?|` +
@@ -217,6 +218,7 @@ func (s *style) set(name string, words []string) {
 		}
 		if len(words) > 0 {
 			s.values[prefix+"top"], s.values[prefix+"left"] = sides[:1], sides[3:4]
+			s.values[name+"-right"], s.values[name+"-bottom"] = sides[1:2], sides[2:3] // "right" would change the older readings
 		}
 	}
 	s.values[cmp.Or(aliases[name], name)] = words

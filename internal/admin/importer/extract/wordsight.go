@@ -122,13 +122,26 @@ func (w *wordStyles) isRunShown(run *element, at place) truth {
 	ink := hexColour(w.runProperty(run, at, "color").value())
 	// Text without a colour turns white on dark shading, but not under a highlighter.
 	paper := w.shade(w.runProperty(run, at, "shd")).over(at.paper)
-	if highlight := colourOf(w.runProperty(run, at, "highlight").value()); highlight != nil {
+	if highlight := w.highlighter(w.runProperty(run, at, "highlight").value()); highlight != nil {
 		ink, paper = cmp.Or(ink, &black), highlight
 	}
 	if w.knowsEffects && areDark(ink, paper) {
 		return maybe
 	}
 	return standsOut(ink, paper)
+}
+
+// highlighters has the colours whose names mean others in CSS, or none.
+var highlighters = map[string]string{
+	"green": "#00ff00", "darkBlue": "#000080", "darkCyan": "#008080", "darkGreen": "#008000", "darkMagenta": "#800080",
+	"darkRed": "#800000", "darkYellow": "#808000", "darkGray": "#808080", "lightGray": "#c0c0c0",
+}
+
+func (w *wordStyles) highlighter(name string) *colour {
+	if w.knowsEffects {
+		name = cmp.Or(highlighters[name], name)
+	}
+	return colourOf(name)
 }
 
 // isHollow reports whether a run's letters have neither a fill nor an outline. Programs other than Word may show them.
