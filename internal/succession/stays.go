@@ -60,6 +60,9 @@ func (l *Load) Stays(from, to string) bool {
 	if len(old.After.Digest) == 0 || taker.IsUnread || taker.ComesCloserTo(old.Before) || taker.ComesCloserTo(old.After) {
 		return false
 	}
+	if old.IsUnread && len(old.Before.Passages) == 0 && !l.census().isTelling { // the numbers that stay may be the ids'
+		return false
+	}
 	// One id may keep a trace by chance, so its neighbours must agree.
 	witnesses := min(1, l.traces(to, taker.After, old.After)) + min(1, l.traces(from, old.After, taker.After))
 	if witnesses == 0 || l.seemsToShift(from, to) {

@@ -58,3 +58,26 @@ func TestOnlyARecordThatStaysSeemsTo(t *testing.T) {
 		require.GreaterOrEqual(t, 100*stays[0], form.least*feeds*(ids-1), form.name)
 	}
 }
+
+func TestNumbersOfTheIDsShowNoStayBesideARetractedRecord(t *testing.T) {
+	changes := map[string]succession.Change{}
+	for i := range 12 {
+		textOf := func(claim, reserve int) succession.Text {
+			text := fmt.Sprintf("Claim C%d has a reserve of %d euros. This place in the queue is handled by clerk %d.", claim, reserve, i)
+			return succession.TextOf(&picketv1.Document{Chunks: []*picketv1.Chunk{{Text: text}}})
+		}
+		from := fmt.Sprint(i - 1)
+		change := succession.Change{
+			Before: textOf(i, 100+i), After: textOf(i, 200+i), FirstID: from,
+			Givers: []string{from}, Namings: map[string]succession.Naming{from: succession.Earlier},
+		}
+		switch i {
+		case 4:
+			change.Before, change.IsUnread, change.After = succession.Text{ProseDigest: change.Before.ProseDigest}, true, textOf(20, 300)
+		case 5:
+			change.After = textOf(4, 204)
+		}
+		changes[fmt.Sprint(i)] = change
+	}
+	require.False(t, succession.New(changes).Stays("4", "5"))
+}
