@@ -135,9 +135,6 @@ func (l *lastCuts) add(c cut) {
 // noteWords have a capital because they begin a note, as do "Lapsed" and its like.
 var noteWords = strings.Fields("Void Withdrawn Obsolete Invalid Inactive Expires Expiry Ends Until Old Draft Duplicate Archive Paid Sold See Now No Not")
 
-// addressWords are often written without a capital.
-var addressWords = strings.Fields("flat apartment apt unit suite floor block building plot room annex annexe basement rear")
-
 // isName reports whether a word looks like part of a name or address: a short number, an initial, or a word with one capital.
 func isName(text string) bool {
 	const numberBytes = 5
@@ -146,7 +143,7 @@ func isName(text string) bool {
 	}
 	first, n := utf8.DecodeRuneInString(text)
 	second, _ := utf8.DecodeRuneInString(text[n:])
-	return slices.Contains(addressWords, text) || unicode.IsUpper(first) && (n == len(text) || unicode.IsLower(second)) &&
+	return unicode.IsUpper(first) && (n == len(text) || unicode.IsLower(second)) &&
 		!strings.HasSuffix(text, "ed") && !slices.Contains(noteWords, text)
 }
 

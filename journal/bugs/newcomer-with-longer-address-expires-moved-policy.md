@@ -6,4 +6,4 @@
 - **Fix.** A comma sets off no note where it only adds names or short numbers to a name. Words such as "Void", and those that end in "ed", are no names.
 - **Considered.** Cutting off only what has no capital or number would serve a document past its date after ", Void" or " [Ended 1 May]".
 - **Test.** `TestACommaWithinANameOrAddressSetsOffNoNote`.
-- **Cost.** After a name, a note such as ", Erloschen" makes a newcomer, and needs `picket expire`. " (Flat 2)" is still a note, which closes.
+- **Cost.** After a name, a note such as ", Erloschen" makes a newcomer, and needs `picket expire`. ", flat 2" and " (Flat 2)" are still notes, which closes.
