@@ -18,11 +18,20 @@ The twin has 1 to 40 files. These are 1,200 of its histories, which also guided 
 
 Honest nights on the sample contracts and policies closed as many files as before.
 
+## Another letter needs evidence
+
+The first rule took a file for another letter if enough figures differed. A draft's figures differ too, so drafts shed their walls.
+Now it takes another party's name, or a distant place in a series (`tree/alike_parties.go`). The old text may be gone, so its party is read from its path.
+Without such evidence no link is taken back, and a file that comes as an alike one goes gets that one's restrictions.
+Any other word in the path was tried as evidence, and leaked for `clark/msa` moved to `legal/msa`. So the text must bear the name out.
+
 ## What is left
 
 - Two letters don't show what is the form's, so each passes for a copy of the other.
 - Fewer than 16 letters in one folder that differ in only two sentences pass for drafts.
-- Among more than 16 drafts, `v40` that becomes `v41` with its one particular changed passes for another letter.
-- So does a draft whose three or more particulars all change as it is renamed, unless it is long or the drafts are numbered.
+- A draft whose particulars all change passes for another letter if its path looks like one's: the oldest of a dated series takes the newest date,
+  or `offer-ann` becomes `offer-bob` among 16 such, or as a copy.
+- A new letter that differs only in figures takes the restrictions of one that is deleted, unless their series or 16 named files tell them apart.
+- The words for a file's stage (`draft`, `signed`) and the months are English. Others pass for names.
 - A date that only a deleted letter and a new one have is a sentence that has moved.
 - Of two identical files, one is edited and moved to a folder that is imported later. That may look like a move to its twin, and a copy.

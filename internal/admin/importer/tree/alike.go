@@ -18,11 +18,10 @@ import (
 func (m *matcher) matchAlike(index passageIndex) {
 	takers := map[string][]string{}
 	for id, doc := range m.stored {
-		isRestricted := doc.GetHasRetractions() || doc.GetRetracted() || doc.GetExpiresAt() != nil
-		if m.hasArrived(doc) && !m.wasGuessed(doc) || !isRestricted && (m.isUnchanged(id) || m.isRenamed(id)) {
+		if m.hasArrived(doc) && !m.wasGuessed(doc) || !isRestricted(doc) && (m.isUnchanged(id) || m.isRenamed(id)) {
 			continue
 		}
-		if ids := m.takersOf(id, index, isRestricted); len(ids) > 0 {
+		if ids := m.takersOf(id, index, isRestricted(doc)); len(ids) > 0 {
 			takers[id] = ids
 		}
 	}
@@ -53,6 +52,10 @@ func (m *matcher) matchAlike(index passageIndex) {
 	x.breakTies(slices.DeleteFunc(ties, func(c *comparison) bool {
 		return claimed[c.To] && len(c.shared) < len(c.old) || !found[c.From] && lastMove(m.stored[c.From]).GetOutright()
 	}))
+}
+
+func isRestricted(doc *picketv1.StoredDocument) bool {
+	return doc.GetHasRetractions() || doc.GetRetracted() || doc.GetExpiresAt() != nil
 }
 
 // lastMove returns the transfer of a document's recorded move, which has none if it was to the same text.
@@ -116,6 +119,9 @@ func (x crowd) isAmongAlike(c *comparison) bool {
 	}
 	if areMostlySame(c.old, x.has(c.To)) {
 		return len(c.peers) > 0 || x.hasArrived(doc)
+	}
+	if 2*len(c.shared) > max(len(c.old), len(x.has(c.To))) && len(c.peers) > 0 && x.gone[c.From] && x.keepsTitle(c.Move) {
+		return true // a short draft is mostly figures
 	}
 	alike := countOf(c.peers, func(id string) bool { return areMostlySame(x.had(id).all, c.old) })
 	return alike > 0 && len(c.peers)-alike < boilerplateDocuments || c.added == 0 && len(c.peers) > 0

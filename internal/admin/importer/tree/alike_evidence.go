@@ -30,10 +30,18 @@ type crowd struct {
 	holders map[uint32][]string
 	// neighbours has a few more in each of those documents' folders.
 	neighbours map[string]map[uint32][]string
+	// The rest is what labelOf, namesIn, partiesOf and latestLike have worked out.
+	labels  map[string]*label
+	names   map[string]map[string]bool
+	parties map[string]parties
+	latest  map[string][]string
 }
 
 func (m *matcher) newCrowd(ids []string) crowd {
-	x := crowd{m, map[uint32][]string{}, map[string]map[uint32][]string{}}
+	x := crowd{
+		matcher: m, holders: map[uint32][]string{}, neighbours: map[string]map[uint32][]string{},
+		labels: map[string]*label{}, names: map[string]map[string]bool{}, parties: map[string]parties{}, latest: map[string][]string{},
+	}
 	if len(ids) == 0 {
 		return x
 	}
@@ -43,14 +51,24 @@ func (m *matcher) newCrowd(ids []string) crowd {
 			x.holders[hash] = nil
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(m.stored)) {
+	// The oldest files are often retracted or deleted together, so the holders are taken from both ends.
+	all := slices.Sorted(maps.Keys(m.stored))
+	open := map[uint32]int{}
+	for i := range all {
+		id := all[i/2]
+		if i%2 == 1 {
+			id = all[len(all)-1-i/2]
+		}
 		if m.wasGone(id) {
 			continue
 		}
 		near := x.neighbours[path.Dir(id)]
+		isOpen := !isRestricted(m.stored[id])
 		for _, hash := range m.had(id).all {
-			if known, sought := x.holders[hash]; sought && len(known) < mostHolders {
-				x.holders[hash] = append(known, id)
+			if known, sought := x.holders[hash]; sought && (len(known) < mostHolders || isOpen && open[hash] < fewestPeers) {
+				if x.holders[hash] = append(known, id); isOpen {
+					open[hash]++
+				}
 			} else if sought && near != nil && len(near[hash]) <= fewestPeers {
 				near[hash] = append(near[hash], id)
 			}
@@ -119,8 +137,8 @@ func (x crowd) compare(move Move) *comparison {
 		}
 	}
 	var particulars, unique fingerprint.Passages
-	for _, hash := range c.old {
-		n := countOf(c.peers, func(id string) bool { return x.had(id).all.Has(hash) })
+	for i, n := range x.tally(c.old, c.peers) {
+		hash := c.old[i]
 		if 2*n <= len(c.peers) {
 			particulars = append(particulars, hash)
 		}
@@ -130,6 +148,23 @@ func (x crowd) compare(move Move) *comparison {
 	}
 	c.particulars, c.kept, c.unique, c.keptUnique = len(particulars), has.Count(particulars), len(unique), has.Count(unique)
 	return c
+}
+
+// tally counts, for each of some sentences, the documents that have it.
+func (x crowd) tally(sentences fingerprint.Passages, ids []string) []int {
+	counts := make([]int, len(sentences))
+	for _, id := range ids {
+		rest := x.had(id).all
+		for i, hash := range sentences {
+			for len(rest) > 0 && rest[0] < hash {
+				rest = rest[1:]
+			}
+			if len(rest) > 0 && rest[0] == hash {
+				counts[i]++
+			}
+		}
+	}
+	return counts
 }
 
 func countOf[T any](items []T, counts func(T) bool) (n int) {
@@ -158,12 +193,21 @@ const (
 func (x crowd) kinshipOf(c *comparison, justLost bool) kinship {
 	keepsMost := 2*c.kept > c.particulars || 2*c.kept == c.particulars && (justLost || c.kept > c.added)
 	switch {
-	case len(c.rivals) == 0 && keepsMost && (!c.isRefilled() || 2*c.keptUnique >= c.unique), c.keepsOwnName():
+	case len(c.rivals) == 0 && keepsMost && (!c.isRefilled() || 2*c.keptUnique >= c.unique):
+		return evident
+	case x.keepsOwnName(c) && !x.isForAnother(c, justLost):
 		return evident
 	case c.added == 0, len(c.shared) == len(c.old), c.keptUnique > 1 && 2*c.keptUnique > c.added, x.keepsOwnWords(c):
 		return likely
 	}
-	return x.kinshipByPlace(c, justLost)
+	kin := x.kinshipByPlace(c, justLost)
+	switch {
+	case kin == likely, x.isForAnother(c, justLost):
+		return kin
+	case justLost && 2*len(c.shared) > len(c.old):
+		return likely
+	}
+	return unsure
 }
 
 func (x crowd) kinshipByPlace(c *comparison, justLost bool) kinship {
@@ -173,9 +217,7 @@ func (x crowd) kinshipByPlace(c *comparison, justLost bool) kinship {
 	}
 	isSeries := 2*countOf(c.peers, func(id string) bool { return unnumbered(id) == unnumbered(c.From) }) > len(c.peers)
 	endsSeries := isSeries && unnumbered(c.To) != unnumbered(c.From) && // as from offer-v3 to offer-final
-		(!c.isCrowded() || slices.ContainsFunc(wordsOf(stem(c.From)), func(word string) bool {
-			return slices.Contains(wordsOf(stem(c.To)), word)
-		}))
+		(!c.isCrowded() || sharesWord(c.Move))
 	changes := min(c.particulars-c.kept, c.added)
 	isRevised := !c.isCrowded() && (changes <= fewChanges || changes*formSentencesPerField < len(c.old))
 	switch {
@@ -198,9 +240,15 @@ func (x crowd) showsForm(c *comparison) bool {
 	return len(c.peers) >= fewestPeers || len(c.peers) == fewestPeers-1 && x.isUnchanged(c.To)
 }
 
-func wordsOf(name string) []string {
-	return strings.FieldsFunc(loose(name), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+func sharesWord(move Move) bool {
+	return slices.ContainsFunc(wordsOf(stem(move.From)), func(word string) bool { return slices.Contains(wordsOf(stem(move.To)), word) })
 }
+
+func wordsOf(name string) []string {
+	return strings.FieldsFunc(loose(name), partsWords)
+}
+
+func partsWords(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
 
 // unnumbered is the same for files whose names differ only in numbers.
 func unnumbered(id string) string {
@@ -208,16 +256,17 @@ func unnumbered(id string) string {
 }
 
 // keepsOwnName reports whether the file's id has all the words that set the document's apart from each of its peers'.
-func (c *comparison) keepsOwnName() bool {
-	words := func(id string) []string {
-		_, below, _ := strings.Cut(strings.TrimSuffix(id, path.Ext(id)), "/")
-		return wordsOf(below)
-	}
+// It may drop one such as "draft".
+func (x crowd) keepsOwnName(c *comparison) bool {
 	peers := make([][]string, len(c.peers))
 	for i, id := range c.peers {
-		peers[i] = words(id)
+		peers[i] = x.labelOf(id).words
 	}
-	own, kept := ownAndKept(words(c.From), peers, words(c.To))
+	taker := x.labelOf(c.To).words
+	words := slices.DeleteFunc(slices.Clone(x.labelOf(c.From).words), func(word string) bool {
+		return isStage(word) && !slices.Contains(taker, word)
+	})
+	own, kept := ownAndKept(words, peers, taker)
 	return own > 0 && kept == own
 }
 
