@@ -30,17 +30,19 @@ type crowd struct {
 	holders map[uint32][]string
 	// neighbours has a few more in each of those documents' folders.
 	neighbours map[string]map[uint32][]string
-	// The rest is what labelOf, namesIn, partiesOf and latestLike have worked out.
+	// The rest is what isForAnother has worked out.
 	labels  map[string]*label
 	names   map[string]map[string]bool
 	parties map[string]parties
 	latest  map[string][]string
+	fellows map[string]int
 }
 
 func (m *matcher) newCrowd(ids []string) crowd {
 	x := crowd{
 		matcher: m, holders: map[uint32][]string{}, neighbours: map[string]map[uint32][]string{},
 		labels: map[string]*label{}, names: map[string]map[string]bool{}, parties: map[string]parties{}, latest: map[string][]string{},
+		fellows: map[string]int{},
 	}
 	if len(ids) == 0 {
 		return x

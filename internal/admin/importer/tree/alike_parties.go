@@ -140,6 +140,8 @@ func (x crowd) isForAnother(c *comparison, justLost bool) bool {
 	switch {
 	case from.hasNameIn(text.own, to):
 		return false
+	case c.isCrowded() && !d.sharesOwn && (d.otherName || d.otherNumber && d.otherReference) && x.goesWithOthers(c.From):
+		return true
 	case !d.otherName:
 		return len(text.own) > 0 && (isSerial || text.peersDiffer)
 	case text.peersNameTheirs:
@@ -149,6 +151,21 @@ func (x crowd) isForAnother(c *comparison, justLost bool) bool {
 		return true
 	}
 	return len(text.own) > 0
+}
+
+// goesWithOthers reports whether several files like a document vanish along with it, as when old letters are cleared out.
+func (x crowd) goesWithOthers(from string) bool {
+	n, isKnown := x.fellows[from]
+	for id := range x.gone {
+		if isKnown || n == fewestPeers {
+			break
+		}
+		if id != from && !x.wasGone(id) && areMostlySame(x.had(id).all, x.had(from).all) {
+			n++
+		}
+	}
+	x.fellows[from] = n
+	return n == fewestPeers
 }
 
 // hasNameIn reports whether one of a label's names that another lacks is in a set.
