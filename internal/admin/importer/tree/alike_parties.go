@@ -16,6 +16,7 @@ import (
 
 var (
 	labelWord    = regexp.MustCompile(`[\pL\pM]+|[0-9]+`)
+	randomID     = regexp.MustCompile(`[0-9a-f]{7,}`)
 	versionWords = strings.Fields("v ver version r rev revision draft copy round")
 	// stageWords tell how far a file has come, and not whose it is.
 	stageWords = strings.Fields(`drafts final signed unsigned executed agreed approved sent revised amended updated edited
@@ -54,7 +55,14 @@ func (x crowd) labelOf(id string) *label {
 	}
 	_, below, _ := strings.Cut(strings.TrimSuffix(id, path.Ext(id)), "/")
 	l, previous, beforeYear := &label{words: wordsOf(below)}, "", 0
-	for _, word := range labelWord.FindAllString(loose(below), -1) {
+	below = randomID.ReplaceAllStringFunc(loose(below), func(word string) string {
+		if len(labelWord.FindAllString(word, -1)) < 3 { // as in invoice1007
+			return word
+		}
+		l.names = append(l.names, word)
+		return " "
+	})
+	for _, word := range labelWord.FindAllString(below, -1) {
 		switch n, err := strconv.Atoi(word); {
 		case mayBeName(word):
 			l.names = append(l.names, word)
@@ -86,6 +94,8 @@ type contrast struct {
 	otherNumber bool
 	// otherReference says that they differ in a long one.
 	otherReference bool
+	// isSerial says that the other number is too long, or the series is, to count drafts.
+	isSerial bool
 	// sharesOwn says that they do share one.
 	sharesOwn bool
 }
@@ -122,6 +132,7 @@ func (x crowd) contrastOf(c *comparison) (d contrast) {
 		return standsOut(l, from) && (!d.sharesOwn || len(l.names) == len(from.names) && len(l.names) == len(to.names))
 	})
 	d.otherNumber = !d.sharesOwn && len(from.numbers) == len(to.numbers) && !slices.Equal(from.numbers, to.numbers)
+	d.isSerial = d.otherNumber && (d.otherReference || c.isCrowded())
 	return d
 }
 
@@ -129,13 +140,17 @@ func (x crowd) contrastOf(c *comparison) (d contrast) {
 // the likeliest cause is a rename, so it takes more.
 func (x crowd) isForAnother(c *comparison, justLost bool) bool {
 	d, mayBeRename := x.contrastOf(c), justLost && !x.isUnchanged(c.To)
-	isSerial := d.otherNumber && (d.otherReference || c.isCrowded())
 	switch {
-	case isSerial && !mayBeRename, d.otherNumber && x.areFarApart(c, isSerial):
+	case d.isSerial && !mayBeRename, d.otherNumber && x.areFarApart(c, d.isSerial):
 		return true
 	case !d.otherName && !d.otherNumber && (!c.isCrowded() || d.sharesOwn || sharesWord(c.Move)):
 		return false
 	}
+	return x.namesAnother(c, d, mayBeRename)
+}
+
+// namesAnother weighs a difference of paths against the file's text.
+func (x crowd) namesAnother(c *comparison, d contrast, mayBeRename bool) bool {
 	from, to, text := x.labelOf(c.From), x.labelOf(c.To), x.partiesOf(c)
 	switch {
 	case from.hasNameIn(text.own, to):
@@ -143,7 +158,7 @@ func (x crowd) isForAnother(c *comparison, justLost bool) bool {
 	case c.isCrowded() && !d.sharesOwn && (d.otherName || d.otherNumber && d.otherReference) && x.goesWithOthers(c.From):
 		return true
 	case !d.otherName:
-		return len(text.own) > 0 && (isSerial || text.peersDiffer)
+		return len(text.own) > 0 && (d.isSerial || text.peersDiffer)
 	case text.peersNameTheirs:
 		return to.hasNameIn(text.all, from)
 	case !x.hasLost(c.From, c.shared, x.gone[c.From]), !mayBeRename && (c.isCrowded() || d.sharesOwn),
