@@ -19,6 +19,7 @@ Each had been read in the code or seen once. A model tried them on separate proc
 | Text is served though it is blurred, in a collapsed column, unfilled or on a full pattern | True in the readers' tests, and [mended](bugs/blurred-and-unfilled-text-is-served.md) |
 | The planted `any-life-counts` survives `picket chaos` | True, and open. It passed two minutes with ten moves and six clones. The simulation catches it. I didn't find out which other defence hides it |
 | Six fixes in [the review](bugs-review.md) have no test | Three have one now |
+| An expiry that is first set along with `moved_from` is lifted by the same feed's `never_expires` | True, and within the promises: a current file is its source's word, and one with an earlier `--as-of` lifted nothing. A new id doesn't inherit that its source had said never, so its first date doesn't count as brought forward, as it does without the move |
 
 ## What verify misses
 
