@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +36,30 @@ func TestALargeReplyThatIsArrivingIsSeldomAskedForAgain(t *testing.T) {
 				copies += n.patient.Load()
 			}
 			require.Equal(s.t, c.copies, copies)
+		})
+	}
+}
+
+func TestALargeReadLeavesAReplicaThatFallsSilentInMidReply(t *testing.T) {
+	for ping, movesOn := range map[time.Duration]bool{80 * time.Millisecond: false, time.Minute: true} {
+		runScript(t, 1, 3, func(s *script) {
+			blob := s.blobAt(0, "text")
+			var first atomic.Pointer[fakeNode]
+			change(s.nodes[0], func(n *fakeNode) {
+				n.isSending.Store(true)
+				n.blob, n.delay = blob, func(wire.Method, string) time.Duration {
+					if n.large > 0 && first.CompareAndSwap(nil, n) {
+						return 4 * time.Second
+					} else if first.Load() == n {
+						return ping
+					}
+					return time.Millisecond
+				}
+			})
+			began := time.Now()
+			_, err := s.FetchRemains(s.t.Context(), s.layout, content.Key{Doc: "0", ID: 1}, 0)
+			require.NoError(s.t, err)
+			require.Equal(s.t, movesOn, time.Since(began) < 300*time.Millisecond, time.Since(began))
 		})
 	}
 }

@@ -274,7 +274,7 @@ func (g *gathering) maybeHedge(c *call, hedgeAfter time.Duration) {
 func (c *call) worthHedging(waited, hedgeAfter time.Duration) bool {
 	next := c.shard.replicas[c.shard.choose(c.via, c.tried, c.need)]
 	switch {
-	case c.via == largeRoute && c.heldBy((*replica).isSendingLarge):
+	case c.via == largeRoute && c.heldBy(c.shard.isSendingLarge):
 		// Another copy helps if the slow link is the replica's, and halves the speed if it is this gateway's.
 		return waited >= callTimeout<<(bits.OnesCount64(c.pending)-1)
 	case waited >= freeHedge && next.routes[c.via].usual.Get() < slowest/2:

@@ -33,7 +33,10 @@ type replica struct {
 
 func (r *replica) up() bool { return r.unanswered.Load() < silentProbes }
 
-func (r *replica) isSendingLarge() bool { return r.routes[largeRoute].peer.Receiving() }
+// isSendingLarge allows for a short silence, since the answers to pings queue behind the reply on a slow link.
+func (s *shard) isSendingLarge(r *replica) bool {
+	return r.routes[largeRoute].peer.Receiving() && r.silence.ticks.Load() < s.stallTicks(r)
+}
 
 // inDoubt reports whether the replica is probed at every turn, so that it is found down or ready as soon in a shard
 // of any size.
