@@ -87,6 +87,45 @@ func TestSavedTracesOutlastTheProcessUntilTheyAreWritten(t *testing.T) {
 	}
 }
 
+func TestARestartDuringASaveLosesNoSavedTrace(t *testing.T) {
+	random, restartDir := rand.New(rand.NewPCG(3, 4)), t.TempDir()
+	q, restartPath := openTraces(t.TempDir()), openTraces(restartDir).path
+	var owed []string // the first of the waiting traces, whose saves have returned
+	for i := range 60 {
+		for j := range 1 + random.IntN(3) {
+			q.add(fmt.Appendf(nil, "%d.%d", i, j))
+		}
+		// A process that is killed leaves the file as it is at that instant.
+		left, saved := map[string]bool{}, make(chan error, 1)
+		written := random.IntN(len(q.waiting) + 1)
+		owed = owed[min(written, len(owed)):]
+		go func() {
+			q.done(written) // this may begin a save, which the next trace races with
+			q.add(fmt.Append(nil, i))
+			saved <- q.save()
+		}()
+		for isSaving := true; isSaving; {
+			isSaving = len(saved) == 0
+			file, err := os.ReadFile(q.path)
+			require.NoError(t, err)
+			left[string(file)] = true
+		}
+		require.NoError(t, <-saved)
+		for file := range left {
+			require.NoError(t, os.WriteFile(restartPath, []byte(file), 0o600))
+			require.Subset(t, openTraces(restartDir).texts(), owed)
+		}
+		owed = q.texts()
+	}
+}
+
+func (q *traceQueue) texts() (texts []string) {
+	for _, waiting := range q.waiting {
+		texts = append(texts, string(waiting.trace))
+	}
+	return texts
+}
+
 func TestTheFileOfTracesIsEmptiedAfterASaveHasFailed(t *testing.T) {
 	dir := t.TempDir()
 	q := openTraces(dir)
