@@ -6,4 +6,4 @@
 - **Fix.** From protocol 4, a release dates all of the document's copies by its own minute, which a majority's clocks vouch for.
   Having the hold's minute vouched for would make a hold wait for the permission store.
 - **Test.** `TestASweepDropsOnlyWhatIsDueAndNotHeld`.
-- **Cost.** A release by a catch-up goes by the operator's clock, and now does so for these copies too.
+- **Cost.** Every release's minute must be sound, [a catch-up's too](catch-up-dates-release-by-slow-clock.md).

@@ -144,6 +144,10 @@ func (h *legalHolds) release(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	minute, err := h.Minute(ctx)
+	if err != nil {
+		return err
+	}
 	var doubtful []string
 	for _, doc := range slices.Sorted(maps.Keys(h.of)) {
 		d := h.of[doc]
@@ -155,7 +159,7 @@ func (h *legalHolds) release(ctx context.Context) error {
 		case err != nil:
 			return err
 		case ours.Number <= h.origin.VersionsUsed && (h.purged[doc] != nil || unreleased != "" && h.old.isMajority()):
-			if err := h.releaseOursAlone(ctx, doc, d); err != nil {
+			if err := h.releaseOursAlone(ctx, doc, d, minute); err != nil {
 				return err
 			}
 		default:
@@ -169,11 +173,11 @@ func (h *legalHolds) release(ctx context.Context) error {
 	return nil
 }
 
-func (h *legalHolds) releaseOursAlone(ctx context.Context, doc string, d *heldDocument) error {
+func (h *legalHolds) releaseOursAlone(ctx context.Context, doc string, d *heldDocument, minute uint64) error {
 	for _, hold := range d.oursAlone() {
 		_, err := send(ctx, h.Session, token.Versions, operator.Write{}, &wire.VersionCommand{
 			Raw:       &wire.RawWrite{Entries: h.unchanged(doc)},
-			Retention: &wire.VersionCommand_Retention{Id: doc, Reason: hold.Reason, Minute: keys.Minute(time.Now())},
+			Retention: &wire.VersionCommand_Retention{Id: doc, Reason: hold.Reason, Minute: minute},
 		})
 		if err != nil {
 			return fmt.Errorf("releasing the hold on %q: %w", doc, err)

@@ -80,6 +80,10 @@ func (c *check) holdOrphans(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	minute, err := c.Minute(ctx)
+	if err != nil {
+		return err
+	}
 	var last uint64
 	for key := range recovered.Values {
 		last = max(last, keys.KeptNumber([]byte(key)))
@@ -95,7 +99,7 @@ func (c *check) holdOrphans(ctx context.Context) error {
 			o.of = &wire.VersionCommand_CopyOf{Id: keys.RecoveredID, Number: last}
 		}
 		if c.superseded[keys.Hash(o.of.Id)] && c.Cluster.Config().Settings.KeepSuperseded > 0 {
-			o.of.Since = keys.Minute(time.Now())
+			o.of.Since = minute
 		}
 		if err := c.adopt(ctx, o); err != nil {
 			return fmt.Errorf("keeping %s: %w", describe(o.of.Id, o.of.Number), err)
