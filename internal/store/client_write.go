@@ -138,8 +138,10 @@ func (c *Client) offer(ctx context.Context, command []byte, ahead *Ahead) (*wire
 	encoded, _ := (&wire.WriteRequest{Command: command, Poll: poll}).MarshalVT() // only a short buffer fails
 	answered := make(chan answer[[]byte], 1)
 	hear := func(reply []byte, err error) { answered <- answer[[]byte]{reply, err} }
+	carrier := c.quick[leader].Peer
 	if len(encoded) > quickBytes {
-		c.bulk[leader].Go(wire.MethodWrite, encoded, attemptLimit, hear)
+		carrier = c.bulk[leader]
+		carrier.Go(wire.MethodWrite, encoded, attemptLimit, hear)
 		c.sendRiders()
 	} else {
 		c.sendCommand(c.quick[leader].Queue(wire.MethodWrite, encoded, attemptLimit, hear))
@@ -170,7 +172,7 @@ func (c *Client) offer(ctx context.Context, command []byte, ahead *Ahead) (*wire
 			return nil, ctx.Err()
 		case <-watch.C:
 			if c.askWhoLeads(); time.Since(sent) >= probeAfter {
-				c.suspect(leader, term)
+				c.suspect(leader, term, carrier)
 			}
 		}
 	}

@@ -2,75 +2,120 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
 
 // A fault may stop only large packets on their way to the leader. It can't tell, since it gets nothing of them and its
 // followers' answers are small. So a client whose write is late sends probes, and asks the leader to give way if it
-// alone is deaf. The leader's large probe has no time limit: a slow link, disk or loop deposes nobody.
+// alone is deaf. The leader's probes have no time limit: a slow link, disk or loop deposes nobody.
 
 const (
 	// probeAfter is how long a write waits before the leader is probed, and the pause between probes.
 	probeAfter = time.Second
 	// probeBytes is more than a jumbo frame holds.
 	probeBytes = 10 << 10
-	// probeLimit is how long the other probes may take.
-	probeLimit = 3 * time.Second
+	// A link that loses packets of every size makes a probe stick now and then. So the leader must be deaf for deafRounds
+	// in a row, and in each the others must answer probesInARow within probeLimit, which such a link doesn't allow.
+	deafRounds   = 2
+	probesInARow = 16
+	probeLimit   = 3 * time.Second
+	// roundPause outlasts the time for which calls fail at once after a failed handshake.
+	roundPause = 100 * time.Millisecond
 	// givingWay is how long a leader says nothing to Raft, so that the others elect one of themselves.
 	givingWay = 3 * time.Second
+	// givingWayEvery bounds how often it does so, since writes stop for nothing if they can't.
+	givingWayEvery = time.Minute
 )
 
-// suspect probes a leader in the background, unless that is under way.
-func (c *Client) suspect(leader int, term uint64) {
+// suspect probes a leader in the background, unless that is under way. carrier has the write that is late.
+func (c *Client) suspect(leader int, term uint64, carrier *transport.Peer) {
 	if c.Replicas() == 1 || c.isProbing.Swap(true) {
 		return
 	}
 	go func() {
-		if isDeaf(c.probes[leader]) && c.majorityHearsWithout(leader) {
-			req, _ := (&wire.Point{Term: term}).MarshalVT() // only a short buffer fails
-			isAnswered(c.probes[leader], wire.MethodGiveWay, req, probeLimit)
+		defer time.AfterFunc(probeAfter, func() { c.isProbing.Store(false) })
+		for range deafRounds {
+			time.Sleep(roundPause)
+			if !isDeaf(c.probes[leader], carrier) || !c.majorityHearsWithout(leader) {
+				return
+			}
 		}
-		time.AfterFunc(probeAfter, func() { c.isProbing.Store(false) })
+		askToGiveWay(c.probes, term)
 	}()
 }
 
-// isDeaf reports whether a connection carries a small message, and sticks at the large one that follows.
-func isDeaf(peer *transport.Peer) bool {
-	if !isAnswered(peer, wire.MethodProbe, nil, probeLimit) {
-		return false
-	}
+// isDeaf reports whether a connection carries small packets, and sticks at the large ones that follow. Those may be
+// its handshake's. That has a time limit, so it counts only if the write isn't getting through either.
+func isDeaf(peer, carrier *transport.Peer) bool {
 	before := peer.Losses()
-	return !isAnswered(peer, wire.MethodProbe, make([]byte, probeBytes), 0) && peer.Losses().Stuck > before.Stuck
+	if !isAnswered(peer, 0, 0) {
+		return peer.Losses().Handshakes > before.Handshakes && !carrier.Flowing()
+	}
+	return !isAnswered(peer, probeBytes, 0) && peer.Losses().Stuck > before.Stuck
 }
 
 // majorityHearsWithout reports whether another leader would do better. It wouldn't if the fault is at this end.
 func (c *Client) majorityHearsWithout(leader int) bool {
 	hearing := 0
 	for i, peer := range c.probes {
-		if i != leader && isAnswered(peer, wire.MethodProbe, make([]byte, probeBytes), probeLimit) {
+		if i != leader && hearsWell(peer) {
 			hearing++
 		}
 	}
 	return 2*hearing > c.Replicas()
 }
 
-func isAnswered(peer *transport.Peer, m wire.Method, req []byte, limit time.Duration) bool {
+func hearsWell(peer *transport.Peer) bool {
+	deadline := time.Now().Add(probeLimit)
+	for range probesInARow {
+		if left := time.Until(deadline); left <= 0 || !isAnswered(peer, probeBytes, left) {
+			return false
+		}
+	}
+	return true
+}
+
+func isAnswered(peer *transport.Peer, size int, limit time.Duration) bool {
 	ended := make(chan error, 1)
-	peer.Go(m, req, limit, func(_ []byte, err error) { ended <- err })
+	peer.Go(wire.MethodProbe, make([]byte, size), limit, func(_ []byte, err error) { ended <- err })
 	return <-ended == nil
 }
 
-func answerProbe(_ context.Context, _ []byte, reply transport.Reply) { reply(nil, nil) }
+func askToGiveWay(replicas []*transport.Peer, term uint64) {
+	req, _ := (&wire.Point{Term: term}).MarshalVT() // only a short buffer fails
+	for _, peer := range replicas {
+		peer.Go(wire.MethodGiveWay, req, probeLimit, func([]byte, error) {})
+	}
+}
 
-// giveWay does nothing unless the replica still leads the term in which it was found deaf.
+// answerProbe refuses if the replica can't be counted on to elect a leader and store its entries.
+func (s *server) answerProbe(_ context.Context, _ []byte, reply transport.Reply) {
+	if status := s.current(); status.Problem != "" && !status.Leading {
+		reply(nil, refusal.Unavailable(refusal.NoMajority, "%s: %s", s.cfg.Name, status.Problem))
+		return
+	}
+	reply(nil, nil)
+}
+
+// giveWay does nothing once the term whose leader was found deaf is over. A follower passes a client's request on,
+// since only connections that were made before the fault may reach the leader.
 func (s *server) giveWay(ctx context.Context, found *wire.Point) (*wire.Empty, error) {
-	if status := s.current(); status.Leading && status.Term == found.Term && !s.isGivingWay.Swap(true) {
+	switch status, from := s.current(), transport.Caller(ctx).Name; {
+	case status.Term != found.Term:
+	case !status.Leading && !slices.Contains(s.cfg.Voters, from):
+		s.cfg.Log.Info("asking the leader to give way, since a client's large packets don't reach it", "client", from)
+		askToGiveWay(s.heartbeats, found.Term)
+	case status.Leading && !s.hasGivenWay.Swap(true):
 		s.cfg.Log.Warn("giving up the lead, since large packets reach the other replicas but not this one: check its network's MTU",
-			"from", transport.Caller(ctx).Name)
+			"from", from)
+		s.isGivingWay.Store(true)
 		time.AfterFunc(givingWay, func() { s.isGivingWay.Store(false) })
+		time.AfterFunc(givingWayEvery, func() { s.hasGivenWay.Store(false) })
 	}
 	return &wire.Empty{}, nil
 }

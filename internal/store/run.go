@@ -67,8 +67,8 @@ type server struct {
 	refilling atomic.Bool
 	// superseded is set from when another process took this one's place until this one joins again.
 	superseded atomic.Bool
-	// isGivingWay is set while Raft's messages are withheld: see deaf.go.
-	isGivingWay atomic.Bool
+	// isGivingWay is set while Raft's messages are withheld, and hasGivenWay for longer: see deaf.go.
+	isGivingWay, hasGivenWay atomic.Bool
 }
 
 // Run serves as one replica until ctx ends, and then stops cleanly. A replica

@@ -33,7 +33,7 @@ func (s *server) register() {
 	s.cfg.Server.Handle(wire.MethodScan, transport.Handler(s.scan))
 	s.cfg.Server.HandleInline(wire.MethodCheckID, s.checkID)
 	s.cfg.Server.Handle(wire.MethodGet, transport.Handler(s.get))
-	s.cfg.Server.HandleInline(wire.MethodProbe, answerProbe)
+	s.cfg.Server.HandleInline(wire.MethodProbe, s.answerProbe)
 	s.cfg.Server.Handle(wire.MethodGiveWay, transport.Handler(s.giveWay))
 	s.cfg.Server.Handle(wire.MethodAcceptLoss, transport.Handler(s.acceptLoss))
 	s.cfg.Server.Handle(wire.MethodStatus, transport.Handler(s.status))

@@ -8,5 +8,6 @@
   nothing of Raft's for 3 s. The leader can't tell by itself: no byte of the write may reach it. Raft's transfer of leadership would be quicker,
   but drops proposals while it lasts, which only a stopping replica has been simulated with. Lost messages are simulated throughout.
 - **Test.** `TestALeaderThatLargeMessagesDoNotReachIsReplaced`, `TestALeaderStaysIfAClientsLargeMessagesReachNobody`.
-- **Cost.** Writes wait for about eight seconds. While writes are late, a gateway sends 10 KiB a second. A fault on only one gateway's path costs an
+- **Cost.** Writes wait for up to about fifteen seconds, since [one round of probes proves too little](lossy-gateway-deposes-healthy-leader.md).
+  While writes are late, a gateway sends 10 KiB a second. A fault on only one gateway's path costs an
   election too. The old leader's log names the cause, and status doesn't.
