@@ -2,5 +2,7 @@
 
 - **Found by** a follow-up of a reported lead, which a model ran.
 - **It showed** when a feed granted a document to a deactivated "renée", and spelt the accent as a combining mark.
-- **Cause.** A rule links only another case of a name. Other Unicode forms are linked when the directory next creates, renames, deactivates or reactivates the user.
-- **Open.** No fix was tried in that follow-up. The script `deactivated-user-reads-under-decomposed-name` shows it.
+- **Cause.** A rule linked only another case of a name. Other Unicode forms waited for the directory's next change to the user.
+- **Fix.** The store also looks for the name's composed and decomposed forms in the directory.
+- **Test.** `TestAUnicodeFormThatTurnsUpLaterIsASpelling`.
+- **Cost.** Up to two more reads for a name that isn't ASCII.

@@ -213,6 +213,20 @@ func TestAUserWhoIsRenamedInCaseAloneStaysActive(t *testing.T) {
 	}
 }
 
+func TestAUnicodeFormThatTurnsUpLaterIsASpelling(t *testing.T) {
+	const composed, decomposed = "ren\u00e9e", "rene\u0301e"
+	for name, spelling := range map[string]string{composed: decomposed, decomposed: "REN\u00c9E", "kim": "\uff4bim"} {
+		g := newRig(t)
+		user := "/Users/" + g.user(name)
+		g.set(user, "active", false)
+		g.write("hr", "doc:a,viewer,user:"+spelling, "doc:a,viewer,user:renee")
+		require.True(t, g.has("user:"+spelling+",suspended,true"), spelling)
+		require.False(t, g.has("user:renee,suspended,true"))
+		g.set(user, "active", true)
+		require.False(t, g.has("user:"+spelling+",suspended,true"), spelling)
+	}
+}
+
 func TestANameThatOnlyLostItsCaseIsASpelling(t *testing.T) {
 	g := newRig(t)
 	kim := "/Users/" + g.user("kim")

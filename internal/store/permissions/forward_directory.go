@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"slices"
 
+	"golang.org/x/text/unicode/norm"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
 )
@@ -56,13 +58,18 @@ func (w *writer) spellings(name string) []string {
 	return w.suffixes(indexKey(spellingPrefix, name, ""))
 }
 
-// findSpelling links a name that a rule uses to the directory's user, if it differs from theirs only in case.
+// findSpelling links a name that a rule uses to the directory's user, if it differs from theirs only in case or Unicode form.
 func (w *writer) findSpelling(name string) (changed bool) {
 	if !isUser(name) || !w.isUsed(keys.Directory.Key("")) || w.links.looked[name] {
 		return false
 	}
 	put(&w.links.looked, name, true)
 	names := w.directoryNames(name)
+	for _, form := range []norm.Form{norm.NFKC, norm.NFKD} {
+		if other := form.String(name); len(names) == 0 && other != name {
+			names = w.directoryNames(other)
+		}
+	}
 	return len(names) > 0 && names[0] != name && len(w.spellings(name)) == 0 && w.linkSpelling(name, names[0])
 }
 
