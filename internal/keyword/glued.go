@@ -18,12 +18,32 @@ func startsWithSum(text string) bool {
 	return len(text) > 3 && text[3]-'0' <= 9 && slices.Contains(currencyCodes, text[:3])
 }
 
+var (
+	endsInSum = regexp.MustCompile(`(` + strings.Join(currencyCodes, "|") + `)\d[\d.,']*[^\pL\pN]$`)
+	// codeGoesOn captures what is joined to a number. A unit, as in /month, is no part of a code.
+	codeGoesOn = regexp.MustCompile(`^(?:\.\d+)*(?:[-/_@\x{2010}-\x{2013}\x{2212}\x{ff0d}]([\pL\pN].*)|[.+](\S*@)|(\.\d+\.\d{1,2}\b))`)
+	unit       = regexp.MustCompile(`^(\.\d+)?(/(\p{Ll}+2?|\p{Lu}\p{Ll}{2,})|(-a)?(-\p{Ll}{3,})+)[^\pL\pN]*(\s|$)`)
+)
+
+// isInIdentifier reports whether a word that looks like a sum is joined to one that is neither a sum nor its unit.
+func isInIdentifier(text string, w *word) bool {
+	before, after := text[max(0, w.start-maxStemmed):w.start], text[w.end:min(len(text), int(w.end)+maxStemmed)]
+	if groups, _, _ := cutGroups(after); groups != "" {
+		return false
+	}
+	if w.isJoinedBy("-/_@.") && !endsInSum.MatchString(before) {
+		return true
+	}
+	joined := codeGoesOn.FindStringSubmatch(after)
+	return joined != nil && !startsWithSum(joined[1]) && !unit.MatchString(after)
+}
+
 // seamOf returns where the first part of such a word ends, and where the second starts. Both are 0 for any other word.
 func seamOf(text string, w *word) (end, start int32) {
 	const beforeDay = int32(len("2026-03-"))
 	switch {
 	case w.digits == 0 || w.letters == 0:
-	case w.letters == 3 && startsWithSum(text[w.start:w.end]):
+	case w.letters == 3 && startsWithSum(text[w.start:w.end]) && !isInIdentifier(text, w):
 		return w.start + 3, w.start + 3
 	case w.joiner == '-' && w.digits >= 4 && w.start >= beforeDay && dateAndHour.MatchString(text[w.start-beforeDay:w.end]):
 		return w.start + 2, w.start + 3

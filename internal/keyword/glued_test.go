@@ -27,3 +27,15 @@ func TestASumIsFoundAfterItsCodeAndADateBeforeItsTime(t *testing.T) {
 		{"2026-03-14T09:30:00Z", "2026-03-14T10:30:00Z"},
 	})
 }
+
+func TestAnIdentifierThatStartsLikeASumStaysWhole(t *testing.T) {
+	requireMissed(t, [][2]string{
+		{"2026-0041", "SAR2026-0041"}, {"2026-0041", "SAR2026\u20110041"}, {"2026/41", "SAR2026/41"}, {"1250-B", "CAD1250-B"},
+		{"1250", "INV-USD1250-7"}, {"1250", "INV-USD1250, paid"}, {"100@larkmoor.example", "USD100@larkmoor.example"},
+		{"1.4.2", "CAD1.4.2"},
+	})
+	requireFound(t, [][2]string{
+		{"100", "USD[100]-USD200"}, {"200", "USD100-USD[200]"}, {"950", "GBP[950]/month."}, {"950", "Total:GBP[950]."},
+		{"12.75", "USD[12.75]"}, {"SAR2026-0041", "[SAR2026-0041]"},
+	})
+}
