@@ -169,9 +169,10 @@ func (p *tildeParser) Parse(_ ast.Node, block text.Reader, context parser.Contex
 func (p *tildeParser) CanOpenCloser(opener, closer *parser.Delimiter) bool {
 	p.pair, p.sight = span{opener.Segment.Start, closer.Segment.Start + closer.OriginalLength}, maybeHidden
 	before, _ := utf8.DecodeLastRune(p.source[:p.pair.start])
+	isSingle := opener.OriginalLength == 1 || opener.OriginalLength != 2 && closer.OriginalLength == 1
 	if p.onlyDouble {
 		p.sight = hidden
-	} else if opener.OriginalLength != 2 && (unicode.IsLetter(before) || unicode.IsDigit(before) || before == '%') {
+	} else if isSingle && (unicode.IsLetter(before) || unicode.IsDigit(before) || before == '%') {
 		p.sight = shown // it marks a subscript or a range
 	}
 	return closer.Char == '~' && min(opener.OriginalLength, closer.OriginalLength) <= 2

@@ -29,3 +29,11 @@ func TestSingleTildesUndoNoStrike(t *testing.T) {
 		require.Len(t, doubts, 1)
 	}
 }
+
+func TestStruckTextThatStartsWithATildeMayFollowAWord(t *testing.T) {
+	r, err := readText("It takes~~~5 SECRET~~ long.\n\nFire is.", true)
+	require.NoError(t, err)
+	require.Len(t, r.chunks, 1)
+	require.NotContains(t, r.chunks[0].text, "SECRET")
+	require.Contains(t, r.chunks[0].text, "Fire is.")
+}
