@@ -3,6 +3,7 @@ package extract
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -112,5 +113,71 @@ func TestHTMLPartsWhatAMarginParts(t *testing.T) {
 		reading{file: "12<i style=margin-left:5px></i>500", want: "12 500"},
 		reading{file: "<b style=float:left;margin-right:9px>F</b>lood <code style=padding:.4em>map</code>s", want: "Flood maps"},
 		reading{file: "299<span style=margin-left:.25em>792</span>", want: "299792"},
+	)
+}
+
+func TestPDFKeepsTheCellsBesideAStruckColumnApart(t *testing.T) {
+	row := func(y int, units, price string) string {
+		return put(72, y, "Roof") + put(153, y, units) + put(172, y, "40000.00") + put(224, y, price) + fmt.Sprintf("172 %d 46 0.7 re f ", y+3)
+	}
+	var list string
+	for y := 700; y > 660; y -= 14 {
+		list += put(72, y, "bonde bande bende") + fmt.Sprintf("105.7 %d 30.6 0.7 re f ", y+3)
+	}
+	checkReadings(t, readPages,
+		reading{file: row(700, "no", "due") + row(680, "12", "500") + row(660, "30", "none"), want: "Roof | no | due ¶ Roof | 12 | 500 ¶ Roof | 30 | none"},
+		reading{file: row(700, "12", "500"), want: "Roof | 12 ¦ 500"},
+		reading{file: list, want: "bonde bende bonde bende bonde bende"},
+	)
+}
+
+func TestWordDoubtsPaleGreyOnTheGreyHighlighter(t *testing.T) {
+	run := `<w:r><w:rPr><w:color w:val="D9D9D9"/><w:highlight w:val="lightGray"/></w:rPr><w:t>Hail</w:t></w:r>`
+	checkReadings(t, wordReaderOf(t), reading{file: para("Fire") + para(run), want: "Fire", doubt: "may not see"})
+}
+
+func TestHTMLTellsABadgeFromABar(t *testing.T) {
+	read := func(styles string) (Text, error) {
+		parent, own, _ := strings.Cut(styles, "|")
+		text, err := readHTML(`<style>.r{position:relative;` + parent + `}b{isolation:var(--i)}.r::before{content:"";position:absolute;` +
+			`background:#444;top:0;width:48px;height:20px;` + own + `}</style><p>Fire<div class=r><b>Hail</b></div>`)
+		text.Doubts = slices.DeleteFunc(text.Doubts, func(doubt string) bool { return strings.Contains(doubt, "style sheet adds") })
+		return text, err
+	}
+	for _, badge := range []string{
+		"|right:100%", "|right:calc(100% + 8px)", "|left:100%", "|content:counter(a);left:calc(-1 * 60px)", "padding-inline-start:56px|left:0",
+		"padding-right:80px|right:0", `|content:"NEW";right:0`, "padding-left:calc(3em + 8px)|content:counter(a);left:0",
+		"|inset:0;width:auto;height:auto;max-width:4px", "--i:isolate|left:0",
+	} {
+		checkReadings(t, read, reading{file: badge, want: "Fire ¶ Hail"})
+	}
+	for _, bar := range []string{
+		"|left:0", "|right:0", `|content:"REDACTED";left:0`, `|content:"REDACTED"`, `|content:"REDACTED";right:0;width:100%`,
+		`padding:4px|content:"REDACTED";left:0`, "padding-right:80px|left:0", "|left:0;max-width:100%", "--i:isolate|left:0;z-index:1",
+	} {
+		checkReadings(t, read, reading{file: bar, want: "Fire", doubt: "may not see"})
+	}
+}
+
+func TestHTMLKeepsAHighlightedWordOrSumWhole(t *testing.T) {
+	const style = "<style>mark,b{padding:0 .5em;background:yellow}i{margin-right:.25em}</style>"
+	checkReadings(t, readHTML,
+		reading{file: style + "<mark>insur</mark>ance 1,<mark>250</mark>.<mark>50</mark>", want: "insurance 1,250.50"},
+		reading{file: style + "<b>insur</b>ance 1,<b>250</b>.<b>50</b>", want: "insurance 1,250.50"},
+		reading{file: style + "<i>1</i><i>250</i>000 pounds", want: "1250000 pounds"},
+		reading{file: style + "<i>4.1</i>300, <b>4.</b>30, <mark>12</mark><mark>30</mark>", want: "4.1 300, 4. 30, 12 30"},
+	)
+}
+
+func TestHTMLKnowsABlackRowOverAColumnAndAShadowOfVariableWidth(t *testing.T) {
+	const table, doubt = "<p>Fire</p><table><col style=background:#eee><col>", "may not see"
+	for _, rows := range []string{
+		"<tr style=background:currentcolor>", "<tr style=background:linear-gradient(#000,#000)>", "<tbody style=background:currentcolor><tr>",
+	} {
+		checkReadings(t, readHTML, reading{file: table + rows + "<td>SECRET<td bgcolor=white>Hail", want: "Fire ¶ […] | Hail", doubt: doubt})
+	}
+	checkReadings(t, readHTML,
+		reading{file: `<p>Fire<p style="--w:2em;box-shadow:inset 0 0 0 var(--w)">SECRET`, want: "Fire", doubt: doubt},
+		reading{file: `<p>Fire<p style="--s:inset 0 0 0 2em var(--unset);box-shadow:var(--s)">Hail`, want: "Fire ¶ Hail"},
 	)
 }

@@ -55,6 +55,8 @@ type cascade struct {
 	// unread has the sheets that could not be had.
 	unread        []string
 	sheets, steps int
+	// unresolved counts the uses of variables that have no value.
+	unresolved int
 }
 
 // A rule is some declarations, and the elements that they apply to.

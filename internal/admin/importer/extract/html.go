@@ -188,11 +188,9 @@ func (p *page) readBox(n *html.Node, s *style) {
 	case p.asPrevious:
 		p.readElement(n, s)
 	default:
-		before, after := s.sideRoom()
+		before, after := roomAround(n, s)
 		if s.isSetApart() { // it may be a word's large initial
 			before, after = roomInNumber, roomInNumber
-		} else if before == roomInNumber && n.FirstChild != nil && thousands.MatchString(n.FirstChild.Data) {
-			before = 0
 		}
 		p.leaveRoom(before)
 		p.readElement(n, s)
@@ -203,8 +201,46 @@ func (p *page) readBox(n *html.Node, s *style) {
 // So many pixels part a number, and a word. Highlights and code have less padding.
 const roomInNumber, roomInWord = 4, 8
 
-// thousands matches a group of a number's digits, which a thin space may stand before.
-var thousands = regexp.MustCompile(`^\d{3}$`)
+var (
+	// thousands matches a group of a number's digits, which a thin space may stand before.
+	thousands = regexp.MustCompile(`^\d{3}$`)
+	// These match two texts with a NUL between them.
+	beforeThousands = regexp.MustCompile(`^\p{Sc}?\d{1,3}\x00\d{3}(\D|$)`)
+	withinWord      = regexp.MustCompile(`\p{Ll}\x00\p{Ll}`)
+	withinSum       = regexp.MustCompile(`(^|\d)[.,]\x00\d`)
+)
+
+// roomAround returns how far an element's text is kept from what is before and after it, in pixels. Neither a highlight's
+// padding within running text nor a thin space between thousands counts.
+func roomAround(n *html.Node, s *style) (before, after float64) {
+	before, after = s.sides("margin")
+	left, right := s.sides("padding")
+	if before+left <= 0 && after+right <= 0 {
+		return 0, 0
+	}
+	plain := func(n *html.Node) string {
+		if n == nil || n.Type != html.TextNode {
+			return ""
+		}
+		return n.Data
+	}
+	previous, own, next := plain(n.PrevSibling), plain(n.FirstChild), plain(n.NextSibling)
+	isMark, isPainted := n.Data == "mark", s.value("background-color") != ""
+	seam := previous + "\x00" + own
+	if runsIn := isMark && previous != "" || isPainted && (withinWord.MatchString(seam) || withinSum.MatchString(seam)); !runsIn {
+		before += left
+	}
+	if runsOn := isMark && next != "" || isPainted && withinWord.MatchString(own+"\x00"+next); !runsOn {
+		after += right
+	}
+	if before == roomInNumber && thousands.MatchString(own) {
+		before = 0
+	}
+	if after == roomInNumber && n.NextSibling != nil && beforeThousands.MatchString(own+"\x00"+cmp.Or(next, plain(n.NextSibling.FirstChild))) {
+		after = 0
+	}
+	return before, after
+}
 
 func (p *page) leaveRoom(width float64) {
 	switch {

@@ -45,7 +45,7 @@ func (s *style) isCover() bool {
 		fill.isDark() && exceeds(widestDot, "width", "left", "right") && exceeds(thickestLine, "height", "top", "bottom")
 }
 
-// isBar reports whether an empty box is plain, and either just fills its parent or is dark grey and the size of some words.
+// isBar reports whether a box is plain, and either just fills its parent or is dark grey and the size of some words.
 // It asks more than isCover, since icons and effects have such colours too.
 func (s *style) isBar() bool {
 	const widestIcon, lowest, highest = 32, 0.7, 2 // pixels, and ems
@@ -69,16 +69,41 @@ func (s *style) isBar() bool {
 		return isAtEdge(from) && isAtEdge(to)
 	}
 	isWide, isTall, ems := fills("width", "left", "right"), fills("height", "top", "bottom"), s.length("height")/s.fontSize
+	isCapped := func(name string, least float64) bool { return 0 < s.length(name) && s.length(name) < least }
+	if isCapped("max-width", lowest*s.fontSize) || isCapped("max-height", lowest*s.fontSize) {
+		return false
+	}
 	return isWide && isTall ||
-		areDark(fill, fill) && (isWide || s.length("width") > widestIcon) && (isTall || lowest <= ems && ems <= highest)
+		areDark(fill, fill) && (isWide || s.length("width") > widestIcon && !s.isBadge()) && (isTall || lowest <= ems && ems <= highest)
+}
+
+// isBadge reports whether a box is placed beside its parent's text. One with a label is taken to be, unless it is placed
+// from the left and the text makes no room for it.
+func (s *style) isBadge() bool {
+	left, right := s.value("left"), cmp.Or(s.value("right"), s.value("inset-right"))
+	before, after := s.parent.sides("padding")
+	hasLabel := strings.ContainsFunc(strings.NewReplacer(`\00a0`, "", `\a0`, "").Replace(s.value("content")), isAlphanumeric)
+	isOutside := func(side string) bool {
+		return side == "100%" || strings.HasPrefix(side, "calc(100% +")
+	}
+	if _, isPlaced := pixels(left); isPlaced {
+		makesRoom := before+s.parent.length("text-indent") >= s.length("left")+s.length("width")/2 ||
+			strings.HasPrefix(s.parent.value("padding-left"), "calc(")
+		return isOutside(left) || s.endsBy(before, "left", "width") || hasLabel && makesRoom
+	}
+	distance, isPlaced := pixels(right)
+	return isOutside(left) || isOutside(right) || isPlaced && distance+s.length("width") <= after ||
+		hasLabel && (left+right != "" || s.length("margin-left") != 0)
 }
 
 // isBarOver is false if anything that the parent holds may be lifted above the box, which is then a backdrop.
-func (p *page) isBarOver(bar *style, parent *html.Node) bool {
+func (p *page) isBarOver(bar *style, parent *html.Node, comesFirst bool) bool {
 	var lifts func(*html.Node, *style) bool
 	lifts = func(outer *html.Node, s *style) bool {
 		return slices.ContainsFunc(p.boxesIn(box{outer, s}), func(b box) bool {
-			return p.cascade.step() && !isBlank(b.Node) && (b.style.isPositioned() || b.style.value("z-index") != "" || lifts(b.Node, b.style))
+			isIsolated := comesFirst && bar.value("z-index") == "" && b.style.value("isolation") == "isolate"
+			return p.cascade.step() && !isBlank(b.Node) &&
+				(isIsolated || b.style.isPositioned() || b.style.value("z-index") != "" || lifts(b.Node, b.style))
 		})
 	}
 	return bar.parent.isPositioned() && bar.isBar() && !lifts(parent, bar.parent)
@@ -117,7 +142,7 @@ func (p *page) coverOf(n *html.Node, s *style) *style {
 		if n.FirstChild == nil && s.length("top") > 0 && s.length("width") > 0 && s.isDarkCover() {
 			return s
 		}
-	} else if s.isDarkCover() || !isWrapped && (s.isCover() || isBlank(n) && p.isBarOver(s, n.Parent)) {
+	} else if s.isDarkCover() || !isWrapped && (s.isCover() || isBlank(n) && p.isBarOver(s, n.Parent, isFirst(n))) {
 		return s
 	}
 	return nil
@@ -142,6 +167,11 @@ func (p *page) eachFarCover(n *html.Node, s *style, visit func(*style)) {
 func isBlank(parent *html.Node) bool {
 	n := parent.FirstChild
 	return n == nil || n.NextSibling == nil && n.Type == html.TextNode && strings.TrimSpace(n.Data) == ""
+}
+
+func isFirst(n *html.Node) bool {
+	before := n.PrevSibling
+	return before == nil || before.PrevSibling == nil && strings.TrimSpace(before.Data) == ""
 }
 
 // onlyChild returns nil unless an element holds one other, and no text.
@@ -172,7 +202,7 @@ func (p *page) generatedCover(n *html.Node, s *style, isAfter bool) *style {
 	}
 	slices.SortStableFunc(matches, precedence)
 	own := c.compute(matches, nil, s)
-	if own.value("content") != "none" && own.value("position") == "absolute" && (own.isDarkCover() || p.isBarOver(own, n)) {
+	if own.value("content") != "none" && own.value("position") == "absolute" && (own.isDarkCover() || p.isBarOver(own, n, !isAfter)) {
 		return own
 	}
 	return nil

@@ -41,9 +41,13 @@ func isLength(word string) bool {
 	return is
 }
 
-// withShadowsColour gives the text's colour to a shadow that names none. A function, such as var(), may name one.
-func withShadowsColour(d declaration, words []string) []string {
-	if d.name == "box-shadow" && !strings.Contains(d.value.String(), "(") {
+// withShadowsColour gives the text's colour to a shadow that names none. A function or an unknown variable may name one.
+func withShadowsColour(d declaration, words []string, isResolved bool) []string {
+	if d.name != "box-shadow" {
+		return words
+	}
+	mayBeColour := func(word string) bool { return word != "inset" && !isLength(word) }
+	if !strings.Contains(d.value.String(), "(") || isResolved && !slices.ContainsFunc(words, mayBeColour) {
 		return append(words, "currentcolor")
 	}
 	return words

@@ -67,17 +67,14 @@ func (s *style) isSetApart() bool {
 		s.fontSize < smallerType*s.parent.fontSize && !hasAny([]string{s.value("vertical-align")}, "", "baseline")
 }
 
-// sideRoom returns how far margins and padding keep an element's text from what is before and after it, in pixels.
-func (s *style) sideRoom() (before, after float64) {
-	for _, name := range []string{"margin", "padding"} {
-		both, last := s.values[name+"-inline"], ""
-		if len(both) > 0 {
-			last = both[len(both)-1]
-		}
-		left, _ := pixels(cmp.Or(s.value(name+"-inline-start"), s.value(name+"-inline"), s.value(name+"-left")))
-		right, _ := pixels(cmp.Or(s.value(name+"-inline-end"), last, s.value(name+"-right")))
-		before, after = before+left, after+right
+// sides returns an element's margin or padding before and after its text, in pixels.
+func (s *style) sides(name string) (before, after float64) {
+	both, last := s.values[name+"-inline"], ""
+	if len(both) > 0 {
+		last = both[len(both)-1]
 	}
+	before, _ = pixels(cmp.Or(s.value(name+"-inline-start"), s.value(name+"-inline"), s.value(name+"-left")))
+	after, _ = pixels(cmp.Or(s.value(name+"-inline-end"), last, s.value(name+"-right")))
 	return before, after
 }
 
@@ -118,11 +115,17 @@ func (s *style) isCollapsed() bool {
 
 // styleInColumn gives a cell its column's ground, which lies under those of its row and its group of rows.
 func (p *page) styleInColumn(b box, column *style) *style {
-	row, group := *b.style.parent, b.style.parent.parent
+	row, group := *b.style.parent, *b.style.parent.parent
 	if column.paper == group.parent.paper || column.invisible || row.paper == nil {
 		return b.style
 	}
-	row.paper = colourOf(row.value("background-color")).over(colourOf(group.value("background-color")).over(column.paper))
+	paper := column.paper
+	for _, layer := range []*style{&group, &row} {
+		layer.paper = paper
+		layer.paint()
+		layer.repaint()
+		paper = layer.paper
+	}
 	for n := range b.Descendants() {
 		delete(p.styles, n)
 	}

@@ -118,9 +118,10 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 	}
 	apply := func(declarations []declaration) {
 		for _, d := range declarations {
+			unresolved := c.unresolved
 			words := c.substitute(d.value, &s, 0).words()
 			if c.knowsAllColours {
-				words = withShadowsColour(d, withPlainColours(d.name, words))
+				words = withShadowsColour(d, withPlainColours(d.name, words), c.unresolved == unresolved)
 			}
 			s.set(d.name, words)
 		}
@@ -164,6 +165,9 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 			owner = owner.parent
 		}
 		if owner == nil {
+			if len(fallback) == 0 {
+				c.unresolved++
+			}
 			filled = append(filled, c.substitute(fallback, s, depth+1)...)
 		} else {
 			filled = append(filled, c.substitute(owner.variables[key], owner, depth+1)...)
@@ -175,7 +179,7 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 var (
 	bearsOnSight = regexp.MustCompile(`^(--.*|content|display|(content-)?visibility|opacity|filter|color|text-fill-color|` +
 		`float|font(-size|-family)?|background(-color|-image|-size)?|box-shadow|color-scheme|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
-		`(margin|padding)(-left|-right|-top|-inline(-start|-end)?)?|mask(-image)?|mix-blend-mode|` +
+		`(margin|padding)(-left|-right|-top|-inline(-start|-end)?)?|mask(-image)?|mix-blend-mode|isolation|` +
 		`(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
 		`animation(-name|-fill-mode)?|mso-(hide|element|style-name))$`)
 	// A browser passes over a value that it doesn't know, which leaves an earlier "none" in force.
@@ -252,6 +256,12 @@ func (s *style) inherit() {
 	default:
 		s.ink = colourOf(ink)
 	}
+	s.paint()
+	s.ink = cmp.Or(colourOf(s.value("text-fill-color")), s.ink)
+}
+
+// paint lays an element's background over the ground that it has.
+func (s *style) paint() {
 	switch paper := s.value("background-color"); {
 	case slices.ContainsFunc(s.values["background-image"], picture.MatchString):
 		s.paper = nil
@@ -260,7 +270,6 @@ func (s *style) inherit() {
 	default:
 		s.paper = colourOf(paper).over(s.paper)
 	}
-	s.ink = cmp.Or(colourOf(s.value("text-fill-color")), s.ink)
 }
 
 var picture = regexp.MustCompile(`^(url|[a-z-]*(gradient|image-set))\(`)

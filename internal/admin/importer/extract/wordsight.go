@@ -122,10 +122,12 @@ func (w *wordStyles) isRunShown(run *element, at place) truth {
 	ink := hexColour(w.runProperty(run, at, "color").value())
 	// Text without a colour turns white on dark shading, but not under a highlighter.
 	paper := w.shade(w.runProperty(run, at, "shd")).over(at.paper)
-	if highlight := w.highlighter(w.runProperty(run, at, "highlight").value()); highlight != nil {
+	marker := w.runProperty(run, at, "highlight").value()
+	if highlight := w.highlighter(marker); highlight != nil {
 		ink, paper = cmp.Or(ink, &black), highlight
 	}
-	if w.knowsEffects && areDark(ink, paper) {
+	// The palette's light greys are a little paler than the highlighter's, and as good as lost on it.
+	if w.knowsEffects && (areDark(ink, paper) || marker == "lightGray" && standsOut(ink, colourOf(marker)) != yes) {
 		return maybe
 	}
 	return standsOut(ink, paper)
