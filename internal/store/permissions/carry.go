@@ -66,9 +66,6 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		r.folder = nil // until the new id is in its folder, nobody can tell what it lacks there
 	}
 	changed = w.carry(r, c.To, source)
-	if c.Placed && !w.protocol3 && !isPrincipal(c.To) {
-		changed = w.keepRevocations(r, c.To, source) || changed
-	}
 	return !w.protocol3 && isUser(c.From) && w.carryClearance(c.From, c.To) || changed
 }
 

@@ -66,8 +66,7 @@
 //
 // All that closes one thing is a value, [restrictions]. A rename, move, merge, copy or return carries it to the
 // new name with one function (carry.go). A restriction arrives as made by hand, or as kept. A closed slot arrives
-// closed, with no feed's agreement, and a lowered clearance as the most that a feed may give. A revocation on a folder
-// that the text leaves arrives as a kept wall, against those who would otherwise regain it (keep_revoked.go).
+// closed, with no feed's agreement, and a lowered clearance as the most that a feed may give.
 //
 // Whatever closes an old id later reaches every present place of its thing, by links (forward_links.go), and all of
 // a user's spellings (forward_directory.go). Only an exact link carries a parent (forward_parent.go). What a guessed

@@ -48,7 +48,6 @@ func (w *writer) changeMembership(before, after *slot, source string) {
 	}
 	w.store(before, after)
 	delete(w.groups, member)
-	w.members = memberCache{}
 	if after.present {
 		w.dropKeptWalls(member)
 	} else if !w.keepsWalls(source) {
@@ -132,11 +131,6 @@ func (w *writer) move(before, after *slot, source string) {
 	}
 	if w.keepsWalls(source) {
 		w.keep(object, lost, source)
-		if !w.protocol3 {
-			for _, origin := range w.pinnedFolders(from) {
-				w.noteLeft(object, origin, folderID(from.name))
-			}
-		}
 	}
 }
 

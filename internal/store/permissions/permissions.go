@@ -82,10 +82,7 @@ type writer struct {
 	heldMoves []heldMove
 	shed      map[string]bool
 	// groups caches the groups that a group is directly a member of.
-	groups  map[string][]string
-	members memberCache
-	// newGrants is by the fact's key.
-	newGrants map[string]newGrant
+	groups map[string][]string
 	// otherNames has, by user or group, the names whose walls reach it. It is nil until it is needed.
 	otherNames map[string][]string
 	// unknown are the names that a restriction found unseen. A grant in the request can vouch for the unproven.
@@ -99,7 +96,6 @@ func (w *writer) write() ([]byte, error) {
 	}
 	w.walls = openIndexes(w.records)
 	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
-	w.newGrants = map[string]newGrant{}
 	w.prefetch(w.req.Changes)
 	result := wire.PermissionResult{Changed: make([]bool, len(w.req.Changes))}
 	arrivals := w.findArrivals()
@@ -115,7 +111,6 @@ func (w *writer) write() ([]byte, error) {
 	w.noteNamedMoves()
 	w.notePartialGuesses()
 	w.restrictHeldMoves()
-	w.judgeNewGrants()
 	w.wallNewNames()
 	w.tree.save()
 	if w.req.CheckEffect {
@@ -172,7 +167,6 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	saved := w.save(before, after, source)
 	w.guardChange(change, saved)
 	w.guardSources(before, after)
-	w.noteGrant(before, after, source)
 	w.noteClosedAgain(before, after, e)
 	if isHeldMove || placesWallsOnly && !bytes.Equal(after.target, target) {
 		w.heldMoves = append(w.heldMoves, heldMove{key: key, wanted: target, source: source})

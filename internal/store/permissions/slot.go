@@ -104,7 +104,6 @@ func (w *writer) storeFact(before, after *slot) {
 	if after.fact.Relation == keys.Blocked {
 		w.walls.update(after)
 	}
-	w.noteEnded(before, after)
 	if !after.present {
 		w.markDocument(name)
 		w.delete(after.key)
