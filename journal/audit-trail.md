@@ -11,7 +11,7 @@ Considered, not built: a key in the store for each file (about 2,000 a day at pe
 the wall clock (one jump forward would delete the trail, so it follows the store's `kept_after`).
 
 **What it costs.** Start 1b8cc4f, candidate baf270a, three alternating runs of `picket bench --chunks 2000000 --shards 4
---gateways 2 --duration 20s` on a 32-core sandbox:
+--gateways 2 --duration 20s` on a 32-core virtual machine:
 
 | | without | with |
 | --- | --- | --- |

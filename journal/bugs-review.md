@@ -31,6 +31,6 @@ No path was found that returns a forbidden or retracted chunk, or loses an ackno
 
 ## Tests that others changed
 
-Both changes in [bugs-e2e](bugs-e2e.md) are as strict as the contract allows. Tokens and waits were added only before checks
+Both changes in [bugs-e2e](bugs-e2e.md) are as strict as the promises allow. Tokens and waits were added only before checks
 of presence, which promise 5 lets be late. Where one assertion checks both, it brings tokens from before the removal.
 `GetDocument` is still asked without one. The compaction test gained a check that its premise held, and lost none.

@@ -9,7 +9,7 @@
   last heard, so within one tick a dead peer tied with a live one and could win. The next life then waited for it: safe, but not
   available. The leader now wins a tie. `TestCleanStopNeedsNoWordFromAVoterThatIsDown` failed once in CI, and is unchanged.
   The cause is from reading the code: 96 further runs passed without a fix. Ordering peers by their latest message
-  came first, and broke `TestATicketNeedsAllItsHolders`, which pins the order; the test stayed and that fix went.
+  came first, and broke `TestAProofNeedsAllItsHolders`, which pins the order; the test stayed and that fix went.
 - **The same, reproduced and fixed in general.** The test logged the holders, and ran in a loop beside copies of itself.
   On real files, eight copies on two cores: 480 passes before the tie-break (c5a8b1d's parent) and 480 after it. Syncs there
   usually push the steps into different ticks. On a filesystem in memory, 24 copies on one core: 1 failure in 960 before, none after.
@@ -18,4 +18,4 @@
   Ordering by the latest message would only narrow the window, since a peer can die right after having the last word. So now the ticket
   is offered to every peer, and the holders are those that confirm it. Everyone also learns of the stop, and a
   peer that is stopping too doesn't confirm. The price: a confirmation that takes over a second means no ticket, where
-  one used to be saved on trust. `TestATicketIsNotLeftWithAPeerThatHasJustGone` fails on e76c281.
+  one used to be saved on trust. `TestAProofIsNotLeftWithAPeerThatHasJustGone` fails on e76c281.

@@ -25,5 +25,5 @@ revocations meanwhile had p50 113 ms and p99 612 ms. The folders (40,000 there) 
 removal of a membership scans what is left, once for each command.
 
 **Names that are gone** stay in the Seen bucket, and pins stay. Dropping a name needs a count of the facts that mention it,
-and would turn a repeated revocation into `not_found`, where the contract says that it succeeds. A pin can't go while any
+and would turn a repeated revocation into `not_found`, where the specification says that it succeeds. A pin can't go while any
 file might still hold the row.

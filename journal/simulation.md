@@ -19,9 +19,9 @@ one rule at a time, and gave each mutant 1,000 seeds:
 | the floor stops a replica from standing | 124 | |
 | receipts for rejections | 116 | |
 | the highest term, with its vote spent | none | `TestAForgottenVoteIsNotCastAgain` |
-| the challenge | none | `TestALeaderForgetsAFollowersEarlierLife` |
-| a ticket is honoured once | none | `TestATicketIsShownToOneLifeOnly` |
-| giving up a floor that nobody holds | none | `TestAFloorThatNobodyHoldsIsGivenUp` |
+| the challenge | none | `TestALeaderForgetsAFollowersEarlierIncarnation` |
+| a ticket is honoured once | none | `TestAProofIsShownToOneIncarnationOnly` |
+| giving up a floor that nobody holds | none | `TestAMinimumLogThatNobodyHoldsIsGivenUp` |
 
 The last four need coincidences that random faults seldom make, so a clean run says little about them. The scripted tests
 fail for each.

@@ -4,7 +4,7 @@
 
 At c850a07 a file's age was its modification time, and age only guarded pins and suspensions. An independent check synced
 yesterday's export, and a membership, a clearance and an open folder came back. A plain `cp` of it also ended a pin and a
-suspension. The contract now defines a stale file, so the choices left were where to keep the history, and how to spare honest runs.
+suspension. The specification defines a stale file, so the choices left were where to keep the history, and how to spare honest runs.
 
 ## Where the history is kept
 

@@ -76,4 +76,4 @@ A purge whose trace is lost too is not found if a voter that missed it still has
 No command lifts only a retraction that `release` has made: `reinstate` also ends the earlier ones of the text that it brings.
 If a store takes writes after it has gone back and before any witness tells it so, the gap is taken to begin after
 those, and earlier moves are not copied again. If every staged copy is lost before a put commits and its gateway then dies, the
-document has no content until the put is repeated. That takes more than the one lost disk that the contract allows, and `status` reports it.
+document has no content until the put is repeated. That takes more than the one lost disk that promise 6 allows, and `status` reports it.

@@ -1,14 +1,14 @@
 # Where the documents disagreed
 
-A check of the brief, the contract and the manual of 0.1.2 against each other, which a model ran, found 22 disagreements.
+A check of the requirements, the specification and the manual of 0.1.2 against each other, which a model ran, found 22 disagreements.
 The rule for settling them: mend the code or the vaguer page, and weaken no promise.
 
 | | disagreement | verdict |
 | --: | --- | --- |
 | 1 | Exit codes are 0 or 1, yet audits have 3 | `cli.md` names code 3, and "Who saw it" says when it is 1 and when 3 |
-| 2 | `status` fails for more than replicas that are behind | Kept: a certificate that is running out, or lost held text, needs an operator. Its help and page say so. With none of those, it is as the contract says |
+| 2 | `status` fails for more than replicas that are behind | Kept: a certificate that is running out, or lost held text, needs an operator. Its help and page say so. With none of those, it is as the specification says |
 | 3 | A `request_id` can be used at both stores while one is silent | [An open bug](bugs/request-id-reused-while-store-is-slow.md) |
-| 4 | Removing an absent relationship succeeds, yet unseen names are `not_found` | Both are the contract's: promise 9 refuses a restriction that would protect nothing. Between known names it succeeds. `revoke` saves its write, and its exit code tells of access that remains |
+| 4 | Removing an absent relationship succeeds, yet unseen names are `not_found` | Both are the specification's: promise 9 refuses a restriction that would protect nothing. Between known names it succeeds. `revoke` saves its write, and its exit code tells of access that remains |
 | 5 | `Picket-Snapshot-Once` leaves the token out of each result | Only for a caller that asks, and the response has the token |
 | 6 | A recovery lifts nothing, yet `release` can serve without lost restrictions | The cluster serves nothing until an operator says so, and `release` names the time that is lost. Whatever survives is applied |
 | 7 | Some retracted titles and values were served | Mended for values. A title stays only if a served chunk or the id has the same words |
@@ -28,4 +28,4 @@ The rule for settling them: mend the code or the vaguer page, and weaken no prom
 | 21 | Expiring grants and `inherit` | Removed: they don't exist |
 | 22 | 3,000 searches a second; the runs that failed | The README says "by vector", and has the misses among its limits. `reliability.md` has the failed runs |
 
-**A wrong turn.** I first settled 13 and 15 by narrowing the manual to what the contract says. Both promises were released, so they are back.
+**A wrong turn.** I first settled 13 and 15 by narrowing the manual to what the specification says. Both promises were released, so they are back.

@@ -6,7 +6,7 @@
 
 **Cause.** Previews and `who-can` listed each user's groups, which is the product of users and depth, and looked at no context.
 
-**Fix.** Both go down from the principals that rules name (`mirror/members.go`), with a cache of 64 MiB. One rule takes at most three passes over the memberships. The walks end with the context, and a question that needs over 2³⁰ steps is refused. A budget alone was rejected: it would refuse `who-can` for groups that the contract allows.
+**Fix.** Both go down from the principals that rules name (`mirror/members.go`), with a cache of 64 MiB. One rule takes at most three passes over the memberships. The walks end with the context, and a question that needs over 2³⁰ steps is refused. A budget alone was rejected: it would refuse `who-can` for groups that the API allows.
 
 **Test.** `TestQuestionsAboutDeepGroupsNeedNoProductOfUsersAndDepth`, `TestAQuestionEndsWithItsCallerOrItsBudget`, and the twin in `freeze_test.go`.
 
