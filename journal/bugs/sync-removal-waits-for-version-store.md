@@ -8,4 +8,5 @@
   Writing the unchecked rows too was wrong: once stored, a misspelt wall is never checked, and the grants follow.
 - **Test.** `TestASyncRestrictsWhileTheVersionStoreIsDown`.
 - **Left.** A restriction on a document that no permission names still waits, and so do rows that are imported along with documents.
+  [Moves wait too](paused-version-store-leaves-walls-on-moved-document.md).
   The command still waits for the index at its end, for up to 10 minutes.

@@ -182,6 +182,9 @@ func firstRows(problems []string) []string {
 
 // restrictOnly applies what closes access, since that is urgent, and then fails.
 func (s *session) restrictOnly(ctx context.Context, diff *rules.Diff, problems []string) error {
+	if s.hasPostponed { // the load runs again
+		return cmp.Or[error](s.applyEarly(ctx, diff.Early()), &MisspeltError{Problems: problems})
+	}
 	if err := s.apply(ctx, "restrictions", diff.Restrictions()); err != nil {
 		return err
 	}

@@ -112,6 +112,9 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		note.History = note.WithStored(own).After(load, now)
 	}
 	if !load.Whole {
+		if s.hasPostponed {
+			note = note.AcceptingEnds(files)
+		}
 		if err := s.saveSyncNote(ctx, current, note); err != nil {
 			return nil, err
 		}

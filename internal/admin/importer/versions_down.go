@@ -65,3 +65,16 @@ func (s *session) isVersionStoreSilent(ctx context.Context) bool {
 	_, err := s.cluster.CheckNames(ctx, &picketv1.CheckNamesRequest{Names: []string{"doc:any"}})
 	return !timer.Stop() && err != nil
 }
+
+// applyEarly leaves the last steps out of the counts: they join a group and leave it again, and the next pass joins it for good.
+func (s *session) applyEarly(ctx context.Context, steps []rules.Step) error {
+	lasting := len(steps)
+	for lasting >= 2 && steps[lasting-2].Rule == steps[lasting-1].Rule && steps[lasting-2].Remove != steps[lasting-1].Remove {
+		lasting -= 2
+	}
+	if err := s.apply(ctx, "restrictions", steps[:lasting]); err != nil {
+		return err
+	}
+	defer func(changed, removed int) { s.changed, s.removed = changed, removed }(s.changed, s.removed)
+	return s.apply(ctx, "restrictions", steps[lasting:])
+}

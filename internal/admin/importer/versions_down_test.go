@@ -3,6 +3,7 @@ package importer_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -74,6 +75,46 @@ func TestASyncRestrictsWhileTheVersionStoreIsDown(t *testing.T) {
 			require.NoError(t, <-done)
 			require.True(t, slices.Contains(s.rows(), joiner), isLarge)
 			require.Equal(t, !isLarge, slices.Contains(s.rows(), unchecked))
+		})
+	}
+}
+
+// reorganised returns a night's rows, in which anything may have moved, and the last people may have left.
+func reorganised(r *rand.Rand, night int) string {
+	rows := list(fmt.Sprintf("doc:new%d,blocked,user:u0", night), "folder:f0,level,2", "folder:f0,blocked,group:g0")
+	for i := range 4 {
+		maybe := list(
+			fmt.Sprintf("folder:f%d,parent,folder:f%d", i+1, r.IntN(i+1)), fmt.Sprintf("doc:d%d,parent,folder:f%d", i, r.IntN(5)),
+			fmt.Sprintf("group:g%d,member,user:u%d", r.IntN(5), i), fmt.Sprintf("group:g%d,member,group:g%d", r.IntN(i+1), i+1),
+			fmt.Sprintf("folder:f%d,viewer,group:g%d", i+1, r.IntN(5)), fmt.Sprintf("folder:f%d,blocked,user:u%d", r.IntN(5), i),
+		)
+		rows = append(rows, slices.DeleteFunc(maybe, func(string) bool { return r.IntN(5) == 0 })...)
+	}
+	return strings.Join(append(rows, numbered(15*(1+r.IntN(3)), "doc:handbook,viewer,user:staff%d")...), "\n") + "\n"
+}
+
+func TestASyncThatMeetsAPauseEndsAsOneThatDoesNot(t *testing.T) {
+	for seed := range uint64(60) {
+		synctest.Test(t, func(t *testing.T) {
+			r, plain, paused := rand.New(rand.NewPCG(seed, 50)), newSite(t), newSite(t)
+			sync := func(at *site, rows string, pause time.Duration) *importer.SyncReport {
+				s := withoutVersions{at, make(chan struct{})}
+				time.AfterFunc(pause, func() { close(s.back) })
+				s.writeText("acl.csv", rows)
+				report, err := importer.Sync(t.Context(), s, list(s.path("acl.csv")),
+					importer.SyncOptions{Source: "acl", MaxRemovals: new(100), AsOf: time.Now()})
+				require.NoError(t, err, "seed %d", seed)
+				return report
+			}
+			for night := range 4 {
+				rows := reorganised(r, night)
+				want, got := sync(plain, rows, 0), sync(paused, rows, time.Minute)
+				require.Equal(t, plain.rows(), paused.rows(), "seed %d, night %d", seed, night)
+				for i := range min(len(want.Held), len(got.Held)) { // of two true reasons, the order of writes picks one
+					got.Held[i].Reason = want.Held[i].Reason
+				}
+				require.Equal(t, want, got, "seed %d, night %d", seed, night)
+			}
 		})
 	}
 }

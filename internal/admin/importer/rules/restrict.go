@@ -46,6 +46,25 @@ func (d *Diff) Restrictions() []Step { return d.restrictions(true) }
 // has no grants yet: that would open access once the place got one.
 func (d *Diff) Closings() []Step { return d.restrictions(false) }
 
+// Early returns the closing steps that can go ahead of the others without changing what they all end in.
+// Moves can't: what leaves a place keeps its walls, even those that its new place is about to have.
+func (d *Diff) Early() []Step {
+	restricts, early := restricting(&d.current.Set, d.wanted), *d
+	// Joining a walled group changes which walls are kept on leaving a folder, and if groups move, on leaving a group too.
+	var anyJoins, groupsMove bool
+	for _, s := range d.Steps {
+		if s.Relation == Member && restricts[s.Object] {
+			anyJoins, groupsMove = anyJoins || !s.Remove, groupsMove || strings.HasPrefix(s.Subject, "group:")
+		}
+	}
+	_, early.Steps = split(d.Steps, func(s Step) bool {
+		_, place := s.entering()
+		return anyJoins && restricts[place] && (s.Relation == Parent || groupsMove)
+	})
+	_, early.claims = split(d.claims, Step.Restricts) // those stand already
+	return early.Closings()
+}
+
 func (d *Diff) restrictions(mayEnter bool) []Step {
 	var granted []string
 	for r := range d.current.All() {

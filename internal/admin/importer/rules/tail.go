@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"path/filepath"
@@ -139,18 +140,29 @@ func (s *Set) hasFileOf(t Tail, filesBefore int) bool {
 // LostEnd returns an error if a wanted file lacks more of the last rows that it had than one night explains.
 func (n Note) LostEnd(wanted *Set) error {
 	for _, t := range n.Last {
-		names := map[string]bool{}
-		for _, r := range t.Rows {
-			if r.Subject != "" {
-				names[r.Subject] = true
-			} else {
-				names[r.Object] = true
-			}
-		}
-		if len(names) >= leastCutNames && wanted.lacks(t, mostLostAtTheEnd+1) && wanted.hasFileOf(t, len(n.Last)) {
+		if n.isLost(t, wanted) {
 			return fmt.Errorf("%s seems to be cut short: it lacks all of the last %d rows that it had, through %q",
 				t.File, len(t.Rows), t.Rows[len(t.Rows)-1])
 		}
 	}
 	return nil
+}
+
+// AcceptingEnds returns a note whose LostEnd passes the wanted files. The ends that they lack still put a sync in doubt.
+func (n Note) AcceptingEnds(wanted *Set) Note {
+	n.Last = slices.Clone(n.Last)
+	for i, t := range n.Last {
+		if n.isLost(t, wanted) {
+			n.Last[i].Rows = lastRows(t.Rows, 2)
+		}
+	}
+	return n
+}
+
+func (n Note) isLost(t Tail, wanted *Set) bool {
+	names := map[string]bool{}
+	for _, r := range t.Rows {
+		names[cmp.Or(r.Subject, r.Object)] = true
+	}
+	return len(names) >= leastCutNames && wanted.lacks(t, mostLostAtTheEnd+1) && wanted.hasFileOf(t, len(n.Last))
 }
