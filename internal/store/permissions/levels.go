@@ -31,19 +31,29 @@ func (s *slot) keepBeneath(source string, level int) {
 	if s.has(source) && source != keys.Kept { // its claim is the present level, so an earlier request of its own was none
 		s.dropBeneath(source)
 	}
+	s.addBeneath(source, level, notSentSince)
+}
+
+// addBeneath takes the reason kept for a folder's level, and none for the source's own.
+func (s *slot) addBeneath(source string, level int, why reason) {
 	pin := s.ensurePin()
 	for _, claim := range pin.Beneath {
-		if claim.Source == source {
+		if claim.Source == source && reason(claim.Reason) == why {
 			claim.Target = []byte{max(claim.Target[0], byte(level))}
 			return
 		}
 	}
-	pin.Beneath = append(pin.Beneath, &wire.PermissionPin_Wish{Source: source, Present: true, Target: []byte{byte(level)}})
+	pin.Beneath = append(pin.Beneath, &wire.PermissionPin_Wish{
+		Source: source, Reason: uint32(why), Present: true, Target: []byte{byte(level)},
+	})
 }
 
+// dropBeneath spares a folder's level, which only a lift ends.
 func (s *slot) dropBeneath(source string) {
 	if s.pin != nil {
-		s.pin.Beneath = slices.DeleteFunc(s.pin.Beneath, func(claim *wire.PermissionPin_Wish) bool { return claim.Source == source })
+		s.pin.Beneath = slices.DeleteFunc(s.pin.Beneath, func(claim *wire.PermissionPin_Wish) bool {
+			return claim.Source == source && reason(claim.Reason) != kept
+		})
 	}
 }
 
@@ -54,24 +64,28 @@ func (w *writer) keepHiddenLevel(object string, level uint8, source string) {
 	if len(before.others(keys.Kept)) == 0 {
 		return
 	}
-	if source == keys.ByHand || source == keys.FolderSource { // which never sync
-		source = keys.Kept
-	}
 	after := before.clone()
-	after.keepBeneath(source, int(level))
+	if source == keys.ByHand || source == keys.FolderSource || source == keys.Kept { // which never sync
+		after.keepBeneath(keys.Kept, int(level))
+	} else {
+		after.addBeneath(source, int(level), kept)
+	}
 	w.store(before, after)
 }
 
 // lower lifts a level to what a feed has requested, or to the highest beneath it if that is more.
 func (s *slot) lower(e edit, why reason) {
-	if why != kept { // otherwise the request only names the level that was there before
-		s.dropBeneath(e.source)
-	}
 	claims := s.pin.Beneath
+	if why != kept { // otherwise the request only names the level that was there before
+		claims = slices.DeleteFunc(claims, func(claim *wire.PermissionPin_Wish) bool { return claim.Source == e.source })
+	}
 	s.remove()
 	s.pin = nil
 	for _, claim := range claims {
 		s.claimLevel(claim.Target, claim.Source)
+		if reason(claim.Reason) == kept { // another feed may yet share it
+			s.addBeneath(claim.Source, int(claim.Target[0]), kept)
+		}
 	}
 	if e.present && (why != kept || e.strength() > s.strength()) {
 		s.claimLevel(e.target, e.source)

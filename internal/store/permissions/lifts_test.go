@@ -102,3 +102,37 @@ func TestLiftingPassesOverAWallThatAnotherNameIsStillBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestAFoldersLevelOutlastsWhatTheMovingFeedSaysOfTheDocuments(t *testing.T) {
+	for seed := range uint64(200) {
+		f, r := newFixture(t, "folder:secret,level,2"), rand.New(rand.NewPCG(seed, 50))
+		own := rules.Rule{Object: "doc:a", Relation: rules.Level}
+		lack := func(feed string) {
+			require.NoError(t, f.act(action{row: own, verb: "lacks", by: feed, mayLift: true}))
+		}
+		f.feed("doc:a,level,3")
+		for _, folder := range []string{"secret", "open"} {
+			f.write(&request{Source: "dms", AllowUnknown: true}, "doc:a,parent,folder:"+folder)
+		}
+		for range 12 {
+			switch feed := pick(r, "dms", "hr", "legal"); r.IntN(3) {
+			case 0:
+				f.write(&request{Source: feed, AllowUnknown: true}, fmt.Sprint("doc:a,level,", 1+r.IntN(3)))
+			case 1:
+				lack(feed)
+			default:
+				f.liftListed("hr", "legal")
+			}
+			row, _ := f.state().Get(own)
+			require.GreaterOrEqual(t, row.Value, uint8(2), "seed %d", seed)
+		}
+		for range 4 {
+			for _, feed := range []string{"dms", "hr", "legal"} {
+				lack(feed)
+				f.liftListed(feed)
+			}
+		}
+		_, stays := f.state().Get(own)
+		require.False(t, stays, "seed %d", seed)
+	}
+}
