@@ -30,6 +30,7 @@ var scanFates = map[string]scanFate{
 	"renamed-twice":  {[4]string{"in/h.pdf", "in/i.pdf", "out/j.pdf+", "out/j.pdf+"}, "doc:in/i.pdf"},
 	"same-bytes":     {[4]string{"", "in/k.tif", "out/l.tif", "out/l.pdf+"}, "doc:in/k.tif"},
 	"same-name":      {[4]string{"", "in/m.tif", "out/m.pdf+", "out/m.pdf+"}, "doc:in/m.tif"},
+	"namesake":       {[4]string{"out/u.pdf+", "in/u.tif out/u.pdf+", "out/u.pdf+", "out/u.pdf+"}, "doc:in/u.tif"},
 	"unwalled":       {[4]string{"", "in/n.pdf", "out/o.pdf+", "out/o.pdf+"}, ""},
 	"read":           {[4]string{"", "in/p.pdf", "in/p.pdf+", "in/p.pdf+"}, ""},
 	"read-renamed":   {[4]string{"in/q.pdf", "in/r.pdf", "in/r.pdf+", "in/r.pdf+"}, ""},
@@ -51,7 +52,9 @@ func TestALateCatchUpWallsJustTheScansThatTheOldClusterDid(t *testing.T) {
 			}
 			for name := range strings.FieldsSeq(fate.nights[night]) {
 				name, isRead := strings.CutSuffix(name, "+")
-				if files[claim+"/"+name] = twoPages(scan); isRead {
+				if files[claim+"/"+name] = twoPages(scan); isRead && claim == "namesake" { // another file, which is edited
+					files[claim+"/"+name] = twoPages(fmt.Sprintf("BT /F 11 Tf 72 720 Td (The roof has leaked %d times.) Tj ET", night/2))
+				} else if isRead {
 					files[claim+"/"+name] = twoPages(scan + layer)
 				}
 			}
@@ -93,7 +96,7 @@ func TestALateCatchUpWallsJustTheScansThatTheOldClusterDid(t *testing.T) {
 		report := "shelf/" + claim + "/" + strings.TrimSuffix(fate.nights[3], "+")
 		assert.Equal(t, claim != "read-closed", s.get("ana", report) != nil, claim)
 		assert.Equal(t, claim != "read-closed", s.get("cy", report) != nil, claim)
-		assert.Equal(t, fate.walled == "", s.get("ben", report) != nil, claim)
+		assert.Equal(t, fate.walled == "" || claim == "namesake", s.get("ben", report) != nil, claim)
 		assert.NotNil(t, s.get("ben", "shelf/"+claim+"/out/letter.md"), claim)
 	}
 }

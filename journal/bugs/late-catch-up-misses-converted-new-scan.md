@@ -8,4 +8,5 @@
   them with what came since the restore: by pages, by rare bytes, or by a name that no third file has.
 - **Test.** `TestALateCatchUpWallsJustTheScansThatTheOldClusterDid`.
 - **Cost.** The wall comes with that import, since a catch-up reads no files. The import reads the pictures of the PDFs that
-  were put since the restore. A document that was only edited since then counts as having come.
+  were put since the restore. A document that was only edited since then counts as having come,
+  [except by name alone](late-scan-walls-edited-namesake.md).

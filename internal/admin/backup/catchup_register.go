@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"larkmoor.example/picket/internal/admin/importer"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/keys"
 )
 
@@ -40,7 +41,7 @@ func (c *catchUp) mergeRegister(ctx context.Context, old *survivor, edited *edit
 		}
 	}
 	if !isBehind || edited.before == nil || len(edited.written) > 0 { // an import may have run here
-		if merged, err = importer.NoteLateEntries(ours, merged, c.origin.VersionsUsed); err != nil {
+		if merged, err = c.noteLateEntries(ctx, ours, merged); err != nil {
 			return err
 		}
 	}
@@ -52,4 +53,21 @@ func (c *catchUp) mergeRegister(ctx context.Context, old *survivor, edited *edit
 		}
 	}
 	return out.flush()
+}
+
+func (c *catchUp) noteLateEntries(ctx context.Context, ours, merged [][]byte) ([][]byte, error) {
+	if len(merged) == 0 {
+		return nil, nil
+	}
+	documents, err := c.readEdits(ctx, token.Versions)
+	if err != nil {
+		return nil, err
+	}
+	var restored []string
+	for id, replaced := range documents.replaced {
+		if was := replaced[0]; was.Number <= c.origin.VersionsUsed && !was.Withdrawn && was.MovedTo == "" {
+			restored = append(restored, id)
+		}
+	}
+	return importer.NoteLateEntries(ours, merged, c.origin.VersionsUsed, restored)
 }

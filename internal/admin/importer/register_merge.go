@@ -36,17 +36,17 @@ func MergeRegisters(begun, ours, theirs [][]byte) ([][]byte, error) {
 }
 
 // NoteLateEntries returns merged pages in which the files that ours didn't know are to be compared with what imports have
-// found meanwhile. The documents that those put have versions above putAfter.
-func NoteLateEntries(ours, merged [][]byte, putAfter uint64) ([][]byte, error) {
+// found meanwhile. The documents that those put have versions above putAfter. Of them, the restored ones were served before.
+func NoteLateEntries(ours, merged [][]byte, putAfter uint64, restored []string) ([][]byte, error) {
 	our, ourErr := parseRegister(ours)
 	all, allErr := parseRegister(merged)
 	if err := errors.Join(ourErr, allErr); err != nil {
 		return nil, err
 	}
-	changes := map[string]*tree.Textless{}
+	changes, namesakes := map[string]*tree.Textless{}, tree.Namesakes(restored)
 	for id, entry := range all {
 		if entry.Mark != "" && entry.Late == nil && (!entry.Moved || entry.Sought) && (entry.Mark != our[id].Mark || our[id].Late != nil) {
-			entry.Late = cmp.Or(our[id].Late, &tree.Late{PutAfter: putAfter})
+			entry.Late = cmp.Or(our[id].Late, &tree.Late{PutAfter: putAfter, Older: namesakes(id)})
 			changes[id] = &entry
 		}
 	}

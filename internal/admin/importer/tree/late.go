@@ -2,6 +2,7 @@ package tree
 
 import (
 	"maps"
+	"path"
 	"slices"
 )
 
@@ -12,8 +13,25 @@ import (
 type Late struct {
 	// PutAfter is below the version of every document that was put since the restore.
 	PutAfter uint64 `json:"put_after"`
+	// Older has the entry's namesakes that were restored, and have only been edited since.
+	Older []string `json:"older,omitempty"`
 	// Compared has the folders that have been imported since the entry came.
 	Compared []string `json:"compared,omitempty"`
+}
+
+// Namesakes returns a function that finds a file's namesake among ids, if it has just one, and that is in another folder.
+// Beside a scan, an edit may well be its transcript.
+func Namesakes(ids []string) func(id string) []string {
+	byStem := map[string][]string{}
+	for _, id := range ids {
+		byStem[stem(id)] = append(byStem[stem(id)], id)
+	}
+	return func(id string) []string {
+		if found := byStem[stem(id)]; len(found) == 1 && path.Dir(found[0]) != path.Dir(id) {
+			return found
+		}
+		return nil
+	}
 }
 
 // mostCompared bounds Compared. Any further folders are compared at each of their imports.
@@ -75,7 +93,7 @@ func (x *textlessMatcher) matchLate() {
 			return x.isCommon[entry.Mark] || entry.Copy && !x.before[id].Copy // which is then its original
 		})
 		if len(holders[entry.Mark]) == 0 && !x.isHere(from) && namesakes[stem(from)] == 2 {
-			found = bearers[stem(from)]
+			found = slices.DeleteFunc(slices.Clone(bearers[stem(from)]), func(id string) bool { return slices.Contains(entry.Late.Older, id) })
 		}
 		for _, to := range found {
 			if x.mayHaveMissed(entry.Late, to) {
@@ -91,7 +109,7 @@ func (x *textlessMatcher) noteCompared() {
 		if next, isChanged := x.changes[id]; entry.Late == nil || isChanged && (next == nil || next.Late == nil) {
 			continue
 		}
-		late := Late{entry.Late.PutAfter, slices.Clone(entry.Late.Compared)}
+		late := Late{entry.Late.PutAfter, entry.Late.Older, slices.Clone(entry.Late.Compared)}
 		for _, s := range x.scopes {
 			covers := func(folder string) bool { return s.id == folder || isWithin(s.id, folder) }
 			if !s.isFile && len(late.Compared) < mostCompared && !slices.ContainsFunc(late.Compared, covers) {
