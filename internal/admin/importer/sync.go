@@ -112,10 +112,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		note.History = note.WithStored(own).After(load, now)
 	}
 	if !load.Whole {
-		if s.hasPostponed {
-			note = note.AcceptingEnds(files)
-		}
-		if err := s.saveSyncNote(ctx, current, note); err != nil {
+		if err := s.saveSyncNote(ctx, current, s.forNextPass(note, files)); err != nil {
 			return nil, err
 		}
 		return nil, errors.Join(badRows, s.restrictOnly(ctx, diff, problems))

@@ -78,3 +78,11 @@ func (s *session) applyEarly(ctx context.Context, steps []rules.Step) error {
 	defer func(changed, removed int) { s.changed, s.removed = changed, removed }(s.changed, s.removed)
 	return s.apply(ctx, "restrictions", steps[lasting:])
 }
+
+// forNextPass records that the files were taken for whole, since the removals that made them so are about to be gone.
+func (s *session) forNextPass(note rules.Note, files *rules.Set) rules.Note {
+	if !s.hasPostponed {
+		return note
+	}
+	return note.AcceptingEnds(files)
+}
