@@ -7,3 +7,4 @@
 - **Test.** `TestAnExportKeepsTheWallsOfAFileThatMayBeRead`.
 - **Cost.** If there are such rows, the export asks the version store, for up to 5 seconds. Without an answer it goes by the viewers alone.
   A scan that has a viewer stays closed to its folder's readers if the export is loaded again, until `picket lift`.
+  Letting a feed's row that repeats the mirror's close nothing was tried. It [opened files that a feed had closed](walls-only-file-opens-when-it-gains-text.md), since the two rows look alike.
