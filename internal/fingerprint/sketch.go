@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"math"
+	"regexp"
 	"slices"
 	"unicode"
 
@@ -59,14 +60,20 @@ func (f *folded) eachPair(visit func(pair []byte)) {
 }
 
 // PairsWithDigits returns the keys that a text's pairs of words with a digit would have among a sketch's Pairs.
-func PairsWithDigits(chunks []*picketv1.Chunk) (keys Passages) {
+// long is those with four digits in a row.
+func PairsWithDigits(chunks []*picketv1.Chunk) (keys, long Passages) {
 	foldChunks(chunks).eachPair(func(pair []byte) {
 		if bytes.ContainsFunc(pair, unicode.IsDigit) {
-			keys = append(keys, pairKey(binOf(xxh3.Hash(pair))))
+			key := pairKey(binOf(xxh3.Hash(pair)))
+			if keys = append(keys, key); longNumber.Match(pair) {
+				long = append(long, key)
+			}
 		}
 	})
-	return slices.Clone(keys.Union(nil))
+	return slices.Clone(keys.Union(nil)), long.Union(nil)
 }
+
+var longNumber = regexp.MustCompile(`\p{Nd}{4}`)
 
 // ParseSketch returns the sketch that begins a record, or else the zero Sketch.
 func ParseSketch(b []byte) Sketch {

@@ -21,16 +21,17 @@ type Text struct {
 	Words, WordsDigest []byte
 	// ProseDigest is as from ProseDigestOf, if it is known.
 	ProseDigest []byte
-	// numbers is known only of a whole document.
-	numbers fingerprint.Passages
+	// numbers is known only of a whole document. longNumbers is those with four digits or more that the sketch samples.
+	numbers, longNumbers fingerprint.Passages
 }
 
 // TextOf takes a whole document.
 func TextOf(doc *picketv1.Document) Text {
 	sketch, passages := fingerprint.Outline(doc.GetChunks())
+	numbers, long := fingerprint.PairsWithDigits(doc.GetChunks())
 	return Text{
 		Passages: passages, Sketch: sketch, Digest: fingerprint.Digest(doc), Words: WordsOf(doc), ProseDigest: ProseDigestOf(doc),
-		numbers: fingerprint.PairsWithDigits(doc.GetChunks()),
+		numbers: numbers, longNumbers: long.Among(sketch.Pairs()),
 	}
 }
 
