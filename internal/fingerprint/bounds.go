@@ -37,7 +37,8 @@ var (
 	tag    = regexp.MustCompile(tagPattern)
 	tagRun = regexp.MustCompile(`(?:\s*` + tagPattern + `)+\s*`)
 	// inlineTags stand within a sentence. Any other element is a block, or else a cell, as the fields of XML are.
-	inlineTags = wordSet(`a abbr b bdi bdo big cite code data del dfn em font i ins kbd mark q s samp small span strike strong sub sup time tt u var`)
+	inlineTags = wordSet(`a abbr b bdi bdo big cite code data del dfn em font i ins kbd mark q s samp small span strike strong sub sup time tt u var
+		emphasis emph bold italic underline hi sc monospace literal phrase ph xref ulink uicontrol superscript subscript`)
 	blockTags  = wordSet(`p div li ul ol dl hr tr row table caption blockquote pre section article h1 h2 h3 h4 h5 h6`)
 	headingTag = regexp.MustCompile(`(?i)<h[1-6][\s>]`)
 )
@@ -111,13 +112,17 @@ func lastRune(text string) rune {
 	return r
 }
 
-// Thai and Lao have only a space between sentences. They also put one around names and figures, which are shorter.
-var spaceAsStop = regexp.MustCompile(`([\p{Thai}\p{Lao}]{24}) +([\p{Thai}\p{Lao}])`)
+// Thai and Lao have only a space between sentences. They also put one around names and figures, which are shorter,
+// and before "in the amount of".
+var (
+	spaceAsStop       = regexp.MustCompile(`([\p{Thai}\p{Lao}]{24}) +([\p{Thai}\p{Lao}])`)
+	spaceBeforeAmount = regexp.MustCompile(` +((?:เป็น(?:จำนวน|เงิน|เวลา)+|จำนวน|ไม่เกิน|ภายใน|ในอัตรา) ?\p{Nd})`)
+)
 
 // withPlainStops respells the ends of sentences that sentenceBreak misses.
 func withPlainStops(text string) string {
 	if strings.Contains(text, "\xe0\xb8") || strings.Contains(text, "\xe0\xba") { // which begin their letters
-		text = spaceAsStop.ReplaceAllString(text, "$1\n\n$2")
+		text = spaceAsStop.ReplaceAllString(spaceBeforeAmount.ReplaceAllString(text, "$1"), "$1\n\n$2")
 	}
 	var out strings.Builder
 	copied, end := 0, 0
@@ -148,6 +153,10 @@ var (
 	// A stop that touches the next word ends a sentence only between two plain words: not in an address, a file's name or initials.
 	plainLastWord  = regexp.MustCompile(`(?:(?:^|[\s\pZ|])[^\s./@]*[\pL\pM\d][\pL\pM\d%\p{Pe}\p{Pf}"]|\p{Lo}\pM*)$`)
 	plainFirstWord = regexp.MustCompile(`^[\p{Ps}¿¡]?(?:\p{Lo}|\p{Lu}[\pL\pM'’-]*[,:;.!?]?(?:[\s\pZ]|$))`)
+	// Nor does it within a name, such as "St.Mary's" or "ASP.NET", or a sum such as "CHF 1200.-".
+	nameStart = regexp.MustCompile(`(?:^|[\s(])(?:St|Mt|Ph)$`)
+	nameEnd   = regexp.MustCompile(`^(?:NET|COM|Ltd|LTD|Inc|KG)\b`)
+	wholeSum  = regexp.MustCompile(`(?:` + currencyCode + `|Fr\.|\p{Sc})\pZ?\d[\d'’,.]*$`)
 	// longLastWord is too long for most abbreviations, and raisedNumber is a footnote's mark.
 	longLastWord = regexp.MustCompile(`(?:\p{Ll}{4}|\d{3})$`)
 	raisedNumber = regexp.MustCompile(`^\d{1,3}(?:,\d{1,2})*[\pZ]`)
@@ -171,7 +180,10 @@ func isEnd(before, stop, after string) bool {
 	case unicode.IsDigit(next):
 		return stop != string(sign) && raisedNumber.MatchString(after)
 	case unicode.In(next, unicode.Pd, unicode.Terminal_Punctuation) || next == '•' || next == '\\':
-		return longLastWord.MatchString(before)
+		return longLastWord.MatchString(before) && (!unicode.Is(unicode.Pd, next) || !wholeSum.MatchString(before) ||
+			unicode.IsUpper(firstRune(strings.TrimLeft(after, "-–— "))))
+	case stop == "." && (nameEnd.MatchString(after) || nameStart.MatchString(before)):
+		return false
 	}
 	return plainLastWord.MatchString(before) && plainFirstWord.MatchString(after)
 }

@@ -112,6 +112,14 @@ func TestSignsWithinProseEndNothing(t *testing.T) {
 		"The insurer has agreed to pay [...***...] Euros to Quillon.",
 		"Note: the insurer will pay for the whole of the loss, as follows: half to Quillon.",
 		"The insurer relies on art.\u00a05 of its contract with Quillon.",
+		"The claims portal runs on ASP.NET and is kept by Quillon.",
+		"The claimant was treated at St.Mary's Hospital by Quillon.",
+		"The insurer has agreed to pay Nippon Co.Ltd the sum of 884213 pounds.",
+		"The premium is CHF 1200.- for a sum insured of 884213 francs.",
+		"After the second inspection,Acme was paid 884213 pounds.",
+		"The premium is worked out with rate=4 and base=884213 for all homes.",
+		"<para>The insurer has agreed to pay <emphasis>884213</emphasis> pounds.</para>",
+		"บริษัทจะจ่ายค่าสินไหมทดแทนให้แก่ผู้เอาประกันภัย เป็นจำนวนเงิน 884213 บาท",
 		"如果投保人没有按时支付保险费，保险公司可以通知Quillon。",
 	)
 }
@@ -120,7 +128,7 @@ func TestAnAbbreviationEndsNoSentence(t *testing.T) {
 	assertCorrectable(t,
 		"The report was written by Dr. Quillon.", "The report was written by Prof. Dr.\u00a0Quillon.",
 		"According to Mr. J. Quillon, he lit the fire.", "The loss falls under policy no. 884213.", "Policy no. 884213 has lapsed.",
-		"Der Vertrag endet am 31. Dezember 2027.", "Der Vertrag endet am 31. März 2027.", "Ask one of our adjusters, e.g. Quillon.",
+		"Der Vertrag endet am 31. Dezember 2027.", "Der Vertrag endet am 31. März 2027.", "For further details see e.g. Quillon.",
 	)
 }
 
@@ -133,6 +141,24 @@ func TestWhatMayEndASentenceDoes(t *testing.T) {
 		assert.True(t, isHeld(Mark(texts(secret+" "+next+" it is open."), nil), secret+" "+next+" it is shut."), secret)
 	}
 	assert.True(t, isHeld(Mark(texts("We hear that Mr. Quillon lit the fire."), nil), "Quillon lit the fire."))
+}
+
+func TestWhatSaysSomethingBesideAnAbbreviationStaysRetracted(t *testing.T) {
+	for _, head := range []string{
+		"She disclosed her HIV status to her Dr.", "He has terminal cancer according to Dr.", "The claimant was raped by Mr.",
+		"He had an affair with the Prof.", "He has a record of fraud, e.g.", "It was arson, Mr.", "The loss was 40000 according to Mr.",
+	} {
+		marks := Mark(texts(head+" Hollis."), nil)
+		assert.True(t, isHeld(marks, head+" Jane Hollis."), head)
+		assert.True(t, isHeld(marks, head+" Payment is due."), head)
+	}
+	assert.True(t, isHeld(Mark(texts("The informant is Mr. Zebediah Hollis."), nil), "Our informant was Mr. Zebediah Hollis."))
+}
+
+func TestASpacedRowMayHaveSmallLetters(t *testing.T) {
+	marks := Mark(texts("17, open, suspected of staging the fire, 2500"), nil)
+	assert.True(t, isHeld(marks, "17, closed, suspected of staging the fire, 2500"))
+	assert.False(t, isHeld(marks, "17, open, cleared of all blame, 2500"))
 }
 
 func TestAQuantityIsNoClauseNumber(t *testing.T) {

@@ -57,7 +57,12 @@ func withPlainFields(line string) string {
 	}
 	// Two names must be written alike, which those of "Note: we pay it, as follows: half now" are not.
 	isLower := func(name string) bool { return !strings.ContainsFunc(name, unicode.IsUpper) }
-	names := fieldName.FindAllString(line, 3)
+	var names []string
+	for _, at := range fieldName.FindAllStringIndex(line, -1) {
+		if line[at[0]] != ' ' || !joiners[lastWord(line[:at[0]])] { // "with rate=4 and base=2" is prose
+			names = append(names, line[at[0]:at[1]])
+		}
+	}
 	if len(names) > 2 || len(names) == 2 && (isLower(names[0]) == isLower(names[1]) || !strings.HasSuffix(names[1], ": ")) {
 		line = strings.TrimPrefix(fieldName.ReplaceAllString(line, plainBar+"$1$2: "), plainBar)
 	}
@@ -67,13 +72,15 @@ func withPlainFields(line string) string {
 var (
 	cellStart = regexp.MustCompile(`^["']?[-\p{Sc}]?[\pL\pN]`)
 	rowKey    = regexp.MustCompile(`^[\s(\["']*[A-Za-z#/-]*\d[\w/-]*["']? ?$`)
+	// introduction begins a phrase that a comma and the main clause follow.
+	introduction = regexp.MustCompile(`^\s*(?:After|Before|If|When|While|Unless|Although|Since|Following|During|In|On|For|According) `)
 )
 
 // partedAt puts a bar for each such sign that parts two cells, if the line is a row.
 func partedAt(line string, sign rune) string {
 	fields := strings.Split(line, string(sign))
-	isTight, isSpaced := isTightRow(fields, sign), isSpacedRow(fields, sign)
-	if !isTight && !isSpaced {
+	isTight, isSure := isTightRow(fields, sign), isComma(sign) && hasKeyAndAnswer(fields)
+	if !isTight && !isSure && !isSpacedRow(fields, sign) {
 		return line
 	}
 	var out strings.Builder
@@ -82,7 +89,7 @@ func partedAt(line string, sign rune) string {
 		out.WriteString(fields[i])
 		quotes += strings.Count(fields[i], `"`)
 		isInNumber := isDigit(lastRune(fields[i])) && startsWithDigit(next)
-		parts := !isInNumber && (beginsCell(next) || endsWithStop(fields[i]) || !isComma(sign))
+		parts := !isInNumber && (isSure || beginsCell(next) || endsWithStop(fields[i]) || !isComma(sign))
 		if isTight {
 			parts = !strings.HasPrefix(next, " ") && (!isInNumber || quotes%2 == 0)
 		}
@@ -109,7 +116,8 @@ func isTightRow(fields []string, sign rune) bool {
 		if strings.HasPrefix(next, " ") || isDigit(last) && startsWithDigit(next) || !cellStart.MatchString(next) || raisedNumber.MatchString(next) {
 			continue
 		}
-		isProse := unicode.IsLower(firstRune(next)) && min(countWords(fields[i]), countWords(next)) >= cellWords
+		isIntroduced := i == 0 && sign == ',' && introduction.MatchString(fields[0]) && !endsWithStop(fields[0])
+		isProse := (isIntroduced || unicode.IsLower(firstRune(next))) && min(countWords(fields[i]), countWords(next)) >= cellWords
 		isAtAnEnd := i == 0 || i == len(fields)-2 || rowKey.MatchString(fields[0])
 		if touching++; touching > 1 || (sign == ',' || sign == ';') && isAtAnEnd && !isProse {
 			return true
@@ -133,6 +141,12 @@ func isSpacedRow(fields []string, sign rune) bool {
 		return isKeyed && cells > 1
 	}
 	return isKeyed || cells > 1 && countWords(fields[0]) < cellWords
+}
+
+// hasKeyAndAnswer tells a row in small letters from a line of prose that begins with a year.
+func hasKeyAndAnswer(fields []string) bool {
+	return len(fields) > 2 && rowKey.MatchString(fields[0]) &&
+		slices.ContainsFunc(fields, func(field string) bool { return stockAnswers[strings.ToLower(strings.TrimSpace(field))] })
 }
 
 func beginsCell(field string) bool {

@@ -256,11 +256,14 @@ func markSentences(text string) (marks []mark) {
 	for piece := range sentencesOf(text) {
 		starts, end = append(starts, end), end+len(piece)
 		if endsFalsely(text[starts[0]:end], text[end:]) {
+			if !isStub(piece) {
+				marks = append(append(marks, markSentence(piece)...), markShortSentences(piece)...)
+			}
 			continue
 		}
 		for i, start := range starts {
-			if rest := text[start:end]; i == 0 || isNearAnEnd(i, len(starts)) && !isOnlyAName(rest) {
-				marks = append(marks, markSentence(rest)...)
+			if i == 0 || isNearAnEnd(i, len(starts)) && !restOfDate.MatchString(text[start:end]) {
+				marks = append(marks, markSentence(text[start:end])...)
 			}
 		}
 		marks, starts = append(marks, markShortSentences(piece)...), starts[:0]

@@ -16,6 +16,11 @@ import (
 var (
 	escape     = regexp.MustCompile(`%(?:25)*([[:xdigit:]]{2})`)
 	pieceBreak = regexp.MustCompile(`[>›»→/|:…–—=&#]| - `)
+	// innerBreaks may as well be part of what is quoted, so each is tried by itself.
+	innerBreaks = []*regexp.Regexp{
+		regexp.MustCompile(`[·•]`), regexp.MustCompile(`[·•;]`), regexp.MustCompile(`[\p{Ps}\p{Pe}]`),
+		regexp.MustCompile(`["“”„«»]`), regexp.MustCompile(`\B['‘’]|['‘’]\B|[·•;"“”«»\p{Ps}\p{Pe}]`),
+	}
 )
 
 // percentDecoded undoes the escapes of an address, however often it was encoded. Other signs of percent stay.
@@ -30,9 +35,24 @@ func percentDecoded(value string) string {
 func piecesOf(value string) map[mark]string {
 	pieces := map[mark]string{}
 	for whole := range sentencesOf(withPlainBounds(percentDecoded(value))) {
-		for _, piece := range pieceBreak.Split(whole, -1) {
+		for _, piece := range splitIntoPieces(whole) {
 			if m := newMark(fold(piece), anywhere); piece != value && isPhrase(piece) && m.length() >= shortSentence {
 				pieces[m] = piece
+			}
+		}
+	}
+	return pieces
+}
+
+func splitIntoPieces(whole string) (pieces []string) {
+	for _, piece := range pieceBreak.Split(whole, -1) {
+		if !isPhrase(piece) {
+			continue
+		}
+		pieces = append(pieces, piece)
+		for _, inner := range innerBreaks {
+			if parts := inner.Split(piece, -1); len(parts) > 1 {
+				pieces = append(pieces, parts...)
 			}
 		}
 	}

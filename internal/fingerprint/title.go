@@ -41,7 +41,28 @@ func (t Title) IsIn(chunks []*picketv1.Chunk) bool {
 // Overlaps reports whether the title is in the chunks, has one of them or one of their lines, or shares a few words in
 // a row with them. So it also knows a heading that was cut short, or had a site's name added.
 func (t Title) Overlaps(chunks []*picketv1.Chunk) bool {
-	if found, _ := t.Find(Mark(chunks, nil)); found || t.IsIn(chunks) {
+	return t.hasPartOf(chunks) || t.sharesWordsWith(chunks)
+}
+
+// Repeats is Overlaps, but for prose that only mentions the title's words.
+func (t Title) Repeats(chunks []*picketv1.Chunk) bool {
+	var headings []*picketv1.Chunk
+	for _, chunk := range chunks {
+		for paragraph := range strings.SplitSeq(withPlainBounds(chunk.GetText()), "\n\n") {
+			lines := headingLine.FindAllString(paragraph, -1)
+			if first, rest, _ := strings.Cut(strings.TrimSpace(paragraph), "\n"); !endsWithStop(first) && beginsAnew(rest) {
+				lines = append(lines, first)
+			}
+			for _, line := range lines {
+				headings = append(headings, &picketv1.Chunk{Text: line})
+			}
+		}
+	}
+	return t.hasPartOf(chunks) || t.sharesWordsWith(headings)
+}
+
+func (t Title) hasPartOf(chunks []*picketv1.Chunk) bool {
+	if found, _ := t.Find(Mark(chunks, nil)); found {
 		return true
 	}
 	title := fold(string(t))
@@ -52,7 +73,12 @@ func (t Title) Overlaps(chunks []*picketv1.Chunk) bool {
 			}
 		}
 	}
-	return len(title) >= shortSentence && shareRun(title, foldChunks(chunks).text, min(len(title), sharedRun))
+	return false
+}
+
+func (t Title) sharesWordsWith(chunks []*picketv1.Chunk) bool {
+	title := fold(string(t))
+	return t.IsIn(chunks) || len(title) >= shortSentence && shareRun(title, foldChunks(chunks).text, min(len(title), sharedRun))
 }
 
 // shareRun reports whether two texts have so many bytes in a row in common.

@@ -6,8 +6,8 @@
 
 **Cause.** Every full stop before a space ended a sentence, so the piece before it had a mark.
 
-**Fix.** Where the words on both sides leave no doubt, the piece is marked only with what follows (`fingerprint/abbreviations.go`). What follows keeps its own mark, unless it is only a name.
+**Fix.** A piece with only clerical words is marked only with what follows (`fingerprint/abbreviations.go`). What follows keeps its own mark.
 
 **Test.** `TestAnAbbreviationEndsNoSentence`, and for the other side `TestWhatMayEndASentenceDoes`.
 
-**Cost.** "Ltd.", "St." and a lone initial can end a sentence, so they still do, and a correction after one is still held back. Marks that are stored stay as they are.
+**Cost.** [Any other piece](retracted-sentence-returns-before-abbreviation.md) holds a correction back. "Ltd.", "St." and a lone initial can end a sentence, so they still do, and a correction after one is still held back. Marks that are stored stay as they are.

@@ -6,8 +6,8 @@
 
 **Cause.** A title that a served chunk had was cleared, and not remembered.
 
-**Fix.** Every title that overlaps a retracted chunk is remembered. Its marks count in any version whose served chunks lack them.
+**Fix.** A title that overlaps a retracted heading, or has a retracted sentence, is remembered. Its marks count in any version whose served chunks lack them.
 
 **Test.** `TestARetractedTitleStaysOnlyWhileAServedChunkHasIt`, and for the other side `TestAnInnocentTitleOutlastsItsHeading`.
 
-**Cost.** A title that shares about four words with a retracted chunk is withheld once no served chunk has it. One that 0.1.2 cleared is remembered only if a load brings the chunk again.
+**Cost.** A title that shares about four words with a retracted heading is withheld once no served chunk has it. One that 0.1.2 cleared is remembered only if a load brings the chunk again.

@@ -34,6 +34,8 @@ func TestAValueThatQuotesRetractedTextIsWithheldUntilThatIsServed(t *testing.T) 
 	const opening = "The adjuster suspects that Quillon forged all"
 	for value, want := range map[string]bool{
 		"Claims > " + heading: true, "Note: " + opening: true, theft + " " + opening + "…": true, "Claims > The adjuster suspects": false,
+		`Preview, "` + opening + `" (page 2)`: true, "Report (" + opening + ")": true, "Report · " + opening: true,
+		"Report; " + opening: true, "Report '" + opening + "'": true, "Report (The adjuster suspects)": false,
 	} {
 		f := newFeed(t)
 		f.load(wikiPage("", value, theft, "## "+heading+"\n\n"+opening+" of the receipts."))
@@ -66,6 +68,15 @@ func TestARetractedTitleStaysOnlyWhileAServedChunkHasIt(t *testing.T) {
 		f.load(wikiPage(heading, heading, theft))
 		requireWithheld(true)
 	}
+}
+
+func TestATitleThatRetractedTextOnlyMentionsOutlastsItsHeading(t *testing.T) {
+	const title = "Household insurance policy"
+	f := newFeed(t)
+	f.load(wikiPage(title, "", "# "+title, "This household insurance policy pays 4000 pounds.", theft))
+	require.NoError(t, f.Retract("page", 1))
+	f.load(wikiPage(title+" 2027", "", "# Policy", theft))
+	require.False(t, keys.TitleWithheld("page", f.record("page")))
 }
 
 func TestAnInnocentTitleOutlastsItsHeading(t *testing.T) {

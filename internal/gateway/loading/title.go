@@ -40,11 +40,12 @@ func judgeStoredTitle(doc *picketv1.Document, v *wire.Version) *wire.TitleCheck 
 	return judgeTitle(doc, v, v.Marks, unknown)
 }
 
-// repeatsRetracted reports whether a version's title would be retracted, if no served chunk had it.
+// repeatsRetracted reports whether a version's title is retracted, or is a retracted heading that a served chunk has too.
 func repeatsRetracted(doc *picketv1.Document, v *wire.Version) bool {
 	title := fingerprint.Title(doc.GetTitle())
-	retracted, _ := partition(v, doc.GetChunks())
-	return title != "" && len(retracted) > 0 && !title.IsIn([]*picketv1.Chunk{{Text: doc.GetId()}}) && title.Overlaps(retracted)
+	retracted, served := partition(v, doc.GetChunks())
+	return title != "" && len(retracted) > 0 && !title.IsIn([]*picketv1.Chunk{{Text: doc.GetId()}}) && title.Overlaps(retracted) &&
+		(title.Repeats(retracted) || !title.IsIn(served))
 }
 
 // rememberTitle adds the title of a judged version to a record, so that later versions withhold it unless they serve it as text.
