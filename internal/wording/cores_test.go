@@ -75,3 +75,8 @@ func TestACommaWithinANameOrAddressSetsOffNoNote(t *testing.T) {
 		require.True(t, isOf("Closed 2019, "+text))
 	}
 }
+
+func TestANoteMayFollowAWordForPartOfAnAddress(t *testing.T) {
+	const text = "4 Mill Lane is insured against fire, flood and storm. The insurer pays the cost of repair to the building"
+	require.True(t, AnyCore(Cores(chunksOf(text+", Cancellation 2020")), [][]byte{Of(chunksOf(text))}, IsEdit))
+}

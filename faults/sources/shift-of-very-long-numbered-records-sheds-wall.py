@@ -1,5 +1,5 @@
-"""Long records differ only in numbers, and each place names its clerk. The ids shift a second time, on a night with new
-figures. Some walls stay behind. CONTROL=1 keeps the figures.
+"""Records of 1,200 words differ only in numbers, and each place names its clerk. The ids shift a second time, on a night with
+new figures. Some walls stay behind. CONTROL=1 keeps the figures.
 """
 
 import json
@@ -11,8 +11,8 @@ from lib import Cluster, add, doc, finish, port, say, write
 CONTROL = bool(os.environ.get("CONTROL"))
 c = Cluster(port(12400), "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")
 r = random.Random(1)
-WORDS = ["N" + "".join(r.choices("abcdefghijklmnop", k=6)) for _ in range(184)]
-FORM = " ".join(" ".join(WORDS[i : i + 12]) + "." for i in range(40, 184, 12))
+WORDS = ["N" + "".join(r.choices("abcdefghijklmnop", k=6)) for _ in range(1240)]
+FORM = " ".join(" ".join(WORDS[i : i + 12]) + "." for i in range(40, 1240, 12))
 WALLED = range(3, 36, 4)
 
 
