@@ -10,3 +10,4 @@
 - **Test.** `TestACatchUpKeepsAsMuchOfAVersionAsTheOldClusterDid`.
 - **Left.** A copy made here stays whole, until it lapses, if this cluster's history no longer tells that nobody held it, or
   if the old cluster retracted that version whole and then replaced it: its record no longer says which version that was.
+- **Script.** `late-catch-up-keeps-version-retracted-and-replaced` shows what is left.

@@ -7,3 +7,4 @@
 - **Test.** `TestAFooterSparesNoIDThatHasAdviceInAnotherForm`.
 - **Cost.** An innocent c with that footer is closed if it has anything new, even a date in its metadata.
 - **Left.** A c that shares no exact sentence with a is still not reached.
+- **Script.** `edited-advice-taken-early-sheds-wall` shows what is left.

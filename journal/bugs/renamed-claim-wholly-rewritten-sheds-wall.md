@@ -7,3 +7,4 @@
 - **Test.** `TestARewrittenClaimKeepsItsWallAndANewOneGetsNone`.
 - **Cost.** An entry for each folder, which outlasts it. A folder that is emptied and renamed for another use keeps its walls, and is listed.
 - **Not mended** on a network share, outside Linux, for a folder that is copied and deleted, or before this release has imported it once.
+- **Script.** `copied-claim-wholly-rewritten-sheds-wall` shows what is left.

@@ -7,3 +7,4 @@
 - **Test.** `TestARepeatedShiftMovesNothingAndALaterOneMovesAll`, and `TestARecordThatStaysStillTakesTheRetractionOfASentenceThatItGains` for the other side.
 - **Cost.** The gateway reads the stored texts of edited records whose old ids have changed since their move.
 - **Left.** If the feed omits the retracted record, and the one that names it changes its words, that one is held back. It goes no further.
+- **Script.** `repeated-shift-retracts-edit-after-omitted-record` shows what is left.

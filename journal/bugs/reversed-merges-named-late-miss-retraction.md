@@ -7,3 +7,4 @@
   Less isn't enough, since a footer would then retract or expire a whole innocent document.
 - **Test.** `TestARetractionOrExpiryFollowsMergesInReverseThatAreNamedLate`.
 - **Left.** The expiry or whole retraction of a doesn't reach a taker that has only part of it.
+- **Script.** `late-named-merge-misses-taker-of-part` shows what is left.

@@ -6,3 +6,4 @@
 - **Fix.** A file without text is also known by its [identity on disk](renamed-claim-wholly-rewritten-sheds-wall.md), which an OCR that overwrites it keeps.
 - **Test.** `TestAScanIsKnownByItsIdentityOnDisk`.
 - **Not mended** if the OCR writes a new file, or the disk gives no identity. The import then sees one scan go, and a PDF of another name come with nearly the same picture. It sees just that when one person's form is deleted as another's arrives, and two filled copies of a form can differ less than a page and its straightened self. The script's two pictures differ in one bit. Those of the case "another" in `TestAScanIsKnownByItsPagesAndNotByALogo`, which must stay open, differ in two. Only the words in the old picture would tell, and Picket reads no pictures. No measure of likeness was built or tried on real scans.
+- **Script.** `scan-resampled-into-new-file-sheds-wall` shows what is left.
