@@ -5,4 +5,4 @@
 - **Cause.** Any sentence in place of another counted as a typo.
 - **Fix.** It doesn't if it has a word that the closed file lacks, give or take a letter (`hasOwnWord`).
 - **Test.** `TestAnOldEditionWithATypoIsNoForm`.
-- **Cost.** A reworded old edition passes for a form, if the closed copy does too.
+- **Cost.** A reworded old edition from after the root's first import passes for a form, if the closed copy does too.

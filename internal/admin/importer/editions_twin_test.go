@@ -184,18 +184,18 @@ func TestAMovedFileAtItsOldPlaceIsClosedUnlessItIsALaterEdition(t *testing.T) {
 		edit := func(s *site) { s.write(editionGiver, edited...) }
 		older := func(s *site) { edit(s); s.backdate(editionGiver) }
 		archive := func(s *site) { s.write(moved, text...); s.remove(editionGiver) }
-		moveLater := func(s *site) {
-			require.NoError(s.t, os.Chtimes(s.path(editionGiver), time.Time{}, time.Now().Add(-time.Minute)))
-			move(s)
-		}
+		prepare := func(s *site) { s.write("desk/new.md", edited...) }
+		publish := func(s *site) { s.move("desk/new.md", editionGiver) }
+		news := func(s *site) { s.write("intranet/news.md", "news") }
 		draft := func(s *site) { s.write("intranet/draft.md", edited...); s.backdate("intranet/draft.md") }
 		for name, c := range map[string]struct {
 			nights   []func(*site)
 			isServed bool
 		}{
 			"as it left":        {nights: []func(*site){move, restore}},
-			"an older edition":  {nights: []func(*site){moveLater, older}},
-			"beside an archive": {[]func(*site){archive, older}, true},
+			"an older edition":  {nights: []func(*site){move, older}},
+			"beside an archive": {nights: []func(*site){archive, older}},
+			"prepared earlier":  {[]func(*site){prepare, news, archive, publish}, true},
 			"a known edition":   {nights: []func(*site){edit, restore, archive, older}},
 			"edited on the way": {nights: []func(*site){func(s *site) { move(s); s.write(moved, edited...) }, restore}},
 			"moved on":          {nights: []func(*site){move, func(s *site) { s.move(moved, "legal/b.md") }, restore}},
@@ -280,21 +280,100 @@ func TestHonestNightsWithOldTextCloseNothing(t *testing.T) {
 }
 
 func TestAnOldEditionWithATypoIsNoForm(t *testing.T) {
-	for word, isServed := range map[string]bool{"vistor": false, "visiter": false, "visitro": false, "vissitor": false, "Hollis": true} {
+	for _, word := range []string{"vistor", "visiter", "visitro", "vissitor", "Hollis"} {
 		s := newSite(t)
 		s.relate("folder:legal", "viewer", "user:lee")
 		s.relate("folder:intranet/restored", "viewer", "user:ana")
 		text := prose("a") + "\n\n" + prose("b") + "\n\nThe badge for visitor is kept at the front desk.\n\n"
 		s.writeText(editionGiver, text+prose("cut"))
 		s.load("intranet")
+		s.writeText("desk/late.md", strings.Replace(text, "visitor", word, 1)+prose("cut"))
+		require.NoError(t, os.Chtimes(s.path("desk/late.md"), time.Time{}, time.Now().Truncate(time.Second)))
 		s.writeText(editionHolder, text+prose("cut")+"\n\n"+prose("york"))
 		s.load("intranet", "legal")
 		s.writeText(editionGiver, text+prose("reworded"))
 		s.load("intranet", "legal")
-		s.writeText(oldEdition, strings.Replace(text, "visitor", word, 1)+prose("cut"))
-		s.backdate(oldEdition)
+		s.move("desk/late.md", oldEdition)
 		s.load("intranet", "legal")
-		require.Equal(t, isServed, slices.Contains(s.readersOf(oldEdition), "ana"), word)
+		require.Equal(t, word == "Hollis", slices.Contains(s.readersOf(oldEdition), "ana"), word)
+	}
+}
+
+// siteWithHandbook has loaded a handbook that ana reads.
+func siteWithHandbook(t *testing.T, text []string) *site {
+	s := newSite(t)
+	s.relate("folder:legal", "viewer", "user:lee")
+	s.relate("folder:intranet", "viewer", "user:ana")
+	s.relate("folder:intranet/restored", "viewer", "user:ana")
+	s.write("intranet/stays.md", "stays")
+	s.write("legal/stays.md", "remains")
+	s.write(editionGiver, text...)
+	s.load("intranet", "legal")
+	return s
+}
+
+func TestAnOldEditionBesideAnAnnotatedFullCopyIsNoForm(t *testing.T) {
+	old := append(paragraphs("o", 6), "secret")
+	for _, redacted := range [][]string{old[:6], append([]string{"redacted"}, old[:6]...)} {
+		for _, kept := range [][]string{old, old[1:]} {
+			s := siteWithHandbook(t, old)
+			s.write(editionGiver, redacted...)
+			s.write(editionHolder, append([]string{"notice"}, old...)...)
+			s.load("intranet", "legal")
+			s.write(oldEdition, append([]string{"unseen"}, kept...)...)
+			s.backdate(oldEdition)
+			s.load("intranet", "legal")
+			require.Empty(t, s.readersOf(oldEdition))
+			require.Equal(t, []string{"ana"}, s.readersOf(editionGiver))
+		}
+	}
+}
+
+func TestABackupOfAMovedFileIsClosedInTheFolderThatItLeft(t *testing.T) {
+	const moved, redacted = "legal/full.md", "intranet/handbook-v2.md"
+	for _, length := range []int{6, 60} {
+		for _, backup := range []string{oldEdition, "intranet/restored.md"} {
+			for _, isRedacted := range []bool{false, true} {
+				t.Run(fmt.Sprint(length, backup, isRedacted), func(t *testing.T) {
+					t.Parallel()
+					old := append(paragraphs("o", length), "secret")
+					s := siteWithHandbook(t, old)
+					if s.move(editionGiver, moved); isRedacted {
+						s.write(redacted, old[:length]...)
+					}
+					s.load("intranet", "legal")
+					for id, text := range map[string][]string{backup: old, "legal/copy.md": old, "intranet/copy.md": old[:length]} {
+						s.write(id, text...)
+						s.backdate(id)
+					}
+					s.loadInSteps(func() {
+						if s.live()[backup] != nil {
+							require.Empty(t, s.readersOf(backup))
+						}
+					}, "intranet", "legal")
+					s.load("intranet", "legal")
+					require.Empty(t, s.readersOf(backup))
+					for id, reader := range map[string]string{moved: "lee", "legal/copy.md": "lee", "intranet/copy.md": "ana"} {
+						require.Equal(t, []string{reader}, s.readersOf(id), id)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestADatedCopyOfAFileThatItsReadersStillHaveIsServed(t *testing.T) {
+	for moved, twin := range map[string]string{"intranet/guide.md": "legal/a.md", oldEdition: "legal/a.md", "legal/a.md": "intranet/a.md"} {
+		text := paragraphs("o", 6)
+		s := siteWithHandbook(t, text)
+		s.write(twin, text...)
+		s.load("intranet", "legal")
+		s.move(editionGiver, moved)
+		s.load("intranet", "legal")
+		s.write("intranet/copy.md", text...)
+		s.backdate("intranet/copy.md")
+		s.load("intranet", "legal")
+		require.Equal(t, []string{"ana"}, s.readersOf("intranet/copy.md"), moved)
 	}
 }
 

@@ -119,7 +119,7 @@ func TestANewFileThatUndoesNoMoveKeepsItsFoldersReaders(t *testing.T) {
 		"a draft of the giver":    {text: append(paragraphs("o", 5), "new"), age: long},
 		"a copy of the holder":    {text: slices.Concat(old[6:], paragraphs("l", 6)), age: long},
 		"another file that cites": {text: append(paragraphs("x", 6), "secret"), age: long},
-		"a draft since the move":  {text: old, age: -time.Second},
+		"a draft since the move":  {text: append(slices.Clone(old), "new"), age: -time.Second},
 		"an edition as of now":    {text: old, age: long, isMeant: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -138,8 +138,9 @@ func TestANewFileThatUndoesNoMoveKeepsItsFoldersReaders(t *testing.T) {
 func TestAnOldEditionThatIsInServiceMayBeMoved(t *testing.T) {
 	s, open := siteWithMovedSecret(t, 6)
 	s.write("intranet/manual.md", append(open, "secret")...)
-	s.load("intranet", "legal")
 	s.backdate("intranet/manual.md")
+	_, err := s.try(importer.Options{AsOf: time.Now()}, "intranet", "legal")
+	require.NoError(t, err)
 	s.move("intranet/manual.md", oldEdition)
 	s.load("intranet", "legal")
 	require.Equal(t, []string{"ana"}, s.readersOf(oldEdition))
@@ -169,7 +170,7 @@ func TestAFormFromAnOlderTemplateIsNoOldEditionOfIt(t *testing.T) {
 	}{
 		"two forms":                        {with("york"), with("leeds"), true},
 		"a form beside a blank":            {old, with("leeds"), true},
-		"a placeholder is replaced":        {with("york"), append([]string{"leeds"}, old[1:]...), true},
+		"an edition with a typo":           {with("york"), append([]string{"typo"}, old[1:]...), false},
 		"an edition of a file since cut":   {with("york"), old, false},
 		"an edition of the closed copy":    {append(with("york"), "later"), with("york"), false},
 		"an edited edition of what is cut": {append(paragraphs("l", 6), "cut"), with("leeds"), false},
@@ -199,7 +200,8 @@ func TestAnOldEditionUnderAUsedNameIsClosedUnlessItWasServedThere(t *testing.T) 
 			s, open := siteWithMovedSecret(t, length)
 			old := append([]string{"secret"}, open...)
 			s.write(oldEdition, map[bool][]string{false: open, true: old}[wasServed]...)
-			s.load("intranet", "legal")
+			_, err := s.try(importer.Options{AsOf: time.Now()}, "intranet", "legal")
+			require.NoError(t, err)
 			s.remove(oldEdition)
 			s.load("intranet", "legal")
 			s.write(oldEdition, old...)

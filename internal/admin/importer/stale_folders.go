@@ -55,11 +55,11 @@ func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.
 // newDater reads each root's history once at most.
 func (l *loader) newDater() tree.Dater {
 	histories := map[string]age.History{}
-	return func(ctx context.Context, move tree.Move) (_ time.Time, err error) {
-		name := keys.HistoryOfRoot(tree.RootOf(move.From))
+	return func(ctx context.Context, id string) (_ age.History, err error) {
+		name := keys.HistoryOfRoot(tree.RootOf(id))
 		if _, known := histories[name]; !known {
 			histories[name], _, err = l.fetchHistory(ctx, name)
 		}
-		return histories[name].ReplacedAt(move.Digest()), err
+		return histories[name], err
 	}
 }

@@ -6,6 +6,7 @@
 package age
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -120,6 +121,8 @@ func (l Load) Without(stale []Stale) Load {
 type History struct {
 	// Newest is the latest date of any file.
 	Newest time.Time `json:"newest"`
+	// Since is when a folder was first imported, as far as is known.
+	Since time.Time `json:"since,omitzero"`
 	// Current has the digests of the last load, and Whole those of the last whole one.
 	Current []Digest `json:"current,omitempty"`
 	Whole   []Digest `json:"whole,omitempty"`
@@ -234,7 +237,7 @@ func (h History) After(load Load, now time.Time) History {
 // are loaded already, so that an interrupted run makes none stale. If too many are replaced, dates alone must do,
 // and it reports that.
 func (h History) AfterChanges(loaded []File, replaced []Digest, now time.Time) (next History, forgot bool) {
-	next = History{Newest: h.After(Load{Files: loaded}, now).Newest}
+	next = History{Newest: h.After(Load{Files: loaded}, now).Newest, Since: cmp.Or(h.Since, now.UTC().Truncate(time.Second))}
 	next.remember(now, h, History{Current: replaced})
 	forgot, next.Forgotten = next.Forgotten != 0, 0
 	return next, forgot
@@ -266,7 +269,7 @@ func Merge(a, b History, now time.Time) History {
 	if b.Newest.After(a.Newest) {
 		a, b = b, a
 	}
-	merged := History{Newest: a.Newest, Current: a.Current, Whole: a.Whole}
+	merged := History{Newest: a.Newest, Since: cmp.Or(a.Since, b.Since), Current: a.Current, Whole: a.Whole}
 	merged.remember(now, a, b)
 	return merged
 }

@@ -87,6 +87,9 @@ func (x *departures) departedIn(id string, t *picketv1.Transfer) fingerprint.Pas
 		stayed = stayed.Without(x.takenBack[x.lastName(id)])
 		if last := x.lastName(id); last != id && !x.isPartlyKnown(last) { // it may have been renamed as it was cut
 			stayed = stayed.Among(x.had(last).all)
+			if sketchOf(x.stored[last]) == sketchOf(x.stored[id]) { // it is still whole, and more than a sample is known of it
+				stayed = x.had(last).all.Without(x.takenBack[last])
+			}
 		}
 	}
 	return fingerprint.Passages(t.GetPassages()).Without(stayed)

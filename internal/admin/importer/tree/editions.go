@@ -3,33 +3,88 @@ package tree
 import (
 	"cmp"
 	"context"
+	"maps"
 	"path"
+	"slices"
 	"time"
 
+	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/fingerprint"
 )
 
 // Text that has gone from one file to another lives there. An old edition of the first file may bring it to any id, as
 // when an archive is unpacked. That id then gets what the text would bring the first file, and nothing of that file's own.
 
-// A Dater says when an import last saw text go from one file to another.
-type Dater func(context.Context, Move) (time.Time, error)
+// A Dater returns the history of an id's root.
+type Dater func(ctx context.Context, id string) (age.History, error)
 
 // matchOldEditions links each arrival that is an edition from before a departure to the places of that text.
-func (m *matcher) matchOldEditions(ctx context.Context, dateOf Dater) error {
+func (m *matcher) matchOldEditions(ctx context.Context, historyOf Dater) error {
 	if len(m.arrivals()) == 0 {
 		return nil
 	}
 	x := m.findDepartures()
 	for _, f := range m.Files {
-		for _, d := range x.undoneBy(f.ID) {
-			date, err := dateOf(ctx, d.Move)
+		gained := x.gainedAt(f.ID)
+		for _, whole := range x.undoneBy(f.ID, gained) {
+			history, err := historyOf(ctx, whole.From)
 			if err != nil {
 				return err
 			}
-			if !f.Modified.After(date) || x.predatesCut(f.ID, d) {
+			d, date := departure{whole.Move, gained.Among(whole.passages), whole.isOutright}, history.ReplacedAt(whole.Digest())
+			if (!f.Modified.After(date) || x.predatesCut(f.ID, d)) && !x.areForms(f.ID, whole, history) {
 				m.linkOldEdition(f.ID, d, cmp.Or(date.UTC(), f.Modified))
 			}
+		}
+	}
+	return cmp.Or(x.matchBackups(ctx, historyOf), m.findRestored(ctx, historyOf))
+}
+
+// matchBackups links each moved file to its backups that turn up within the folder that it left, under other names.
+// If a twin has stayed in service there, they may be copies of that.
+func (x *departures) matchBackups(ctx context.Context, historyOf Dater) error {
+	movedOut, inService := map[fingerprint.Sketch][]string{}, map[fingerprint.Sketch][]string{}
+	for _, id := range slices.Sorted(maps.Keys(x.stored)) {
+		switch sketch := sketchOf(x.stored[id]); {
+		case x.twins[sketch] >= manyFiles:
+		case isVacant(x.stored[id]) && path.Dir(x.lastName(id)) != path.Dir(id):
+			movedOut[sketch] = append(movedOut[sketch], id)
+		case isServed(x.stored[id]) && x.isUnchanged(id) && len(x.takenBack[id]) == 0:
+			inService[sketch] = append(inService[sketch], path.Dir(id))
+		}
+	}
+	for _, id := range x.newTexts() {
+		f := x.files[id]
+		if x.isUnchanged(id) || len(f.succeeds) > 0 || slices.Contains(inService[f.sketch], path.Dir(id)) {
+			continue
+		}
+		for _, old := range movedOut[f.sketch] {
+			home := x.lastName(old)
+			if !isWithin(id, path.Dir(old)) || slices.Contains(inService[f.sketch], path.Dir(old)) {
+				continue
+			}
+			history, err := historyOf(ctx, old)
+			if err != nil {
+				return err
+			}
+			date := history.ReplacedAt(versionDigest(old, f.sketch))
+			if f.modified.Before(date) && 2*x.has(home).Count(f.passages) > len(f.passages) {
+				x.linkPlaces([]string{home}, id, f.passages, date)
+			}
+		}
+	}
+	return nil
+}
+
+// findRestored marks the links by which moved files are back at their old ids.
+func (m *matcher) findRestored(ctx context.Context, historyOf Dater) error {
+	for _, l := range m.links {
+		if m.hasText(l.To) && wasMovedOutright(m.stored[l.To]) {
+			history, err := historyOf(ctx, l.To)
+			if err != nil {
+				return err
+			}
+			l.restores = m.undoesMove(l, history)
 		}
 	}
 	return nil
@@ -40,22 +95,26 @@ func (m *matcher) linkOldEdition(id string, d departure, date time.Time) {
 	if m.linked[d.Move] != nil {
 		places = append(places, d.To)
 	}
+	m.linkPlaces(places, id, d.passages, date)
+}
+
+func (m *matcher) linkPlaces(places []string, id string, passages fingerprint.Passages, date time.Time) {
 	for _, from := range besides(id, places) {
 		l := m.link(from, id, left)
-		l.passages = l.passages.Union(d.passages.Among(m.had(from).all))
-		if len(m.keptBy(l, d.passages)) > 0 && date.After(l.predates) {
+		l.passages = l.passages.Union(passages.Among(m.had(from).all))
+		if len(m.keptBy(l, passages)) > 0 && date.After(l.predates) {
 			l.predates = date
 		}
 	}
 }
 
-// undoneBy returns what a file gains of the departures from the documents of which it is an edition.
-func (x *departures) undoneBy(id string) (undone []departure) {
-	seen, gained := map[*departure]bool{}, x.gainedAt(id)
+// undoneBy returns the departures of the text that a file gains, from the documents of which it is an edition.
+func (x *departures) undoneBy(id string, gained fingerprint.Passages) (undone []*departure) {
+	seen := map[*departure]bool{}
 	for _, hash := range gained {
 		for _, d := range x.bySentence[hash] {
-			if !seen[d] && d.To != id && !x.hasKept(id, d) && x.isEdition(id, d) && !x.areForms(id, d) {
-				undone = append(undone, departure{d.Move, gained.Among(d.passages), d.isOutright})
+			if !seen[d] && d.To != id && !x.hasKept(id, d) && x.isEdition(id, d) {
+				undone = append(undone, d)
 			}
 			seen[d] = true
 		}
@@ -135,31 +194,39 @@ func (m *matcher) isEdition(id string, d *departure) bool {
 
 // areForms reports whether a file and the taker were both made from the giver, as from a template. The file is filled
 // in: it has text that neither is known to have had, and not just their own sentences with typos.
-// The taker has half of the giver, and is filled in too, or else is a blank that was copied before the giver was reworded.
-func (m *matcher) areForms(id string, d *departure) bool {
+// The taker has half of the giver, and is filled in too, or else is a blank whose giver was reworded.
+// One that was made as the text was cut may be the full copy of a redacted file.
+func (m *matcher) areForms(id string, d *departure, history age.History) bool {
 	now, taker := m.had(d.From).all, m.had(d.To).all.Without(d.passages)
 	own, shared := m.ownText(m.has(id), d.From).Without(taker), taker.Among(now)
 	o := overlap{old: len(now), new: len(taker), shared: len(shared), twice: m.countedTwice(id, shared)}
-	return !m.isPartlyKnown(d.From) && len(own) > 0 && len(shared) > 0 && o.isTelling() && o.hasHalf() &&
-		(len(m.ownText(taker, d.From)) > 0 || !d.isOutright && len(shared) < len(now)) &&
-		(len(own) != len(shared.Without(m.has(id))) || m.hasOwnWord(id, m.lastName(d.To)))
+	return !d.isOutright && !m.isPartlyKnown(d.From) && len(own) > 0 && len(shared) > 0 && o.isTelling() && o.hasHalf() &&
+		(len(m.ownText(taker, d.From)) > 0 || len(shared) < len(now)) &&
+		(len(own) != len(shared.Without(m.has(id))) || m.wouldHaveBeenSeen(id, history) && m.hasOwnWord(id, m.lastName(d.To)))
+}
+
+// wouldHaveBeenSeen reports whether a file dates from when a root was being imported. Only then do sentences that no
+// import has seen suggest that it was never an edition there.
+func (m *matcher) wouldHaveBeenSeen(id string, history age.History) bool {
+	return !history.Since.IsZero() && !m.files[id].modified.Before(history.Since)
 }
 
 // undoesMove reports whether a file is back at an id from which it was moved, while a link's giver keeps it.
 // A later edition is not, and nor is a blank form.
-func (m *matcher) undoesMove(l *link) bool {
-	doc := m.stored[l.To]
-	if !m.hasText(l.To) || !wasMovedOutright(doc) || len(m.files[l.To].succeeds) > 0 || l.From != m.lastName(l.To) {
+func (m *matcher) undoesMove(l *link, history age.History) bool {
+	if len(m.files[l.To].succeeds) > 0 || l.From != m.lastName(l.To) {
 		return false
 	}
 	kept := m.keptBy(l, m.has(l.To))
 	return 2*len(kept) > len(m.has(l.To)) && m.twins[m.files[l.To].sketch] < manyFiles &&
-		(m.isUnchanged(l.To) || !m.hasText(l.From) || !m.files[l.To].modified.After(m.files[l.From].modified) && !m.replacesArchived(l))
+		(m.isUnchanged(l.To) || !m.hasText(l.From) ||
+			!m.files[l.To].modified.After(m.files[l.From].modified) && !m.replacesArchived(l, history))
 }
 
-// replacesArchived reports whether a file has sentences that no edition had, and the link's giver is a plain copy of the
+// replacesArchived reports whether a recent file has sentences that no edition had, and the link's giver is a plain copy of the
 // last one. Such a copy bears the date of the move, which says nothing of which edition is the later.
-func (m *matcher) replacesArchived(l *link) bool {
+func (m *matcher) replacesArchived(l *link, history age.History) bool {
 	archived := m.files[l.From]
-	return archived.sketch == sketchOf(m.stored[l.To]) && len(m.ownText(m.has(l.To), l.To)) > 0 && wasWrittenAt(archived.path)
+	isRecent := m.wouldHaveBeenSeen(l.To, history) && archived.modified.Sub(m.files[l.To].modified) <= age.Memory
+	return isRecent && archived.sketch == sketchOf(m.stored[l.To]) && len(m.ownText(m.has(l.To), l.To)) > 0 && wasWrittenAt(archived.path)
 }

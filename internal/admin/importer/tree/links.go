@@ -38,6 +38,8 @@ type link struct {
 	passages fingerprint.Passages
 	// predates is the Carry's.
 	predates time.Time
+	// restores is what undoesMove has found.
+	restores bool
 }
 
 func (l *link) is(b bond) bool { return l.bond&b == b }
@@ -123,7 +125,7 @@ func (m *matcher) derive(plan *Plan) error {
 
 func (m *matcher) carryOf(l *link) Carry {
 	c := Carry{Move: l.Move, Exact: m.isExact(l), Vacated: m.HasLeft(l.From), Succeeds: l.is(succeeds)}
-	c.Regains, c.Predates = m.regains(l), l.predates
+	c.Regains, c.Predates = l.restores || m.regains(l), l.predates
 	c.Joins = !c.Exact && c.Vacated && m.joins(l.Move)
 	if c.Succeeds && !c.Vacated && m.hasText(l.From) {
 		c.RefilledAfter = m.stored[l.From].GetVersion()

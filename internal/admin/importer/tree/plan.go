@@ -87,7 +87,7 @@ type Guess struct {
 }
 
 // Plan must come after Note has been called for every file with text.
-func (t *Tree) Plan(ctx context.Context, dateOf Dater) (plan *Plan, err error) {
+func (t *Tree) Plan(ctx context.Context, historyOf Dater) (plan *Plan, err error) {
 	plan = &Plan{Inherits: map[string][]string{}, TextFrom: map[string][]string{}}
 	if plan.Roots, err = t.changedRoots(ctx); err != nil {
 		return nil, err
@@ -96,7 +96,7 @@ func (t *Tree) Plan(ctx context.Context, dateOf Dater) (plan *Plan, err error) {
 	if err := m.findLinks(ctx, plan); err != nil {
 		return nil, err
 	}
-	if err := m.matchOldEditions(ctx, dateOf); err != nil {
+	if err := m.matchOldEditions(ctx, historyOf); err != nil {
 		return nil, err
 	}
 	textless, err := m.matchTextless(ctx)

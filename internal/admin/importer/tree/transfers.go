@@ -197,9 +197,6 @@ func (m *matcher) matchReturningText() {
 // What a file had when it was deleted was not cut out of it.
 func (m *matcher) regains(l *link) bool {
 	doc := m.stored[l.To]
-	if m.undoesMove(l) {
-		return true
-	}
 	if !m.hasText(l.To) || m.isUnchanged(l.To) || len(doc.GetTransfers()) == 0 {
 		return false
 	}
