@@ -7,4 +7,4 @@
 - **Fix.** `Transfer.outright` tells a move from a deletion beside a copy. After a move, a stale file at the old place loses the readers that the new place lacks, unless it is a later edition (`undoesMove`).
 - **Test.** `TestAMovedFileAtItsOldPlaceIsClosedUnlessItIsALaterEdition`.
 - **Cost.** A file that was moved to a closed folder by mistake, and is copied back after an import, needs `picket lift` or `--as-of now`.
-- **Left.** A file that is copied before one import and deleted after it counts as deleted.
+- **Left.** A file that is copied before one import and deleted after it counts as deleted, unless [both are unchanged](moved-file-restored-has-old-readers.md).

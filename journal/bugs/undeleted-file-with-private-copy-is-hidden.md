@@ -5,4 +5,4 @@
 - **Cause.** The deletion passes for a move to the copy, so the file seemed to take all its text back from there.
 - **Fix.** What a file had when it left its id was not cut out of it, and is not compared.
 - **Test.** `TestAFileThatIsMovedOrComesBackKeepsItsFoldersReaders`.
-- **Cost.** A file that was really moved to a closed folder, and is restored at its old place, has that place's grants. Walls and levels still follow it.
+- **Left.** Beside a copy that is unchanged, the file is closed: that is also [a move in two steps](moved-file-restored-has-old-readers.md).

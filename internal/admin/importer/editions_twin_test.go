@@ -196,6 +196,7 @@ func TestAMovedFileAtItsOldPlaceIsClosedUnlessItIsALaterEdition(t *testing.T) {
 			"an older edition":  {nights: []func(*site){move, older}},
 			"beside an archive": {nights: []func(*site){archive, older}},
 			"prepared earlier":  {[]func(*site){prepare, news, archive, publish}, true},
+			"in two steps":      {nights: []func(*site){func(s *site) { s.write(moved, text...) }, archive, restore}},
 			"a known edition":   {nights: []func(*site){edit, restore, archive, older}},
 			"edited on the way": {nights: []func(*site){func(s *site) { move(s); s.write(moved, edited...) }, restore}},
 			"moved on":          {nights: []func(*site){move, func(s *site) { s.move(moved, "legal/b.md") }, restore}},

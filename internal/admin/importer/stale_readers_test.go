@@ -89,7 +89,6 @@ func TestAFileThatIsMovedOrComesBackKeepsItsFoldersReaders(t *testing.T) {
 		remove := func(s *site) { s.remove(handbook) }
 		for name, nights := range map[string][]func(*site){
 			"a draft is moved":             {write(other, edited), move(other, handbook)},
-			"undeleted beside a copy":      {write(other, text), remove, write(handbook, text)},
 			"undeleted beside a draft":     {write(other, edited), remove, write(handbook, text)},
 			"another edition is undeleted": {write(other, text), remove, write(handbook, edited)},
 			"moved back":                   {move(handbook, other), move(other, handbook)},

@@ -79,7 +79,7 @@ func (x *departures) matchBackups(ctx context.Context, historyOf Dater) error {
 // findRestored marks the links by which moved files are back at their old ids.
 func (m *matcher) findRestored(ctx context.Context, historyOf Dater) error {
 	for _, l := range m.links {
-		if m.hasText(l.To) && wasMovedOutright(m.stored[l.To]) {
+		if m.hasText(l.To) && l.From == m.homeOf(l.To) {
 			history, err := historyOf(ctx, l.To)
 			if err != nil {
 				return err
@@ -211,10 +211,20 @@ func (m *matcher) wouldHaveBeenSeen(id string, history age.History) bool {
 	return !history.Since.IsZero() && !m.files[id].modified.Before(history.Since)
 }
 
+// homeOf returns where the file went that an arrival's id last had. One that was deleted beside a plain copy may have
+// been moved in two steps, which counts if it is back as it left.
+func (m *matcher) homeOf(id string) string {
+	to := m.stored[id].GetMovedTo()
+	if to != "" && !wasMovedOutright(m.stored[id]) && m.isUnchanged(id) && sketchOf(m.stored[to]) == m.files[id].sketch {
+		return m.lastName(to)
+	}
+	return m.lastName(id)
+}
+
 // undoesMove reports whether a file is back at an id from which it was moved, while a link's giver keeps it.
 // A later edition is not, and nor is a blank form.
 func (m *matcher) undoesMove(l *link, history age.History) bool {
-	if len(m.files[l.To].succeeds) > 0 || l.From != m.lastName(l.To) {
+	if len(m.files[l.To].succeeds) > 0 {
 		return false
 	}
 	kept := m.keptBy(l, m.has(l.To))

@@ -35,12 +35,15 @@ func (t *Tree) Changes(plan *Plan) map[string]*Changes {
 	}
 	gone := t.gone()
 	for _, f := range t.Files {
-		doc := t.stored[f.ID]
-		if doc == nil || !t.hasText(f.ID) {
+		if !t.hasText(f.ID) {
+			continue
+		}
+		doc, changes := t.stored[f.ID], of(f.ID) // a root's history begins with its first import
+		if doc == nil {
 			continue
 		}
 		file := age.File{Name: f.ID, Modified: f.Modified, Digest: versionDigest(f.ID, t.files[f.ID].sketch)}
-		changes, isKept := of(f.ID), !isVacant(doc) && sketchOf(doc) == t.files[f.ID].sketch
+		isKept := !isVacant(doc) && sketchOf(doc) == t.files[f.ID].sketch
 		if isKept {
 			changes.Kept = append(changes.Kept, file)
 		}
