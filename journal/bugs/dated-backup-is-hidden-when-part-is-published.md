@@ -4,4 +4,4 @@
 - **It showed** when legal copied a draft with its date, and moved a paragraph to an open page, both between two imports.
 - **Cause.** The copy is an old edition that has moved text, so it gets no reader that the text's new home lacks.
 - **Picket can't tell.** Swap the folders' names, and this is a secret that moves to legal while a dated backup stays in the open folder. Each folder has a reader that the other lacks. Texts, dates and records are the same, and `TestOldEditionsAreClosedAndNoOthers` needs that one closed.
-- **Open.** So it closes, and `picket lift` opens it. The script `dated-backup-is-hidden-when-part-is-published` shows it.
+- **Open.** So it closes, and `picket lift` of its parent row opens it. The script `dated-backup-is-hidden-when-part-is-published` shows it.
