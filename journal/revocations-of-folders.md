@@ -15,3 +15,15 @@ That closed the leak in either nightly order, and did more harm:
   [a hire](bugs/hire-in-two-nights-is-walled-from-moved-files.md), [a team's row that moved first](bugs/sync-before-import-walls-folders-own-team.md).
 
 The wrong guess was that a wall against a few costs less than withholding a file from all. Its random tests had three users and one file, and showed neither cost.
+
+## Chosen: withhold the new parent
+
+Each move in an import's plan reaches the store as a copy of restrictions. If the new place would undo a revocation on a folder that is left, the new id's parent
+is withheld and listed, as for text that was filed away. The store decides, so no revocation can come between the check and the write.
+It writes one slot and no new key, reads a folder's revocations once for a request, and adds no work to any grant or membership.
+A folder that moves whole is withheld once, and its own viewers keep it.
+
+A first version hid a public file when somebody deleted a copy of it from a revoked folder. So the plan marks a served file that gains no text (`unchanged`), and that stays.
+
+It costs a lift for each such move, and until then the file, or a merge's host, is closed to everybody. What happens after the move isn't judged:
+[the manual](../docs/permissions.md#a-load-owns-only-what-it-loaded) lists those cases.

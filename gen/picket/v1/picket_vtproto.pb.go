@@ -354,6 +354,18 @@ func (m *CopyRestrictions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unchanged {
+		i--
+		if m.Unchanged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ShiftedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShiftedVersion))
 		i--
@@ -3155,6 +3167,9 @@ func (m *CopyRestrictions) SizeVT() (n int) {
 	if m.ShiftedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShiftedVersion))
 	}
+	if m.Unchanged {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5132,6 +5147,26 @@ func (m *CopyRestrictions) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unchanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unchanged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

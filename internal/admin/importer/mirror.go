@@ -225,6 +225,7 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 		copies = append(copies, &picketv1.CopyRestrictions{
 			From: kind + c.From, To: kind + c.To, Placed: placed, Guessed: !c.Exact,
 			Vacated: c.Vacated, Refilled: !c.Vacated && c.From != c.To, FromVersion: c.RefilledAfter, Anew: l.takesBack(c),
+			Unchanged: kind == "doc:" && l.input.tree.Keeps(c.To),
 		})
 	}
 	for _, id := range plan.ReusedFolders {

@@ -66,6 +66,7 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		r.folder = nil // until the new id is in its folder, nobody can tell what it lacks there
 	}
 	changed = w.carry(r, c.To, source)
+	changed = w.withholdIfRevoked(c, r, source) || changed
 	return !w.protocol3 && isUser(c.From) && w.carryClearance(c.From, c.To) || changed
 }
 

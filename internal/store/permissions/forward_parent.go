@@ -154,6 +154,9 @@ func (w *writer) carryParent(original, before *slot, r restrictions, source stri
 		w.carryWallsOnly(original, after)
 	case link != mergedLink && (!before.closedToAll() || before.pin.Reopened):
 		w.carryWaiting(original, after, w.oldIDsFeeds(original))
+		if link == exactLink {
+			w.releaseIfBack(original, after)
+		}
 	}
 	return w.saveCarried(before, after, source)
 }

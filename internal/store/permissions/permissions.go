@@ -82,7 +82,8 @@ type writer struct {
 	heldMoves []heldMove
 	shed      map[string]bool
 	// groups caches the groups that a group is directly a member of.
-	groups map[string][]string
+	groups  map[string][]string
+	revoked revokedCache
 	// otherNames has, by user or group, the names whose walls reach it. It is nil until it is needed.
 	otherNames map[string][]string
 	// unknown are the names that a restriction found unseen. A grant in the request can vouch for the unproven.
