@@ -10,4 +10,4 @@
 
 **Test.** `TestALateCatchUpFollowsSplitsCopiesAndMerges`, in its rolled-over files.
 
-**Cost.** None. [catch-up-makes-folder-stale](catch-up-makes-folder-stale.md) has the same cause, and is still open.
+**Cost.** None. [catch-up-makes-folder-stale](catch-up-makes-folder-stale.md) had the same cause.

@@ -10,4 +10,4 @@
 - **Cost.** On a night when part of a feed shifts, an edited record in the rest may take its old id's restrictions. So may one whose number no sketch has sampled.
   Where records differ only in numbers, a retraction still goes along a repeated move to a record that is edited.
 - **Left.** If such records also get new figures in each numbered sentence on the night of a shift, a wall may stay behind, as it did before.
-- **Script.** `shift-of-long-numbered-records-sheds-wall` shows what is left.
+- **Script.** `shift-of-very-long-numbered-records-sheds-wall` shows what is left.
