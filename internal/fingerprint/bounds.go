@@ -154,7 +154,7 @@ var (
 	plainLastWord  = regexp.MustCompile(`(?:(?:^|[\s\pZ|])[^\s./@]*[\pL\pM\d][\pL\pM\d%\p{Pe}\p{Pf}"]|\p{Lo}\pM*)$`)
 	plainFirstWord = regexp.MustCompile(`^[\p{Ps}¿¡]?(?:\p{Lo}|\p{Lu}[\pL\pM'’-]*[,:;.!?]?(?:[\s\pZ]|$))`)
 	// Nor does it within a name, such as "St.Mary's" or "ASP.NET", or a sum such as "CHF 1200.-".
-	nameStart = regexp.MustCompile(`(?:^|[\s(])(?:St|Mt|Ph)$`)
+	nameStart = regexp.MustCompile(`(?:^|[\s(])(?:St|Mt|Ph|Mrs?|Ms|Dr|Prof)$`)
 	nameEnd   = regexp.MustCompile(`^(?:NET|COM|Ltd|LTD|Inc|KG)\b`)
 	wholeSum  = regexp.MustCompile(`(?:` + currencyCode + `|Fr\.|\p{Sc})\pZ?\d[\d'’,.]*$`)
 	// longLastWord is too long for most abbreviations, and raisedNumber is a footnote's mark.

@@ -113,6 +113,7 @@ func TestSignsWithinProseEndNothing(t *testing.T) {
 		"Note: the insurer will pay for the whole of the loss, as follows: half to Quillon.",
 		"The insurer relies on art.\u00a05 of its contract with Quillon.",
 		"The claims portal runs on ASP.NET and is kept by Quillon.",
+		"The insurer has agreed to pay Mr.Hollis the sum of 884213 pounds.",
 		"The claimant was treated at St.Mary's Hospital by Quillon.",
 		"The insurer has agreed to pay Nippon Co.Ltd the sum of 884213 pounds.",
 		"The premium is CHF 1200.- for a sum insured of 884213 francs.",
@@ -159,6 +160,18 @@ func TestASpacedRowMayHaveSmallLetters(t *testing.T) {
 	marks := Mark(texts("17, open, suspected of staging the fire, 2500"), nil)
 	assert.True(t, isHeld(marks, "17, closed, suspected of staging the fire, 2500"))
 	assert.False(t, isHeld(marks, "17, open, cleared of all blame, 2500"))
+}
+
+func TestAReadingWithOtherPunctuationCostsNoSecondSearch(t *testing.T) {
+	spent := func(sign string) int {
+		var rows []string
+		for i := range 40 {
+			rows = append(rows, strings.ReplaceAll(fmt.Sprintf("%d,Open,Quillon wrote note %d about the roof,Paid\n", i+1, i+1), ",", sign))
+		}
+		f := search([]mark{markPassage(strings.Join(rows[:8], ""), anywhere)}, texts(strings.Join(rows, "")), inText)
+		return newBudget(len(f.text)).left - f.left
+	}
+	assert.Less(t, spent(","), spent(" | ")*3/2)
 }
 
 func TestAQuantityIsNoClauseNumber(t *testing.T) {

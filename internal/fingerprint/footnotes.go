@@ -195,6 +195,9 @@ func withoutMarksWhere(text string, test func(word, rest string) bool) string {
 		for i < len(text) && strings.IndexByte(spaces, text[i]) < 0 {
 			i++
 		}
+		if !isDigit(lastRune(strings.TrimRight(text[start:i], `.,;:!?"'”’)`))) {
+			continue
+		}
 		word, isMarked := withoutMarkAfterSign(text[start:i], text[i:])
 		if !isMarked && !test(word, text[i:]) {
 			continue

@@ -3,6 +3,7 @@ package fingerprint
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"iter"
 	"regexp"
 	"slices"
@@ -342,6 +343,8 @@ type finder struct {
 	// keys has the openings of the keyed cells, and skeletons the lengths of those marks by their openings.
 	keys      map[int]bool
 	skeletons map[int][]int
+	// searched spares the budget the readings that differ only in their punctuation.
+	searched map[[sha256.Size]byte]bool
 	// hit is by chunk.
 	hit []bool
 }
@@ -358,7 +361,7 @@ func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
 		lengths: lengths,
 	}
 	f.budget, f.skippable = newBudget(len(f.text)), map[outline]bool{}
-	f.keys, f.skeletons = map[int]bool{}, map[int][]int{}
+	f.keys, f.skeletons, f.searched = map[int]bool{}, map[int][]int{}, map[[sha256.Size]byte]bool{}
 	for _, m := range marks {
 		f.wanted[m] = true
 		if m.kind() == keyedCell {
@@ -423,8 +426,11 @@ func (f *finder) findAll(marks []mark, chunks []*picketv1.Chunk) {
 	if len(chunks) == 0 {
 		return
 	}
-	f.findWhole()
-	f.findFootnoted()
+	if id := f.identity(); !f.searched[id] {
+		f.searched[id] = true
+		f.findWhole()
+		f.findFootnoted()
+	}
 	f.findSkeletons()
 	f.findUnfootnoted(chunks)
 	f.findBeforeDecimals(marks, chunks)
@@ -443,6 +449,18 @@ func (f *finder) findAll(marks []mark, chunks []*picketv1.Chunk) {
 	if !endsWithStop(strings.TrimSpace(chunks[len(chunks)-1].GetText())) {
 		f.findCutOff(marks, chunks)
 	}
+}
+
+// identity is a digest of all but where sentences end.
+func (f *folded) identity() [sha256.Size]byte {
+	all := slices.Clone(f.text)
+	for _, each := range f.gaps {
+		all = append(all, byte(each))
+	}
+	for _, end := range f.ends {
+		all = binary.BigEndian.AppendUint64(all, uint64(end))
+	}
+	return sha256.Sum256(all)
 }
 
 // try takes "excess 100" neither from "excess 1000" nor from "nonexcess 100". A longer
@@ -477,16 +495,19 @@ func (f *finder) findCutOff(marks []mark, chunks []*picketv1.Chunk) {
 			longestOfAll = max(longestOfAll, m.length())
 		}
 	}
-	for start := max(f.lastStop(chunks), len(f.text)-longestOfAll); start+openingSize <= len(f.text); start++ {
+	for start := f.lastStop(chunks, max(0, len(f.text)-longestOfAll)); start+openingSize <= len(f.text); start++ {
 		if f.gaps[start] >= inWord && start+longest[openingOf(f.text[start:start+openingSize])] > len(f.text) {
 			f.hitChunks(start, len(f.text))
 		}
 	}
 }
 
-// lastStop returns where the last finished sentence ends in the folded text.
-func (f *finder) lastStop(chunks []*picketv1.Chunk) int {
+// lastStop returns where the last finished sentence ends in the folded text, or else earliest.
+func (f *finder) lastStop(chunks []*picketv1.Chunk, earliest int) int {
 	for i, chunk := range slices.Backward(chunks) {
+		if f.ends[i] <= earliest {
+			break
+		}
 		plain, end, stop := withPlainBounds(chunk.GetText()), 0, 0
 		for text := range sentencesOf(plain) {
 			if end += len(text); endsWithStop(text) {
@@ -494,10 +515,10 @@ func (f *finder) lastStop(chunks []*picketv1.Chunk) int {
 			}
 		}
 		if stop > 0 {
-			return max(0, f.ends[i]-len(fold(plain[stop:])))
+			return max(earliest, f.ends[i]-len(fold(plain[stop:])))
 		}
 	}
-	return 0
+	return earliest
 }
 
 func (f *finder) hitChunks(start, end int) {
