@@ -18,3 +18,6 @@ func DirectoryLeaverKey(id string) []byte { return Directory.Key("d/" + id) }
 
 // DirectoryHolderKey holds the id of whoever has, or last had, a name that is written "type:id".
 func DirectoryHolderKey(name string) []byte { return Directory.Key("g/" + strings.ToLower(name)) }
+
+// DirectoryFormKey holds the directory's spelling of a user's name, unless that is its PlainForm in some case.
+func DirectoryFormKey(name string) []byte { return Directory.Key("u/" + PlainForm(name)) }

@@ -17,7 +17,7 @@ func AppendFolded(out, name []byte) []byte {
 	for _, c := range name {
 		switch {
 		case c >= utf8.RuneSelf:
-			return append(out[:start], strings.Map(dropBlank, cases.Fold().String(norm.NFKD.String(string(name))))...)
+			return append(out[:start], strings.Map(dropBlank, PlainForm(string(name)))...)
 		case 'A' <= c && c <= 'Z':
 			out = append(out, c-'A'+'a')
 		case dropBlank(rune(c)) >= 0:
@@ -26,6 +26,9 @@ func AppendFolded(out, name []byte) []byte {
 	}
 	return out
 }
+
+// PlainForm is equal for names that differ only in case or Unicode form.
+func PlainForm(name string) string { return cases.Fold().String(norm.NFKD.String(name)) }
 
 func dropBlank(r rune) rune {
 	if r <= ' ' || r >= utf8.RuneSelf && (unicode.IsSpace(r) || unicode.Is(unicode.Cf, r)) {

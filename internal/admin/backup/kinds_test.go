@@ -74,7 +74,7 @@ var kinds = []struct {
 	{"Pinned PinKey", token.Permissions, keys.PinKey(nil), fate{true, "copyPins"}},
 	{"Seen", token.Permissions, keys.Seen.Key("user:u"), asItIs},
 	{"Derived", token.Permissions, keys.Derived.Key(""), fate{true, "carryRenames, or the store"}},
-	{"Directory DirectoryRecordKey DirectoryLeaverKey DirectoryHolderKey", token.Permissions, keys.Directory.Key(""), fate{true, "directory"}},
+	{"Directory DirectoryRecordKey DirectoryLeaverKey DirectoryHolderKey DirectoryFormKey", token.Permissions, keys.Directory.Key(""), fate{true, "directory"}},
 	{"NotePrefix", token.Permissions, keys.NotePrefix, fate{true, "histories"}},
 	{"ExportKey", token.Permissions, keys.ExportKey("s"), fate{true, "none: it only orders the loads that are running"}},
 	{"RetractionTraceKey", token.Permissions, keys.RetractionTraceKey, fate{true, "none: the write that sets it deletes it"}},

@@ -215,7 +215,9 @@ func TestAUserWhoIsRenamedInCaseAloneStaysActive(t *testing.T) {
 
 func TestAUnicodeFormThatTurnsUpLaterIsASpelling(t *testing.T) {
 	const composed, decomposed = "ren\u00e9e", "rene\u0301e"
-	for name, spelling := range map[string]string{composed: decomposed, decomposed: "REN\u00c9E", "kim": "\uff4bim"} {
+	for name, spelling := range map[string]string{
+		composed: decomposed, decomposed: "REN\u00c9E", "kim": "\uff4bim", "\uff4cee": "lee", "strauß": "STRAUSS", "nguy\u00ea\u0303n": "nguy\u1ec5n",
+	} {
 		g := newRig(t)
 		user := "/Users/" + g.user(name)
 		g.set(user, "active", false)

@@ -161,6 +161,9 @@ func (s *step) namesHeldBy(r *record) ([]string, error) {
 // such a lookalike, nobody can tell whose the remaining names are, and it returns them as doubtful.
 func (s *step) linkSpellings(r *record, spellings []string) (doubtful []string, _ error) {
 	name := r.Names[0]
+	if !isSameButForCase(name, keys.PlainForm(name)) {
+		s.put(keys.DirectoryFormKey(name), name)
+	}
 	if r.Spelling != "" {
 		s.takeName(r.Spelling, false) // it was linked as an old name is
 		spellings, r.Spelling = append(spellings, r.Spelling), ""

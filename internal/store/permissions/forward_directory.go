@@ -2,10 +2,9 @@ package permissions
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"slices"
-
-	"golang.org/x/text/unicode/norm"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
@@ -65,10 +64,9 @@ func (w *writer) findSpelling(name string) (changed bool) {
 	}
 	put(&w.links.looked, name, true)
 	names := w.directoryNames(name)
-	for _, form := range []norm.Form{norm.NFKC, norm.NFKD} {
-		if other := form.String(name); len(names) == 0 && other != name {
-			names = w.directoryNames(other)
-		}
+	if len(names) == 0 {
+		other, _ := w.get(keys.DirectoryFormKey(name))
+		names = w.directoryNames(cmp.Or(string(other), keys.PlainForm(name)))
 	}
 	return len(names) > 0 && names[0] != name && len(w.spellings(name)) == 0 && w.linkSpelling(name, names[0])
 }
