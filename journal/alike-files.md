@@ -25,13 +25,19 @@ Now it takes another party's name, or a distant place in a series (`tree/alike_p
 Without such evidence no link is taken back, and a file that comes as an alike one goes gets that one's restrictions.
 Any other word in the path was tried as evidence, and leaked for `clark/msa` moved to `legal/msa`. So the text must bear the name out.
 
+## One goes and one comes
+
+The oldest draft that takes the newest date looks just like the oldest report making way for the newest. Picket can't tell, so it closes (`takesPlace`),
+unless a reference or the text shows another party, three or more such files come, or three of more than 16 go.
+In 700 seeded histories this closed 12 more of 490 true descendants, and 2 more of 210 other letters.
+
 ## What is left
 
 - Two letters don't show what is the form's, so each passes for a copy of the other.
 - Fewer than 16 letters in one folder that differ in only two sentences pass for drafts.
-- A draft whose particulars all change passes for another letter if its path looks like one's: the oldest of a dated series takes the newest date,
-  or `offer-ann` becomes `offer-bob` among 16 such, or as a copy.
-- A new letter that differs only in figures takes the restrictions of one that is deleted, unless their series or 16 named files tell them apart.
+- A draft whose particulars all change passes for another letter if its path looks like one's, and it is a copy, comes a night after the old one went,
+  or comes with two more. So may a renamed one in which over a third of the sentences change.
+- A new letter that differs only in figures takes the restrictions of one that is deleted, unless a reference tells them apart, or several go or come at once.
 - The words for a file's stage (`draft`, `signed`) and the months are English. Others pass for names.
 - A date that only a deleted letter and a new one have is a sentence that has moved.
 - Of two identical files, one is edited and moved to a folder that is imported later. That may look like a move to its twin, and a copy.

@@ -132,3 +132,48 @@ func TestANamesakesLetterIsServed(t *testing.T) {
 	h.load("share")
 	require.False(t, h.isRestricted("share/refusal-olga-smith.md"))
 }
+
+func TestADraftKeepsItsRestrictionsAsItTakesTheNewestPlace(t *testing.T) {
+	for seed, layout := range []struct{ from, to string }{
+		{"deal/2026-03-#/offer.md", "deal/2026-03-#/offer.md"},
+		{"deal/offer-2026-03-#.md", "deal/offer-2026-04-01.md"},
+		{"deal/offer-#.md", "deal/offer-#.md"},
+		{"deal/offer-#.md", "deal/signed/offer-#.md"},
+		{"deal/offer-2026030#.md", "deal/offer-20260401.md"},
+	} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 6))
+			h := newFiguresHistory(t, random, 9, 3, func(i int) (string, string) { return filled("share/"+layout.from, i), "" })
+			from, to := filled("share/"+layout.from, 1), filled("share/"+layout.to, h.files+1)
+			h.restrict(from)
+			h.remove(from)
+			h.fill(to, "", 99)
+			h.load("share")
+			require.True(t, h.isRestricted(to), "the draft is served")
+		})
+	}
+}
+
+func TestLettersWithRandomNamesAreServedAsOldOnesGo(t *testing.T) {
+	name := func(i int) string {
+		if i == 1 {
+			return "share/out/73019462.md" // a hex number may have no letter
+		}
+		return fmt.Sprintf("share/out/%x.md", uint32(i)*2654435761)
+	}
+	h := &figuresHistory{alikeHistory{site: newSite(t), restriction: "wall"}, 40, 10, 3}
+	for i := 1; i <= h.files; i++ {
+		h.fill(name(i), "", i)
+	}
+	h.load("share")
+	for i := 1; i <= 4; i++ {
+		h.restrict(name(i))
+		h.remove(name(i))
+		h.fill(name(h.files+i), "", h.files+i)
+	}
+	h.load("share")
+	for i := 1; i <= 4; i++ {
+		require.False(t, h.isRestricted(name(h.files+i)), "new letter %d is closed", i)
+	}
+}

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"maps"
+	"math/bits"
 	"path"
 	"slices"
 	"strings"
@@ -30,22 +31,28 @@ type crowd struct {
 	holders map[uint32][]string
 	// neighbours has a few more in each of those documents' folders.
 	neighbours map[string]map[uint32][]string
+	table      *holderTable
 	// The rest is what isForAnother has worked out.
-	labels  map[string]*label
-	names   map[string]map[string]bool
-	parties map[string]parties
-	latest  map[string][]string
-	fellows map[string]int
+	labels             map[string]*label
+	names              map[string]map[string]bool
+	parties            map[string]parties
+	latest             map[string][]string
+	fellows, newcomers map[string]int
+	// isMoved has the files that are known to be a document with its text unchanged.
+	isMoved map[string]bool
 }
 
 func (m *matcher) newCrowd(ids []string) crowd {
 	x := crowd{
-		matcher: m, holders: map[uint32][]string{}, neighbours: map[string]map[uint32][]string{},
+		matcher: m, table: &holderTable{}, holders: map[uint32][]string{}, neighbours: map[string]map[uint32][]string{},
 		labels: map[string]*label{}, names: map[string]map[string]bool{}, parties: map[string]parties{}, latest: map[string][]string{},
-		fellows: map[string]int{},
+		fellows: map[string]int{}, newcomers: map[string]int{}, isMoved: map[string]bool{},
 	}
 	if len(ids) == 0 {
 		return x
+	}
+	for _, l := range m.links {
+		x.isMoved[l.To] = x.isMoved[l.To] || m.isExact(l)
 	}
 	for _, id := range ids {
 		x.neighbours[path.Dir(id)] = map[uint32][]string{}
@@ -121,26 +128,33 @@ func (x crowd) compare(move Move) *comparison {
 	c := &comparison{Move: move, old: x.known(move.From)}
 	c.shared = c.old.Among(has)
 	c.added = len(has) - len(c.shared)
-	seen := map[string]bool{move.From: true, move.To: true}
-	near := x.neighbours[path.Dir(move.From)]
-	for _, hash := range c.shared {
-		for _, id := range slices.Concat(x.holders[hash], near[hash]) {
-			if seen[id] {
+	t, shared := x.tableOf(move.From, c.old), maskOf(c.old, has)
+	seen, lacking := make([]bool, len(t.ids)), make([]int, len(c.old))
+	for i, rows := range t.holders {
+		if shared[i/64]>>(i%64)&1 == 0 {
+			continue
+		}
+		for _, row := range rows {
+			if seen[row] || t.ids[row] == move.To {
 				continue
 			}
-			seen[id] = true
-			n := x.had(id).all.Count(c.shared)
+			seen[row] = true
+			n := len(c.shared)
+			for w, word := range t.lacks[row] {
+				n -= bits.OnesCount64(word & shared[w])
+			}
 			if 2*n > len(c.shared) {
-				c.peers = append(c.peers, id)
+				c.peers = append(c.peers, t.ids[row])
+				tally(lacking, t.lacks[row])
 			}
 			if n == len(c.shared) {
-				c.rivals = append(c.rivals, id)
+				c.rivals = append(c.rivals, t.ids[row])
 			}
 		}
 	}
 	var particulars, unique fingerprint.Passages
-	for i, n := range x.tally(c.old, c.peers) {
-		hash := c.old[i]
+	for i, hash := range c.old {
+		n := len(c.peers) - lacking[i]
 		if 2*n <= len(c.peers) {
 			particulars = append(particulars, hash)
 		}
@@ -152,21 +166,64 @@ func (x crowd) compare(move Move) *comparison {
 	return c
 }
 
-// tally counts, for each of some sentences, the documents that have it.
-func (x crowd) tally(sentences fingerprint.Passages, ids []string) []int {
-	counts := make([]int, len(sentences))
-	for _, id := range ids {
-		rest := x.had(id).all
-		for i, hash := range sentences {
-			for len(rest) > 0 && rest[0] < hash {
-				rest = rest[1:]
+// A holderTable has a row for each of the other holders of one document's sentences.
+type holderTable struct {
+	of  string
+	ids []string
+	// lacks has, by row, a bit for each sentence that it hasn't.
+	lacks [][]uint64
+	// holders has the rows, by sentence.
+	holders [][]int
+}
+
+// tableOf keeps the last table, since a document is compared with its takers in turn.
+func (x crowd) tableOf(from string, old fingerprint.Passages) *holderTable {
+	t := x.table
+	if t.of == from {
+		return t
+	}
+	*t = holderTable{of: from, holders: make([][]int, len(old))}
+	rows, near, all := map[string]int{}, x.neighbours[path.Dir(from)], maskOf(old, old)
+	for i, hash := range old {
+		for _, id := range slices.Concat(x.holders[hash], near[hash]) {
+			if id == from {
+				continue
 			}
-			if len(rest) > 0 && rest[0] == hash {
-				counts[i]++
+			if _, isKnown := rows[id]; !isKnown {
+				lacks := maskOf(old, x.had(id).all)
+				for w := range lacks {
+					lacks[w] ^= all[w]
+				}
+				rows[id] = len(t.ids)
+				t.ids, t.lacks = append(t.ids, id), append(t.lacks, lacks)
 			}
+			t.holders[i] = append(t.holders[i], rows[id])
 		}
 	}
-	return counts
+	return t
+}
+
+// maskOf has a bit for each of some sentences that is among others.
+func maskOf(sentences, others fingerprint.Passages) []uint64 {
+	mask := make([]uint64, (len(sentences)+63)/64)
+	for i, hash := range sentences {
+		for len(others) > 0 && others[0] < hash {
+			others = others[1:]
+		}
+		if len(others) > 0 && others[0] == hash {
+			mask[i/64] |= 1 << (i % 64)
+		}
+	}
+	return mask
+}
+
+// tally adds one to the count of each bit that is set.
+func tally(counts []int, mask []uint64) {
+	for w, word := range mask {
+		for ; word != 0; word &= word - 1 {
+			counts[64*w+bits.TrailingZeros64(word)]++
+		}
+	}
 }
 
 func countOf[T any](items []T, counts func(T) bool) (n int) {
@@ -217,7 +274,7 @@ func (x crowd) kinshipByPlace(c *comparison, justLost bool) kinship {
 	peersIn := func(folder string) int {
 		return countOf(c.peers, func(id string) bool { return path.Dir(id) == folder })
 	}
-	isSeries := 2*countOf(c.peers, func(id string) bool { return unnumbered(id) == unnumbered(c.From) }) > len(c.peers)
+	isSeries := 2*countOf(c.peers, func(id string) bool { return x.labelOf(id).series == x.labelOf(c.From).series }) > len(c.peers)
 	endsSeries := isSeries && unnumbered(c.To) != unnumbered(c.From) && // as from offer-v3 to offer-final
 		(!c.isCrowded() || sharesWord(c.Move))
 	changes := min(c.particulars-c.kept, c.added)
@@ -274,7 +331,7 @@ func (x crowd) keepsOwnName(c *comparison) bool {
 
 // keepsOwnWords reports whether the file has most of the sampled pairs of words that only the document has. They outlast an edit of their sentence.
 func (x crowd) keepsOwnWords(c *comparison) bool {
-	if !x.hasText(c.To) {
+	if !x.hasText(c.To) || c.isRefilled() {
 		return false
 	}
 	peers := make([][]uint32, len(c.peers))
@@ -282,7 +339,7 @@ func (x crowd) keepsOwnWords(c *comparison) bool {
 		peers[i] = sketchOf(x.stored[id]).Pairs()
 	}
 	own, kept := ownAndKept(sketchOf(x.stored[c.From]).Pairs(), peers, x.files[c.To].sketch.Pairs())
-	return !c.isRefilled() && 2*kept > own
+	return 2*kept > own
 }
 
 // ownAndKept counts the items that no peer has, and those of them that the taker has.

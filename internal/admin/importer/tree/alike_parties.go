@@ -17,6 +17,7 @@ import (
 var (
 	labelWord    = regexp.MustCompile(`[\pL\pM]+|[0-9]+`)
 	randomID     = regexp.MustCompile(`[0-9a-f]{7,}`)
+	compactDate  = regexp.MustCompile(`^20[0-9]{2}[01][0-9][0-3][0-9]$`)
 	versionWords = strings.Fields("v ver version r rev revision draft copy round")
 	// stageWords tell how far a file has come, and not whose it is.
 	stageWords = strings.Fields(`drafts final signed unsigned executed agreed approved sent revised amended updated edited
@@ -35,6 +36,9 @@ func mayBeName(word string) bool {
 	return len(word) > 1 && !unicode.IsDigit(rune(word[0])) && monthOf(word) == 0 && !isStage(word)
 }
 
+// isRandom reports whether a file's name may have a random id, even one that happens to have few letters or none.
+func isRandom(id string) bool { return randomID.MatchString(loose(stem(id))) }
+
 func isStage(word string) bool {
 	return slices.Contains(versionWords, word) || slices.Contains(stageWords, word)
 }
@@ -47,6 +51,8 @@ type label struct {
 	numbers []int
 	// places is two readings of its place in a series, since a date may begin with the day or the month.
 	places [2][]int
+	// series is the same for files whose names differ only in numbers.
+	series string
 }
 
 func (x crowd) labelOf(id string) *label {
@@ -54,7 +60,7 @@ func (x crowd) labelOf(id string) *label {
 		return l
 	}
 	_, below, _ := strings.Cut(strings.TrimSuffix(id, path.Ext(id)), "/")
-	l, previous, beforeYear := &label{words: wordsOf(below)}, "", 0
+	l, previous, beforeYear := &label{words: wordsOf(below), series: unnumbered(id)}, "", 0
 	below = randomID.ReplaceAllStringFunc(loose(below), func(word string) string {
 		if len(labelWord.FindAllString(word, -1)) < 3 { // as in invoice1007
 			return word
@@ -141,12 +147,41 @@ func (x crowd) contrastOf(c *comparison) (d contrast) {
 func (x crowd) isForAnother(c *comparison, justLost bool) bool {
 	d, mayBeRename := x.contrastOf(c), justLost && !x.isUnchanged(c.To)
 	switch {
+	case mayBeRename && x.takesPlace(c, d):
+		return false
 	case d.isSerial && !mayBeRename, d.otherNumber && x.areFarApart(c, d.isSerial):
 		return true
 	case !d.otherName && !d.otherNumber && (!c.isCrowded() || d.sharesOwn || sharesWord(c.Move)):
 		return false
 	}
 	return x.namesAnother(c, d, mayBeRename)
+}
+
+// takesPlace reports whether a file comes to a document's folder as that goes, and neither a reference nor its text shows another party.
+// Folders that differ only in a date or stage count as one.
+func (x crowd) takesPlace(c *comparison, d contrast) bool {
+	otherReference := d.otherReference && !compactDate.MatchString(strings.Join(x.labelOf(c.To).references, " "))
+	if !x.gone[c.From] || x.wasGone(c.From) || otherReference || c.isCrowded() && x.goesWithOthers(c.From) ||
+		!slices.Equal(x.labelOf(path.Dir(c.From)+"/").names, x.labelOf(path.Dir(c.To)+"/").names) || x.areManyNew(c.From) {
+		return false
+	}
+	text := x.partiesOf(c)
+	return len(text.own) == 0 && !x.labelOf(c.To).hasNameIn(text.all, x.labelOf(c.From))
+}
+
+// areManyNew reports whether more files like a document come than it can have turned into.
+func (x crowd) areManyNew(from string) bool {
+	n, isKnown := x.newcomers[from]
+	for id, f := range x.files {
+		if isKnown || n > fewestPeers {
+			break
+		}
+		if x.stored[id] == nil && areMostlySame(f.passages, x.had(from).all) && !x.isMoved[id] {
+			n++
+		}
+	}
+	x.newcomers[from] = n
+	return n > fewestPeers
 }
 
 // namesAnother weighs a difference of paths against the file's text.
@@ -156,6 +191,9 @@ func (x crowd) namesAnother(c *comparison, d contrast, mayBeRename bool) bool {
 	case from.hasNameIn(text.own, to):
 		return false
 	case c.isCrowded() && !d.sharesOwn && (d.otherName || d.otherNumber && d.otherReference) && x.goesWithOthers(c.From):
+		return true
+	case c.isCrowded() && !d.sharesOwn && !d.otherNumber && !sharesWord(c.Move) && path.Dir(c.From) == path.Dir(c.To) &&
+		isRandom(c.From) && isRandom(c.To) && x.areManyNew(c.From):
 		return true
 	case !d.otherName:
 		return len(text.own) > 0 && (d.isSerial || text.peersDiffer)
