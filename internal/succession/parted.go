@@ -35,8 +35,7 @@ func (l *Load) HasParted(from, to string) bool {
 // IsOver reports whether two ids have parted, and the new one takes neither the old one's next text nor one that can't be read.
 func (l *Load) IsOver(from, to string) bool {
 	old, taker := l.changes[from], l.changes[to]
-	mayTake := old.IsUnread && !taker.After.is(taker.Before) && !l.OnlyUpdates(from, to) &&
-		(taker.isReplaced() && !l.Stays(from, to) || len(taker.After.Passages) > len(taker.Before.Passages))
+	mayTake := old.IsUnread && !taker.After.is(taker.Before) && (taker.isReplaced() || len(taker.After.Passages) > len(taker.Before.Passages))
 	return l.HasParted(from, to) && !mayTake && !l.TakesNext(from, to)
 }
 

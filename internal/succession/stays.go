@@ -41,9 +41,8 @@ func appendProse(words []byte, text string) []byte {
 }
 
 // Stays reports whether two ids have parted, and the texts show that the new one keeps its document and gains none of the other.
-// It can't rule out that the new id adds some text that the old one had and that can't be read.
 func (l *Load) Stays(from, to string) bool {
-	if !l.HasParted(from, to) {
+	if !l.HasParted(from, to) || l.mayGainWithheld(from, to) {
 		return false
 	}
 	old, taker := l.changes[from], l.changes[to]
@@ -60,9 +59,6 @@ func (l *Load) Stays(from, to string) bool {
 	if len(old.After.Digest) == 0 || taker.IsUnread || taker.ComesCloserTo(old.Before) || taker.ComesCloserTo(old.After) {
 		return false
 	}
-	if old.IsUnread && len(old.Before.Passages) == 0 && !l.census().isTelling { // the numbers that stay may be the ids'
-		return false
-	}
 	// One id may keep a trace by chance, so its neighbours must agree.
 	witnesses := min(1, l.traces(to, taker.After, old.After)) + min(1, l.traces(from, old.After, taker.After))
 	if witnesses == 0 || l.seemsToShift(from, to) {
@@ -75,6 +71,13 @@ func (l *Load) Stays(from, to string) bool {
 		}
 	}
 	return witnesses >= 2+l.moves(from, to)
+}
+
+// mayGainWithheld reports whether a document changes beside an old id whose text is retracted or expired. Whatever it keeps may
+// belong to its id, and its new figures may be that text's.
+func (l *Load) mayGainWithheld(from, to string) bool {
+	old, taker := l.changes[from], l.changes[to]
+	return (old.IsUnread || old.IsExpired) && !taker.After.is(taker.Before)
 }
 
 // Though nothing shifts, a record may get the figure that its neighbour had: one in byChance, and mostByChance in a load.
@@ -127,7 +130,7 @@ func (l *Load) keepsProse(from, to string) bool {
 	keeps := func(id string) bool { return l.getsProse(id, id) }
 	old := l.changes[from]
 	// The words may belong to the ids, like ranks, while only numbers tell the records apart.
-	if !keeps(to) || len(old.Before.ProseDigest) == 0 || l.getsProse(from, to) || l.seemsToShift(from, to) {
+	if !keeps(to) || len(old.Before.ProseDigest) == 0 || l.mayGainWithheld(from, to) || l.getsProse(from, to) || l.seemsToShift(from, to) {
 		return false
 	}
 	if len(old.After.Digest) == 0 {

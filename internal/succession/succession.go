@@ -55,6 +55,8 @@ type Change struct {
 	Namings map[string]Naming
 	// FirstID is the stored document's, if that has ever moved.
 	FirstID string
+	// IsExpired says that the stored text is no longer served, though it may be read.
+	IsExpired bool
 	// Leftover is the stored document's.
 	Leftover Leftover
 }

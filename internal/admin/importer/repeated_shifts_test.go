@@ -73,7 +73,8 @@ var claimEndings = []string{
 	" NAME reported a burst pipe in the cellar of the house. The clerk who is on duty today is NIGHT.",
 }
 
-// The twin is the list of names: a night without a newcomer changes no restriction, and one with a newcomer moves each on.
+// The twin is the list of names: a night without a newcomer changes no restriction but next to a closed record,
+// and one with a newcomer moves each on.
 func TestARepeatedShiftMovesNothingAndALaterOneMovesAll(t *testing.T) {
 	for seed := range 32 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -89,22 +90,22 @@ func TestARepeatedShiftMovesNothingAndALaterOneMovesAll(t *testing.T) {
 				f.omitted, way = f.names[closed], 0
 			}
 			f.closeSomehow(way, fmt.Sprint(closed))
-			// Retracted text can't be compared once its words change. That costs a wall at its id, or one record if the feed omits it.
+			// An edit next to a closed record may be its text with other figures. That costs one record a night.
 			mayClose, isReworded := []int{closed}, strings.Contains(f.ending, "NIGHT")
-			if isReworded && f.omitted != "" {
-				mayClose = append(mayClose, closed+1)
-			}
-			wallRows := func() []string {
-				return slices.DeleteFunc(f.wallRows(), func(row string) bool {
-					return isReworded && strings.HasPrefix(row, fmt.Sprintf("doc:%d,", closed))
+			ofOthers := func(rows []string) []string {
+				return slices.DeleteFunc(slices.Clone(rows), func(row string) bool {
+					return slices.ContainsFunc(mayClose, func(id int) bool {
+						return (isReworded || id != closed) && strings.HasPrefix(row, fmt.Sprintf("doc:%d,", id))
+					})
 				})
 			}
-			walls := wallRows()
+			walls := f.wallRows()
 			for n := range 5 {
 				f.night(0, importer.Options{})
+				mayClose = append(mayClose, closed+n+1)
 				require.Subset(t, mayClose, f.closed(), "night %d", n)
 				require.True(t, way == 3 || slices.Contains(f.closed(), closed), "night %d", n)
-				require.ElementsMatch(t, walls, wallRows(), "night %d, closed %d", n, closed)
+				require.ElementsMatch(t, ofOthers(walls), ofOthers(f.wallRows()), "night %d, closed %d", n, closed)
 			}
 			f.omitted = ""
 			for shift := 1; shift <= 2; shift++ {
@@ -247,6 +248,41 @@ func TestRestrictionsFollowOneNumberedRecordWithNewFigures(t *testing.T) {
 		night(claims, true)
 		isWalled := slices.Contains(f.wallRows(), fmt.Sprintf("doc:%d,blocked,user:ben", closed+1))
 		require.True(t, isWalled || slices.Contains(f.closed(), closed+1), "seed %d", seed)
+	}
+}
+
+// Each id keeps a clerk, and maybe a number. A closed claim moves on with a new reserve, while the others stay or leave.
+func TestNothingThatStaysAtAnIDLetsAClosedRecordIn(t *testing.T) {
+	for seed := range 24 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := claimsFeed{site: newSite(t), r: rand.New(rand.NewPCG(uint64(seed), 10))}
+			for i := range 12 {
+				f.names = append(f.names, f.word()+[]string{"", fmt.Sprint(" on extension ", 2000+i)}[seed/2%2])
+			}
+			claims := f.r.Perm(12)
+			night := func(claims []int, isLater bool) {
+				var texts []string
+				for i, claim := range claims {
+					texts = append(texts, fmt.Sprintf("Claim C%d has a reserve of %d euros. This place is handled by clerk %s.",
+						4000+claim, f.r.IntN(100_000), f.names[i]))
+				}
+				f.loadQueue(texts, isLater)
+			}
+			night(claims[1:], false)
+			night(claims, true)
+			f.closeSomehow(seed%2, "4")
+			for at, moved := 5, claims[4]; at < 7; at++ {
+				for i := range claims {
+					if i == at-1 || seed/4%2 == 1 {
+						claims[i] = 100*at + i
+					}
+				}
+				claims[at] = moved
+				night(claims, true)
+				require.Contains(t, f.closed(), at)
+			}
+		})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -156,6 +157,7 @@ func (s Service) readTexts(ctx context.Context, docs map[string]*picketv1.Docume
 					}
 					change.Before, change.IsUnread = succession.TextOf(old), err != nil || len(v.RetractedChunks) > 0
 				}
+				change.IsExpired = v.Expires != nil && v.GetExpires() <= time.Now().UnixMicro()
 				change.Leftover = succession.Leftover{Giver: v.ReplacedBy, Passages: v.KeptPassages}
 				change.Before.ProseDigest = v.ProseDigest // as the importer has it
 				if change.Before.Digest = v.Digest; change.IsUnread {
