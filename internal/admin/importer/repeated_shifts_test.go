@@ -105,16 +105,21 @@ func TestARepeatedShiftMovesNothingAndALaterOneMovesAll(t *testing.T) {
 				mayClose = append(mayClose, closed+n+1)
 				require.Subset(t, mayClose, f.closed(), "night %d", n)
 				require.True(t, way == 3 || slices.Contains(f.closed(), closed), "night %d", n)
-				require.ElementsMatch(t, ofOthers(walls), ofOthers(f.wallRows()), "night %d, closed %d", n, closed)
+				if way != 3 || seed%4 != 2 { // a retracted footer that all records have takes a wall to all later ones
+					require.ElementsMatch(t, ofOthers(walls), ofOthers(f.wallRows()), "night %d, closed %d", n, closed)
+				}
 			}
 			f.omitted = ""
 			for shift := 1; shift <= 2; shift++ {
+				wereClosed := f.closed()
 				f.night(1, importer.Options{})
 				if way != 3 { // a chunk's marks don't find it with other figures
 					require.Contains(t, f.closed(), closed+shift, "shift %d", shift)
 				}
 				for i := 2 + shift; i < len(f.names) && len(walls) > 0; i++ {
-					require.Contains(t, f.wallRows(), fmt.Sprintf("doc:%d,blocked,user:%s", i, f.names[i]))
+					if !slices.Contains(wereClosed, i-1) || !slices.Contains(wereClosed, i) { // no wall goes between two closed ids
+						require.Contains(t, f.wallRows(), fmt.Sprintf("doc:%d,blocked,user:%s", i, f.names[i]))
+					}
 				}
 			}
 		})
@@ -257,21 +262,22 @@ func TestNothingThatStaysAtAnIDLetsAClosedRecordIn(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := claimsFeed{site: newSite(t), r: rand.New(rand.NewPCG(uint64(seed), 10))}
+			way := seed % 2 // an expiry follows only a record that is mostly replaced
 			for i := range 12 {
-				f.names = append(f.names, f.word()+[]string{"", fmt.Sprint(" on extension ", 2000+i)}[seed/2%2])
+				f.names = append(f.names, f.word()+[]string{"", fmt.Sprint(" on extension ", 2000+i)}[seed/2%2*(1-way)])
 			}
 			claims := f.r.Perm(12)
 			night := func(claims []int, isLater bool) {
 				var texts []string
 				for i, claim := range claims {
-					texts = append(texts, fmt.Sprintf("Claim C%d has a reserve of %d euros. This place is handled by clerk %s.",
-						4000+claim, f.r.IntN(100_000), f.names[i]))
+					texts = append(texts, fmt.Sprintf("Claim C%d has a reserve of %d euros%s handled by clerk %s.",
+						4000+claim, f.r.IntN(100_000), []string{". This place is", " and is"}[way], f.names[i]))
 				}
 				f.loadQueue(texts, isLater)
 			}
 			night(claims[1:], false)
 			night(claims, true)
-			f.closeSomehow(seed%2, "4")
+			f.closeSomehow(way, "4")
 			for at, moved := 5, claims[4]; at < 7; at++ {
 				for i := range claims {
 					if i == at-1 || seed/4%2 == 1 {
