@@ -9,3 +9,6 @@
 - **Test.** `TestNothingThatStaysAtAnIDLetsAClosedRecordIn`.
 - **Cost.** A repeated shift [spreads a retraction](repeated-shift-spreads-retraction-night-by-night.md), or a past expiry, to one edited record a night.
 - **Left.** Walls, and expiries that are still to come, aren't covered.
+  No wall goes between two retracted ids, so reinstating them can serve a walled record. The spread makes such pairs from one retraction.
+  Having the importer take those moves for fresh changed nothing.
+- **Script.** `wall-stays-behind-between-retracted-ids` shows that.
