@@ -52,6 +52,19 @@ func TestTheUpgradeJoinsTheNamesThatTheLastReleaseStored(t *testing.T) {
 	require.False(t, g.isSuspended("jsmith") || g.isSuspended("Kim"))
 }
 
+func TestALeaverOfTheLastReleaseIsSuspendedUnderADecomposedName(t *testing.T) {
+	const composed, decomposed = "ren\u00e9e", "rene\u0301e"
+	g := newRig(t)
+	g.store.Protocol = 3
+	g.storeRecord(`{"names": ["user:`+composed+`"]}`, "user:"+composed)
+	s := &step{}
+	s.suspend("user:" + composed)
+	require.NoError(t, g.Write(t.Context(), s.changes, nil))
+	g.store.Protocol = wire.Protocol
+	g.write("hr", "doc:a,viewer,user:"+decomposed)
+	require.True(t, g.isSuspended(decomposed))
+}
+
 func TestTheUpgradeOfManyNamesTakesBoundedSteps(t *testing.T) {
 	const users, walls, mostKeysAStep = 200, 40, 20_000
 	g := newRig(t)

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"slices"
 
+	"golang.org/x/text/unicode/norm"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
 )
@@ -67,6 +69,9 @@ func (w *writer) findSpelling(name string) (changed bool) {
 	if len(names) == 0 {
 		other, _ := w.get(keys.DirectoryFormKey(name))
 		names = w.directoryNames(cmp.Or(string(other), keys.PlainForm(name)))
+	}
+	if composed := norm.NFKC.String(name); len(names) == 0 && composed != name { // release 0.1.2 stored no forms
+		names = w.directoryNames(composed)
 	}
 	return len(names) > 0 && names[0] != name && len(w.spellings(name)) == 0 && w.linkSpelling(name, names[0])
 }
