@@ -3,6 +3,7 @@ package importer_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
@@ -127,5 +128,21 @@ func TestAnHonestExportRehiresWithoutAnOperator(t *testing.T) {
 		require.NoError(t, w.loadExport("sync", "c", without))
 		require.NoError(t, w.loadExport("sync", "d", with))
 		require.True(t, w.has(bensRow), "seed %d", seed)
+	}
+}
+
+func TestAnImportedFileThatIsCutToItsHeaderEndsNoPin(t *testing.T) {
+	staff, board := numbered(200, "group:staff,member,user:s%d"), numbered(6, "group:board,member,user:b%d")
+	for empty, isCut := range map[string]bool{"board1.csv": true, "board2.csv": true, "holds.csv": false} {
+		w := newWorld(t)
+		require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff[2:]...)))
+		require.NoError(t, w.run("import", noDate, w.named("board1.csv", 0, board...)))
+		w.byHand("-" + board[3])
+		header := w.named(empty, 0)
+		require.NoError(t, os.WriteFile(header, []byte("object,relation,subject\n"), 0o600))
+		require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff[1:]...), header))
+		whole := w.named("board3.csv", 0, append(list("group:board,member,user:new"), board...)...)
+		require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff...), whole))
+		require.Equal(t, !isCut, w.has(board[3]), empty)
 	}
 }

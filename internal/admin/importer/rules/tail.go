@@ -132,9 +132,12 @@ func (s *Set) ownEnds() map[string][]Rule {
 
 // hasFileOf reports whether a tail's file may be among the set's, and wasn't left out of the command. Names may have dates.
 func (s *Set) hasFileOf(t Tail, filesBefore int) bool {
+	return len(s.ends) >= filesBefore || slices.ContainsFunc(s.ends, t.isNamedLike)
+}
+
+func (t Tail) isNamedLike(end fileEnd) bool {
 	undated := func(name string) string { return strings.Join(strings.FieldsFunc(name, unicode.IsDigit), "") }
-	return len(s.ends) >= filesBefore ||
-		slices.ContainsFunc(s.ends, func(end fileEnd) bool { return undated(filepath.Base(end.file)) == undated(t.File) })
+	return undated(filepath.Base(end.file)) == undated(t.File)
 }
 
 // LostEnd returns an error if a wanted file lacks more of the last rows that it had than one night explains.

@@ -55,13 +55,20 @@ func (n Note) sharesOfImports(wanted *Set) []float64 {
 }
 
 // latestEnds returns the ends that a sync should have: the last one's, and those of the imports since that it has rows of.
-// A first sync that has rows of none may have lost any of them.
+// A first sync that has rows of none may have lost any of them. A file without rows is known by its name.
 func (n Note) latestEnds(wanted *Set, now time.Time) []Tail {
 	ends, shares := witnesses(n.Last), n.sharesOfImports(wanted)
 	isLikeNone := len(ends) == 0 && !slices.ContainsFunc(shares, func(share float64) bool { return share > 0 })
 	for i, share := range shares {
-		if e := n.Imported[i]; (share > 0 || isLikeNone) && (e.Replaced.IsZero() || now.Sub(e.Replaced) < age.Memory) {
-			ends = append(ends, e.Tails...)
+		e := n.Imported[i]
+		if !e.Replaced.IsZero() && now.Sub(e.Replaced) >= age.Memory {
+			continue
+		}
+		for _, t := range e.Tails {
+			isEmptied := func(end fileEnd) bool { return len(end.tail) == 0 && t.isNamedLike(end) }
+			if share > 0 || isLikeNone || slices.ContainsFunc(wanted.ends, isEmptied) {
+				ends = append(ends, t)
+			}
 		}
 	}
 	return ends
