@@ -7,7 +7,7 @@ import (
 )
 
 // A sum may run on from its currency's code, as in GBP1,250, and a time from its date, as in 2026-03-14T09:30.
-// A chunk's second reading takes them apart.
+// A chunk's second reading takes them apart. A query's does so only for a sum in groups, since SAR2026 may be a code.
 
 var currencyCodes = strings.Fields("USD EUR GBP JPY CHF CAD AUD NZD CNY RMB HKD SGD INR KRW SEK NOK DKK PLN CZK HUF ZAR BRL MXN AED SAR")
 
@@ -54,6 +54,11 @@ func seamOf(text string, w *word) (end, start int32) {
 func isGlued(text string, w *word) bool {
 	end, _ := seamOf(text, w)
 	return end > 0
+}
+
+func startsGroupedSum(text string, w *word) bool {
+	groups, _, _ := cutGroups(text[w.end:min(len(text), int(w.end)+maxStemmed)])
+	return groups != "" && w.digits <= 3 && startsWithSum(text[w.start:w.end])
 }
 
 // appendUnglued appends both parts of a word. The second takes in the rest of its amount.

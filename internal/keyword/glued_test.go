@@ -39,3 +39,21 @@ func TestAnIdentifierThatStartsLikeASumStaysWhole(t *testing.T) {
 		{"12.75", "USD[12.75]"}, {"SAR2026-0041", "[SAR2026-0041]"},
 	})
 }
+
+func TestAQuerysSumInGroupsIsTakenFromItsCode(t *testing.T) {
+	for _, sum := range []string{"1,250", "1,250.75", "1'250", "1.250,75", "125,000,000"} {
+		for _, text := range []string{"We paid GBP" + sum + " for it", "We paid GBP " + sum + " for it", "£" + sum, "250 or 1"} {
+			for _, quote := range []string{"", `"`} {
+				require.Equal(t, marked(quote+"GBP "+sum+quote, "", text), marked(quote+"GBP"+sum+quote, "", text), text)
+			}
+		}
+	}
+	for _, text := range []string{
+		"GBP1,250", "GBP1,250.00", "EUR1.250", "EUR1.250,00", "USD1,000-USD2,000", "INV-USD1,250-7", "GBP1,250/month", "CAD1.250.3",
+		"SAR101,102", "SAR2026,104", "INR1,25,000", "GBP1,250k", "CHF1 250", "CHF1\u00a0250", "USD1.250@larkmoor.example",
+	} {
+		require.NotEmpty(t, marked(text, "", "See "+text+" here"), text)
+		require.NotEmpty(t, marked(`"see `+text+` here"`, "", "See "+text+" here"), text)
+	}
+	requireMissed(t, [][2]string{{"SAR2026", "SAR of 2026"}, {"SAR2026-0041", "SAR 2026"}, {"CAD100", "CAD 7 or 100"}})
+}

@@ -39,7 +39,7 @@ func (t *analyzed) readAgain(text string, ofChunk bool) {
 			ws, differs = appendItems(ws, text, &w), true
 			continue
 		}
-		if ofChunk && isGlued(text, &w) {
+		if isGlued(text, &w) && (ofChunk || startsGroupedSum(text, &w)) {
 			ws, differs = appendUnglued(ws, text, &w), true
 			for i+1 < len(t.words) && t.words[i+1].start < ws[len(ws)-1].end {
 				i++

@@ -5,4 +5,4 @@
 - **Cause.** "GBP1" and "14T09" were each one word.
 - **Fix.** A chunk's second reading takes them apart. It knows 25 currencies' codes, in capitals, since any three letters would also cut up claims' numbers.
 - **Test.** `TestASumIsFoundAfterItsCodeAndADateBeforeItsTime`.
-- **Cost.** Such a chunk has a few more terms, and its wording twice. The postings' format is 5. A query's "GBP1,250" is not taken apart.
+- **Cost.** Such a chunk has a few more terms, and its wording twice. The postings' format is 5. [Queries have their own rule](query-with-glued-currency-misses-sum.md).
