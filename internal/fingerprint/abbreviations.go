@@ -2,7 +2,6 @@ package fingerprint
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 	"unicode"
 )
@@ -40,7 +39,7 @@ func endsFalsely(piece, rest string) bool {
 		return false
 	}
 	piece, rest = piece[max(0, len(piece)-nearby):], strings.TrimLeft(rest[:min(len(rest), nearby)], "\u00a0\u202f")
-	if next, _, _ := strings.Cut(rest, " "); openers[next] || joiners[strings.ToLower(next)] && unicode.IsUpper(firstRune(next)) {
+	if opensSentence(rest) {
 		return false
 	}
 	for _, stop := range falseStops {
@@ -51,20 +50,25 @@ func endsFalsely(piece, rest string) bool {
 	return false
 }
 
-// leadIns are the words with which offices lead up to a name, a reference or a date. A count of words would not do, since
-// "The report was written by Dr." is as long as "The claimant was raped by Mr.".
-var leadIns = wordSet(`mr mrs ms messrs mme prof dr no nos nr eg ie cf viz vs zb dh bzw vgl
-	this was were be been has have will please dear according regards sincerely yours attention further details see
-	ask call contact refer send sent write written signed prepared reviewed checked approved issued handled addressed
-	report letter form document policy claim loss account invoice order case file contract agreement serial
-	falls covered filed registered
-	der die das dem den dieser diese am vom zum bis ab seit ist wird wurde gilt beginnt endet vertrag versicherung schreiben bericht`)
+// stub has the whole phrases with which offices lead up to a name, a reference or a date. Each is unfinished without it.
+// A list of words would not do, since clerical words also make statements, such as "Your claim has been approved, Mr.".
+var stub = regexp.MustCompile(`^(?:` + strings.Join([]string{
+	`(?:(?:according to|dear|attention|regards|(?:yours )?sincerely|(?:please )?(?:ask|call|contact)|` +
+		`(?:the|this) (?:report|letter|document) was (?:written|prepared) by) )?(?:mrs?|ms|messrs|mme|prof|dr)`,
+	`(?:(?:for further details )?(?:please )?see )?(?:e g|i e|cf|viz|vs|z b|d h|bzw|vgl)`,
+	`(?:the |see |the loss falls under )?(?:policy|claim|account|invoice|order|case|file|contract|serial) (?:nos?|nr)`,
+	`(?:(?:der vertrag|die versicherung) (?:beginnt|endet|gilt) )?(?:am|vom|zum|bis|ab|seit) \d\d?`,
+	`nos?|nr|\pL`,
+}, "|") + `)$`)
 
 // isStub reports whether a text says nothing before the abbreviation that it ends with.
 func isStub(text string) bool {
-	words := strings.Fields(text)
-	return !slices.ContainsFunc(words[:max(0, len(words)-1)], func(word string) bool {
-		word = string(fold(word))
-		return word != "" && !joiners[word] && !leadIns[word]
-	})
+	words := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.In(r, unicode.L, unicode.N) })
+	return stub.MatchString(strings.Join(words, " "))
+}
+
+// opensSentence reports whether a text begins with a word such as "The", which is no name.
+func opensSentence(text string) bool {
+	first, _, _ := strings.Cut(text, " ")
+	return openers[first] || joiners[strings.ToLower(first)] && unicode.IsUpper(firstRune(first))
 }

@@ -182,8 +182,12 @@ func isEnd(before, stop, after string) bool {
 	case unicode.In(next, unicode.Pd, unicode.Terminal_Punctuation) || next == '•' || next == '\\':
 		return longLastWord.MatchString(before) && (!unicode.Is(unicode.Pd, next) || !wholeSum.MatchString(before) ||
 			unicode.IsUpper(firstRune(strings.TrimLeft(after, "-–— "))))
-	case stop == "." && (nameEnd.MatchString(after) || nameStart.MatchString(before)):
+	case stop == "." && isWithinName(before, after):
 		return false
 	}
 	return plainLastWord.MatchString(before) && plainFirstWord.MatchString(after)
+}
+
+func isWithinName(before, after string) bool {
+	return nameEnd.MatchString(after) || nameStart.MatchString(before) && !opensSentence(after)
 }

@@ -131,6 +131,27 @@ func TestAnAbbreviationEndsNoSentence(t *testing.T) {
 		"According to Mr. J. Quillon, he lit the fire.", "The loss falls under policy no. 884213.", "Policy no. 884213 has lapsed.",
 		"Der Vertrag endet am 31. Dezember 2027.", "Der Vertrag endet am 31. März 2027.", "For further details see e.g. Quillon.",
 	)
+	// What precedes this abbreviation could be a sentence, so it holds the correction back.
+	marks := Mark(texts("Ask one of our adjusters, e.g. Quillon."), nil)
+	assert.True(t, isHeld(marks, "We met. Ask one of our adjusters, e.g. Quillon."))
+	assert.True(t, isHeld(marks, "Ask one of our adjusters, e.g. Jones."))
+}
+
+func TestAnAbbreviationEndsASentenceThatTouchesAnOpener(t *testing.T) {
+	for _, secret := range []string{"The witness now lives at 14 Baker St.", "She disclosed her HIV status to her Dr."} {
+		for _, next := range []string{"The file is", "In May it was", "Our file is"} {
+			assert.True(t, isHeld(Mark(texts(secret+next+" open."), nil), secret+next+" shut."), secret+next)
+		}
+	}
+}
+
+func TestAMovedSentenceMayGainOrLoseTheSpaceAfterATitle(t *testing.T) {
+	_, spaced := Outline(texts("Counsel thinks that the claimant Mr. Quillon forged all of the receipts himself."))
+	_, touching := Outline(texts("Counsel thinks that the claimant Mr.Quillon forged all of the receipts himself."))
+	_, other := Outline(texts("The broker has written to Mr.Quillon about the renewal of his policy."))
+	assert.NotEmpty(t, touching.Among(spaced))
+	assert.NotEmpty(t, spaced.Among(touching))
+	assert.Empty(t, other.Among(touching))
 }
 
 func TestWhatMayEndASentenceDoes(t *testing.T) {
@@ -148,6 +169,8 @@ func TestWhatSaysSomethingBesideAnAbbreviationStaysRetracted(t *testing.T) {
 	for _, head := range []string{
 		"She disclosed her HIV status to her Dr.", "He has terminal cancer according to Dr.", "The claimant was raped by Mr.",
 		"He had an affair with the Prof.", "He has a record of fraud, e.g.", "It was arson, Mr.", "The loss was 40000 according to Mr.",
+		"Your loss is covered, cf.", "Your claim has been approved, Mr.", "The claim was approved by the Dr.", "The contract was signed Mr.",
+		"The report was written by the Dr.", "The claim was approved by Dr.", "Der Vertrag gilt, vgl.",
 	} {
 		marks := Mark(texts(head+" Hollis."), nil)
 		assert.True(t, isHeld(marks, head+" Jane Hollis."), head)

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"unicode"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
@@ -26,7 +27,10 @@ func coresIn(chunks []*picketv1.Chunk) iter.Seq[core] {
 			text := withoutMarksWhere(withPlainBounds(chunk.GetText()), isLikelyMark)
 			for _, whole := range writtenSentences(unaccented(withoutMarkup(text))) {
 				cores = append(cores, coresOf(whole)...)
-				if parted := withoutMarksOnFigures(whole, endsAStatement); parted != whole {
+				for _, parted := range []string{withoutMarksOnFigures(whole, endsAStatement), withSpacedNames(whole)} {
+					if parted == whole {
+						continue
+					}
 					for _, part := range writtenSentences(parted) {
 						cores = append(cores, coresOf(part)...)
 					}
@@ -39,6 +43,17 @@ func coresIn(chunks []*picketv1.Chunk) iter.Seq[core] {
 			}
 		}
 	}
+}
+
+// withSpacedNames respells "Mr.Quillon" as "Mr. Quillon", which is cut in two.
+func withSpacedNames(text string) string {
+	pieces := strings.Split(text, ".")
+	for i, before := range pieces[:len(pieces)-1] {
+		if unicode.IsUpper(firstRune(pieces[i+1])) && nameStart.MatchString(before) {
+			pieces[i+1] = " " + pieces[i+1]
+		}
+	}
+	return strings.Join(pieces, ".")
 }
 
 // writtenSentences parts a text where folding does.

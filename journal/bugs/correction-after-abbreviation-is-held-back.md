@@ -6,7 +6,7 @@
 
 **Cause.** Every full stop before a space ended a sentence, so the piece before it had a mark.
 
-**Fix.** A piece with only clerical words is marked only with what follows (`fingerprint/abbreviations.go`). What follows keeps its own mark.
+**Fix.** A piece that is one of a few stock lead-ins is marked only with what follows (`fingerprint/abbreviations.go`). What follows keeps its own mark.
 
 **Test.** `TestAnAbbreviationEndsNoSentence`, and for the other side `TestWhatMayEndASentenceDoes`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestARetractedTitleStaysOnlyWhileAServedChunkHasIt`, and for the other side `TestAnInnocentTitleOutlastsItsHeading`.
 
-**Cost.** A title that shares about four words with a retracted heading is withheld once no served chunk has it. One that 0.1.2 cleared is remembered only if a load brings the chunk again.
+**Cost.** A title that shares about four words with a retracted heading is withheld once no served chunk has it. One that 0.1.2 cleared is [not remembered](upgrade-forgets-retracted-heading-as-title.md).

@@ -6,7 +6,7 @@
 
 **Cause.** What came before such a stop was marked only with what followed, and a name after it not at all.
 
-**Fix.** Both have marks of their own, unless the first has only clerical words, as "According to Mr." does. A count of words would let "The claimant was raped by Mr." go.
+**Fix.** Both have marks of their own, unless the first is [a stub](retracted-promise-of-cover-passes-for-stub.md), as "According to Mr." is. A count of words would let "The claimant was raped by Mr." go.
 
 **Test.** `TestWhatSaysSomethingBesideAnAbbreviationStaysRetracted`.
 

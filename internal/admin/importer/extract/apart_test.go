@@ -147,13 +147,14 @@ func TestHTMLTellsABadgeFromABar(t *testing.T) {
 	for _, badge := range []string{
 		"|right:100%", "|right:calc(100% + 8px)", "|left:100%", "|content:counter(a);left:calc(-1 * 60px)", "padding-inline-start:56px|left:0",
 		"padding-right:80px|right:0", `|content:"NEW";right:0`, "padding-left:calc(3em + 8px)|content:counter(a);left:0",
-		"|inset:0;width:auto;height:auto;max-width:4px", "--i:isolate|left:0",
+		"|inset:0;width:auto;height:auto;max-width:4px", "--i:isolate|left:0", `|content:"NEW";margin-left:-56px`,
 	} {
 		checkReadings(t, read, reading{file: badge, want: "Fire ¶ Hail"})
 	}
 	for _, bar := range []string{
 		"|left:0", "|right:0", `|content:"REDACTED";left:0`, `|content:"REDACTED"`, `|content:"REDACTED";right:0;width:100%`,
 		`padding:4px|content:"REDACTED";left:0`, "padding-right:80px|left:0", "|left:0;max-width:100%", "--i:isolate|left:0;z-index:1",
+		`|content:"REDACTED";margin-left:-2px`, `|content:"REDACTED";margin-left:2px`, `|content:"\200b";right:0`,
 	} {
 		checkReadings(t, read, reading{file: bar, want: "Fire", doubt: "may not see"})
 	}

@@ -82,7 +82,7 @@ func (s *style) isBar() bool {
 func (s *style) isBadge() bool {
 	left, right := s.value("left"), cmp.Or(s.value("right"), s.value("inset-right"))
 	before, after := s.parent.sides("padding")
-	hasLabel := strings.ContainsFunc(strings.NewReplacer(`\00a0`, "", `\a0`, "").Replace(s.value("content")), isAlphanumeric)
+	hasLabel := strings.ContainsFunc(unescaped(s.value("content")), isAlphanumeric)
 	isOutside := func(side string) bool {
 		return side == "100%" || strings.HasPrefix(side, "calc(100% +")
 	}
@@ -93,7 +93,7 @@ func (s *style) isBadge() bool {
 	}
 	distance, isPlaced := pixels(right)
 	return isOutside(left) || isOutside(right) || isPlaced && distance+s.length("width") <= after ||
-		hasLabel && (left+right != "" || s.length("margin-left") != 0)
+		hasLabel && (left+right != "" || math.Abs(s.length("margin-left")) >= s.length("width")/2)
 }
 
 // isBarOver is false if anything that the parent holds may be lifted above the box, which is then a backdrop.
