@@ -155,6 +155,54 @@ func TestADraftKeepsItsRestrictionsAsItTakesTheNewestPlace(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFirstDraftAfterAGapTakesTheRestrictions(t *testing.T) {
+	for _, layout := range []string{"share/deal/2026-03-#/offer.md", "share/deal/offer-2026-03-#.md", "share/deal/offer-#.md"} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			h := &figuresHistory{alikeHistory{site: newSite(t), restriction: "wall"}, 9, 7, 3}
+			for i := 1; i <= h.files; i++ {
+				h.fill(filled(layout, i), "", i)
+			}
+			h.load("share")
+			h.restrict(filled(layout, 1))
+			h.remove(filled(layout, 1))
+			h.load("share")
+			for i := 10; i <= 12; i++ {
+				h.fill(filled(layout, i), "", i)
+				h.load("share")
+				require.Equal(t, i == 10, h.isRestricted(filled(layout, i)), "draft %d", i)
+			}
+		})
+	}
+}
+
+func TestAnOfferKeepsItsWallInAColleaguesFolder(t *testing.T) {
+	handlers := []string{"Alice", "Bert", "Carol", "Dave"}
+	for _, name := range []struct{ from, to string }{
+		{"offer-@.md", "offer-@.md"}, {"offer-@.md", "offer-@-v2.md"}, {"offer-@.md", "settlement-@.md"}, {"@/offer.md", "@/offer.md"},
+	} {
+		t.Run(name.to, func(t *testing.T) {
+			t.Parallel()
+			h := &figuresHistory{alikeHistory{site: newSite(t), restriction: "wall"}, 8, 10, 2}
+			offer := func(handler, name string, figures int) string {
+				id := "share/" + handler + "/" + name
+				h.fill(id, "This offer was prepared by "+handler+" and is open for thirty days.\n", figures)
+				return id
+			}
+			from := offer("Alice", filled(name.from, h.files), h.files)
+			for i := 1; i < h.files; i++ {
+				offer(handlers[i%4], filled(name.from, i), i)
+			}
+			h.load("share")
+			h.restrict(from)
+			h.remove(from)
+			to := offer("Bert", filled(name.to, h.files), 77)
+			h.load("share")
+			require.True(t, h.isRestricted(to), "the offer is served")
+		})
+	}
+}
+
 func TestLettersWithRandomNamesAreServedAsOldOnesGo(t *testing.T) {
 	name := func(i int) string {
 		if i == 1 {

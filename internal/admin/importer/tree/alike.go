@@ -129,11 +129,13 @@ func (x crowd) isAmongAlike(c *comparison) bool {
 
 func areMostlySame(a, b fingerprint.Passages) bool { return 3*a.Count(b) >= 2*max(len(a), len(b)) }
 
-// isFresh reports whether a document loses its text in this import, or may be on its way from one imported folder to another.
+// isFresh reports whether a document loses its text in this import, or may be on its way from one imported folder to another,
+// or back to its own.
 func (x crowd) isFresh(c *comparison) bool {
 	root, _, _ := strings.Cut(c.To, "/")
 	isThere := func(id string) bool { return isWithin(id, root) }
-	return !x.wasGone(c.From) || !isThere(c.From) && !slices.ContainsFunc(c.peers, isThere) || c.added == 0 && !x.hasArrived(x.stored[c.From])
+	return !x.wasGone(c.From) || !isThere(c.From) && !slices.ContainsFunc(c.peers, isThere) || c.added == 0 && !x.hasArrived(x.stored[c.From]) ||
+		x.mayReturnAs(c.Move) && len(c.peers) > 0 && x.takesPlace(c, x.contrastOf(c))
 }
 
 // breakTies gives each document's text to the arrivals that add least to it, unless it has evidently gone to another.

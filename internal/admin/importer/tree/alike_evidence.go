@@ -38,6 +38,7 @@ type crowd struct {
 	parties            map[string]parties
 	latest             map[string][]string
 	fellows, newcomers map[string]int
+	absentees          map[string]int
 	// isMoved has the files that are known to be a document with its text unchanged.
 	isMoved map[string]bool
 }
@@ -46,7 +47,7 @@ func (m *matcher) newCrowd(ids []string) crowd {
 	x := crowd{
 		matcher: m, table: &holderTable{}, holders: map[uint32][]string{}, neighbours: map[string]map[uint32][]string{},
 		labels: map[string]*label{}, names: map[string]map[string]bool{}, parties: map[string]parties{}, latest: map[string][]string{},
-		fellows: map[string]int{}, newcomers: map[string]int{}, isMoved: map[string]bool{},
+		fellows: map[string]int{}, newcomers: map[string]int{}, absentees: map[string]int{}, isMoved: map[string]bool{},
 	}
 	if len(ids) == 0 {
 		return x

@@ -149,6 +149,8 @@ func (x crowd) isForAnother(c *comparison, justLost bool) bool {
 	switch {
 	case mayBeRename && x.takesPlace(c, d):
 		return false
+	case d.sharesOwn && x.hasLost(c.From, c.shared, x.gone[c.From]) && (x.keepsTitle(c.Move) || mayBeRename && x.keepsOwnName(c)):
+		return false // as when it is handed to a colleague
 	case d.isSerial && !mayBeRename, d.otherNumber && x.areFarApart(c, d.isSerial):
 		return true
 	case !d.otherName && !d.otherNumber && (!c.isCrowded() || d.sharesOwn || sharesWord(c.Move)):
@@ -157,16 +159,30 @@ func (x crowd) isForAnother(c *comparison, justLost bool) bool {
 	return x.namesAnother(c, d, mayBeRename)
 }
 
-// takesPlace reports whether a file comes to a document's folder as that goes, and neither a reference nor its text shows another party.
-// Folders that differ only in a date or stage count as one.
+// takesPlace reports whether a file comes to a document's folder as that goes, or next, and neither a reference nor its text
+// shows another party. Folders that differ only in a date or stage count as one.
 func (x crowd) takesPlace(c *comparison, d contrast) bool {
 	otherReference := d.otherReference && !compactDate.MatchString(strings.Join(x.labelOf(c.To).references, " "))
-	if !x.gone[c.From] || x.wasGone(c.From) || otherReference || c.isCrowded() && x.goesWithOthers(c.From) ||
+	if (!x.gone[c.From] || x.wasGone(c.From)) && !x.mayReturnAs(c.Move) || otherReference || c.isCrowded() && x.goesWithOthers(c.From) ||
 		!slices.Equal(x.labelOf(path.Dir(c.From)+"/").names, x.labelOf(path.Dir(c.To)+"/").names) || x.areManyNew(c.From) {
 		return false
 	}
 	text := x.partiesOf(c)
 	return len(text.own) == 0 && !x.labelOf(c.To).hasNameIn(text.all, x.labelOf(c.From))
+}
+
+// mayReturnAs reports whether a document went earlier, not as one of many, and a new file is the first to be named as it was.
+func (x crowd) mayReturnAs(move Move) bool {
+	return x.isAway(move.From) && x.stored[move.To] == nil &&
+		slices.Equal(x.labelOf(move.From).names, x.labelOf(move.To).names) && !x.areManyAway(move.From)
+}
+
+// areManyAway reports whether several files like a document are away as well, as after old letters were cleared out.
+func (x crowd) areManyAway(from string) bool { return x.hasFellows(from, x.absentees, x.isAway) }
+
+// isAway reports whether a document's file went before this import, and none has replaced it.
+func (x crowd) isAway(id string) bool {
+	return x.gone[id] && x.wasGone(id) && x.stored[id].GetMovedTo() == ""
 }
 
 // areManyNew reports whether more files like a document come than it can have turned into.
@@ -208,16 +224,21 @@ func (x crowd) namesAnother(c *comparison, d contrast, mayBeRename bool) bool {
 
 // goesWithOthers reports whether several files like a document vanish along with it, as when old letters are cleared out.
 func (x crowd) goesWithOthers(from string) bool {
-	n, isKnown := x.fellows[from]
+	return x.hasFellows(from, x.fellows, func(id string) bool { return !x.wasGone(id) })
+}
+
+// hasFellows reports whether several vanished files of some kind are like a document. It keeps their number in counted.
+func (x crowd) hasFellows(from string, counted map[string]int, counts func(id string) bool) bool {
+	n, isKnown := counted[from]
 	for id := range x.gone {
 		if isKnown || n == fewestPeers {
 			break
 		}
-		if id != from && !x.wasGone(id) && areMostlySame(x.had(id).all, x.had(from).all) {
+		if id != from && counts(id) && areMostlySame(x.had(id).all, x.had(from).all) {
 			n++
 		}
 	}
-	x.fellows[from] = n
+	counted[from] = n
 	return n == fewestPeers
 }
 
