@@ -51,6 +51,8 @@ type session struct {
 	nameChecks
 	// turns has the documents that an import puts in order. See ordered.go.
 	turns map[string]turn
+	// grants is nil until KeepsGrants needs it.
+	grants *grants
 }
 
 func newSession(cluster Cluster, progress Progress) *session {

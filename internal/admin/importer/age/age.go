@@ -237,10 +237,18 @@ func (h History) After(load Load, now time.Time) History {
 // are loaded already, so that an interrupted run makes none stale. If too many are replaced, dates alone must do,
 // and it reports that.
 func (h History) AfterChanges(loaded []File, replaced []Digest, now time.Time) (next History, forgot bool) {
-	next = History{Newest: h.After(Load{Files: loaded}, now).Newest, Since: cmp.Or(h.Since, now.UTC().Truncate(time.Second))}
+	next = History{Newest: h.After(Load{Files: loaded}, now).Newest, Since: cmp.Or(h.Began(), now.UTC().Truncate(time.Second))}
 	next.remember(now, h, History{Current: replaced})
 	forgot, next.Forgotten = next.Forgotten != 0, 0
 	return next, forgot
+}
+
+// Began returns the time of a folder's earliest known import, or zero. Releases before 0.2.0 dated only replacements.
+func (h History) Began() time.Time {
+	if !h.Since.IsZero() || len(h.Replaced) == 0 {
+		return h.Since
+	}
+	return time.Unix(slices.Min(slices.Collect(maps.Values(h.Replaced))), 0).UTC()
 }
 
 // Awaiting returns the history with just these files awaited, or as many as fit.

@@ -59,7 +59,6 @@ func (x *departures) matchBackups(ctx context.Context, historyOf Dater) error {
 			continue
 		}
 		for _, old := range movedOut[f.sketch] {
-			home := x.lastName(old)
 			if !isWithin(id, path.Dir(old)) || slices.Contains(inService[f.sketch], path.Dir(old)) {
 				continue
 			}
@@ -68,11 +67,28 @@ func (x *departures) matchBackups(ctx context.Context, historyOf Dater) error {
 				return err
 			}
 			date := history.ReplacedAt(versionDigest(old, f.sketch))
-			if f.modified.Before(date) && 2*x.has(home).Count(f.passages) > len(f.passages) {
-				x.linkPlaces([]string{home}, id, f.passages, date)
+			if err := x.linkBackup(ctx, id, Move{old, x.lastName(old)}, date); err != nil {
+				return err
 			}
 		}
 	}
+	return nil
+}
+
+// linkBackup links a file to a moved one, if it predates the move. After a move that cost no grant, it keeps its own.
+func (m *matcher) linkBackup(ctx context.Context, id string, move Move, date time.Time) error {
+	f := m.files[id]
+	if !f.modified.Before(date) || 2*m.has(move.To).Count(f.passages) <= len(f.passages) {
+		return nil
+	}
+	keepsGrants, err := m.catalog.KeepsGrants(ctx, move)
+	if err != nil {
+		return err
+	}
+	if keepsGrants {
+		date = time.Time{}
+	}
+	m.linkPlaces([]string{move.To}, id, f.passages, date)
 	return nil
 }
 
@@ -208,7 +224,8 @@ func (m *matcher) areForms(id string, d *departure, history age.History) bool {
 // wouldHaveBeenSeen reports whether a file dates from when a root was being imported. Only then do sentences that no
 // import has seen suggest that it was never an edition there.
 func (m *matcher) wouldHaveBeenSeen(id string, history age.History) bool {
-	return !history.Since.IsZero() && !m.files[id].modified.Before(history.Since)
+	began := history.Began()
+	return !began.IsZero() && !m.files[id].modified.Before(began)
 }
 
 // homeOf returns where the file went that an arrival's id last had. One that was deleted beside a plain copy may have

@@ -37,6 +37,8 @@ type Catalog interface {
 	List(ctx context.Context, prefix string) ([]*picketv1.StoredDocument, error)
 	// Register returns what earlier imports have recorded of files without text, by id.
 	Register(ctx context.Context) (map[string]Textless, error)
+	// KeepsGrants reports whether a moved file is known to inherit every grant of its old place.
+	KeepsGrants(ctx context.Context, move Move) (bool, error)
 }
 
 // Options answer the questions that the files can't.
