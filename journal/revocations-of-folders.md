@@ -25,5 +25,8 @@ A folder that moves whole is withheld once, and its own viewers keep it.
 
 A first version hid a public file when somebody deleted a copy of it from a revoked folder. So the plan marks a served file that gains no text (`unchanged`), and that stays.
 
+It also took a small folder that received all of another's files for that one renamed. The plan now names such a `host`, and what comes into it is judged one by one.
+And it kept its verdicts by each file's viewers, so [work grew with files × viewers](bugs/move-out-of-revoked-folder-times-out.md). A test now counts the reads.
+
 It costs a lift for each such move, and until then the file, or a merge's host, is closed to everybody. What happens after the move isn't judged:
 [the manual](../docs/permissions.md#a-load-owns-only-what-it-loaded) lists those cases.

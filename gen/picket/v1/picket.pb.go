@@ -560,7 +560,10 @@ type CopyRestrictions struct {
 	// The version of the old id's document whose text moves. What copies with that replaced_version have closed stays behind.
 	ShiftedVersion uint64 `protobuf:"varint,14,opt,name=shifted_version,json=shiftedVersion,proto3" json:"shifted_version,omitempty"`
 	// The new id is served already, and gains no text. The revocations of the old id's folders then leave it in its folder.
-	Unchanged     bool `protobuf:"varint,17,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Unchanged bool `protobuf:"varint,17,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// The nearest folder at or above the new id that has files of its own, and takes in another folder's. That one's
+	// revocations leave it in its parent, and are weighed for each thing that comes into it.
+	Host          string `protobuf:"bytes,18,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +680,13 @@ func (x *CopyRestrictions) GetUnchanged() bool {
 		return x.Unchanged
 	}
 	return false
+}
+
+func (x *CopyRestrictions) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
 }
 
 // A change that would open access, and waits for someone to lift it.
@@ -3214,7 +3224,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"\xdd\x02\n" +
+	"\x06change\"\xf1\x02\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -3227,7 +3237,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x04anew\x18\f \x01(\bR\x04anew\x12)\n" +
 	"\x10replaced_version\x18\r \x01(\x04R\x0freplacedVersion\x12'\n" +
 	"\x0fshifted_version\x18\x0e \x01(\x04R\x0eshiftedVersion\x12\x1c\n" +
-	"\tunchanged\x18\x11 \x01(\bR\tunchanged\"\xb1\x02\n" +
+	"\tunchanged\x18\x11 \x01(\bR\tunchanged\x12\x12\n" +
+	"\x04host\x18\x12 \x01(\tR\x04host\"\xb1\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +

@@ -221,11 +221,23 @@ func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
 // copiesFor lists what the permission store must learn of the plan.
 func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 	plan := l.plannedMoves
+	hosts := map[string]bool{}
+	for _, carry := range plan.FolderMoves {
+		hosts[carry.To] = carry.Hosted
+	}
+	hostOf := func(id string) string {
+		for ; id != "" && len(hosts) > 0; id = l.input.tree.Parent(id) {
+			if hosts[id] {
+				return "folder:" + id
+			}
+		}
+		return ""
+	}
 	add := func(kind string, c tree.Carry, placed bool) {
 		copies = append(copies, &picketv1.CopyRestrictions{
 			From: kind + c.From, To: kind + c.To, Placed: placed, Guessed: !c.Exact,
 			Vacated: c.Vacated, Refilled: !c.Vacated && c.From != c.To, FromVersion: c.RefilledAfter, Anew: l.takesBack(c),
-			Unchanged: kind == "doc:" && l.input.tree.Keeps(c.To),
+			Unchanged: kind == "doc:" && l.input.tree.Keeps(c.To), Host: hostOf(c.To),
 		})
 	}
 	for _, id := range plan.ReusedFolders {

@@ -31,6 +31,8 @@ type Store struct {
 	Protocol uint32
 	// Basis, if set, makes the writes copies that were sent at that point.
 	Basis *wire.Point
+	// Reads counts the lookups and scans that writes have made, and the keys that those scans visited.
+	Reads int
 
 	t     testing.TB
 	state *state.State
@@ -73,7 +75,7 @@ func (s *Store) WriteWithRecords(req *picketv1.WritePermissionsRequest, raw *wir
 		entry.Protocol = 0
 	}
 	at, _ := s.state.Applied()
-	effect, err := s.state.Apply(permissions.Machine{}, &wire.EntryID{Term: 1, Index: at.Index + 1}, s.encode(entry))
+	effect, err := s.state.Apply(counter{reads: &s.Reads}, &wire.EntryID{Term: 1, Index: at.Index + 1}, s.encode(entry))
 	require.NoError(s.t, err)
 	if effect.Rejection != nil {
 		return nil, effect.Rejection
@@ -82,6 +84,29 @@ func (s *Store) WriteWithRecords(req *picketv1.WritePermissionsRequest, raw *wir
 	require.NoError(s.t, result.UnmarshalVT(effect.Outcome.Result))
 	resp := &picketv1.WritePermissionsResponse{Token: "p", Changed: result.Changed}
 	return resp, resp.UnmarshalVT(result.Details)
+}
+
+// A counter is the permission store's machine, and the Txn that it gives that.
+type counter struct {
+	state.Txn
+	reads *int
+}
+
+func (c counter) Apply(tx state.Txn, body []byte) ([]byte, error) {
+	return permissions.Machine{}.Apply(counter{tx, c.reads}, body)
+}
+
+func (c counter) Get(key []byte) ([]byte, bool, error) {
+	*c.reads++
+	return c.Txn.Get(key)
+}
+
+func (c counter) Scan(prefix []byte, visit func(key, value []byte)) error {
+	*c.reads++
+	return c.Txn.Scan(prefix, func(key, value []byte) {
+		*c.reads++
+		visit(key, value)
+	})
 }
 
 // Point is that of the last write.

@@ -2,6 +2,7 @@ package permissions
 
 import (
 	"bytes"
+	"iter"
 	"path"
 	"slices"
 	"strings"
@@ -277,20 +278,28 @@ func (w *writer) hasOtherReaders(folder []byte, allowed []string) bool {
 	return slices.ContainsFunc(w.viewers(folder), func(viewer string) bool { return w.isKeptOut(viewer, allowed) })
 }
 
-// isKeptOut reports whether a user or group has none of some viewers' grants. A walls-only membership gives none.
+// isKeptOut reports whether a user or group has none of some viewers' grants.
 func (w *writer) isKeptOut(viewer string, allowed []string) bool {
-	found := map[string]bool{viewer: true}
-	for queue := []string{viewer}; len(queue) > 0; queue = queue[1:] {
-		if slices.Contains(allowed, queue[0]) {
+	for name := range w.grantees(viewer) {
+		if slices.Contains(allowed, name) {
 			return false
-		}
-		for _, group := range w.targets(queue[0], keys.MemberOf) {
-			if !found[group] && w.load(keys.FactKey(queue[0], keys.MemberOf, group)).grants() {
-				found[group], queue = true, append(queue, group)
-			}
 		}
 	}
 	return true
+}
+
+// grantees yields a user or group, and the groups whose grants it has. A walls-only membership gives none.
+func (w *writer) grantees(viewer string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		found := map[string]bool{viewer: true}
+		for queue := []string{viewer}; len(queue) > 0 && yield(queue[0]); queue = queue[1:] {
+			for _, group := range w.targets(queue[0], keys.MemberOf) {
+				if !found[group] && w.load(keys.FactKey(queue[0], keys.MemberOf, group)).grants() {
+					found[group], queue = true, append(queue, group)
+				}
+			}
+		}
+	}
 }
 
 // viewers returns those of a folder and of all above it, up to the first parent that is for walls only.

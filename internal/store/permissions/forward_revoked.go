@@ -2,7 +2,6 @@ package permissions
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -16,7 +15,7 @@ import (
 
 // withholdIfRevoked follows the carrying of a copy's restrictions.
 func (w *writer) withholdIfRevoked(c *picketv1.CopyRestrictions, r restrictions, source string) (changed bool) {
-	if w.protocol3 || w.noPins || r.folder == nil || c.Unchanged || c.Named || w.isNamedMove(c.From, c.To) {
+	if w.protocol3 || w.noPins || r.folder == nil || c.Unchanged || c.Host == c.To || c.Named || w.isNamedMove(c.From, c.To) {
 		return false
 	}
 	before := w.load(keys.FactKey(c.To, keys.Parent, ""))
@@ -32,7 +31,7 @@ func (w *writer) withholdIfRevoked(c *picketv1.CopyRestrictions, r restrictions,
 	} else if !before.grants() && !before.mirrorMayGrant() {
 		return false
 	}
-	if !w.undoesRevocation(from, w.tree.folder(to), had) {
+	if !w.undoesRevocation(from, w.tree.folder(to), had, c.Host) {
 		return false
 	}
 	after := before.clone()
@@ -46,68 +45,44 @@ func (w *writer) withholdIfRevoked(c *picketv1.CopyRestrictions, r restrictions,
 
 func folderID(name string) []byte { return []byte(strings.TrimPrefix(name, "folder:")) }
 
-// undoesRevocation is for text that goes from one folder to another. had is its old id's own viewers.
-func (w *writer) undoesRevocation(from, to *folder, had []string) bool {
-	left, common := w.foldersLeft(from, to)
+// undoesRevocation is for text that goes from one folder to another. own is its old id's own viewers, and host the copy's.
+func (w *writer) undoesRevocation(from, to *folder, own []string, host string) bool {
+	left, common := w.foldersLeft(from, to, host)
 	if to == nil || !slices.ContainsFunc(left, w.hasPins) {
 		return false
 	}
-	had = append(had, w.viewers(folderID(from.name))...)
-	if common != nil && !slices.ContainsFunc(left, w.isCutOff) { // a feed may have moved its rows to this name already
-		had = append(had, w.viewers(folderID(common.name))...)
+	had := w.audiencesOf(from)
+	for _, viewer := range own {
+		had = append(had, memo(&w.revoked.audiences, viewer, func() *audience { return w.newAudience(viewer) }))
 	}
-	readers := w.viewers(folderID(to.name))
+	if common != nil && !slices.ContainsFunc(left, w.isCutOff) { // a feed may have moved its rows to this name already
+		had = append(had, w.audiencesOf(common)...)
+	}
+	readers := w.audiencesOf(to)
 	awaitsReaders := len(readers) == 0 && !slices.ContainsFunc(slices.Collect(w.tree.chain(to)), w.isCutOff)
 	return slices.ContainsFunc(left, func(f *folder) bool {
-		if !w.hasPins(f) {
-			return false
-		}
-		key := fmt.Sprintf("%q%q%q", f.name, had, readers)
-		if _, known := w.revoked.verdicts[key]; !known {
-			put(&w.revoked.verdicts, key, w.letsBackIn(f, had, readers))
-		}
-		return w.revoked.verdicts[key] || awaitsReaders && w.isFiledAway(f)
+		letsBackIn := func(a *audience) bool { return w.regainersOf(f, a).anyOutside(had) }
+		return w.hasPins(f) && (slices.ContainsFunc(readers, letsBackIn) || awaitsReaders && w.isFiledAway(f))
 	})
 }
 
 // foldersLeft returns the folders at and above one place, up to the first that is also at or above another under any name.
-func (w *writer) foldersLeft(from, to *folder) (left []*folder, common *folder) {
+// A host and the folders above it were there before, so they are no other name of one that is left.
+func (w *writer) foldersLeft(from, to *folder, host string) (left []*folder, common *folder) {
 	above := map[string]*folder{}
 	for f := range w.tree.chain(to) {
 		above[f.name] = f
 	}
+	older := slices.Collect(w.tree.chain(above[host]))
 	for f := range w.tree.chain(from) {
 		for _, later := range w.reach(f.name) {
-			if common = above[later.name]; common != nil {
+			if common = above[later.name]; common != nil && (common == f || !slices.Contains(older, common)) {
 				return left, common
 			}
 		}
 		left = append(left, f)
 	}
 	return left, nil
-}
-
-// letsBackIn reports whether some readers include one whom a folder's revocations kept from text that others had.
-func (w *writer) letsBackIn(f *folder, had, readers []string) bool {
-	revoked := w.revokedFrom(f)
-	return slices.ContainsFunc(readers, func(reader string) bool {
-		if !w.isKeptOut(reader, had) {
-			return false
-		}
-		for principal := range w.principals(reader) {
-			if revoked.viewers[principal] {
-				return true
-			}
-		}
-		// Files with viewers of their own differ in had, but seldom in the part that bears on those who were revoked.
-		bearing := slices.DeleteFunc(slices.Clone(had), func(viewer string) bool { return revoked.within[viewer] == nil })
-		key := fmt.Sprintf("%q%q%q", f.name, bearing, reader)
-		if _, known := w.revoked.verdicts[key]; !known {
-			put(&w.revoked.verdicts, key, w.isFiledAway(f) ||
-				slices.ContainsFunc(revoked.within[reader], func(viewer string) bool { return w.isKeptOut(viewer, bearing) }))
-		}
-		return w.revoked.verdicts[key]
-	})
 }
 
 func (w *writer) hasPins(f *folder) bool { return w.hasPrefix(keys.PinKey(keys.FactPrefix(f.name))) }
@@ -121,52 +96,53 @@ func (w *writer) isCutOff(f *folder) bool {
 // isFiledAway reports whether a folder is cut off, or a person has put it where its directory's readers can't read it.
 func (w *writer) isFiledAway(f *folder) bool {
 	s := w.load(keys.FactKey(f.name, keys.Parent, ""))
-	return w.isCutOff(f) || s.has(keys.ByHand) && w.hasOtherReaders(s.requestOf(keys.FolderSource).GetTarget(), w.viewers(folderID(f.name)))
+	return w.isCutOff(f) || s.has(keys.ByHand) && memo(&w.revoked.filedAway, f, func() bool {
+		return w.hasOtherReaders(s.requestOf(keys.FolderSource).GetTarget(), w.viewers(folderID(f.name)))
+	})
 }
 
-// A revokedCache is what one command has learned about the folders that its copies leave.
-type revokedCache struct {
-	folders  map[*folder]revokedViewers
-	verdicts map[string]bool
+// revokedFrom returns a folder's revoked viewers. It leaves out suspended users, since a leaver often stays in their groups.
+func (w *writer) revokedFrom(f *folder) *audience {
+	return memo(&w.revoked.folders, f, func() *audience {
+		pinned := w.suffixes(keys.PinKey(keys.FactKey(f.name, keys.Viewer, "")))
+		return w.newAudience(slices.DeleteFunc(pinned, func(viewer string) bool {
+			s := w.load(keys.FactKey(f.name, keys.Viewer, viewer))
+			return s.present || !s.pin.GetClosed() || isUser(viewer) && w.has(keys.FactKey(viewer, keys.Suspended, ""))
+		})...)
+	})
 }
 
-// revokedViewers are those of one folder. within has them under their own names, and under each group above them.
-type revokedViewers struct {
-	viewers map[string]bool
-	within  map[string][]string
-}
-
-// revokedFrom leaves out suspended users, since a leaver often stays in their groups.
-func (w *writer) revokedFrom(f *folder) revokedViewers {
-	if r, known := w.revoked.folders[f]; known {
-		return r
-	}
-	r := revokedViewers{viewers: map[string]bool{}, within: map[string][]string{}}
-	for _, viewer := range w.suffixes(keys.PinKey(keys.FactKey(f.name, keys.Viewer, ""))) {
-		s := w.load(keys.FactKey(f.name, keys.Viewer, viewer))
-		if s.present || !s.pin.GetClosed() || isUser(viewer) && w.has(keys.FactKey(viewer, keys.Suspended, "")) {
-			continue
-		}
-		r.viewers[viewer] = true
-		for principal := range w.principals(viewer) {
-			r.within[principal] = append(r.within[principal], viewer)
-		}
-	}
-	if w.revoked.folders == nil {
-		w.revoked.folders = map[*folder]revokedViewers{}
-	}
-	w.revoked.folders[f] = r
-	return r
-}
-
-// releaseIfBack ends the withholding of a file that has returned, as it was, to the folder whose revocations it had left.
+// releaseIfBack ends the withholding of a file or folder that has returned, as it was, to where the revocations hold.
 func (w *writer) releaseIfBack(original, s *slot) {
-	guess, lay := original.guess(), original.requestOf(keys.FolderSource).GetTarget()
-	if guess == nil || guess.Partial || len(lay) == 0 || w.oldIDsFeeds(original) != nil {
-		return
+	if home := w.revokedHome(original); home != nil {
+		s.releaseToFolders(home)
+	}
+}
+
+// revokedHome returns the folder that an id's thing came from, if revocations are why its parent is withheld.
+func (w *writer) revokedHome(s *slot) []byte {
+	guess, name, lay := s.guess(), s.fact.Name(), s.requestOf(keys.FolderSource).GetTarget()
+	if guess == nil || guess.Partial || len(lay) == 0 || w.oldIDsFeeds(s) != nil {
+		return nil
 	}
 	home, away := w.tree.folder(guess.Target), w.tree.folder(lay)
-	if w.undoesRevocation(home, away, nil) && !w.undoesRevocation(away, home, nil) {
-		s.releaseToFolders(guess.Target)
+	hasOwn := !isDocument(name) && len(w.revokedFrom(w.tree.folder(folderID(name))).viewers) > 0
+	if (hasOwn || w.undoesRevocation(home, away, nil, "")) && !w.undoesRevocation(away, home, nil, "") {
+		return guess.Target
+	}
+	return nil
+}
+
+// freeIfBack comes before an id is reused. If what was withheld there has gone back, the next to have the id owes it nothing.
+func (w *writer) freeIfBack(name, source string) {
+	before := w.load(keys.FactKey(name, keys.Parent, ""))
+	home, next := w.revokedHome(before), w.linksFrom(name)
+	if home == nil || before.present || len(next) != 1 || next[0].link != exactLink || len(before.feedsRequests()) > 0 {
+		return
+	}
+	if now := w.load(keys.FactKey(next[0].name, keys.Parent, "")); now.grants() && bytes.Equal(now.target, home) && len(w.placers(now)) == 0 {
+		after := before.clone()
+		after.pin = nil
+		w.saveCarried(before, after, source)
 	}
 }

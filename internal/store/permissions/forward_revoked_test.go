@@ -154,3 +154,68 @@ func TestDeletingACopyInARevokedFolderLeavesTheOriginalServed(t *testing.T) {
 	f.moveInto("general", &copying{From: "doc:0", To: "doc:original", Vacated: true, Guessed: true, Placed: true, Unchanged: true})
 	require.Equal(t, []string{"ana", "ben"}, f.whoReads("doc:original"))
 }
+
+func TestTheReadsOfAMoveGrowWithFilesPlusViewers(t *testing.T) {
+	reads := func(files, users int) int {
+		rows, revoked := []string{"folder:pay,viewer,group:staff"}, []string{}
+		for i := range users {
+			rows = append(rows, fmt.Sprint("folder:general,viewer,user:u", i), fmt.Sprint("group:staff,member,user:u", i),
+				fmt.Sprint("folder:pay,viewer,user:u", i))
+			revoked = append(revoked, "-"+rows[len(rows)-1])
+		}
+		f := newShare(t, rows...)
+		f.write(&request{}, revoked...)
+		var copies []*copying
+		for i := range files {
+			c := &copying{From: fmt.Sprint("doc:old", i), To: fmt.Sprint("doc:new", i), Vacated: true, Placed: true}
+			f.place(keys.FolderSource, c.From, "pay")
+			f.place(keys.FolderSource, c.To, "general")
+			f.write(&request{Source: "acl", AllowUnknown: true}, fmt.Sprint(c.From, ",viewer,user:u", i))
+			copies = append(copies, c)
+		}
+		f.Reads = 0
+		f.move(copies...)
+		require.Contains(t, f.rows(), "doc:new0,parent,folder:general")
+		return f.Reads
+	}
+	require.Equal(t, reads(40, 50)-reads(10, 50), reads(40, 200)-reads(10, 200))
+}
+
+func newPayrollWithoutAna(t *testing.T) fixture {
+	f := newShare(t, "folder:general,viewer,user:ana", "folder:pay,viewer,user:ana", "folder:hr,viewer,user:cy", "folder:general,viewer,user:ben")
+	f.write(&request{}, "-folder:pay,viewer,user:ana")
+	return f
+}
+
+func TestAFolderThatTakesInARevokedOneKeepsItsOwnFilesServed(t *testing.T) {
+	f := newPayrollWithoutAna(t)
+	f.place(keys.FolderSource, "folder:news", "general")
+	f.place(keys.FolderSource, "doc:own", "news")
+	f.moveInto("general", &copying{From: "folder:pay", To: "folder:news", Vacated: true, Guessed: true, Host: "folder:news"})
+	f.moveInto("news", &copying{From: "doc:0", To: "doc:1", Vacated: true, Host: "folder:news"})
+	require.Equal(t, []string{"ana", "ben"}, f.whoReads("doc:own"))
+	require.Empty(t, f.whoReads("doc:1"))
+}
+
+func TestAFolderWithARevokedViewerIsWithheldUntilItReturns(t *testing.T) {
+	f := newPayrollWithoutAna(t)
+	f.moveInto("general", &copying{From: "folder:pay", To: "folder:moved", Vacated: true})
+	f.moveInto("moved", &copying{From: "doc:0", To: "doc:1", Vacated: true})
+	require.Empty(t, f.whoReads("doc:1"))
+	f.moveInto("hr", &copying{From: "folder:moved", To: "folder:pay", Vacated: true})
+	f.moveInto("pay", &copying{From: "doc:1", To: "doc:0", Vacated: true})
+	require.Equal(t, []string{"cy"}, f.whoReads("doc:0"))
+}
+
+func TestAWithheldNameIsFreeOnceItsFileHasGoneBack(t *testing.T) {
+	next := map[string]string{"pay": "doc:0", "general": "doc:2"}
+	for folder, readers := range map[string][]string{"pay": {"ana", "ben"}, "general": nil} {
+		f := newPayrollWithoutAna(t)
+		f.moveInto("general", &copying{From: "doc:0", To: "doc:1", Vacated: true})
+		f.moveInto(folder, &copying{From: "doc:1", To: next[folder], Vacated: true})
+		f.moveInto("general", &copying{From: "doc:1", To: "doc:1"})
+		require.Equal(t, readers, f.whoReads("doc:1"), folder)
+		f.moveInto("general", &copying{From: next[folder], To: "doc:1", Vacated: true})
+		require.Empty(t, f.whoReads("doc:1"), folder)
+	}
+}

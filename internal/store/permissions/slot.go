@@ -101,6 +101,7 @@ func (w *writer) store(before, after *slot) (differs bool) {
 
 func (w *writer) storeFact(before, after *slot) {
 	name := after.fact.Name()
+	w.revoked.forget(name, after.fact.Relation)
 	if after.fact.Relation == keys.Blocked {
 		w.walls.update(after)
 	}

@@ -102,10 +102,26 @@ func (m *matcher) folderMoves(plan *Plan, textless *textlessMatcher) []Carry {
 	moves = append(moves, textless.pairByIdentity(shown, all)...)
 	moves = append(moves, m.subfolderMoves(moves, c)...)
 	moves = slices.DeleteFunc(moves, func(carry Carry) bool { return !isValidID(carry.From) || !isValidID(carry.To) })
+	m.markHosted(moves, plan)
 	slices.SortFunc(moves, func(a, b Carry) int {
 		return cmp.Or(cmp.Compare(len(a.To), len(b.To)), cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From))
 	})
 	return moves
+}
+
+func (m *matcher) markHosted(folderMoves []Carry, plan *Plan) {
+	arrives, residents := map[string]bool{}, map[string]int{}
+	for _, carry := range plan.Moves {
+		arrives[carry.To] = true
+	}
+	for id := range m.files {
+		if m.Serves(id) && !arrives[id] {
+			m.count(id, residents)
+		}
+	}
+	for i, carry := range folderMoves {
+		folderMoves[i].Hosted = residents[carry.To] > 0
+	}
 }
 
 func (t *Tree) pairFolders(c folderCensus) (moves []Carry) {

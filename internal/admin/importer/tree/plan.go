@@ -77,6 +77,8 @@ type Carry struct {
 	Empty bool
 	// CanWait says that the new id has no text, and that the register can keep the move for a later import.
 	CanWait bool
+	// Hosted says that a folder goes into one that keeps served files of its own.
+	Hosted bool
 }
 
 // A Guess is a link that the text of two files suggests.
