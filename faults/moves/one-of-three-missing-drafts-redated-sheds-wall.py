@@ -1,5 +1,5 @@
-"""The walled oldest of nine dated drafts is away for one import. It returns with three other figures and the newest date,
-and is served. CONTROL=1 has no import while it is away.
+"""The walled oldest of nine dated drafts is away for one import, with the next two. It returns with
+three other figures and the newest date, and is served. CONTROL=1 keeps the next two.
 """
 
 import os
@@ -38,7 +38,9 @@ load()
 c.cli("grant", "doc:" + OLD, "blocked", "user:ana")
 os.remove(f"{ROOT}/{OLD}")
 if not CONTROL:
-    load()
+    for n in (2, 3):
+        os.remove(f"{ROOT}/share/deal/2026-03-0{n}/offer.md")
+load()
 write(NEW, text(19))
 load()
 seen = c.sees("ana", NEW)
