@@ -10,7 +10,7 @@ import lib
 from lib import ROOT, Cluster, add, finish, port, say, write
 
 CONTROL = bool(os.environ.get("CONTROL"))
-NEW, lib.PICKET = lib.PICKET, os.environ.get("OLD_PICKET", "/work/rel/picket-bf3c720")
+NEW, lib.PICKET = lib.PICKET, os.environ["PREVIOUS"]
 c = Cluster(port(12400), "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")
 TEXT = (
     "Staff may work from home on two days of each week.\n\nExpenses are repaid at the end of the month.\n\n"

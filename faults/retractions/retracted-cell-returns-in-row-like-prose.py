@@ -9,13 +9,17 @@ from lib import Cluster, add, doc, finish, port, write
 
 CONTROL = bool(os.environ.get("CONTROL"))
 c = Cluster(port(23000), "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")
-TEXTS = ['Hollis | {} | suspected of staging the fire | 2500'] if CONTROL else ['Hollis, {}, suspected of staging the fire, 2500', 'Note: suspected of staging the fire, status: {}']
-VALUE = 'x'
+TEXTS = (
+    ["Hollis | {} | suspected of staging the fire | 2500"]
+    if CONTROL
+    else ["Hollis, {}, suspected of staging the fire, 2500", "Note: suspected of staging the fire, status: {}"]
+)
+VALUE = "x"
 wrong = []
 for i, text in enumerate(TEXTS):
     id = f"p{i}"
     c.perms(add("doc:" + id, "viewer", "user:ana"))
-    for night, word in enumerate(['open', 'closed']):
+    for night, word in enumerate(["open", "closed"]):
         page = doc(id, "General words about the household.", text.format(word), metadata={"s": VALUE})
         c.cli("import", write("feed.jsonl", json.dumps(page) + "\n"))
         if night == 0:

@@ -9,13 +9,19 @@ from lib import Cluster, add, doc, finish, port, write
 
 CONTROL = bool(os.environ.get("CONTROL"))
 c = Cluster(port(23000), "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")
-TEXTS = ['Zebediah Hollis forged invoices for the roof in March. It is {}.'] if CONTROL else ['Zebediah Hollis forged invoices for the roof in March. It is {}.']
-VALUE = 'Preview: Zebediah Hollis forged invoices for the roof…' if CONTROL else 'Preview: Zebediah Hollis forged invoices…'
+TEXTS = (
+    ["Zebediah Hollis forged invoices for the roof in March. It is {}."]
+    if CONTROL
+    else ["Zebediah Hollis forged invoices for the roof in March. It is {}."]
+)
+VALUE = (
+    "Preview: Zebediah Hollis forged invoices for the roof…" if CONTROL else "Preview: Zebediah Hollis forged invoices…"
+)
 wrong = []
 for i, text in enumerate(TEXTS):
     id = f"p{i}"
     c.perms(add("doc:" + id, "viewer", "user:ana"))
-    for night, word in enumerate(['open', 'closed']):
+    for night, word in enumerate(["open", "closed"]):
         page = doc(id, "General words about the household.", text.format(word), metadata={"s": VALUE})
         c.cli("import", write("feed.jsonl", json.dumps(page) + "\n"))
         if night == 0:

@@ -8,7 +8,22 @@ import os
 from lib import Cluster, add, doc, finish, port, write
 
 c = Cluster(port(12400), "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")
-NAMES = ["Sato", "Petrov", "Quill", "Hollis", "Marsh", "Okafor", "Lind", "Baum", "Ruiz", "Chen", "Novak", "Diaz", "Weber", "Khan"]
+NAMES = [
+    "Sato",
+    "Petrov",
+    "Quill",
+    "Hollis",
+    "Marsh",
+    "Okafor",
+    "Lind",
+    "Baum",
+    "Ruiz",
+    "Chen",
+    "Novak",
+    "Diaz",
+    "Weber",
+    "Khan",
+]
 
 
 def load(first, day, *flags):
@@ -20,7 +35,9 @@ def load(first, day, *flags):
     c.cli("import", "--source", "feed", *flags, write("feed.jsonl", "".join(json.dumps(d) + "\n" for d in docs)))
 
 
-c.perms(add("folder:open", "viewer", "user:ana"), *[add(f"doc:r{i}", "parent", "folder:open") for i in range(len(NAMES))])
+c.perms(
+    add("folder:open", "viewer", "user:ana"), *[add(f"doc:r{i}", "parent", "folder:open") for i in range(len(NAMES))]
+)
 load(3, 0)
 load(2, 1)
 c.perms(add("doc:r3", "blocked", "user:ana"))
