@@ -17,3 +17,19 @@ The other side is then an open bug, with its script.
 
 **A wrong guess.** I expected the seeded twins to catch these. They didn't, since their files share nothing by accident, and real files share footers,
 templates, forms and cameras' names. Several twins also leave out the histories in which the text can't tell.
+
+## The last fixes
+
+Sparing an innocent file leaked as reliably as closing a leak hid one.
+
+| the rule | what an independent check found | what was kept |
+| --- | --- | --- |
+| A record that stays at its id takes nothing | [Retracted records were served](bugs/short-shift-past-numbered-places-serves-retracted-record.md), in two checks running | Only for walls, so retractions spread again |
+| A form that is filled in anew is another letter | [Drafts with new figures shed their walls](alike-files.md) | Only with evidence of another party. One leak that 0.1.2 lacks is left |
+| An abbreviation ends no sentence | [A retracted statement returned](bugs/retracted-promise-of-cover-passes-for-stub.md) | Only for a few unfinished phrases |
+| ", flat 2" is part of an address | [An expired policy was served](bugs/note-after-word-building-sheds-expiry.md) | Nothing |
+| An old edition is closed whatever its date | [Plain copies were hidden](bugs/copy-of-live-sibling-is-hidden.md) | Only for old dates |
+| A folder's revocations become walls | [One grant stalled the store](revocations-of-folders.md) | Nothing; the move is withheld instead |
+
+The checks never ran dry. Text and names alone can't say where a file came from, so each rule only moves the line. What would end this kind of bug
+is an identity that the source supplies, as a local disk's inodes now do for folders and scans.

@@ -26,3 +26,21 @@ large merge, where [links](links-between-files.md) and [zeroing](zeroing-removed
 | the slowest retraction of each of the six runs, ms | 12 to 19 | 51 to 82 |
 
 I didn't trace the slowest retraction, which is one of about 300. Larger shards pay [more for recall](recall-for-every-question.md).
+
+## The nightly import
+
+[The manual](../docs/performance.md#against-012) has the times for the release. Its imports were these, each on a new cluster from `picket up --dir c`.
+I didn't trace why a night takes over twice as long. The files are unlike each other; [alike ones](bugs/policies-from-clause-library-import-slowly.md) cost more.
+
+```sh
+mkdir -p f/c{0..199}
+awk 'BEGIN { srand(1); for (i = 0; i < 6000; i++) { f = "f/c" i%200 "/n" i ".md"
+  for (s = 0; s < 30; s++) for (w = 0; w < 12; w++) {
+    for (n = int(exp(rand()*10)) + 26; n; n = int(n/26)) printf "%c", 97 + n%26 > f
+    printf(w < 11 ? " " : s%3 == 2 ? ".\n\n" : ". ") > f }
+  close(f) } }'
+time picket import --dir c --folders f
+time picket import --dir c --folders f
+for i in {0..59}; do echo "The adjuster called about claim $i." >> f/c$i/n$i.md; mv f/c$i/{n,r}$((i+200)).md; done
+time picket import --dir c --folders f
+```

@@ -1,5 +1,5 @@
-"""A person takes payroll out of hr. All of its files move to a new folder, which the feed gives to all staff. That passes
-for a rename with a new grant, and they are served. CONTROL=1 leaves two files behind.
+"""A person takes payroll out of hr. All of its files move to a new folder, which the feed gives to all staff. That
+passes for a rename with a new grant, and they are served. CONTROL=1 leaves two files behind.
 """
 
 import os

@@ -1,5 +1,5 @@
-"""A retracted cell in small letters returns when another cell changes, if only commas and spaces part them and the row has no number first.
-CONTROL=1 parts them with bars.
+"""A retracted cell in small letters returns when another cell changes, if only commas and spaces part them and the row
+has no number first. CONTROL=1 parts them with bars.
 """
 
 import json

@@ -1,5 +1,5 @@
-"""Records of 1,200 words differ only in numbers, and each place names its clerk. The ids shift a second time, on a night with
-new figures. Some walls stay behind. CONTROL=1 keeps the figures.
+"""Records of 1,200 words differ only in numbers, and each place names its clerk. The ids shift a second time, on a
+night with new figures. Some walls stay behind. CONTROL=1 keeps the figures.
 """
 
 import json
