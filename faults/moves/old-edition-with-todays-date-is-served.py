@@ -1,4 +1,6 @@
-"""A paragraph moves to legal's file. The old edition is copied into restored/, and is served. CONTROL=1 keeps its date."""
+"""A paragraph moves to legal's file. The old edition is copied into restored/, and is served.
+CONTROL=1 keeps its date.
+"""
 
 import os
 
