@@ -1,0 +1,7 @@
+# A new client's letter takes the wall of a deleted one whose client had the same first name
+
+- **Found by** an independent check of the last changes for drafts and letters, which a model ran.
+- **It showed** when the walled claims/john-smith/offer.md, one of eight, was deleted, and claims/john-baker/offer.md came an import later, with his name and other sums.
+  Peter Baker's is served. The import lists it. 0.1.2 has it too.
+- **Cause.** Probably `sharesOwn` in `contrastOf`: one path word that no peer has counts as the same party, though each path has a surname that the other lacks.
+- **Open.** Don't count a shared word if the same part of the path also differs in a name that the new text has.
