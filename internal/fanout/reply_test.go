@@ -131,3 +131,10 @@ func TestASharedLabelOpensOnlySealedText(t *testing.T) {
 	require.True(t, s.open(c[1], bare(blob, 1)))
 	require.Equal(t, []string{"A", "one"}, []string{c[1].Title, c[1].Text})
 }
+
+func TestAnAnswerReflectsWhatItsShardHadBegunToApply(t *testing.T) {
+	s := &Search{sources: make([]source, 3)}
+	s.sources[0].progress = &wire.Progress{Permissions: 5, Versions: 8, PermissionsBegun: 7}
+	s.sources[1].progress = &wire.Progress{Permissions: 6, Versions: 5, VersionsBegun: 9}
+	require.Equal(t, [2]uint64{7, 9}, s.Reflects())
+}

@@ -227,11 +227,13 @@ func (s *Search) Overloaded() error {
 	return nil
 }
 
-// Reflects returns the newest revisions that any shard's answer reflects.
+// Reflects returns the newest revisions that any shard's answer may reflect.
 func (s *Search) Reflects() (revisions [2]uint64) {
 	for i := range s.sources {
 		p := s.sources[i].progress
-		revisions = [2]uint64{max(revisions[0], p.GetPermissions()), max(revisions[1], p.GetVersions())}
+		revisions = [2]uint64{
+			max(revisions[0], p.GetPermissions(), p.GetPermissionsBegun()), max(revisions[1], p.GetVersions(), p.GetVersionsBegun()),
+		}
 	}
 	return revisions
 }

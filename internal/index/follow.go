@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -37,6 +38,8 @@ type feed struct {
 	// at is replaced, never changed.
 	at    *wire.Point
 	heard time.Time
+	// begun is the last change that the shard may have been given. Searches read it without the lock.
+	begun atomic.Uint64
 }
 
 func (r *replica) follow(f *feed) {
@@ -115,6 +118,7 @@ func (r *replica) advance(f *feed, req *wire.FollowRequest, batch *wire.Batch) e
 	}
 	var ops []*wire.Op
 	for i, change := range batch.Changes {
+		f.begun.Store(change.Revision)
 		for _, op := range change.Ops {
 			if l := r.loadOf(keys.BucketOf(op.Key)); l != nil {
 				l.backlog[f] = append(l.backlog[f], revised{op, change.Revision})

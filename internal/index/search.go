@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/shard"
 	"larkmoor.example/picket/internal/keys"
@@ -98,6 +100,7 @@ func (w *worker) encode(f *findings) ([]byte, error) {
 		resp.SameCovers, resp.Progress = true, &wire.Progress{
 			Permissions: p.Permissions, PermissionsHistory: p.PermissionsHistory,
 			Versions: p.Versions, VersionsHistory: p.VersionsHistory,
+			PermissionsBegun: p.PermissionsBegun, VersionsBegun: p.VersionsBegun,
 		}
 	}
 	size := resp.SizeVT()
@@ -115,11 +118,20 @@ func (w *worker) inShard(search func(*shard.Shard)) *wire.Progress {
 		search(before.replica.shard)
 		after := w.view.Load()
 		if after.replica == before.replica && after.forgotten == before.forgotten {
-			return before.progress
+			return before.replica.withBegun(before.progress)
 		}
 		before = after
 	}
 	return nil
+}
+
+// withBegun adds the later changes that a search which has just ended may have seen.
+func (r *replica) withBegun(p *wire.Progress) *wire.Progress {
+	if permissions, versions := r.permissions.begun.Load(), r.versions.begun.Load(); permissions > p.Permissions || versions > p.Versions {
+		p = proto.CloneOf(p)
+		p.PermissionsBegun, p.VersionsBegun = permissions, versions
+	}
+	return p
 }
 
 func (w *worker) describe(f *findings) []*wire.Candidate {

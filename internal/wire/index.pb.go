@@ -703,8 +703,12 @@ type Progress struct {
 	Covers             []byte `protobuf:"bytes,3,opt,name=covers,proto3" json:"covers,omitempty"`
 	PermissionsHistory uint64 `protobuf:"fixed64,4,opt,name=permissions_history,json=permissionsHistory,proto3" json:"permissions_history,omitempty"`
 	VersionsHistory    uint64 `protobuf:"fixed64,5,opt,name=versions_history,json=versionsHistory,proto3" json:"versions_history,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In a search's reply: later revisions that the replica had begun to take in when the
+	// search ended, if any. The search may lack what they withdraw.
+	PermissionsBegun uint64 `protobuf:"varint,6,opt,name=permissions_begun,json=permissionsBegun,proto3" json:"permissions_begun,omitempty"`
+	VersionsBegun    uint64 `protobuf:"varint,7,opt,name=versions_begun,json=versionsBegun,proto3" json:"versions_begun,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -768,6 +772,20 @@ func (x *Progress) GetPermissionsHistory() uint64 {
 func (x *Progress) GetVersionsHistory() uint64 {
 	if x != nil {
 		return x.VersionsHistory
+	}
+	return 0
+}
+
+func (x *Progress) GetPermissionsBegun() uint64 {
+	if x != nil {
+		return x.PermissionsBegun
+	}
+	return 0
+}
+
+func (x *Progress) GetVersionsBegun() uint64 {
+	if x != nil {
+		return x.VersionsBegun
 	}
 	return 0
 }
@@ -1814,13 +1832,15 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x04like\x18\x06 \x01(\rR\x04like\x12\x1e\n" +
 	"\n" +
 	"similarity\x18\x14 \x01(\x02R\n" +
-	"similarity\"\xbc\x01\n" +
+	"similarity\"\x90\x02\n" +
 	"\bProgress\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x16\n" +
 	"\x06covers\x18\x03 \x01(\fR\x06covers\x12/\n" +
 	"\x13permissions_history\x18\x04 \x01(\x06R\x12permissionsHistory\x12)\n" +
-	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\"\xf1\x01\n" +
+	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\x12+\n" +
+	"\x11permissions_begun\x18\x06 \x01(\x04R\x10permissionsBegun\x12%\n" +
+	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xf1\x01\n" +
 	"\x13ShardSearchResponse\x126\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x16.picket.wire.CandidateR\n" +

@@ -717,6 +717,16 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VersionsBegun != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionsBegun))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.PermissionsBegun != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PermissionsBegun))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.VersionsHistory != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VersionsHistory))
@@ -1973,6 +1983,12 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.VersionsHistory != 0 {
 		n += 9
+	}
+	if m.PermissionsBegun != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PermissionsBegun))
+	}
+	if m.VersionsBegun != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionsBegun))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4345,6 +4361,44 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionsHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermissionsBegun", wireType)
+			}
+			m.PermissionsBegun = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PermissionsBegun |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionsBegun", wireType)
+			}
+			m.VersionsBegun = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionsBegun |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
