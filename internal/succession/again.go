@@ -21,7 +21,7 @@ func (l *Load) MayShiftAgain(from, to string) bool {
 	if words := old.Before.WordsDigest; len(words) > 0 && bytes.Equal(words, DigestOf(taker.After.Words)) {
 		return !bytes.Equal(words, taker.Before.WordsDigest)
 	}
-	if l.shiftsByNumbers(from, to) {
+	if l.shiftsByNumbers(from, to) || l.takesExpiredNumber(from, to) {
 		return true
 	}
 	if !taker.losesOwn(old) || l.keepsProse(from, to) {

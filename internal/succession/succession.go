@@ -23,6 +23,8 @@ type Text struct {
 	ProseDigest []byte
 	// numbers is known only of a whole document. longNumbers is those with four digits or more that the sketch samples.
 	numbers, longNumbers fingerprint.Passages
+	// serials is as from serialsOf, and is known only of a whole document.
+	serials fingerprint.Passages
 }
 
 // TextOf takes a whole document.
@@ -31,7 +33,7 @@ func TextOf(doc *picketv1.Document) Text {
 	numbers, long := fingerprint.PairsWithDigits(doc.GetChunks())
 	return Text{
 		Passages: passages, Sketch: sketch, Digest: fingerprint.Digest(doc), Words: WordsOf(doc), ProseDigest: ProseDigestOf(doc),
-		numbers: numbers, longNumbers: long.Among(sketch.Pairs()),
+		numbers: numbers, longNumbers: long.Among(sketch.Pairs()), serials: serialsOf(doc),
 	}
 }
 

@@ -258,20 +258,20 @@ func TestRestrictionsFollowOneNumberedRecordWithNewFigures(t *testing.T) {
 
 // Each id keeps a clerk, and maybe a number. A closed claim moves on with a new reserve, while the others stay or leave.
 func TestNothingThatStaysAtAnIDLetsAClosedRecordIn(t *testing.T) {
-	for seed := range 24 {
+	for seed := range 48 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			f := claimsFeed{site: newSite(t), r: rand.New(rand.NewPCG(uint64(seed), 10))}
-			way := seed % 2 // an expiry follows only a record that is mostly replaced
+			way, joined := seed%2, seed/24
 			for i := range 12 {
-				f.names = append(f.names, f.word()+[]string{"", fmt.Sprint(" on extension ", 2000+i)}[seed/2%2*(1-way)])
+				f.names = append(f.names, f.word()+[]string{"", fmt.Sprint(" on extension ", 2000+i)}[seed/2%2*(1-joined)])
 			}
 			claims := f.r.Perm(12)
 			night := func(claims []int, isLater bool) {
 				var texts []string
 				for i, claim := range claims {
 					texts = append(texts, fmt.Sprintf("Claim C%d has a reserve of %d euros%s handled by clerk %s.",
-						4000+claim, f.r.IntN(100_000), []string{". This place is", " and is"}[way], f.names[i]))
+						4000+claim, f.r.IntN(100_000), []string{". This place is", " and is"}[joined], f.names[i]))
 				}
 				f.loadQueue(texts, isLater)
 			}
@@ -289,6 +289,37 @@ func TestNothingThatStaysAtAnIDLetsAClosedRecordIn(t *testing.T) {
 				require.Contains(t, f.closed(), at)
 			}
 		})
+	}
+}
+
+func TestAnExpiredClaimThatStaysIsHeldBackWhateverItsNeighbourGains(t *testing.T) {
+	for seed := range 6 {
+		f := claimsFeed{site: newSite(t), r: rand.New(rand.NewPCG(uint64(seed), 11))}
+		reserves := make([]int, 12)
+		for range reserves {
+			f.names = append(f.names, f.word())
+		}
+		for n := range 7 {
+			var texts []string
+			before := reserves[4]
+			for i := range reserves {
+				if reserves[i] = 10_000 + f.r.IntN(90_000); n == 5 && i == 5 {
+					reserves[i] = before
+				}
+				texts = append(texts, fmt.Sprintf("Claim C%d has a reserve of %d euros. It is handled by clerk %s.",
+					4000+i, reserves[i], f.names[i]))
+			}
+			f.loadQueue(texts[max(0, 1-n):], n > 0)
+			switch {
+			case n == 1:
+				f.closeSomehow(1, "4")
+			case n >= 5:
+				require.Contains(t, f.closed(), 4, "seed %d, night %d", seed, n)
+				require.Subset(t, []int{4, 5}, f.closed(), "seed %d, night %d", seed, n)
+			case n > 1:
+				require.Equal(t, []int{4}, f.closed(), "seed %d, night %d", seed, n)
+			}
+		}
 	}
 }
 
