@@ -60,10 +60,10 @@ func (w *writer) newAudience(viewers ...string) *audience {
 }
 
 // audiencesOf is viewers, folder by folder. None is empty.
-func (w *writer) audiencesOf(first *folder) (found []*audience) {
+func (w *writer) audiencesOf(first *folder, except ...*folder) (found []*audience) {
 	for f := range w.tree.chain(first) {
 		a := memo(&w.revoked.audiences, f.name, func() *audience { return w.newAudience(w.targets(f.name, keys.Viewer)...) })
-		if len(a.viewers) > 0 {
+		if len(a.viewers) > 0 && !slices.Contains(except, f) {
 			found = append(found, a)
 		}
 		if !w.load(keys.FactKey(f.name, keys.Parent, "")).grants() {

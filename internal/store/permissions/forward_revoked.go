@@ -56,7 +56,7 @@ func (w *writer) undoesRevocation(from, to *folder, own []string, host string) b
 		had = append(had, memo(&w.revoked.audiences, viewer, func() *audience { return w.newAudience(viewer) }))
 	}
 	if common != nil && !slices.ContainsFunc(left, w.isCutOff) { // a feed may have moved its rows to this name already
-		had = append(had, w.audiencesOf(common)...)
+		had = append(had, w.audiencesOf(common, w.foldersEntered(from, common)...)...)
 	}
 	readers := w.audiencesOf(to)
 	awaitsReaders := len(readers) == 0 && !slices.ContainsFunc(slices.Collect(w.tree.chain(to)), w.isCutOff)
@@ -83,6 +83,27 @@ func (w *writer) foldersLeft(from, to *folder, host string) (left []*folder, com
 		left = append(left, f)
 	}
 	return left, nil
+}
+
+// foldersEntered returns the folders above a common one that were not above the old place under any name.
+// It stops at the old place's top, whose own parent may have been dropped since.
+func (w *writer) foldersEntered(from, common *folder) (entered []*folder) {
+	wasAbove := map[string]bool{}
+	var top []place
+	for f := range w.tree.chain(from) {
+		top = w.reach(f.name)
+		for _, later := range top {
+			wasAbove[later.name] = true
+		}
+	}
+	for f := range w.tree.chain(common) {
+		if !wasAbove[f.name] {
+			entered = append(entered, f)
+		} else if slices.ContainsFunc(top, func(p place) bool { return p.name == f.name }) {
+			break
+		}
+	}
+	return entered
 }
 
 func (w *writer) hasPins(f *folder) bool { return w.hasPrefix(keys.PinKey(keys.FactPrefix(f.name))) }

@@ -219,3 +219,49 @@ func TestAWithheldNameIsFreeOnceItsFileHasGoneBack(t *testing.T) {
 		require.Empty(t, f.whoReads("doc:1"), folder)
 	}
 }
+
+// moveHR moves a folder, its subfolder and the file in that.
+func (f fixture) moveHR(into, from, to string) {
+	f.moveInto(into, &copying{From: "folder:hr" + from, To: "folder:hr" + to, Vacated: true})
+	f.moveInto("hr"+to, &copying{From: "folder:pay" + from, To: "folder:pay" + to, Vacated: true})
+	f.moveInto("pay"+to, &copying{From: "doc:0" + from, To: "doc:0" + to, Vacated: true})
+}
+
+func TestASubfolderWithARevokedViewerIsWithheldUntilItsParentReturns(t *testing.T) {
+	f := newPayrollWithoutAna(t)
+	f.moveHR("general", "", "b")
+	require.Empty(t, f.whoReads("doc:0b"))
+	require.Contains(t, f.rows(), "folder:hrb,parent,folder:general")
+	f.moveHR("share", "b", "")
+	require.Equal(t, []string{"cy"}, f.whoReads("doc:0"))
+}
+
+// The twin is a store in which nothing is revoked. A move into share is a rename.
+func TestAMoveOfTheFolderAboveClosesOnlyWhatTheRevokedWouldRegain(t *testing.T) {
+	closed := 0
+	for seed := range uint64(120) {
+		r := rand.New(rand.NewPCG(seed, 13))
+		viewer := func() string { return ",viewer," + pick(r, "user:ana", "user:ben", "user:cy", "group:a") }
+		revoked, team := "folder:pay,viewer,"+pick(r, "user:ana", "user:ana", "user:leaver"), viewer()
+		rows := []string{revoked, "folder:share" + viewer(), "folder:general" + viewer(), "group:a,member,user:ana"}
+		f, twin := newShare(t, rows...), newShare(t, rows[1:]...)
+		f.write(&request{}, "-"+revoked)
+		into, feedIsFirst, couldRead := pick(r, "general", "general", "share"), r.IntN(2) == 0, false
+		for _, store := range []fixture{f, twin} {
+			store.write(&request{Source: "acl"}, "folder:hr"+team)
+			couldRead = slices.Contains(store.whoReads("doc:0"), "ana")
+			store.write(&request{Source: "acl", AllowUnknown: true}, "folder:hrb"+team)
+			if feedIsFirst {
+				store.write(&request{Source: "acl"}, "-folder:hr"+team)
+			}
+			store.moveHR(into, "", "b")
+		}
+		want := twin.whoReads("doc:0b")
+		if strings.HasSuffix(revoked, "ana") && !couldRead && slices.Contains(want, "ana") {
+			want = nil
+			closed++
+		}
+		require.Equal(t, want, f.whoReads("doc:0b"), "seed %d", seed)
+	}
+	require.Positive(t, closed)
+}
