@@ -5,4 +5,4 @@
 - **Cause.** A generated box covered only if it was nearly black, `currentcolor` was unknown, and a cell had no ground from its column.
 - **Fix.** An empty, plain box covers if it just fills its positioned parent, or is dark grey and the size of some words. One with a mask, a transform or a blend, or beside positioned text, is taken for decoration. Calling more greys dark would have closed the text beside ordinary menus. A cell has its column's ground, under its row's.
 - **Test.** `TestHTMLTellsABarOfAnyColourFromDecoration`, `TestAnHTMLCellHasItsColumnsGround`.
-- **Cost.** Such pages get a warning. Grounds of `color-mix()` or `light-dark()`, `-webkit-text-security` and thick underlines are still not known.
+- **Cost.** Such pages get a warning.

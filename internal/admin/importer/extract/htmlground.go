@@ -36,6 +36,40 @@ func (s *style) repaint() {
 	}
 }
 
+// paintUnderline takes an underline for the ground if it is thick, and is raised behind the letters.
+func (s *style) paintUnderline() {
+	if offset := s.value("text-underline-offset"); offset != "" && offset != "inherit" {
+		s.underlineOffset = s.besideFont(offset)
+	}
+	line := slices.Concat(s.values["text-decoration"], s.values["text-decoration-thickness"], s.values["text-decoration-color"])
+	if !slices.Contains(line, "underline") || -s.underlineOffset <= s.fontSize/2 {
+		return
+	}
+	paint, thickness := s.ink, 0.0
+	for _, word := range line {
+		if isLength(word) {
+			thickness = s.besideFont(word)
+		} else if c := colourOf(word); c != nil || strings.Contains(word, "(") {
+			paint = c
+		}
+	}
+	if thickness > s.fontSize/2 {
+		s.paper = paint.over(s.paper)
+	}
+}
+
+// besideFont gives a length in pixels, which may be a share of the element's font size.
+func (s *style) besideFont(length string) float64 {
+	switch n, unit, _ := number(length); unit {
+	case "em":
+		return n * s.fontSize
+	case "%":
+		return n * s.fontSize / 100
+	}
+	n, _ := pixels(length)
+	return n
+}
+
 func isLength(word string) bool {
 	_, _, is := number(word)
 	return is

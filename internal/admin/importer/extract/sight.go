@@ -64,7 +64,7 @@ func (s *style) textShown() truth {
 	switch {
 	case s.invisible || s.fontSize == 0:
 		return no
-	case s.fontSize < leastFontSize || s.isInkUnsure:
+	case s.fontSize < leastFontSize || s.isInkUnsure || s.isMasked:
 		return min(s.boxShown, maybe)
 	}
 	return min(s.boxShown, standsOut(s.ink, s.paper))

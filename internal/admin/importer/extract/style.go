@@ -26,6 +26,12 @@ type style struct {
 	isInkUnsure bool
 	// hasDarkScheme says that text which is given no colour is pale.
 	hasDarkScheme bool
+	// picksDark is hasDarkScheme for the nearest element that names a scheme.
+	picksDark bool
+	// isMasked says that a shape is drawn for each letter.
+	isMasked bool
+	// underlineOffset is in pixels.
+	underlineOffset float64
 	// boxShown is about all that the element holds, whatever styles that has.
 	boxShown truth
 }
@@ -119,11 +125,21 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 	apply := func(declarations []declaration) {
 		for _, d := range declarations {
 			unresolved := c.unresolved
-			words := c.substitute(d.value, &s, 0).words()
+			value := c.substitute(d.value, &s, 0)
+			words := value.words()
 			if c.knowsAllColours {
+				s.workOutColours(d.name, value, words)
+				if c.unresolved != unresolved && strings.HasPrefix(d.name, "text-decoration") {
+					words = append(words, "var()") // it may name a colour
+				}
 				words = withShadowsColour(d, withPlainColours(d.name, words), c.unresolved == unresolved)
 			}
 			s.set(d.name, words)
+		}
+	}
+	for _, d := range properties {
+		if c.knowsAllColours && d.name == "color-scheme" {
+			s.pickScheme(c.substitute(d.value, &s, 0).words())
 		}
 	}
 	apply(properties)
@@ -137,6 +153,10 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 	s.boxShown = min(parent.boxShown, s.showsBox())
 	if c.knowsAllColours {
 		s.repaint()
+		s.paintUnderline()
+		if mask := s.values["text-security"]; hasAny(mask, "none", "disc", "circle", "square") {
+			s.isMasked = !hasAny(mask, "none")
+		}
 		s.hasDarkScheme = s.hasDarkScheme || hasAny(s.values["color-scheme"], "dark") && !hasAny(s.values["color-scheme"], "light")
 		isInkPale := s.hasDarkScheme && s.ink == &black
 		s.isInkUnsure = s.ink == nil && s.paper != nil && !s.paper.isPale() || areDark(s.ink, s.paper) && !isInkPale
@@ -181,6 +201,7 @@ var (
 		`float|font(-size|-family)?|background(-color|-image|-size)?|box-shadow|color-scheme|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
 		`(margin|padding)(-left|-right|-top|-inline(-start|-end)?)?|mask(-image)?|mix-blend-mode|isolation|` +
 		`(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
+		`text-security|text-decoration-(color|thickness)|text-underline-offset|` +
 		`animation(-name|-fill-mode)?|mso-(hide|element|style-name))$`)
 	// A browser passes over a value that it doesn't know, which leaves an earlier "none" in force.
 	validDisplay = regexp.MustCompile(`^(|none|contents|inherit|initial|unset|revert(-layer)?|` +
