@@ -43,7 +43,8 @@ func seamOf(text string, w *word) (end, start int32) {
 	const beforeDay = int32(len("2026-03-"))
 	switch {
 	case w.digits == 0 || w.letters == 0:
-	case w.letters == 3 && startsWithSum(text[w.start:w.end]) && !isInIdentifier(text, w):
+	case w.letters == 3 && startsWithSum(text[w.start:w.end]) && !isInIdentifier(text, w),
+		w.letters == 3 && isInGroups(text, w) && startsWithSum(strings.ToUpper(text[w.start:w.end])):
 		return w.start + 3, w.start + 3
 	case w.joiner == '-' && w.digits >= 4 && w.start >= beforeDay && dateAndHour.MatchString(text[w.start-beforeDay:w.end]):
 		return w.start + 2, w.start + 3
@@ -57,8 +58,12 @@ func isGlued(text string, w *word) bool {
 }
 
 func startsGroupedSum(text string, w *word) bool {
+	return isInGroups(text, w) && startsWithSum(text[w.start:w.end])
+}
+
+func isInGroups(text string, w *word) bool {
 	groups, _, _ := cutGroups(text[w.end:min(len(text), int(w.end)+maxStemmed)])
-	return groups != "" && w.digits <= 3 && startsWithSum(text[w.start:w.end])
+	return groups != "" && w.digits <= 3
 }
 
 // appendUnglued appends both parts of a word. The second takes in the rest of its amount.

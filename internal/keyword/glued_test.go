@@ -57,3 +57,13 @@ func TestAQuerysSumInGroupsIsTakenFromItsCode(t *testing.T) {
 	}
 	requireMissed(t, [][2]string{{"SAR2026", "SAR of 2026"}, {"SAR2026-0041", "SAR 2026"}, {"CAD100", "CAD 7 or 100"}})
 }
+
+func TestASumInGroupsIsFoundWhateverTheCaseOfItsCode(t *testing.T) {
+	sums := []string{"EUR1,250", "Eur1,250", "eur1,250"}
+	for _, query := range sums {
+		for _, text := range sums {
+			require.NotEmpty(t, marked(query, "", "We paid "+text+" for it"), "%s in %s", query, text)
+			require.NotEmpty(t, marked(`"paid `+query+` for"`, "", "We paid "+text+" for it"), "%s in %s", query, text)
+		}
+	}
+}
