@@ -5,4 +5,7 @@
   `margin-left:calc(-48px - 8px)`. The line beside it was missing. No browser was used to view the pages.
 - **Cause.** `isBadge` (internal/admin/importer/extract/htmlcover.go:82) takes only letters and digits for a label, and asks for a label
   even where a margin puts the box wholly outside. A margin in `calc()` or per cent counts as 0.
-- **Open.** Count any visible sign as a label. Take a box for a badge if its negative margin is at least its width, or can't be computed.
+- **Fix.** Arrows and dingbats count as a label, and a margin in a `calc()` that only adds and subtracts lengths is computed.
+- **Test.** `TestHTMLKnowsABadgeByASymbolOrACalculatedMargin`.
+- **Cost.** A grey bar of stars that is placed from the right passes for a badge, as one with letters does.
+- **Left.** Other signs, and margins that can't be computed, still hide the line: a bar may be made of blocks, or be centred by per cent.

@@ -182,3 +182,23 @@ func TestHTMLKnowsABlackRowOverAColumnAndAShadowOfVariableWidth(t *testing.T) {
 		reading{file: `<p>Fire<p style="--s:inset 0 0 0 2em var(--unset);box-shadow:var(--s)">Hail`, want: "Fire ¶ Hail"},
 	)
 }
+
+func TestHTMLKnowsABadgeByASymbolOrACalculatedMargin(t *testing.T) {
+	read := func(own string) (Text, error) {
+		text, err := readHTML(`<style>.r{position:relative}.r::before{position:absolute;background:#444;top:0;width:48px;height:20px;` +
+			own + `}</style><p>Fire<div class=r>Hail</div>`)
+		text.Doubts = slices.DeleteFunc(text.Doubts, func(doubt string) bool { return strings.Contains(doubt, "style sheet adds") })
+		return text, err
+	}
+	for _, badge := range []string{
+		`content:"\2605\2605";right:0`, `content:"\2192";margin-left:-56px`, `content:"NEW";margin-left:calc(-48px - 8px)`,
+	} {
+		checkReadings(t, read, reading{file: badge, want: "Fire ¶ Hail"})
+	}
+	for _, bar := range []string{
+		`content:"\2588\25a0\2b1b";right:0`, `content:"***";right:0`, `content:"\2800";right:0`, `content:"\2605";left:0`,
+		`content:"X";margin-left:calc(48px - 50px)`, `content:"X";margin-left:calc(50% - 24px)`, `content:"X";margin-left:calc(48px / 24)`,
+	} {
+		checkReadings(t, read, reading{file: bar, want: "Fire", doubt: "may not see"})
+	}
+}

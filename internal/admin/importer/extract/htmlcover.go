@@ -82,7 +82,7 @@ func (s *style) isBar() bool {
 func (s *style) isBadge() bool {
 	left, right := s.value("left"), cmp.Or(s.value("right"), s.value("inset-right"))
 	before, after := s.parent.sides("padding")
-	hasLabel := strings.ContainsFunc(unescaped(s.value("content")), isAlphanumeric)
+	hasLabel := strings.ContainsFunc(unescaped(s.value("content")), isOfLabel)
 	isOutside := func(side string) bool {
 		return side == "100%" || strings.HasPrefix(side, "calc(100% +")
 	}
@@ -93,7 +93,12 @@ func (s *style) isBadge() bool {
 	}
 	distance, isPlaced := pixels(right)
 	return isOutside(left) || isOutside(right) || isPlaced && distance+s.length("width") <= after ||
-		hasLabel && (left+right != "" || math.Abs(s.length("margin-left")) >= s.length("width")/2)
+		hasLabel && (left+right != "" || math.Abs(s.summedLength("margin-left")) >= s.length("width")/2)
+}
+
+// isOfLabel is true of letters, digits, arrows and dingbats, but not of blocks or asterisks, which stand for withheld text.
+func isOfLabel(r rune) bool {
+	return isAlphanumeric(r) || '\u2190' <= r && r <= '\u21ff' || '\u2600' <= r && r <= '\u27bf'
 }
 
 // isBarOver is false if anything that the parent holds may be lifted above the box, which is then a backdrop.
@@ -119,6 +124,26 @@ func (s *style) length(name string) float64 {
 		return length
 	}
 	return 0
+}
+
+// summedLength is like length, but also knows a calc() that only adds and subtracts lengths.
+func (s *style) summedLength(name string) (sum float64) {
+	terms, isCalculated := strings.CutPrefix(s.value(name), "calc(")
+	if !isCalculated {
+		return s.length(name)
+	}
+	for term := range slices.Chunk(strings.Fields("+ "+strings.TrimSuffix(terms, ")")), 2) {
+		sign, size := term[0], term[len(term)-1]
+		length, ok := pixels(size)
+		if !ok || strings.HasSuffix(size, "%") || sign != "+" && sign != "-" {
+			return 0
+		}
+		if sign == "-" {
+			length = -length
+		}
+		sum += length
+	}
+	return sum
 }
 
 // endsBy reports whether a box surely ends within some distance of a side.
