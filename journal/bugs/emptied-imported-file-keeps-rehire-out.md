@@ -5,4 +5,6 @@
   absent from `staff.csv` for two nights, and came back. The pin held. With another name for the empty file, it ended.
 - **Cause.** `latestEnds` (internal/admin/importer/rules/tail_imports.go) takes the empty file for a cut. Its end goes into `Lost`, so for
   `age.Memory` no sync ends a pin, even on another file's row. It is the cost of keeping the pins of a file that is cut to its header.
-- **Open.** Let an emptied file keep only the pins of rows that the other files never had.
+- **Open.** An emptied file might keep only the pins of rows that the other files never had. That was considered, but not written:
+  `MayBeCut` judges a whole sync, and a note has only an import's ends and a sample, so it can't tell which file had a row.
+  A wrong guess would lift a revocation, while the bug errs on the closed side.
