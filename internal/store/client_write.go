@@ -138,10 +138,8 @@ func (c *Client) offer(ctx context.Context, command []byte, ahead *Ahead) (*wire
 	encoded, _ := (&wire.WriteRequest{Command: command, Poll: poll}).MarshalVT() // only a short buffer fails
 	answered := make(chan answer[[]byte], 1)
 	hear := func(reply []byte, err error) { answered <- answer[[]byte]{reply, err} }
-	carrier := c.quick[leader].Peer
 	if len(encoded) > quickBytes {
-		carrier = c.bulk[leader]
-		carrier.Go(wire.MethodWrite, encoded, attemptLimit, hear)
+		c.bulk[leader].Go(wire.MethodWrite, encoded, attemptLimit, hear)
 		c.sendRiders()
 	} else {
 		c.sendCommand(c.quick[leader].Queue(wire.MethodWrite, encoded, attemptLimit, hear))
@@ -172,7 +170,7 @@ func (c *Client) offer(ctx context.Context, command []byte, ahead *Ahead) (*wire
 			return nil, ctx.Err()
 		case <-watch.C:
 			if c.askWhoLeads(); time.Since(sent) >= probeAfter {
-				c.suspect(leader, term, carrier)
+				c.suspect(leader, term)
 			}
 		}
 	}

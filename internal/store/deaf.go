@@ -32,8 +32,8 @@ const (
 	givingWayEvery = time.Minute
 )
 
-// suspect probes a leader in the background, unless that is under way. carrier has the write that is late.
-func (c *Client) suspect(leader int, term uint64, carrier *transport.Peer) {
+// suspect probes a leader in the background, unless that is under way.
+func (c *Client) suspect(leader int, term uint64) {
 	if c.Replicas() == 1 || c.isProbing.Swap(true) {
 		return
 	}
@@ -41,7 +41,7 @@ func (c *Client) suspect(leader int, term uint64, carrier *transport.Peer) {
 		defer time.AfterFunc(probeAfter, func() { c.isProbing.Store(false) })
 		for range deafRounds {
 			time.Sleep(roundPause)
-			if !isDeaf(c.probes[leader], carrier) || !c.majorityHearsWithout(leader) {
+			if !isDeaf(c.probes[leader]) || !c.majorityHearsWithout(leader) {
 				return
 			}
 		}
@@ -49,14 +49,10 @@ func (c *Client) suspect(leader int, term uint64, carrier *transport.Peer) {
 	}()
 }
 
-// isDeaf reports whether a connection carries small packets, and sticks at the large ones that follow. Those may be
-// its handshake's. That has a time limit, so it counts only if the write isn't getting through either.
-func isDeaf(peer, carrier *transport.Peer) bool {
+// isDeaf reports whether a connection carries small packets, and sticks at the large ones that follow.
+func isDeaf(peer *transport.Peer) bool {
 	before := peer.Losses()
-	if !isAnswered(peer, 0, 0) {
-		return peer.Losses().Handshakes > before.Handshakes && !carrier.Flowing()
-	}
-	return !isAnswered(peer, probeBytes, 0) && peer.Losses().Stuck > before.Stuck
+	return isAnswered(peer, 0, 0) && !isAnswered(peer, probeBytes, 0) && peer.Losses().Stuck > before.Stuck
 }
 
 // majorityHearsWithout reports whether another leader would do better. It wouldn't if the fault is at this end.

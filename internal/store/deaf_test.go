@@ -41,17 +41,6 @@ func TestALeaderThatLargeMessagesDoNotReachIsReplaced(t *testing.T) {
 	g.insist(set("a", strings.Repeat("x", 20<<10)))
 }
 
-func TestALeaderThatNoHandshakeReachesIsReplaced(t *testing.T) {
-	t.Parallel()
-	g := newGroup(t, 3, 0)
-	var deaf atomic.Value
-	g.swallowOver(1000, func(_, addr string) bool { return deaf.Load() == addr })
-	g.startAll()
-	g.write(set("a", "small"))
-	deaf.Store(g.member(g.leader()).addr.Load())
-	g.insist(set("a", strings.Repeat("x", 20<<10)))
-}
-
 func TestALeaderStaysIfAClientsLargeMessagesReachNobody(t *testing.T) {
 	t.Parallel()
 	requireLeaderStays(t, func(bool, int32, int32) bool { return true })

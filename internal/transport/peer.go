@@ -121,8 +121,6 @@ func (p *Peer) Flowing() bool {
 type Losses struct {
 	// Stuck are those on which nothing arrived any more, and Reset the others.
 	Stuck, Reset int
-	// Handshakes are those that never came into use, since their handshake timed out.
-	Handshakes int
 }
 
 // Losses returns the counts so far.
@@ -337,10 +335,8 @@ func (p *Peer) dial(ctx context.Context, l *dialled) (*socket, *tls.Conn, error)
 
 func (p *Peer) run(ctx context.Context, l *dialled) {
 	defer l.hangUp(nil)
-	began := time.Now()
 	under, conn, err := p.dial(ctx, l)
 	pause, connected := redialPause, err == nil
-	isHandshakeLate := under != nil && time.Since(began) >= dialTimeout // either end may give up first
 	if connected {
 		context.AfterFunc(ctx, func() { _ = under.Close() })
 		life := &callerLiveness{awaitsReply: func() bool { return p.awaitsReply(l) }}
@@ -366,13 +362,10 @@ func (p *Peer) run(ctx context.Context, l *dialled) {
 	}
 	if p.link == l {
 		p.link, p.downErr, p.redialAt = nil, err, time.Now().Add(pause)
-		switch {
-		case connected && l.life.stuck.Load():
+		if connected && l.life.stuck.Load() {
 			p.losses.Stuck++
-		case connected:
+		} else if connected {
 			p.losses.Reset++
-		case isHandshakeLate:
-			p.losses.Handshakes++
 		}
 	}
 	p.mu.Unlock()
