@@ -10,7 +10,7 @@ import (
 // Protocol numbers everything that nodes must agree on: frames, messages, and
 // what each command does to a store. Nodes with different numbers refuse each
 // other. Raise it in any release that changes one of those.
-const Protocol = 4
+const Protocol = 5
 
 // CheckKnown returns an error unless data is an encoding of m's type in which this
 // release knows every field, at any depth. It doesn't read or change m.
