@@ -958,7 +958,10 @@ type PermissionCommand struct {
 	// It is only being tried, so no bound on its size applies.
 	DryRun bool `protobuf:"varint,60,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Its walls-only memberships stand in for ones that granted in another cluster. They end no grant under other names.
-	StandIns      bool `protobuf:"varint,71,opt,name=stand_ins,json=standIns,proto3" json:"stand_ins,omitempty"`
+	StandIns bool    `protobuf:"varint,71,opt,name=stand_ins,json=standIns,proto3" json:"stand_ins,omitempty"`
+	Answer   *Answer `protobuf:"bytes,80,opt,name=answer,proto3" json:"answer,omitempty"`
+	// The gateway's clock, in microseconds since 1970. It only dates questions.
+	Time          int64 `protobuf:"varint,81,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1043,20 @@ func (x *PermissionCommand) GetStandIns() bool {
 		return x.StandIns
 	}
 	return false
+}
+
+func (x *PermissionCommand) GetAnswer() *Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *PermissionCommand) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 type PermissionResult struct {
@@ -1203,8 +1220,13 @@ type VersionCommand struct {
 	// It is only being tried, to learn which versions a hold would cover. So it needs no copies.
 	DryRun bool `protobuf:"varint,62,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// As in picket.v1.PurgeRequest.
-	Also          []string `protobuf:"bytes,70,rep,name=also,proto3" json:"also,omitempty"`
-	Spare         []string `protobuf:"bytes,71,rep,name=spare,proto3" json:"spare,omitempty"`
+	Also  []string `protobuf:"bytes,70,rep,name=also,proto3" json:"also,omitempty"`
+	Spare []string `protobuf:"bytes,71,rep,name=spare,proto3" json:"spare,omitempty"`
+	// Encoded picket.v1.Suspicions. Those of old ids count from the next command on, and the others for this one too.
+	Suspicions [][]byte `protobuf:"bytes,80,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
+	Answer     *Answer  `protobuf:"bytes,81,opt,name=answer,proto3" json:"answer,omitempty"`
+	// As in PermissionCommand.
+	Time          int64 `protobuf:"varint,82,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1330,6 +1352,27 @@ func (x *VersionCommand) GetSpare() []string {
 	return nil
 }
 
+func (x *VersionCommand) GetSuspicions() [][]byte {
+	if x != nil {
+		return x.Suspicions
+	}
+	return nil
+}
+
+func (x *VersionCommand) GetAnswer() *Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *VersionCommand) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 type VersionResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []uint64               `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
@@ -1347,7 +1390,9 @@ type VersionResult struct {
 	// As in picket.v1.RetractDocumentsResponse.
 	OtherDocuments []string `protobuf:"bytes,70,rep,name=other_documents,json=otherDocuments,proto3" json:"other_documents,omitempty"`
 	// An encoded RetractionTrace without its point, if the command has retracted or linked anything.
-	Trace         []byte `protobuf:"bytes,71,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace []byte `protobuf:"bytes,71,opt,name=trace,proto3" json:"trace,omitempty"`
+	// A picket.v1.Verdict for each of the command's suspicions.
+	Verdicts      []uint32 `protobuf:"varint,80,rep,packed,name=verdicts,proto3" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1434,6 +1479,13 @@ func (x *VersionResult) GetOtherDocuments() []string {
 func (x *VersionResult) GetTrace() []byte {
 	if x != nil {
 		return x.Trace
+	}
+	return nil
+}
+
+func (x *VersionResult) GetVerdicts() []uint32 {
+	if x != nil {
+		return x.Verdicts
 	}
 	return nil
 }
@@ -3040,7 +3092,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xcb\f\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xcb\f\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -3134,7 +3186,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bexpected\x18\x04 \x01(\fH\x00R\bexpected\x88\x01\x01\x12#\n" +
 	"\ropens_nothing\x18\x05 \x01(\bR\fopensNothing\x12%\n" +
 	"\x0ecloses_nothing\x18\x06 \x01(\bR\rclosesNothingB\v\n" +
-	"\t_expected\"\x81\x02\n" +
+	"\t_expected\"\xc2\x02\n" +
 	"\x11PermissionCommand\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12'\n" +
 	"\x0fknown_documents\x18\x02 \x03(\tR\x0eknownDocuments\x12'\n" +
@@ -3142,7 +3194,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bmay_lift\x18\x04 \x01(\bR\amayLift\x12/\n" +
 	"\x13documents_unchecked\x18\x05 \x01(\bR\x12documentsUnchecked\x12\x17\n" +
 	"\adry_run\x18< \x01(\bR\x06dryRun\x12\x1b\n" +
-	"\tstand_ins\x18G \x01(\bR\bstandIns\"F\n" +
+	"\tstand_ins\x18G \x01(\bR\bstandIns\x12+\n" +
+	"\x06answer\x18P \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
+	"\x04time\x18Q \x01(\x03R\x04time\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
 	"\adetails\x18\x02 \x01(\fR\adetails\"\xc9\x03\n" +
@@ -3161,7 +3215,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
 	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\"\x8e\x15\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\xef\x15\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -3175,7 +3229,12 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
 	"\adry_run\x18> \x01(\bR\x06dryRun\x12\x12\n" +
 	"\x04also\x18F \x03(\tR\x04also\x12\x14\n" +
-	"\x05spare\x18G \x03(\tR\x05spare\x1a\xf9\x06\n" +
+	"\x05spare\x18G \x03(\tR\x05spare\x12\x1e\n" +
+	"\n" +
+	"suspicions\x18P \x03(\fR\n" +
+	"suspicions\x12+\n" +
+	"\x06answer\x18Q \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
+	"\x04time\x18R \x01(\x03R\x04time\x1a\xf9\x06\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -3257,7 +3316,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\aexpires\x18\x02 \x01(\x03H\x00R\aexpires\x88\x01\x01B\n" +
 	"\n" +
 	"\b_expiresB\b\n" +
-	"\x06_epoch\"\xa0\x02\n" +
+	"\x06_epoch\"\xbc\x02\n" +
 	"\rVersionResult\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x12#\n" +
 	"\rfirst_content\x18\x0f \x01(\x06R\ffirstContent\x12\x1a\n" +
@@ -3266,7 +3325,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vhad_no_hold\x18\x05 \x01(\bR\thadNoHold\x12.\n" +
 	"\x05purge\x18\x04 \x01(\v2\x18.picket.wire.PurgeRecordR\x05purge\x12'\n" +
 	"\x0fother_documents\x18F \x03(\tR\x0eotherDocuments\x12\x14\n" +
-	"\x05trace\x18G \x01(\fR\x05trace\"\x7f\n" +
+	"\x05trace\x18G \x01(\fR\x05trace\x12\x1a\n" +
+	"\bverdicts\x18P \x03(\rR\bverdicts\"\x7f\n" +
 	"\tKeyRecord\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x18\n" +
@@ -3376,7 +3436,8 @@ var file_picket_wire_records_proto_goTypes = []any{
 	(*VersionCommand_Withdraw)(nil),  // 28: picket.wire.VersionCommand.Withdraw
 	(*VersionCommand_Retract)(nil),   // 29: picket.wire.VersionCommand.Retract
 	(*VersionCommand_Expire)(nil),    // 30: picket.wire.VersionCommand.Expire
-	(*Point)(nil),                    // 31: picket.wire.Point
+	(*Answer)(nil),                   // 31: picket.wire.Answer
+	(*Point)(nil),                    // 32: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
@@ -3387,32 +3448,34 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	2,  // 5: picket.wire.Debt.version:type_name -> picket.wire.Version
 	21, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	8,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	22, // 8: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	22, // 9: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
-	23, // 10: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	29, // 11: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	30, // 12: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	8,  // 13: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	26, // 14: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	27, // 15: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	28, // 16: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	25, // 17: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	18, // 18: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
-	17, // 19: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 20: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	2,  // 21: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	31, // 22: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	24, // 23: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	17, // 24: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	18, // 25: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	31, // 26: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	2,  // 27: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	5,  // 28: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	31, // 8: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
+	22, // 9: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	22, // 10: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
+	23, // 11: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	29, // 12: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	30, // 13: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	8,  // 14: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	26, // 15: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	27, // 16: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	28, // 17: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	25, // 18: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	31, // 19: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	18, // 20: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	17, // 21: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 22: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	2,  // 23: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	32, // 24: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	24, // 25: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	17, // 26: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	18, // 27: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	32, // 28: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	2,  // 29: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	5,  // 30: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -3420,6 +3483,7 @@ func file_picket_wire_records_proto_init() {
 	if File_picket_wire_records_proto != nil {
 		return
 	}
+	file_picket_wire_review_proto_init()
 	file_picket_wire_store_proto_init()
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[10].OneofWrappers = []any{}

@@ -563,9 +563,17 @@ type CopyRestrictions struct {
 	Unchanged bool `protobuf:"varint,17,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// The nearest folder at or above the new id that has files of its own, and takes in another folder's. That one's
 	// revocations leave it in its parent, and are weighed for each thing that comes into it.
-	Host          string `protobuf:"bytes,18,opt,name=host,proto3" json:"host,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Host string `protobuf:"bytes,18,opt,name=host,proto3" json:"host,omitempty"`
+	// What the copy adds, and what later follows it from a vacated id, belongs to the question of the two ids: see ReviewService.
+	// It gives no parent and no grant, whatever guessed says. A folder gets only walls and a level.
+	Provisional bool `protobuf:"varint,30,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// Once placed, the new id is withheld if it has left a folder with a standing revocation, whoever its readers are.
+	// That is the folder's question. The copy needs no host.
+	Strict bool `protobuf:"varint,31,opt,name=strict,proto3" json:"strict,omitempty"`
+	// With vacated: the copy itself is certain, but what closes the old id later is provisional at the new one.
+	ProvisionalLater bool `protobuf:"varint,32,opt,name=provisional_later,json=provisionalLater,proto3" json:"provisional_later,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CopyRestrictions) Reset() {
@@ -687,6 +695,27 @@ func (x *CopyRestrictions) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *CopyRestrictions) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *CopyRestrictions) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
+}
+
+func (x *CopyRestrictions) GetProvisionalLater() bool {
+	if x != nil {
+		return x.ProvisionalLater
+	}
+	return false
 }
 
 // A change that would open access, and waits for someone to lift it.
@@ -3224,7 +3253,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"\xf1\x02\n" +
+	"\x06change\"\xd8\x03\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -3238,7 +3267,10 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x10replaced_version\x18\r \x01(\x04R\x0freplacedVersion\x12'\n" +
 	"\x0fshifted_version\x18\x0e \x01(\x04R\x0eshiftedVersion\x12\x1c\n" +
 	"\tunchanged\x18\x11 \x01(\bR\tunchanged\x12\x12\n" +
-	"\x04host\x18\x12 \x01(\tR\x04host\"\xb1\x02\n" +
+	"\x04host\x18\x12 \x01(\tR\x04host\x12 \n" +
+	"\vprovisional\x18\x1e \x01(\bR\vprovisional\x12\x16\n" +
+	"\x06strict\x18\x1f \x01(\bR\x06strict\x12+\n" +
+	"\x11provisional_later\x18  \x01(\bR\x10provisionalLater\"\xb1\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +
