@@ -63,6 +63,7 @@ var (
 	permissionsOrAudit     = []string{credential.Permissions, credential.Audit}
 	documentsOrAudit       = []string{credential.Documents, credential.Audit}
 	documentsOrPermissions = []string{credential.Documents, credential.Permissions}
+	loadersOrAudit         = []string{credential.Documents, credential.Permissions, credential.Audit}
 	auditOrKept            = []string{credential.Audit, credential.Kept}
 )
 
@@ -87,6 +88,12 @@ var table = map[string]Call{
 	api.LoadServiceDescribeDocumentsProcedure: {documents, Reports, 0},
 	api.LoadServiceWithdrawFilesProcedure:     {documents, Puts, Restricts},
 	api.LoadServiceAwaitIndexProcedure:        {documentsOrPermissions, Queries, 0},
+
+	api.ReviewServiceAskProcedure:            {documents, Puts, Restricts},
+	api.ReviewServiceListQuestionsProcedure:  {loadersOrAudit, Reports, 0},
+	api.ReviewServiceListAnswersProcedure:    {loadersOrAudit, Reports, 0},
+	api.ReviewServiceQuoteTracesProcedure:    {admin, Reports, GivesText | Recorded},
+	api.ReviewServiceAnswerQuestionProcedure: {permissions, Reports, 0},
 
 	api.AuditServiceExplainProcedure:     {audit, Reports, 0},
 	api.AuditServiceWhoSawProcedure:      {audit, Reports, 0},
