@@ -81,7 +81,7 @@ func TestBackupAndRestore(t *testing.T) {
 	refused(t, err, connect.CodeUnavailable, "picket release")
 	s.permit("-group:claims member user:cy")
 	mustRun(t, "restore", "--dir", c.Dir, dir)
-	mustRun(t, "release", "--dir", c.Dir)
+	mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
 	_, err = rig.Run(t, "restore", "--dir", c.Dir, dir)
 	require.ErrorContains(t, err, "needs a new cluster")
 	c.WaitReady()

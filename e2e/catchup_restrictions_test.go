@@ -25,7 +25,7 @@ func restoredFrom(t *testing.T, backup string) (*rig.Cluster, session) {
 }
 
 func serveAgain(t *testing.T, c *rig.Cluster) {
-	mustRun(t, "release", "--dir", c.Dir)
+	mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.WaitReady()
 }
 

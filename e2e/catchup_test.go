@@ -43,7 +43,7 @@ func TestCatchUp(t *testing.T) {
 		return c, open(t, c)
 	}
 	release := func(t *testing.T, c *rig.Cluster, s session) {
-		mustRun(t, "release", "--dir", c.Dir)
+		mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
 		c.WaitReady()
 		for _, user := range []string{"leaver", "suspended", "walled"} {
 			require.Empty(t, s.texts(user), user)
@@ -99,7 +99,7 @@ func TestCatchUp(t *testing.T) {
 			require.NoError(t, os.CopyFS(earlier, os.DirFS(filepath.Join(c.Dir, "data"))))
 		}))
 		c, s := restored(t)
-		mustRun(t, "release", "--dir", c.Dir)
+		mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
 		c.WaitReady()
 		s.share("newcomer", doc("fresh", "made here"))
 		mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, earlier, old)
@@ -174,7 +174,7 @@ func TestCatchUpKeepsMoreWallsThanOneWriteMay(t *testing.T) {
 	mustRun(t, "restore", "--dir", c.Dir, backup)
 	_, err := rig.Run(t, "catch-up", "--dir", c.Dir, filepath.Join(old, "permissions-0"))
 	require.ErrorContains(t, err, "all that could be read is applied")
-	mustRun(t, "release", "--dir", c.Dir)
+	mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.WaitReady()
 	rows := mustRun(t, "export", "--dir", c.Dir)
 	require.Contains(t, rows, "user:u7,suspended,true")

@@ -141,7 +141,7 @@ func TestAClusterOfOtherDimensions(t *testing.T) {
 	t.Log("a backup keeps its vectors in a cluster with its embedding")
 	c := rig.Start(t, smallClusterWith(cluster.Embedding{Space: space}))
 	mustRun(t, "restore", "--dir", c.Dir, backup)
-	mustRun(t, "release", "--dir", c.Dir)
+	mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.WaitReady()
 	require.Equal(t, before, textsOf(open(t, c).search(near("ana", "anything"))))
 }

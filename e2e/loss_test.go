@@ -179,7 +179,7 @@ func goBack(t *testing.T, c *rig.Cluster, s session, store cluster.Role, setback
 	s.permit("doc:kept viewer user:cy") // writes can be repeated meanwhile
 	awaitHeld(t, c, 0)
 
-	_, err = rig.Run(t, "release", "--dir", c.Dir)
+	_, err = rig.Run(t, "release", "--accept-gap", "--dir", c.Dir)
 	require.NoError(t, err)
 	c.WaitReady()
 	s.sees("ana", "d", true)

@@ -26,7 +26,7 @@ func TestAnErasedChunkIsRetractedAgainAfterALoss(t *testing.T) {
 		awaitHeld(t, c, 0)
 	}
 	release := func(id string) {
-		require.Contains(t, picket(t, "release", "--dir", c.Dir), "Retracted again")
+		require.Contains(t, picket(t, "release", "--accept-gap", "--dir", c.Dir), "Retracted again")
 		c.WaitReady()
 		chunks := s.get("ana", id).Document.Chunks
 		require.Equal(t, []string{"kept in " + id, ""}, []string{chunks[0].Text, chunks[1].Text})
@@ -38,7 +38,7 @@ func TestAnErasedChunkIsRetractedAgainAfterALoss(t *testing.T) {
 	t.Log("an index node that was down during the release says what is left to do")
 	loseRetraction("e")
 	c.Stop("index-0-0")
-	picket(t, "release", "--dir", c.Dir)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.Start("index-0-0")
 	rig.Eventually(t, "the index node has a fault", func() bool { return len(c.Status("index-0-0").GetFaults()) > 0 })
 	require.Contains(t, picketFails(t, "not every node", "status", "--dir", c.Dir), "run picket release")

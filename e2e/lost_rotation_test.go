@@ -59,7 +59,7 @@ func TestAReplacedAdminKeyStaysReplacedWhenStoresGoBack(t *testing.T) {
 			c.Start("versions-0")
 
 			t.Log("after the release it knows the new one")
-			picket(t, "release", "--dir", c.Dir)
+			picket(t, "release", "--accept-gap", "--dir", c.Dir)
 			restartWithoutVersions()
 			patient := c.Client(client.Config{URLs: []string{c.URL(0)}, Key: old, RetryFor: rig.Patience})
 			refused(t, errorOf(patient.DecodeToken(s.ctx(), &pb.DecodeTokenRequest{Token: saved})),

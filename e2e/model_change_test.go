@@ -148,7 +148,7 @@ func TestAnInterruptedChangeOfModelPaysOnce(t *testing.T) {
 		calls.Store(1)
 	}
 	mustRun(t, restore...)
-	mustRun(t, "release", "--dir", c.Dir)
+	mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.WaitReady()
 
 	require.Len(t, paid, documents*chunks)

@@ -110,7 +110,7 @@ func testOldCluster(t *testing.T, old string, kept keptByClients) {
 func testOldBackup(t *testing.T, old string, kept keptByClients) {
 	c := rig.Start(t, rig.Options{Options: releaseShape})
 	mustRun(t, "restore", "--dir", c.Dir, filepath.Join(old, "backup"))
-	mustRun(t, "release", "--dir", c.Dir)
+	mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.WaitReady()
 	requireOldContents(t, c, kept)
 	if kept.DirectoryKey != "" {

@@ -63,7 +63,7 @@ func TestAHoldKeepsEveryVersionForAuditorsOnly(t *testing.T) {
 	shape.Shards, shape.Replicas = 2, 1
 	restored := rig.Start(t, shape)
 	mustRun(t, "restore", "--dir", restored.Dir, backup)
-	mustRun(t, "release", "--dir", restored.Dir)
+	mustRun(t, "release", "--accept-gap", "--dir", restored.Dir)
 	restored.WaitReady()
 	requireKept(restored)
 
@@ -145,7 +145,7 @@ func TestHoldsAndPurgesFollowAMovedFileAndARestore(t *testing.T) {
 	restored := rig.Start(t, shape)
 	mustRun(t, "restore", "--dir", restored.Dir, backup)
 	mustRun(t, "catch-up", "--dir", restored.Dir, filepath.Join(c.Dir, "data"))
-	mustRun(t, "release", "--dir", restored.Dir)
+	mustRun(t, "release", "--accept-gap", "--dir", restored.Dir)
 	awaitErased(t, restored, "zebrawood", "yellowhammer")
 	require.Contains(t, keptText(t, restored, "disputed", "1"), "marzipan")
 }

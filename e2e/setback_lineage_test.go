@@ -84,7 +84,7 @@ func TestTheSameFilesAreServedAfterLostRenamesAndRetractions(t *testing.T) {
 			if seed%2 == 1 {
 				f.load()
 			}
-			picket(t, "release", "--dir", c.Dir)
+			picket(t, "release", "--accept-gap", "--dir", c.Dir)
 			c.WaitReady()
 			require.Subset(t, want, s.texts("ana"))
 			f.load()
@@ -117,7 +117,7 @@ func TestALostRetractionFollowsASectionThatWasCutOut(t *testing.T) {
 		f.load()
 	})
 	awaitHeld(t, c, 0)
-	said := picket(t, "release", "--dir", c.Dir)
+	said := picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	f.load()
 	c.WaitReady()
 	require.NotRegexp(t, "amber|zircon", fmt.Sprint(s.texts("ana")))
@@ -147,7 +147,7 @@ func TestALostRetractionReachesTheFileThatItsSectionCameFrom(t *testing.T) {
 				f.writeSections(importedAs, "zircon")
 				f.load()
 			}
-			said := picket(t, "release", "--dir", c.Dir)
+			said := picket(t, "release", "--accept-gap", "--dir", c.Dir)
 			c.WaitReady()
 			require.NotContains(t, fmt.Sprint(s.texts("ana")), "zircon")
 			if f.load(); importedAs == "" {
@@ -180,7 +180,7 @@ func TestALostRetractionTellsANamesakeFromASectionUnderTheOldName(t *testing.T) 
 				s.retract("files/b.md")
 			})
 			awaitHeld(t, c, 0)
-			picket(t, "release", "--dir", c.Dir)
+			picket(t, "release", "--accept-gap", "--dir", c.Dir)
 			c.WaitReady()
 			require.NotContains(t, fmt.Sprint(s.texts("ana")), word)
 			f.load()
@@ -222,7 +222,7 @@ func TestEachLostRetractionNeedsARepeatOfItsOwn(t *testing.T) {
 	for _, id := range ids {
 		replay(id, id)
 	}
-	picket(t, "release", "--dir", c.Dir)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.WaitReady()
 	require.NotRegexp(t, "Floods|Quill", fmt.Sprint(s.texts("ana")))
 	s.sees("ana", "r1r2", true)
@@ -258,7 +258,7 @@ func TestARepeatedRetractionHoldsBackNoLaterEdit(t *testing.T) {
 	for _, id := range []string{"files/b.md", "new"} {
 		s.put(&pb.Document{Id: id, Chunks: doc(id, "Nothing is left.").Chunks, Reinstate: true})
 	}
-	require.NotContains(t, picket(t, "release", "--dir", c.Dir), "files/")
+	require.NotContains(t, picket(t, "release", "--accept-gap", "--dir", c.Dir), "files/")
 	c.WaitReady()
 	f.writeSections("b.md", "zircon", "topaz")
 	feed("Nothing is left.", "Floods of every kind are covered.")
@@ -290,12 +290,12 @@ func TestASecondReleaseLeavesCorrectionsAlone(t *testing.T) {
 	})
 	awaitHeld(t, c, 0)
 	c.Stop("index-0-2")
-	picket(t, "release", "--dir", c.Dir)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	f.writeSections("other.md", "opal")
 	picket(t, "import", "--dir", c.Dir, "--folders", "--reinstate-unknown", f.root)
 	c.Start("index-0-2")
 	rig.Eventually(t, "the voter answers", func() bool { return c.Status("index-0-2") != nil })
-	picket(t, "release", "--dir", c.Dir)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	f.writeSections("other.md", "opal", "topaz")
 	f.load()
 	require.Len(t, s.texts("ana"), 2)
@@ -330,7 +330,7 @@ func TestAPurgeCountsThoughItsGatewayStoppedWhileThePermissionStoreWasDown(t *te
 				awaitErased(t, c, "ambera amberb")
 			})
 			awaitHeld(t, c, 0)
-			said := picket(t, "release", "--dir", c.Dir)
+			said := picket(t, "release", "--accept-gap", "--dir", c.Dir)
 			f.load()
 			if s.sees("ana", "files/b.md", false); disk == "kept" {
 				require.Contains(t, said, "files/b.md", "only the saved trace has this id")
@@ -364,7 +364,7 @@ func TestAPurgeCountsThoughItsGatewayWasRemovedWithTheTrace(t *testing.T) {
 		awaitErased(t, c, "ambera amberb")
 	})
 	awaitHeld(t, c, 0)
-	said := picket(t, "release", "--dir", c.Dir)
+	said := picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	f.load()
 	s.sees("ana", "files/b.md", false)
 	s.sees("ana", "files/x.md", true)

@@ -39,7 +39,7 @@ func TestALostRenameAndRetractionLeaveTheOldNameFree(t *testing.T) {
 				}
 			})
 			awaitHeld(t, c, 0)
-			require.Contains(t, picket(t, "release", "--dir", c.Dir), "files/amber2.md")
+			require.Contains(t, picket(t, "release", "--accept-gap", "--dir", c.Dir), "files/amber2.md")
 			c.WaitReady()
 			require.Subset(t, want, s.texts("ana"))
 
@@ -72,7 +72,7 @@ func TestReleaseNamesTheOtherPartsOfAFileThatItRetracts(t *testing.T) {
 		f.load()
 	})
 	awaitHeld(t, c, 0)
-	_, takers, _ := strings.Cut(picket(t, "release", "--dir", c.Dir), "had taken text from")
+	_, takers, _ := strings.Cut(picket(t, "release", "--accept-gap", "--dir", c.Dir), "had taken text from")
 	require.Contains(t, takers, "files/c.md")
 	require.NotRegexp(t, "files/[abyz]", takers)
 	c.WaitReady()

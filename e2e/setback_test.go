@@ -65,7 +65,7 @@ func TestWhatTheLostWritesErasedOrHeldStaysSo(t *testing.T) {
 			s.put(doc(id, latest[id]))
 		}
 	}
-	said := picket(t, "release", "--dir", c.Dir)
+	said := picket(t, "release", "--accept-gap", "--dir", c.Dir)
 
 	var served, interim []string
 	for _, id := range ids {
@@ -113,7 +113,7 @@ func TestALostPurgeIsFoundOnceTheIndexIsBack(t *testing.T) {
 	})
 	awaitHeld(t, c, 0)
 	c.Stop("index-0-0")
-	require.Contains(t, picket(t, "release", "--dir", c.Dir), "Run picket release again")
+	require.Contains(t, picket(t, "release", "--accept-gap", "--dir", c.Dir), "Run picket release again")
 	c.Start("index-0-0")
 	rig.Eventually(t, "status says what is left to do", func() bool {
 		return strings.Contains(fmt.Sprint(c.Status("gateway-0").GetFaults()), "run picket release")
@@ -125,7 +125,7 @@ func TestALostPurgeIsFoundOnceTheIndexIsBack(t *testing.T) {
 	renamed := docs(doc("renamed", "purged text"))
 	renamed.Load, renamed.Documents[0].MovedFrom = &pb.Load{Source: "feed"}, []string{"d"}
 	refused(t, errorOf(once(c, 0).PutDocuments(s.ctx(), renamed)), connect.CodeUnavailable, "picket release")
-	require.Contains(t, picket(t, "release", "--dir", c.Dir), `version 1 of "held"`)
+	require.Contains(t, picket(t, "release", "--accept-gap", "--dir", c.Dir), `version 1 of "held"`)
 	refused(t, errorOf(s.PutDocuments(s.ctx(), docs(doc("d", "purged text")))), connect.CodeFailedPrecondition, "reinstate")
 	picket(t, "backup", "--dir", c.Dir, filepath.Join(t.TempDir(), "backup"))
 	s.release("held", "matter")
@@ -167,7 +167,7 @@ func TestMovedTextKeepsItsWallsWhenThePermissionStoreGoesBack(t *testing.T) {
 		rename("plain.md", "plain2.md")
 	})
 	awaitHeld(t, c, 0)
-	require.Contains(t, picket(t, "release", "--dir", c.Dir), `"files/case2.md" to "files/case3.md"`)
+	require.Contains(t, picket(t, "release", "--accept-gap", "--dir", c.Dir), `"files/case2.md" to "files/case3.md"`)
 	c.WaitReady()
 	load()
 	for id, visible := range map[string]bool{"case3.md": false, "open.md": false, "plain2.md": true, "freed2.md": true} {
@@ -198,7 +198,7 @@ func TestGoingBackPastARetirementStrandsNoPartition(t *testing.T) {
 	older()
 	c.Start("versions-0")
 	awaitHeld(t, c, 0)
-	picket(t, "release", "--dir", c.Dir)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.WaitReady()
 	require.ElementsMatch(t, ids, s.texts("ana", s.put(doc("unshared", "text"))))
 }
@@ -226,7 +226,7 @@ func TestContentThatEveryReplicaHasLostCanBePutAgain(t *testing.T) {
 
 	feed("other text under the same source_version")
 	s.put(doc("gone", "again"))
-	said := picket(t, "release", "--dir", c.Dir)
+	said := picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	require.Contains(t, said, `"numbered"`)
 	require.Contains(t, said, `version 1 of "gone"`)
 	require.NotContains(t, said, `"held"`)

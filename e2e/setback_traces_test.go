@@ -141,7 +141,7 @@ func TestRenamedFoldersAndScansKeepTheirReadersWhenThePermissionStoreGoesBack(t 
 				want = readers(false)
 			})
 			awaitHeld(t, c, 0)
-			picket(t, "release", "--dir", c.Dir)
+			picket(t, "release", "--accept-gap", "--dir", c.Dir)
 			c.WaitReady()
 			f.load()
 			require.Equal(t, want, readers(false))
@@ -206,7 +206,7 @@ func TestRetractedTextStaysOutThoughTheLostWritesReplacedIt(t *testing.T) {
 			s.put(replacement(id))
 		}
 	}
-	said := picket(t, "release", "--dir", c.Dir)
+	said := picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	var served []string
 	for id, story := range stories {
 		if _, err := s.PutDocuments(s.ctx(), docs(secret(id))); story.went == "replaced" {
@@ -239,14 +239,14 @@ func TestALostRetractionIsRepeatedWhileTheIndexIsDown(t *testing.T) {
 	s.retract("repeated")
 	s.put(&pb.Document{Id: "repeated", Chunks: doc("", "corrected").Chunks, Reinstate: true})
 	c.Stop("index-0-0")
-	require.NotContains(t, picket(t, "release", "--dir", c.Dir), `"repeated"`)
+	require.NotContains(t, picket(t, "release", "--accept-gap", "--dir", c.Dir), `"repeated"`)
 	c.Start("index-0-0")
 	for _, id := range []string{"whole", "struck"} {
 		rig.Eventually(t, "a put is refused for good", func() bool {
 			return connect.CodeOf(errorOf(once(c, 0).PutDocuments(s.ctx(), docs(doc(id, "text"))))) == connect.CodeFailedPrecondition
 		})
 	}
-	picket(t, "release", "--dir", c.Dir)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.WaitReady()
 	require.ElementsMatch(t, []string{"the rest", "corrected"}, s.texts("ana"))
 }
@@ -283,7 +283,7 @@ func TestReleaseTellsARenamedFileFromAPurgedOne(t *testing.T) {
 		picket(t, "purge", "--dir", c.Dir, "files/cobalt2.md") // which waits until the old ids' content is erased too
 	})
 	awaitHeld(t, c, 0)
-	require.Contains(t, picket(t, "release", "--dir", c.Dir), `"files/cobalt2.md"`)
+	require.Contains(t, picket(t, "release", "--accept-gap", "--dir", c.Dir), `"files/cobalt2.md"`)
 	c.WaitReady()
 	picket(t, "backup", "--dir", c.Dir, filepath.Join(t.TempDir(), "backup"))
 	f.move("cobalt2.md", "cobalt3.md")
@@ -309,7 +309,7 @@ func TestARetractionRepeatedOnErasedContentHoldsBackOnlyItsFile(t *testing.T) {
 	})
 	awaitHeld(t, c, 0)
 	require.NoError(t, errorOf(s.RetractDocuments(s.ctx(), strikeFirstChunk("files/claim.md"))))
-	said := picket(t, "release", "--dir", c.Dir)
+	said := picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	f.write("claim.md", "amber", "cobalt")
 	require.NoError(t, os.WriteFile(f.path("new.md"), []byte("An innocent file."), 0o600))
 	f.load()
@@ -330,10 +330,10 @@ func TestAVoterThatMissedALostPurgeDoesNotUndoIt(t *testing.T) {
 		picket(t, "purge", "--dir", c.Dir, "d")
 	})
 	awaitHeld(t, c, 0)
-	require.Contains(t, picket(t, "release", "--dir", c.Dir), `"d"`)
+	require.Contains(t, picket(t, "release", "--accept-gap", "--dir", c.Dir), `"d"`)
 	c.Start("index-0-2")
 	rig.Eventually(t, "the voter answers", func() bool { return c.Status("index-0-2") != nil })
-	picket(t, "release", "--dir", c.Dir)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.WaitReady()
 	s.sees("ana", "d", false)
 }
@@ -356,7 +356,7 @@ func TestReleaseCopiesAHeldVersionAgain(t *testing.T) {
 	awaitHeld(t, c, 0)
 	s.put(doc("replaced", "later text"))
 	s.retract("retracted")
-	require.NotContains(t, picket(t, "release", "--dir", c.Dir), "kept versions")
+	require.NotContains(t, picket(t, "release", "--accept-gap", "--dir", c.Dir), "kept versions")
 	c.WaitReady()
 	s.put(doc("same", "later text"))
 	for _, id := range ids {

@@ -44,7 +44,7 @@ func TestAStaleFileIsKnownAfterARestoreAndACatchUp(t *testing.T) {
 			} else {
 				mustRun(t, "catch-up", "--dir", c.Dir, old)
 			}
-			mustRun(t, "release", "--dir", c.Dir)
+			mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
 			c.WaitReady()
 			s := open(t, c)
 			for _, leaver := range []string{"sun", "mon", "tue"} {

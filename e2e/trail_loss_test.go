@@ -39,7 +39,7 @@ func TestResponsesAfterAReleaseAreNotTorn(t *testing.T) {
 		s.put(doc("later", "its stamp is of a revision that will be lost"))
 	})
 	awaitHeld(t, c, 0)
-	picket(t, "release", "--dir", c.Dir)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.WaitReady()
 	since := verify.Options{From: time.Now()}
 	s.sees("ana", "d", true)

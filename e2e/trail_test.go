@@ -297,7 +297,7 @@ func TestARestoredClusterDoesNotVouchForItsPast(t *testing.T) {
 	tar(t, "-xzf", "testdata/0.1.0.tar.gz", "-C", old, "backup")
 	c, s := start(t, rig.Options{Options: releaseShape})
 	mustRun(t, "restore", "--dir", c.Dir, filepath.Join(old, "backup"))
-	mustRun(t, "release", "--dir", c.Dir)
+	mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
 	require.Contains(t, s.whoSaw("revised").String(), "before a restore")
 }
 

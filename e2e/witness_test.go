@@ -144,7 +144,7 @@ func TestALossIsAcceptedOnlyOnceTheOldSideIsAffirmedOff(t *testing.T) {
 
 	picket(t, "accept-loss", "--dir", c.Dir, "--hosts-off", "127.0.0.1")
 	awaitHeld(t, c, 1)
-	picket(t, "release", "--dir", c.Dir)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	open(t, c, 1).sees("ana", "d", true)
 }
 
@@ -159,7 +159,7 @@ func TestAStoreThatMovedAndWentBackIsNotReleasedBeforeThatAffirmation(t *testing
 	picketFails(t, "run picket accept-loss first", "release", "--dir", c.Dir)
 	picketFails(t, "--hosts-off 127.0.0.1", "accept-loss", "--dir", c.Dir)
 	picket(t, "accept-loss", "--dir", c.Dir, "--hosts-off", "127.0.0.1")
-	picket(t, "release", "--dir", c.Dir)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
 	c.WaitReady()
 }
 

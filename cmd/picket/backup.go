@@ -69,9 +69,18 @@ can't recover a newer version or permission.`,
 }
 
 func releaseCommand() *cobra.Command {
-	return withSession(&cobra.Command{
+	var acceptGap bool
+	cmd := withSession(&cobra.Command{
 		Use:   "release --dir DIR",
 		Short: "Let a cluster serve after a restore or lost writes, once later revocations and retractions have been repeated",
-		Args:  cobra.NoArgs,
-	}, func(ctx context.Context, s *operator.Session, _ []string) error { return backup.Release(ctx, s) })
+		Long: `Lets a cluster serve after a restore, or after a store has lost writes. Unless a catch-up has read
+both old stores to their ends, it says how much time may be missing, changes nothing, and exits with 1.
+Repeat that time's revocations and retractions, and then pass --accept-gap.`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, s *operator.Session, _ []string) error {
+		return backup.Release(ctx, s, acceptGap)
+	})
+	cmd.Flags().BoolVar(&acceptGap, "accept-gap", false,
+		"serve although writes may be missing: what was revoked or retracted then, and not repeated, is served again")
+	return cmd
 }

@@ -19,7 +19,7 @@ old.stop(*old.nodes)
 
 new = Cluster(port(23000) + 100, *FLAGS, name="new")
 new.cli("restore", ROOT + "/backup")
-new.cli("release")
+new.cli("release", "--accept-gap")
 new.healthy()
 if os.environ.get("CONTROL"):
     new.cli("catch-up", old.dir + "/data", check=False)

@@ -39,7 +39,7 @@ old.stop(*old.nodes)
 lib.PICKET = PICKET
 c = Cluster(port(23000) + 100, *SMALL)
 c.cli("restore", ROOT + "/backup")
-c.cli("release")
+c.cli("release", "--accept-gap")
 night(c)
 assert not c.sees("ana", "share/advice.md") and c.sees("ana", "share/handbook.md")
 night(c)

@@ -79,11 +79,17 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string, allowUnre
 	if c.closed != "" && !slices.ContainsFunc(c.best[token.Permissions], c.isNews) {
 		return errEarlierRun
 	}
-	if err := c.apply(ctx); err != nil {
+	unread := len(c.problems) > 0
+	if err = c.apply(ctx); err == nil {
+		err = o.update(ctx, s, func() {
+			c.problems = append(c.problems, c.reach(token.Permissions), c.reach(token.Versions))
+			o.Unread, o.CatchingUp = unread, false
+		})
+	}
+	if err != nil {
 		return fmt.Errorf("the catch-up is unfinished, so run it again: %w", err)
 	}
-	problems := errors.Join(append(c.problems, c.reach(token.Permissions), c.reach(token.Versions))...)
-	if problems != nil {
+	if problems := errors.Join(c.problems...); problems != nil {
 		return fmt.Errorf("all that could be read is applied, but: %w", problems)
 	}
 	return nil
@@ -168,10 +174,7 @@ func (c *catchUp) apply(ctx context.Context) error {
 		return err
 	}
 	c.sayUnkept(lacking)
-	if err := c.sayUnkeptPermissions(ctx); err != nil {
-		return err
-	}
-	return c.origin.update(ctx, c.Session, func() { c.origin.CatchingUp = false })
+	return c.sayUnkeptPermissions(ctx)
 }
 
 // forgetLostProgress starts again if this cluster's permission store has gone back since an earlier run.
@@ -233,7 +236,7 @@ var lostWrites = [...]string{
 	token.Versions:    "retractions, expiries and new versions",
 }
 
-// reach says how far a store's survivors go, and returns an error if acknowledged writes may have come after.
+// reach says and records how far a store's survivors go, and returns an error if acknowledged writes may have come after.
 func (c *catchUp) reach(of token.Store) (problems error) {
 	lost, backup := lostWrites[of], c.origin.Backup
 	if len(c.best[of]) == 0 && c.origin.CaughtUp[backup.part(of).History] == (progress{}) {
@@ -244,6 +247,10 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 		until := fmt.Sprint("revision ", old.end.Index)
 		if !old.lastEntry.IsZero() {
 			until += ", of " + old.lastEntry.Format(time.RFC3339)
+		}
+		read := extent{Of: of, Until: backup.Taken}
+		if old.lastEntry.After(backup.Taken) && !old.diverged && old.loss == "" {
+			read.Until = old.lastEntry.UTC()
 		}
 		switch {
 		case old.diverged:
@@ -260,6 +267,7 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 				of, lost, backup.Taken.Format(time.RFC3339)))
 		case old.isMajority():
 			c.Say("The %s is known to its end: %s.", of, until)
+			read.Whole = true
 		case old.voters == 0:
 			problems = errors.Join(problems, fmt.Errorf(
 				"nothing says how many replicas the %s had: unless %d is a majority, repeat any %s made after %s",
@@ -269,6 +277,7 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 				"only %d of the %d replicas of the %s were read: repeat any %s made after %s",
 				old.counted(), old.voters, of, lost, until))
 		}
+		c.origin.Extents[old.history()] = read
 	}
 	return problems
 }

@@ -59,7 +59,7 @@ func AcceptLoss(ctx context.Context, s *operator.Session, affirm Affirm) error {
 			return err
 		}
 	}
-	s.Say("Reads are on hold. Repeat the latest %s, then run picket release.", keys.ToRepeat)
+	s.Say("Reads are on hold. Repeat the latest %s, then run picket release --accept-gap.", keys.ToRepeat)
 	return nil
 }
 
@@ -112,8 +112,8 @@ func refuseIfLost(ctx context.Context, s *operator.Session) error {
 	return err
 }
 
-// releaseLosses lifts the hold of each store that has gone back, and reports whether there was one.
-func releaseLosses(ctx context.Context, s *operator.Session) (released bool, err error) {
+// awaitLosses returns each store's keys.LossKey, once the stores have had time to find out what they have lost.
+func awaitLosses(ctx context.Context, s *operator.Session) (losses [2]string, err error) {
 	err = awaitStores(ctx, s, func(token.Store) error {
 		if slices.ContainsFunc(askNodes(ctx, s), func(a status.Answer) bool { return a.Status.GetLostMajority() }) {
 			return errLossNotAccepted
@@ -121,16 +121,21 @@ func releaseLosses(ctx context.Context, s *operator.Session) (released bool, err
 		return nil
 	})
 	if err != nil {
-		return false, err
+		return losses, err
 	}
 	if !clock.Sleep(ctx, witnessWait) {
-		return false, context.Cause(ctx)
+		return losses, context.Cause(ctx)
 	}
-	losses, err := readLosses(ctx, s)
-	if err == nil && losses != [2]string{} {
-		if movedMajority(s.Cluster.Config()) {
-			return false, errLossNotAccepted
-		}
+	losses, err = readLosses(ctx, s)
+	if err == nil && losses != [2]string{} && movedMajority(s.Cluster.Config()) {
+		err = errLossNotAccepted
+	}
+	return losses, err
+}
+
+// releaseLosses lifts the hold of each store that has gone back.
+func releaseLosses(ctx context.Context, s *operator.Session, losses [2]string) (err error) {
+	if losses != [2]string{} {
 		err = rotate.RepairAdminKeys(ctx, s)
 	}
 	if err == nil { // also without a hold, for an index node that was down when the last one was lifted
@@ -142,10 +147,10 @@ func releaseLosses(ctx context.Context, s *operator.Session) (released bool, err
 	for _, of := range token.Stores {
 		if err == nil && losses[of] != "" {
 			s.Say("Accepting that the %s has lost acknowledged writes (%s).", of, losses[of])
-			released, err = true, releaseLoss(ctx, s, of, losses[of])
+			err = releaseLoss(ctx, s, of, losses[of])
 		}
 	}
-	return released, err
+	return err
 }
 
 func releaseLoss(ctx context.Context, s *operator.Session, of token.Store, loss string) error {

@@ -24,6 +24,10 @@ type origin struct {
 	Lineages map[uint64][]byte `json:"lineages,omitempty"`
 	// Missing has the writes that witnesses have shown to a catch-up, and no survivor has had.
 	Missing []witnessed `json:"missing,omitempty"`
+	// Extents says how much of each of those histories was there to be read. Releases up to 0.2.0 didn't record it.
+	Extents map[uint64]extent `json:"extents,omitempty"`
+	// Unread says that the last catch-up met a replica or a witness that it couldn't read, or account for.
+	Unread bool `json:"unread,omitempty"`
 	// CatchingUp says that a catch-up has begun and not finished.
 	CatchingUp bool `json:"catching_up,omitempty"`
 
@@ -47,7 +51,9 @@ func readOrigin(ctx context.Context, s *operator.Session) (*origin, error) {
 	if value == "" {
 		return nil, err
 	}
-	o := &origin{CaughtUp: map[uint64]progress{}, Lineages: map[uint64][]byte{}, shared: map[uint64]uint64{}}
+	o := &origin{
+		CaughtUp: map[uint64]progress{}, Lineages: map[uint64][]byte{}, Extents: map[uint64]extent{}, shared: map[uint64]uint64{},
+	}
 	return o, json.Unmarshal([]byte(value), o)
 }
 

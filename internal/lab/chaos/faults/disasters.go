@@ -180,5 +180,5 @@ func (t *turn) release() error {
 		defer cancel()
 		return waitReady(briefly, t.picket.Dir) == nil
 	}
-	return t.picket.Insist(t.ctx, t.r, serves, "release")
+	return t.picket.Insist(t.ctx, t.r, serves, "release", "--accept-gap")
 }
