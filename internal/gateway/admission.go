@@ -25,6 +25,8 @@ const (
 	// commandBytesPerCost is for the store's time, which a write that isn't bulk takes from revocations.
 	commandBytesPerCost = 128
 	reportCost          = 8
+	// decodedPerPlanned is how many bytes are decoded or sealed in the time that one is compared with retracted text.
+	decodedPerPlanned = 16
 	// largeRead is the cost above which a read takes its turn among the large ones.
 	largeRead = 10
 	// usersShare is the most that one user's searches may cost at a time, by one credential. So many plain ones keep
@@ -37,6 +39,8 @@ type lanes struct {
 	reads, large, documents, reports, puts, changes, bulk, queries, control *admission.Lane
 	// users is the lane that a search goes through first. It is not regulated.
 	users *admission.Lane
+	// marking is for the gateway's own work on retracted text, which only takes turns on the processors.
+	marking *admission.Lane
 }
 
 func newLanes() *lanes {
@@ -46,13 +50,15 @@ func newLanes() *lanes {
 	readCost := max(1024, 400*runtime.GOMAXPROCS(0))
 	// A large search computes for long, so the same happens with more than about one for each processor.
 	largeCost := readCost / 8
+	processors := admission.NewProcessors(runtime.GOMAXPROCS(0))
 	return &lanes{
+		marking: admission.NewLane(admission.Limits{Name: "markings of retracted text", Open: unbounded, Processors: processors}),
 		// One user can't hold more than half of the open reads.
 		users: admission.NewLane(admission.Limits{
 			Name: "searches for this user", Open: 4096, Busy: unbounded, Cost: unbounded, Share: usersShare, Timeout: readTimeout,
 		}),
 		reads: admission.NewLane(admission.Limits{
-			Name: "reads", Open: 8192, Bytes: 2 * maxRequest,
+			Name: "reads", Open: 8192, Bytes: 2 * maxRequest, Processors: processors,
 			Busy: 512, Cost: readCost, Share: readCost, Least: 2, Headroom: 5, Timeout: readTimeout, Backlog: 256,
 		}),
 		large: admission.NewLane(admission.Limits{
@@ -65,15 +71,15 @@ func newLanes() *lanes {
 			Busy: 512, Cost: readCost, Share: readCost, Least: 4, Timeout: readTimeout, Backlog: 256,
 		}),
 		reports: admission.NewLane(admission.Limits{
-			Name: "listings and audit calls", Open: 512, Bytes: 2 * maxRequest,
+			Name: "listings and audit calls", Open: 512, Bytes: 2 * maxRequest, Processors: processors,
 			Busy: 512, Cost: unbounded, Share: 8 * reportCost, Least: 2, Timeout: time.Minute,
 		}),
 		puts: admission.NewLane(admission.Limits{
-			Name: "puts", Open: 512, Bytes: 4 * maxRequest,
+			Name: "puts", Open: 512, Bytes: 4 * maxRequest, Processors: processors,
 			Busy: 512, Cost: unbounded, Share: 4096, Least: 4, Headroom: 4, Timeout: time.Minute,
 		}),
 		changes: admission.NewLane(admission.Limits{
-			Name: "permission changes and retractions", Open: 2048, Bytes: 2 * maxRequest,
+			Name: "permission changes and retractions", Open: 2048, Bytes: 2 * maxRequest, Processors: processors,
 			Busy: 2048, Cost: unbounded, Share: 1024, Least: 6, Headroom: 4, Timeout: writePatience,
 		}),
 		bulk: admission.NewLane(admission.Limits{
@@ -156,12 +162,29 @@ func (l *lanes) takeTurns(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
+// decodeInTurn runs the decoding of a request's body. Reads, and writes that may be one revocation, never wait for it.
+func decodeInTurn(ctx context.Context, procedure string, decode func(context.Context) error) error {
+	lane, size := calls.Of(procedure).Lane, requestBytes(ctx)
+	if lane == calls.Puts && size > uncounted || lane != calls.Reads && size > admission.SmallRequest {
+		return admission.Compute(ctx, size/decodedPerPlanned, decode)
+	}
+	return decode(ctx)
+}
+
 type ticketKey = admission.TicketKey
 
 // ticketOf returns nil outside of a request.
 func ticketOf(ctx context.Context) *admission.Ticket {
 	ticket, _ := ctx.Value(ticketKey{}).(*admission.Ticket)
 	return ticket
+}
+
+// requestBytes returns 0 outside of a request.
+func requestBytes(ctx context.Context) int {
+	if ticket := ticketOf(ctx); ticket != nil {
+		return ticket.Bytes()
+	}
+	return 0
 }
 
 // charge counts content on its way out, if it is for a request.

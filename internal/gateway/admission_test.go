@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,11 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	api "larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/gateway/admission"
+	"larkmoor.example/picket/internal/gateway/loading"
 )
 
 // beginSearchFor begins a search by the one key, and returns what closes it.
@@ -77,5 +83,37 @@ func TestASearchThatIsRunAgainHoldsItsUsersShareOnce(t *testing.T) {
 			}
 			ticket.Close()
 		}
+	})
+}
+
+// A put that needs no other node stands for any: nothing of it is computed without a processor.
+func TestWritesWaitForAProcessorAndRevocationsDoNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, finish := newLanes(), make(chan struct{})
+		defer close(finish)
+		request := func(lane *admission.Lane, bytes int) context.Context {
+			ticket, err := lane.Open("key")
+			require.NoError(t, err)
+			require.NoError(t, ticket.Charge(bytes))
+			ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), ticketKey{}, ticket), time.Second)
+			t.Cleanup(cancel)
+			return ctx
+		}
+		for range max(admission.LeastThreads, runtime.GOMAXPROCS(0)) {
+			go admission.Compute(request(l.marking, 0), 0, func(context.Context) error { //nolint:errcheck // some never get a turn
+				<-finish
+				return nil
+			})
+		}
+		synctest.Wait()
+		decode := func(lane *admission.Lane, procedure string, bytes int) error {
+			return decodeInTurn(request(lane, bytes), procedure, func(context.Context) error { return nil })
+		}
+		require.NoError(t, decode(l.reads, api.SearchServiceSearchProcedure, 1<<20))
+		require.NoError(t, decode(l.changes, api.PermissionServiceWritePermissionsProcedure, admission.SmallRequest))
+		require.NoError(t, decode(l.changes, api.DocumentServiceRetractDocumentsProcedure, admission.SmallRequest))
+		require.ErrorIs(t, decode(l.puts, api.DocumentServicePutDocumentsProcedure, 1<<20), context.DeadlineExceeded)
+		_, err := loading.Service{}.Plan(request(l.puts, 0), &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{{Id: "a"}}}, false)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }

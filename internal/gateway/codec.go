@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// A request of up to uncounted bytes is decoded at once. So is one of up to unchargedParts.
+	// A request of up to uncounted bytes is decoded at once. One of up to unchargedParts needs no room in its lane.
 	uncounted      = 4 << 10
 	unchargedParts = uncounted / 2
 )
@@ -79,30 +79,22 @@ func (c *codec) MarshalAppend(b []byte, v any) ([]byte, error) {
 const (
 	// causeField says why the request is refused.
 	causeField = protowire.MaxValidNumber - iota
-	// putOffField has the number of a request's parts. Its codec's position and its bytes follow.
+	// putOffField has the position of a request's codec. The request's bytes follow.
 	putOffField
 )
 
 // Unmarshal never fails, because Connect would answer by itself, with no reason. If the request
-// is bad, or has many parts, it leaves the message empty, and refuseUnparsed does the rest.
+// is bad, or isn't small, it leaves the message empty, and refuseUnparsed does the rest.
 func (c *codec) Unmarshal(data []byte, v any) error {
 	m := v.(proto.Message)
-	var census validate.Census
-	if len(data) > uncounted {
-		census = c.count(data, m.ProtoReflect().Descriptor())
-	}
 	var word []byte
-	switch err := census.Err; {
-	case err == nil && census.Parts > unchargedParts:
-		word = protowire.AppendVarint(protowire.AppendTag(nil, putOffField, protowire.VarintType), uint64(census.Parts))
-		word = slices.Concat(word, []byte{byte(slices.Index(codecs, c))}, data)
-	case err == nil:
-		if err = c.unmarshal(data, m); err == nil {
-			return nil
-		}
-		fallthrough
-	default:
+	if len(data) > uncounted {
+		word = protowire.AppendVarint(protowire.AppendTag(nil, putOffField, protowire.VarintType), uint64(slices.Index(codecs, c)))
+		word = slices.Concat(word, data)
+	} else if err := c.unmarshal(data, m); err != nil {
 		word = protowire.AppendString(protowire.AppendTag(nil, causeField, protowire.BytesType), whyUnparsed(err))
+	} else {
+		return nil
 	}
 	proto.Reset(m)
 	m.ProtoReflect().SetUnknown(word)
@@ -116,7 +108,8 @@ func whyUnparsed(cause error) string {
 // refuseUnparsed must come before all that reads a request.
 func refuseUnparsed(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		if err := finishDecoding(ctx, req.Any().(proto.Message)); err != nil {
+		decode := func(ctx context.Context) error { return finishDecoding(ctx, req.Any().(proto.Message)) }
+		if err := decodeInTurn(ctx, req.Spec().Procedure, decode); err != nil {
 			return nil, err
 		}
 		return next(ctx, req)
@@ -132,11 +125,16 @@ func finishDecoding(ctx context.Context, m proto.Message) error {
 		return refusal.Invalid("%s", cause)
 	case putOffField:
 		proto.Reset(m)
-		parts, size := protowire.ConsumeVarint(word[n:])
-		if err := admission.ChargeParts(ctx, int(parts)); err != nil {
-			return err
+		c, data := codecs[word[n]], word[n+1:]
+		census := c.count(data, m.ProtoReflect().Descriptor())
+		if census.Err != nil {
+			return refusal.Invalid("%s", whyUnparsed(census.Err))
 		}
-		c, data := codecs[word[n+size]], word[n+size+1:]
+		if census.Parts > unchargedParts {
+			if err := admission.ChargeParts(ctx, census.Parts); err != nil {
+				return err
+			}
+		}
 		if err := c.unmarshal(data, m); err != nil {
 			return refusal.Invalid("%s", whyUnparsed(err))
 		}

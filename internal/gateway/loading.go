@@ -10,6 +10,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/loading"
 	"larkmoor.example/picket/internal/wire"
@@ -42,23 +43,27 @@ type arrivalBackend struct {
 	newest floor
 }
 
-func (b *arrivalBackend) Read(ctx context.Context, req *wire.GetRequest) (*wire.GetResponse, error) {
+func (b *arrivalBackend) Read(ctx context.Context, req *wire.GetRequest) (resp *wire.GetResponse, _ error) {
+	resume := admission.Pause(ctx)
+	defer func() { resume(resp.SizeVT() / decodedPerPlanned) }()
 	fence, err := b.stamp(ctx, token.Versions)
 	if err != nil {
 		return nil, err
 	}
 	b.newest.raise(fence)
-	resp, err := b.readAt(ctx, req, *b.newest.point.Load())
+	resp, err = b.readAt(ctx, req, *b.newest.point.Load())
 	if err == nil {
 		b.newest.raise(token.PointOf(resp.Position.GetPoint()))
 	}
 	return resp, err
 }
 
-// loadBackend implements loading.Backend.
+// loadBackend implements loading.Backend. Its caller holds no processor while it waits for another node.
 type loadBackend struct{ *gateway }
 
-func (b loadBackend) Read(ctx context.Context, req *wire.GetRequest) (*wire.GetResponse, error) {
+func (b loadBackend) Read(ctx context.Context, req *wire.GetRequest) (resp *wire.GetResponse, _ error) {
+	resume := admission.Pause(ctx)
+	defer func() { resume(resp.SizeVT() / decodedPerPlanned) }()
 	fence, err := b.follower.Fence(ctx, token.Versions)
 	if err != nil {
 		return nil, err
@@ -72,17 +77,23 @@ func (b loadBackend) readAt(ctx context.Context, req *wire.GetRequest, atLeast t
 }
 
 func (b loadBackend) Content(ctx context.Context, id string, v *wire.Version) (*picketv1.Document, error) {
-	layout, err := b.currentLayout(ctx)
-	if err != nil {
-		return nil, err
-	}
-	blob, err := b.index.FetchRemains(ctx, layout, content.Key{Doc: id, ID: v.Content}, int(v.Shard))
+	blob, err := b.remains(ctx, id, v)
 	if errors.Is(err, fanout.ErrAbsent) {
 		return nil, fmt.Errorf("%w: %w", loading.ErrErased, err)
 	} else if err != nil {
 		return nil, err
 	}
 	return blob.Document(), nil
+}
+
+func (b loadBackend) remains(ctx context.Context, id string, v *wire.Version) (blob content.Blob, _ error) {
+	resume := admission.Pause(ctx)
+	defer func() { resume(len(blob)) }()
+	layout, err := b.currentLayout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return b.index.FetchRemains(ctx, layout, content.Key{Doc: id, ID: v.Content}, int(v.Shard))
 }
 
 func (b loadBackend) Write(ctx context.Context, req loading.Request, cmd *wire.VersionCommand) (string, error) {

@@ -53,7 +53,12 @@ func (g *gateway) markRetracted(ctx context.Context) {
 func (g *gateway) markDocuments(ctx context.Context, ids []string, debts *debtSchedule) {
 	patience, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
-	notes := g.loading().MarkRetracted(patience, ids, nil)
+	ticket, err := g.lanes.marking.Open(g.Node.Name)
+	if err != nil {
+		return
+	}
+	defer ticket.Close()
+	notes := g.loading().MarkRetracted(context.WithValue(patience, ticketKey{}, ticket), ids, nil)
 	tooSoon := map[string]bool{}
 	for _, note := range notes {
 		tooSoon[note.Id] = tooSoon[note.Id] || note.Learned.GetForgotten() && debts.age(note.Id, time.Now()) < forgetAfter

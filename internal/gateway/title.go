@@ -20,11 +20,7 @@ func asStored(v *wire.Version, doc *picketv1.Document) *picketv1.Document {
 }
 
 func (b loadBackend) SealWithout(ctx context.Context, id string, v *wire.Version, o content.Omission) ([]byte, error) {
-	layout, err := b.currentLayout(ctx)
-	if err != nil {
-		return nil, err
-	}
-	blob, err := b.index.FetchRemains(ctx, layout, content.Key{Doc: id, ID: v.Content}, int(v.Shard))
+	blob, err := b.remains(ctx, id, v)
 	if err != nil {
 		return nil, err
 	}

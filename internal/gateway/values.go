@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	prints "larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/gateway/loading"
 )
 
@@ -25,9 +26,14 @@ func (g *gateway) checkValues(
 	if !withheld.All {
 		return withheld, true
 	}
-	found, err := g.valueChecks.do(ctx, fmt.Sprint(number, retracted, " ", id), valuesTimeout, func(ctx context.Context) (prints.Marks, error) {
-		return g.loading().CheckValues(ctx, id, number)
-	})
+	check := func(ctx context.Context) (found prints.Marks, err error) {
+		err = admission.Compute(ctx, 0, func(ctx context.Context) (err error) {
+			found, err = g.loading().CheckValues(ctx, id, number)
+			return err
+		})
+		return found, err
+	}
+	found, err := g.valueChecks.do(ctx, fmt.Sprint(number, retracted, " ", id), valuesTimeout, check)
 	if err == nil {
 		withheld.All = false
 		withheld.Exact = string(prints.Union(prints.Marks(withheld.Exact), found))

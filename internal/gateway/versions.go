@@ -10,6 +10,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/gateway/loading"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/refusal"
@@ -28,7 +29,8 @@ const (
 // PutDocuments implements picketv1connect.DocumentServiceHandler. The content
 // is durable before the record that names it is proposed, and is confirmed afterwards.
 func (g *gateway) PutDocuments(ctx context.Context, req *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error) {
-	if err := validate.PutDocuments(req, g.Space.Dimensions); err != nil {
+	err := admission.Compute(ctx, 0, func(context.Context) error { return validate.PutDocuments(req, g.Space.Dimensions) })
+	if err != nil {
 		return nil, err
 	}
 	embedder, err := g.newPutEmbedder(req)
@@ -76,7 +78,11 @@ func (g *gateway) tryPut(
 	if replanned {
 		planner = g.loading()
 	}
-	plan, err := planner.Plan(ctx, req, replanned)
+	var plan *loading.Plan
+	err := admission.Compute(ctx, 0, func(ctx context.Context) (err error) {
+		plan, err = planner.Plan(ctx, req, replanned)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -133,13 +139,19 @@ func (g *gateway) stage(ctx context.Context, cmd *wire.VersionCommand, docs []*p
 	staged := &stagedPut{command: cmd, documents: docs, blobs: make([]content.Blob, len(docs)), layout: layout, history: history}
 	var live []*wire.Version
 	var blobs []content.Blob
-	for i, put := range cmd.Puts {
-		if v := put.Version; v != nil && !v.Retracted {
-			v.Content = rand.Uint64()
-			staged.firstContent = cmp.Or(staged.firstContent, v.Content)
-			staged.blobs[i] = g.seal(v, docs[i])
-			live, blobs = append(live, v), append(blobs, staged.blobs[i])
+	err = admission.Compute(ctx, requestBytes(ctx)/decodedPerPlanned, func(context.Context) error {
+		for i, put := range cmd.Puts {
+			if v := put.Version; v != nil && !v.Retracted {
+				v.Content = rand.Uint64()
+				staged.firstContent = cmp.Or(staged.firstContent, v.Content)
+				staged.blobs[i] = g.seal(v, docs[i])
+				live, blobs = append(live, v), append(blobs, staged.blobs[i])
+			}
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	shards, err := g.index.Stage(ctx, layout, history, *cmd.Epoch, blobs)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/index"
 )
 
@@ -29,6 +30,8 @@ func chooseThreads(config *cluster.Config, self cluster.Node) {
 	}
 	if self.Role == cluster.Index {
 		threads = max(threads, index.LeastThreads)
+	} else if self.Role == cluster.Gateway {
+		threads = max(threads, admission.LeastThreads)
 	}
 	if threads != cores { // setting it stops Go from following the cgroup's limit
 		runtime.GOMAXPROCS(threads)

@@ -13,6 +13,8 @@
 //
 // Regulate tightens the bounds in two cases: when one caller slows another's searches
 // (share.go), and when more is asked for than the cluster can do (overload.go).
+//
+// Lanes bound requests. Processors bounds what those may compute at once, whatever each turns out to cost.
 package admission
 
 import (
@@ -46,6 +48,8 @@ type Limits struct {
 	// Backlog, if set, has requests queue where a full lane would refuse them.
 	// A caller that keeps more than this many queued overloads the lane.
 	Backlog int
+	// Processors, if set, is where its requests take turns to Compute. Lanes may share one.
+	Processors *Processors
 }
 
 // A resource is one of the things that a lane counts.
@@ -242,6 +246,9 @@ func (t *Ticket) AwaitUser(ctx context.Context, users *Lane, user string, itsCos
 // searches take, other than those that work in a second lane.
 func (t *Ticket) MarkSearch() {
 	l, name := t.lane, t.account.name
+	if p := l.limits.Processors; p != nil {
+		p.noteSearch()
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t.isSearch = true

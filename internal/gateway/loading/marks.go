@@ -12,6 +12,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -58,11 +59,15 @@ func (s Service) MarkRetracted(
 			break
 		}
 		group.Go(func() error {
-			found := s.newDebtor(id, v).notes(ctx, len(retractions) == 0)
+			var found []*wire.VersionCommand_Note
+			err := admission.Compute(ctx, len(v.Marks), func(ctx context.Context) error {
+				found = s.newDebtor(id, v).notes(ctx, len(retractions) == 0)
+				return nil
+			})
 			mu.Lock()
 			defer mu.Unlock()
-			if size > notesBudget {
-				return nil
+			if err != nil || size > notesBudget {
+				return err
 			}
 			for _, note := range found {
 				notes, size = append(notes, note), size+note.SizeVT()

@@ -10,6 +10,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/succession"
@@ -121,11 +122,16 @@ func (s Service) planRound(
 			givers[n][docs[j].GetId()] = steps[j].load
 		}
 	}
+	defer admission.Pause(ctx)(0)
 	group, ctx := errgroup.WithContext(ctx)
 	for worker := range min(parallelDocuments, len(round)) {
 		group.Go(func() (err error) {
 			for n := worker; n < len(round) && err == nil; n += parallelDocuments {
-				steps[round[n]], err = s.planDocument(ctx, req, docs[round[n]], stored, givers[n])
+				doc := docs[round[n]]
+				err = admission.Compute(ctx, doc.SizeVT()+len(stored.of[doc.GetId()].GetMarks()), func(ctx context.Context) (err error) {
+					steps[round[n]], err = s.planDocument(ctx, req, doc, stored, givers[n])
+					return err
+				})
 			}
 			return err
 		})

@@ -16,6 +16,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/gateway/export"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/validate"
@@ -237,9 +238,14 @@ func (s Service) makeSketches(ctx context.Context, found records) (notes []*wire
 		notes = append(notes, &wire.VersionCommand_Note{Id: id, Number: v.Number, Learned: learned})
 		group.Go(func() error {
 			doc, err := s.Backend.Content(ctx, id, v)
-			v.Sketch = fingerprint.Record(doc.GetChunks())
-			learned.Sketch = v.Sketch
-			return err
+			if err != nil {
+				return err
+			}
+			return admission.Compute(ctx, doc.SizeVT(), func(context.Context) error {
+				v.Sketch = fingerprint.Record(doc.GetChunks())
+				learned.Sketch = v.Sketch
+				return nil
+			})
 		})
 	}
 	return notes, group.Wait()
@@ -262,7 +268,10 @@ func (s Service) widenSketches(ctx context.Context, found records) (unread map[s
 		group.Go(func() error {
 			doc, err := s.Backend.Content(brief, h.id, h.record)
 			if err == nil {
-				found.of[id].Sketch = fingerprint.WholeRecord(doc.GetChunks())
+				err = admission.Compute(brief, doc.SizeVT(), func(context.Context) error {
+					found.of[id].Sketch = fingerprint.WholeRecord(doc.GetChunks())
+					return nil
+				})
 			}
 			mu.Lock()
 			defer mu.Unlock()
