@@ -82,7 +82,8 @@ func addInitFlags(cmd *cobra.Command) *initFlags {
 	f.shape.IntVar(&f.options.StoreReplicas, "store-replicas", cluster.DefaultStoreReplicas, "replicas of each store; five are advised in production")
 	f.shape.IntVar(&f.options.Gateways, "gateways", cluster.DefaultGateways, "gateways")
 	f.shape.IntVar(&f.options.BasePort, "base-port", cluster.DefaultBasePort, "the first port on each host")
-	f.shape.StringVar(&f.hosts, "hosts", "", "a `FILE` with a line \"ROLE HOST\" for each node, which sets the counts")
+	f.shape.StringVar(&f.hosts, "hosts", "", "a `FILE` with a line \"ROLE HOST [ZONE]\" for each node, which sets the counts")
+	acceptRiskFlag(f.shape, &f.options.AcceptRisk)
 	f.shape.BoolVar(&f.options.TLS, "tls", false, "make gateways speak TLS on loopback too")
 	f.shape.DurationVar(&f.options.Settings.KeepSuperseded, "keep-superseded", 0, "how long auditors can read a replaced version")
 	f.shape.DurationVar(&f.options.Settings.HistoryKeep, "history-keep", cluster.DefaultHistoryKeep, "how long the stores keep their history for audits")
@@ -129,7 +130,7 @@ func (f *initFlags) resolve() (options cluster.Options, err error) {
 		return options, err
 	}
 	if f.hosts != "" {
-		options.Hosts, err = cluster.ReadHosts(f.hosts)
+		options.Hosts, options.Zones, err = cluster.ReadHosts(f.hosts)
 	}
 	return options, err
 }
@@ -143,5 +144,9 @@ func (f *initFlags) create(notices io.Writer) (*cluster.Config, error) {
 		fmt.Fprintf(notices, "Vectors of %s will have %d dimensions for the cluster's life, and a service may cut longer ones to fit. "+
 			"If the model has more, start again with --dimensions.\n", e.Model, e.Dimensions)
 	}
-	return cluster.Init(f.dir, options)
+	config, err := cluster.Init(f.dir, options)
+	if err == nil {
+		sayRisks(notices, config)
+	}
+	return config, err
 }

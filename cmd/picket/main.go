@@ -23,7 +23,7 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		initCommand(), upCommand(), nodeCommand(), statusCommand(), bundleCommand(), moveCommand(), shardCommand(),
-		copyCommand(), gatewayCommand(),
+		copyCommand(), gatewayCommand(), zonesCommand(),
 		backupCommand(), restoreCommand(), catchUpCommand(), releaseCommand(), acceptLossCommand(),
 		importCommand(), syncCommand(), exportCommand(), liftCommand(), searchCommand(), retractCommand(),
 		expireCommand(), holdCommand(), purgeCommand(),

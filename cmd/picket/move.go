@@ -16,6 +16,7 @@ import (
 func moveCommand() *cobra.Command {
 	var dir, name, host string
 	var hostsOff []string
+	var acceptRisk bool
 	cmd := &cobra.Command{
 		Use:   "move --dir DIR --name NAME --host HOST",
 		Short: "Give a node a new address, to replace its machine",
@@ -33,6 +34,12 @@ func moveCommand() *cobra.Command {
 			var node cluster.Node
 			if err := cluster.Edit(cmd.Context(), dir, cmd.OutOrStdout(), func(latest *cluster.Config) (err error) {
 				config = latest
+				if node, ok := config.Node(name); ok && acceptRisk {
+					config.AcceptRisksOf(node.Group())
+				}
+				if _, err := config.Moved(name, host); err != nil { // before the operator is asked anything
+					return err
+				}
 				old := config.OldMajority(cmd.Context(), name)
 				if err := affirmOldMajority(cmd, old, hostsOff); err != nil {
 					return fmt.Errorf("%s is not moved: %w", name, err)
@@ -50,8 +57,9 @@ func moveCommand() *cobra.Command {
 			}
 			out := cmd.OutOrStdout()
 			fmt.Fprintf(out, "%s is now at %s, and its old certificate is revoked.\n", name, node.Addr)
+			sayRisks(out, config)
 			fmt.Fprintf(out, "Copy cluster.json to any other hosts.\n")
-			fmt.Fprintf(out, "Unless %s shares this directory, give it the new keys:\n  %s\n", host,
+			fmt.Fprintf(out, "Unless %s shares this directory, give it the new keys:\n  %s\n", node.Host(),
 				display.Command(os.Args[0], "bundle", "--dir", dir, "--name", name, "--out", "OUT"))
 			fmt.Fprintf(out, "Unless picket up runs the node, start it there:\n  %s\n",
 				display.Command(os.Args[0], "node", "--dir", dir, "--name", name))
@@ -64,7 +72,8 @@ func moveCommand() *cobra.Command {
 	}
 	dirFlag(cmd, &dir)
 	cmd.Flags().StringVar(&name, "name", "", "the node (required)")
-	cmd.Flags().StringVar(&host, "host", "", "its new host (required)")
+	cmd.Flags().StringVar(&host, "host", "", "its new host, as HOST or HOST=ZONE (required)")
+	acceptRiskFlag(cmd.Flags(), &acceptRisk)
 	hostsOffFlag(cmd, &hostsOff)
 	requireFlags(cmd, "name", "host")
 	return cmd

@@ -83,7 +83,7 @@ func reshapeCommand() *cobra.Command {
 }
 
 func hostsFlag(cmd *cobra.Command, hosts *[]string) {
-	cmd.Flags().StringSliceVar(hosts, "hosts", nil, "the new machines (not needed for a cluster on one machine)")
+	cmd.Flags().StringSliceVar(hosts, "hosts", nil, "the new machines, each as HOST or HOST=ZONE (not needed for a cluster on one machine)")
 }
 
 // commandGroup returns a command that only has others.

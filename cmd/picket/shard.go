@@ -13,13 +13,17 @@ import (
 
 func shardCommand() *cobra.Command {
 	var hosts []string
+	var acceptRisk bool
 	add := withSession(&cobra.Command{
 		Use:   "add --dir DIR [--hosts HOST,...]",
 		Short: "Add a shard and move its share of the documents to it",
 		Args:  cobra.NoArgs,
-	}, func(ctx context.Context, s *operator.Session, _ []string) error { return reshard.Add(ctx, s, hosts) })
+	}, func(ctx context.Context, s *operator.Session, _ []string) error {
+		return reshard.Add(ctx, s, hosts, acceptRisk)
+	})
+	acceptRiskFlag(add.Flags(), &acceptRisk)
 	add.Flags().StringSliceVar(&hosts, "hosts", nil,
-		"a host for each replica, with the voters first (not needed for a cluster on one machine)")
+		"a HOST or HOST=ZONE for each replica; those farthest apart vote (not needed for a cluster on one machine)")
 
 	retire := withSession(&cobra.Command{
 		Use:   "retire --dir DIR SHARD",

@@ -32,15 +32,21 @@ func statusCommand() *cobra.Command {
 				return err
 			}
 			defer checker.Close()
+			checker.FollowConfig()
 			report, show := checker.Wait(ctx), display.Status
-			status.CheckAdminKey(config, &report)
+			failure := errors.New("not every node is up and caught up")
+			if report.Healthy() {
+				failure = errors.New("the cluster would not survive the loss of one host or zone")
+			}
+			status.CheckAdminKey(checker.Config(), &report)
+			status.CheckLayout(checker.Config(), &report)
 			if asJSON {
 				show = display.StatusJSON
 			}
 			if err := show(cmd.OutOrStdout(), report); err != nil || report.Healthy() {
 				return err
 			}
-			return errors.New("not every node is up and caught up")
+			return failure
 		},
 	}
 	dirFlag(cmd, &dir)

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,8 +26,8 @@ type tidyReport struct {
 	problem string
 	// starts has the nodes that had copies or were silent, and which start of theirs answered, or 0.
 	starts map[string]uint64
-	// nodes are those that the cluster had. One that leaves takes its copies with it.
-	nodes []string
+	// config is the cluster as it was. A node that leaves takes its copies with it, and other zones need other copies.
+	config *cluster.Config
 }
 
 // Faults returns what picket status must fail for, although reads go on.
@@ -43,7 +42,7 @@ func (s *Service) Faults(ctx context.Context) (faults []string) {
 	}
 	// An operator who waits for status between one disk and the next must never lose both copies.
 	if report := s.tidied.Load(); report == nil || report.chain != c ||
-		!slices.Equal(report.nodes, cluster.Names(s.Cluster.Config().Nodes)) || s.anyRestarted(ctx, report.starts) {
+		report.config != s.Cluster.Config() || s.anyRestarted(ctx, report.starts) {
 		select {
 		case s.tidyNow <- struct{}{}:
 		default:

@@ -29,8 +29,8 @@ func TestACountOfCopiesLapsesWhenANodeLeaves(t *testing.T) {
 	s, open := &Service{}, &chain{}
 	s.Cluster = cluster.Fixed(&cluster.Config{Nodes: []cluster.Node{{Name: "gateway-1"}}})
 	s.chain.Store(open)
-	s.tidied.Store(&tidyReport{chain: open, nodes: []string{"gateway-1"}})
+	s.tidied.Store(&tidyReport{chain: open, config: s.Cluster.Config()})
 	require.Empty(t, s.Faults(t.Context()))
-	s.tidied.Store(&tidyReport{chain: open, nodes: []string{"gateway-0", "gateway-1"}})
+	s.tidied.Store(&tidyReport{chain: open, config: &cluster.Config{Nodes: []cluster.Node{{Name: "gateway-0"}, {Name: "gateway-1"}}}})
 	require.NotEmpty(t, s.Faults(t.Context()))
 }

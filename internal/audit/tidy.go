@@ -89,7 +89,7 @@ func (t *tidier) tidy(ctx context.Context) (wait time.Duration, err error) {
 	silent := slices.Collect(maps.Keys(own.survey.Silent))
 	err = own.run(ctx)
 	report := own.report(open, err)
-	report.nodes = cluster.Names(config.Nodes)
+	report.config = config
 	for _, gateway := range anchors.Gateways(cluster.Names(config.ByRole(cluster.Gateway))) {
 		if _, current := config.Node(gateway); !current {
 			other := t.newPass(ctx, anchors, gateway)

@@ -11,25 +11,38 @@ import (
 // The methods in this file need the CA's key, and save the configuration. Call them within Edit.
 
 // Move gives a node new ports on a host and new certificates, revokes its old ones,
-// and returns it. Its name, and so its place in its store or shard, stays.
+// and returns it. Its name, and so its place in its store or shard, stays. The host is as Introduce takes it.
 func (c *Config) Move(name, host string) (Node, error) {
-	moved, err := c.Moved(name, host)
+	planned, err := c.Moved(name, host)
 	if err != nil {
 		return Node{}, err
 	}
-	at := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
-	old := c.Nodes[at]
-	c.Nodes[at] = moved
+	old, _ := c.Node(name)
+	*c = *planned
 	c.vacate(old)
+	moved, _ := c.Node(name)
 	return moved, c.saveWithNewKeys(moved)
 }
 
-// Moved returns what Move would make of a node, and changes nothing.
-func (c *Config) Moved(name, host string) (Node, error) {
-	old, ok := c.Node(name)
-	if !ok {
-		return Node{}, fmt.Errorf("the cluster has no node %q", name)
+// Moved returns the layout that Move would make, and changes nothing.
+func (c *Config) Moved(name, host string) (*Config, error) {
+	at := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
+	if at < 0 {
+		return nil, fmt.Errorf("the cluster has no node %q", name)
 	}
+	planned := c.Clone()
+	bare, err := planned.Introduce(host)
+	if err != nil {
+		return nil, err
+	}
+	if planned.Nodes[at], err = c.readdress(c.Nodes[at], bare[0]); err != nil {
+		return nil, err
+	}
+	return planned, planned.checkRisks(c)
+}
+
+// readdress returns a node with unused ports on a host.
+func (c *Config) readdress(old Node, host string) (Node, error) {
 	if isLoopback(host) != isLoopback(old.Host()) {
 		return Node{}, errors.New("a node can't move between loopback and the network, " +
 			"since the others couldn't reach it")
@@ -75,6 +88,7 @@ func (c *Config) Retire(nodes ...Node) error {
 	c.Generation = c.NextGeneration()
 	c.Nodes = c.where(func(node Node) bool { return !slices.Contains(nodes, node) })
 	c.vacate(nodes...)
+	c.forgetUnused()
 	if err := c.Revoke(ca, forEver, Names(nodes)...); err != nil {
 		return err
 	}
@@ -120,6 +134,9 @@ func (c *Config) Add(nodes ...Node) ([]Node, error) {
 	}
 	grown := c.Clone()
 	if err := grown.place(nodes, c.basePort(), c.CAFile() != ""); err != nil {
+		return nil, err
+	}
+	if err := grown.checkRisks(c); err != nil {
 		return nil, err
 	}
 	added := slices.Clone(grown.Nodes[len(c.Nodes):])

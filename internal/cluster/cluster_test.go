@@ -22,7 +22,8 @@ func mustInit(t *testing.T, options Options) *Config {
 func hostsFrom(t *testing.T, text string) (Hosts, error) {
 	path := filepath.Join(t.TempDir(), "hosts")
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	return ReadHosts(path)
+	hosts, _, err := ReadHosts(path)
+	return hosts, err
 }
 
 func requireDistinctPorts(t *testing.T, nodes []Node, want int) {
@@ -95,7 +96,7 @@ func TestBadConfigurationsAreRefused(t *testing.T) {
 	good, err := config.encode()
 	require.NoError(t, err)
 	for _, edit := range [][3]string{
-		{`"format": 4`, `"format": 5, "new": 1`, "format 5"},
+		{`"format": 5`, `"format": 6, "new": 1`, "format 6"},
 		{`"history_keep"`, `"history_kept"`, "history_kept"},
 		{`"1m0s"`, `"-1m"`, "positive"},
 		{`http://127.0.0.1:7400`, `http://gateway.test:7400`, "must be https"},

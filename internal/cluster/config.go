@@ -26,8 +26,9 @@ import (
 const (
 	configFile = "cluster.json"
 	dataDir    = "data"
-	// Format 2 added generation and revoked, format 3 serving copies and ports_used, and format 4 vacated.
-	configFormat = 4
+	// Format 2 added generation and revoked, format 3 serving copies and ports_used, format 4 vacated,
+	// and format 5 zones and accepted_risks.
+	configFormat = 5
 )
 
 // ErrNoCluster means that a directory holds no cluster.
@@ -47,6 +48,9 @@ type Config struct {
 	PortsUsed map[string]int
 	// Vacated has the places that nodes have left, until the operator affirms that they are off.
 	Vacated []Place
+	Zones   Zones
+	// Accepted has the risks that the operator has chosen to run with.
+	Accepted []Exposure
 }
 
 // stored is cluster.json.
@@ -58,6 +62,8 @@ type stored struct {
 	Revoked    []Revocation   `json:"revoked,omitempty"`
 	PortsUsed  map[string]int `json:"ports_used,omitempty"`
 	Vacated    []Place        `json:"vacated,omitempty"`
+	Zones      Zones          `json:"zones,omitempty"`
+	Accepted   []Exposure     `json:"accepted_risks,omitempty"`
 }
 
 // Load reads and checks the configuration in dir.
@@ -97,7 +103,8 @@ func parse(dir string, data []byte) (*Config, error) {
 		return nil, err
 	}
 	config := &Config{Dir: dir, Settings: file.Settings.withDefaults(), Nodes: file.Nodes,
-		Generation: file.Generation, Revoked: file.Revoked, PortsUsed: file.PortsUsed, Vacated: file.Vacated}
+		Generation: file.Generation, Revoked: file.Revoked, PortsUsed: file.PortsUsed, Vacated: file.Vacated,
+		Zones: file.Zones, Accepted: file.Accepted}
 	if err := config.check(); err != nil {
 		return nil, err
 	}
@@ -152,7 +159,7 @@ func (c *Config) check() error {
 			}
 		}
 	}
-	return errors.Join(c.checkShards(), c.Settings.check())
+	return errors.Join(c.checkShards(), c.Zones.check(), c.Settings.check())
 }
 
 // Save replaces cluster.json in one step; commands call it within Edit. Running nodes notice within a second.
@@ -171,7 +178,8 @@ func (c *Config) encode() ([]byte, error) {
 		return nil, err
 	}
 	file := stored{Format: configFormat, Settings: c.Settings, Nodes: slices.Clone(c.Nodes),
-		Generation: c.Generation, Revoked: c.Revoked, PortsUsed: c.PortsUsed, Vacated: c.Vacated}
+		Generation: c.Generation, Revoked: c.Revoked, PortsUsed: c.PortsUsed, Vacated: c.Vacated,
+		Zones: c.Zones, Accepted: c.Accepted}
 	for i, node := range file.Nodes {
 		if relative, err := filepath.Rel(c.Dir, node.DataDir); err == nil && filepath.IsLocal(relative) {
 			file.Nodes[i].DataDir = relative
@@ -186,6 +194,7 @@ func (c *Config) Clone() *Config {
 	clone := *c
 	clone.Nodes, clone.Revoked = slices.Clone(c.Nodes), slices.Clone(c.Revoked)
 	clone.PortsUsed, clone.Vacated = maps.Clone(c.PortsUsed), slices.Clone(c.Vacated)
+	clone.Zones, clone.Accepted = maps.Clone(c.Zones), slices.Clone(c.Accepted)
 	return &clone
 }
 
@@ -196,7 +205,7 @@ func (c *Config) storeSizes() string {
 
 // Digest covers what must be the same on every host. Addresses may differ, as behind proxies.
 func (c *Config) Digest() uint64 {
-	return xxhash.Sum64(fmt.Append(nil, c.Settings, c.Generation, Names(c.Nodes)))
+	return xxhash.Sum64(fmt.Append(nil, c.Settings, c.Generation, Names(c.Nodes), c.Zones))
 }
 
 // Node finds a node by its name.

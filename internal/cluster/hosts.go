@@ -16,34 +16,38 @@ type Hosts map[Role][]string
 
 var hostName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]*[A-Za-z0-9])?$`)
 
-// ReadHosts reads a file with a line "ROLE HOST" for each node. Blank lines and
-// everything after a # are ignored.
-func ReadHosts(path string) (Hosts, error) {
+// ReadHosts reads a file with a line "ROLE HOST [ZONE]" for each node. A host's zone need be on only one of
+// its lines. Blank lines and everything after a # are ignored.
+func ReadHosts(path string) (Hosts, Zones, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	hosts := Hosts{}
+	hosts, zones := Hosts{}, Zones{}
 	for i, line := range strings.Split(strings.TrimPrefix(string(data), "\ufeff"), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		fields := strings.Fields(line)
 		if len(fields) == 0 {
 			continue
 		}
-		if len(fields) != 2 || !slices.Contains(Roles, Role(fields[0])) {
-			return nil, fmt.Errorf("%s:%d: want ROLE HOST, where ROLE is one of %v", path, i+1, Roles)
+		if len(fields) < 2 || len(fields) > 3 || !slices.Contains(Roles, Role(fields[0])) {
+			return nil, nil, fmt.Errorf("%s:%d: want ROLE HOST [ZONE], where ROLE is one of %v", path, i+1, Roles)
 		}
-		if err := checkHost(fields[1]); err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", path, i+1, err)
+		err := checkHost(fields[1])
+		if err == nil && len(fields) == 3 {
+			err = zones.add(fields[1], fields[2])
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s:%d: %w", path, i+1, err)
 		}
 		hosts[Role(fields[0])] = append(hosts[Role(fields[0])], fields[1])
 	}
 	for _, role := range Roles {
 		if len(hosts[role]) == 0 {
-			return nil, fmt.Errorf("%s has no %s line, and a cluster needs every role", path, role)
+			return nil, nil, fmt.Errorf("%s has no %s line, and a cluster needs every role", path, role)
 		}
 	}
-	return hosts, nil
+	return hosts, zones, nil
 }
 
 func checkHost(host string) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -33,8 +34,11 @@ type Options struct {
 	ChunkSize int
 	// BasePort is the first port on each host. Gateways' APIs come first.
 	BasePort int
-	// Hosts, if set, places the nodes and sets the counts. Index nodes fill the shards in order.
+	// Hosts, if set, places the nodes and sets the counts.
 	Hosts Hosts
+	Zones Zones
+	// AcceptRisk allows a layout in which one host or zone has a majority of a store's or shard's voters.
+	AcceptRisk bool
 	// TLS makes gateways speak TLS on loopback too.
 	TLS      bool
 	Settings Settings
@@ -84,11 +88,7 @@ func (o Options) nodes() ([]Node, error) {
 			}
 			continue
 		}
-		for shard, size := range sizes {
-			replicas := size.voters + size.copies
-			nodes = append(nodes, NewShard(shard, size.voters, hosts[:replicas])...)
-			hosts = hosts[replicas:]
-		}
+		nodes = append(nodes, o.Zones.newIndex(sizes, hosts)...)
 	}
 	return nodes, nil
 }
@@ -113,7 +113,16 @@ func Init(dir string, options Options) (*Config, error) {
 		return nil, err
 	}
 	config := &Config{Dir: dir, Settings: options.Settings.withDefaults()}
+	if len(options.Zones) > 0 {
+		config.Zones = maps.Clone(options.Zones)
+	}
 	if err := config.place(nodes, cmp.Or(options.BasePort, DefaultBasePort), options.TLS); err != nil {
+		return nil, err
+	}
+	if options.AcceptRisk {
+		config.AcceptRisks()
+	}
+	if err := config.checkRisks(nil); err != nil {
 		return nil, err
 	}
 	if err := claimDir(dir); err != nil {

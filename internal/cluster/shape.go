@@ -41,18 +41,18 @@ func (o Options) shardSizes() ([]shardSize, error) {
 				"add hosts, or give the real sizes with --index-memory and --chunk-size",
 				o.Chunks, cmp.Or(o.ChunkSize, DefaultChunkSize), shards, shards*voters, nodes)
 		}
-		return spread(nodes, shards, voters), nil
+		return evenSizes(nodes, shards, voters), nil
 	case o.Hosts == nil || o.Replicas > 0 || o.Copies > 0:
 		size := voters + o.Copies
 		if nodes%size != 0 {
 			return nil, fmt.Errorf("%d index lines don't fill shards of %d replicas: change --replicas or --copies, "+
 				"or leave both out", nodes, size)
 		}
-		return spread(nodes, nodes/size, voters), nil
+		return evenSizes(nodes, nodes/size, voters), nil
 	case o.Shards > 0:
-		return spread(nodes, min(o.Shards, nodes), voters), nil
+		return evenSizes(nodes, min(o.Shards, nodes), voters), nil
 	default:
-		return spread(nodes, max(1, nodes/voters), voters), nil
+		return evenSizes(nodes, max(1, nodes/voters), voters), nil
 	}
 }
 
@@ -79,8 +79,8 @@ func leastShards(nodes, voters int) int {
 
 func divideUp(n, by int) int { return (n-1)/by + 1 }
 
-// spread makes shards whose sizes differ by one at most.
-func spread(nodes, shards, voters int) []shardSize {
+// evenSizes makes shards whose sizes differ by one at most.
+func evenSizes(nodes, shards, voters int) []shardSize {
 	sizes := make([]shardSize, shards)
 	for i := range sizes {
 		size := nodes / shards
@@ -92,42 +92,10 @@ func spread(nodes, shards, voters int) []shardSize {
 	return sizes
 }
 
-// NewShard describes the nodes of a shard for Config.Add. The voters are on the first hosts that differ.
-func NewShard(shard, voters int, hosts []string) []Node {
-	nodes := make([]Node, len(hosts))
-	var firsts, repeats []int
-	for replica, host := range hosts {
-		nodes[replica] = NewNode(Index, shard, replica, host)
-		if slices.Contains(hosts[:replica], host) {
-			repeats = append(repeats, replica)
-		} else {
-			firsts = append(firsts, replica)
-		}
-	}
-	for rank, replica := range slices.Concat(firsts, repeats) {
-		nodes[replica].Copy = rank >= voters
-	}
-	return nodes
-}
-
 // Voters returns the replicas of a shard that make its content durable. They never change, because content that
 // one majority has acknowledged must be known to every later majority.
 func (c *Config) Voters(shard int) []Node {
 	return slices.DeleteFunc(c.Shard(shard), func(node Node) bool { return node.Copy })
-}
-
-// NewCopy describes a serving copy for Config.Add. It is of that one of the shards which has the fewest replicas on
-// the host, and then the fewest in all.
-func (c *Config) NewCopy(shards []int, host string) Node {
-	onHost := func(shard int) int {
-		return len(slices.DeleteFunc(c.Shard(shard), func(node Node) bool { return node.Host() != host }))
-	}
-	shard := slices.MinFunc(shards, func(a, b int) int {
-		return cmp.Or(onHost(a)-onHost(b), len(c.Shard(a))-len(c.Shard(b)))
-	})
-	node := c.newUnused(Index, shard, host)
-	node.Copy = true
-	return node
 }
 
 // NewGateway describes a gateway for Config.Add.

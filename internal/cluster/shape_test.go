@@ -55,9 +55,9 @@ func TestTheShapeFollowsTheHosts(t *testing.T) {
 
 func TestHostsWithSeveralNodesKeepAShardsReplicasApart(t *testing.T) {
 	require.Equal(t, 4, PreferredShards(slices.Repeat([]string{"a", "b", "c"}, 4), 3))
-	config := &Config{Nodes: NewShard(0, 3, []string{"a", "a", "b", "b", "c", "d"})}
+	config := &Config{Nodes: Zones{}.NewShard(0, 3, []string{"a", "a", "b", "b", "c", "d"})}
 	require.Equal(t, []string{"index-0-0", "index-0-2", "index-0-4"}, Names(config.Voters(0)))
-	config.Nodes = append(config.Nodes, NewShard(1, 3, slices.Repeat([]string{"e"}, 9))...)
+	config.Nodes = append(config.Nodes, config.Zones.NewShard(1, 3, slices.Repeat([]string{"e"}, 9))...)
 	require.Equal(t, "index-1-9", config.NewCopy([]int{0, 1}, "d").Name, "the smaller shard is on that host")
 	require.Equal(t, "index-0-6", config.NewCopy([]int{0, 1}, "f").Name)
 }

@@ -71,6 +71,9 @@ func addOrFind(
 	s *operator.Session, config *cluster.Config, hosts []string,
 	isKind func(cluster.Node) bool, describe func(planned *cluster.Config, host string) cluster.Node,
 ) (names []string, err error) {
+	if hosts, err = config.Introduce(hosts...); err != nil {
+		return nil, err
+	}
 	onlyHost, oneMachine := config.OnlyHost()
 	if len(hosts) == 0 && !oneMachine {
 		return nil, errors.New("name the new machines with --hosts")

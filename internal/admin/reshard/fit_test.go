@@ -14,7 +14,7 @@ func TestAReshapeFollowsWhatIsMeasured(t *testing.T) {
 	config := &cluster.Config{}
 	for shard := range 20 {
 		hosts := []string{fmt.Sprint("a", shard), fmt.Sprint("b", shard), fmt.Sprint("c", shard)}
-		config.Nodes = append(config.Nodes, cluster.NewShard(shard, 3, hosts)...)
+		config.Nodes = append(config.Nodes, config.Zones.NewShard(shard, 3, hosts)...)
 	}
 	surveyOf := func(postings, disk uint64) survey {
 		found := survey{corpus: cluster.EstimateCorpus(0, 0, config.Settings)}

@@ -104,8 +104,10 @@ func drainGateway(ctx context.Context, s *operator.Session, config *cluster.Conf
 // DrainToMove lets a running gateway close its audit trail, which it can't once its certificate is revoked.
 func DrainToMove(ctx context.Context, s *operator.Session, name, host string) error {
 	config := s.Cluster.Config()
-	node, err := config.Moved(name, host)
-	if err != nil || node.Role != cluster.Gateway {
+	if node, _ := config.Node(name); node.Role != cluster.Gateway {
+		return nil
+	}
+	if _, err := config.Moved(name, host); err != nil {
 		return err
 	}
 	if _, err := config.Authority(); err != nil { // the move needs it

@@ -28,7 +28,7 @@ func owners(p *wire.Placement) []int { return slices.Sorted(maps.Keys(Count(p.Ow
 
 // Add makes a shard with a replica on each host, and gives it its share. If
 // cluster.json has a shard without partitions, it finishes adding that one instead.
-func Add(ctx context.Context, s *operator.Session, hosts []string) error {
+func Add(ctx context.Context, s *operator.Session, hosts []string, acceptRisk bool) error {
 	placed, err := s.ReadPlacement(ctx)
 	if err != nil {
 		return err
@@ -42,10 +42,14 @@ func Add(ctx context.Context, s *operator.Session, hosts []string) error {
 		if err := checkListed(config, shards); err != nil {
 			return err
 		}
+		hosts, err := config.Introduce(hosts...)
+		if err != nil {
+			return err
+		}
 		idle := slices.DeleteFunc(config.Shards(), func(shard int) bool { return slices.Contains(shards, shard) })
 		if len(idle) == 0 {
 			shard = config.NextShard()
-			return addNodes(s, config, shard, hosts)
+			return addNodes(s, config, shard, hosts, acceptRisk)
 		}
 		shard = idle[0]
 		if err := checkHosts(config.Shard(shard), hosts); err != nil {
@@ -83,7 +87,7 @@ func checkHosts(replicas []cluster.Node, hosts []string) error {
 		"or retire it", replicas[0].Shard)
 }
 
-func addNodes(s *operator.Session, config *cluster.Config, shard int, hosts []string) error {
+func addNodes(s *operator.Session, config *cluster.Config, shard int, hosts []string, acceptRisk bool) error {
 	model := config.Shards()[0]
 	voters := len(config.Voters(model))
 	if host, ok := config.OnlyHost(); ok && len(hosts) == 0 {
@@ -93,7 +97,11 @@ func addNodes(s *operator.Session, config *cluster.Config, shard int, hosts []st
 		return fmt.Errorf("a shard has %d voters, so --hosts must name at least %d hosts; any more get serving copies",
 			voters, voters)
 	}
-	added, err := config.Add(cluster.NewShard(shard, voters, hosts)...)
+	nodes := config.Zones.NewShard(shard, voters, hosts)
+	if acceptRisk {
+		config.AcceptRisksOf(nodes[0].Group())
+	}
+	added, err := config.Add(nodes...)
 	if err != nil {
 		return err
 	}

@@ -13,9 +13,9 @@ import (
 )
 
 // Lacking returns the nodes that should have a segment and have none of it: the gateway, and one other node. That
-// is off the gateway's machine if any such node answers. For a former gateway, the first copy takes its place.
+// is as far from the gateway as any that answers. For a former gateway, the first copy takes its place.
 func (s *Survey) Lacking(of trail.Segment) (nodes []string) {
-	config, first := s.nodes.Config(), s.Gateway
+	config, first := s.config, s.Gateway
 	has := func(name string) bool {
 		return slices.ContainsFunc(s.copies[of], func(c Copy) bool { return c.Node == name })
 	}
@@ -25,13 +25,14 @@ func (s *Survey) Lacking(of trail.Segment) (nodes []string) {
 		nodes = append(nodes, first)
 	}
 	home, _ := config.Node(first)
-	others := slices.DeleteFunc(rank(config, first), func(n cluster.Node) bool { return s.Silent[n.Name] != nil })
+	others := slices.DeleteFunc(s.rank(first), func(n cluster.Node) bool { return s.Silent[n.Name] != nil })
 	if len(others) == 0 {
 		return nodes
 	}
-	suffices := func(n cluster.Node) bool {
-		return has(n.Name) && (n.Host() != home.Host() || others[0].Host() == home.Host())
+	crowding := func(n cluster.Node) cluster.Crowding {
+		return cluster.CrowdingAt(config.Zones.Site(n.Host()), []cluster.Site{config.Zones.Site(home.Host())}, 1)
 	}
+	suffices := func(n cluster.Node) bool { return has(n.Name) && crowding(n).Compare(crowding(others[0])) <= 0 }
 	if !slices.ContainsFunc(others, suffices) {
 		nodes = append(nodes, others[0].Name)
 	}

@@ -1,9 +1,7 @@
 package copies
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/cluster"
@@ -53,21 +51,4 @@ func (n Nodes) Ping(ctx context.Context, name string, timeout time.Duration) err
 	defer cancel()
 	_, err := n.To(name).List(ctx, &wire.ListTrailRequest{})
 	return err
-}
-
-// rank returns the other nodes, with the best place for a copy of a node's files first. Another machine matters
-// most. Then come gateways, whose disks are sized for trails, and last the stores, whose syncs revocations wait
-// for. Each gateway prefers the next one, so that they share the load.
-func rank(config *cluster.Config, first string) []cluster.Node {
-	at := slices.IndexFunc(config.Nodes, func(n cluster.Node) bool { return n.Name == first })
-	others := slices.Concat(config.Nodes[at+1:], config.Nodes[:max(at, 0)])
-	cost := func(n cluster.Node) int {
-		cost := map[cluster.Role]int{cluster.Index: 1, cluster.Permissions: 2, cluster.Versions: 2}[n.Role]
-		if at >= 0 && n.Host() == config.Nodes[at].Host() {
-			cost += 3
-		}
-		return cost
-	}
-	slices.SortStableFunc(others, func(a, b cluster.Node) int { return cmp.Compare(cost(a), cost(b)) })
-	return others
 }

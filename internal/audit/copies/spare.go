@@ -33,7 +33,7 @@ func (s *Survey) Spare(ctx context.Context, leaving []string) error {
 }
 
 func (s *Survey) copyOff(ctx context.Context, of trail.Segment, from string, leaving []string) error {
-	others := rank(s.nodes.Config(), from)
+	others := s.rank(from)
 	at := slices.IndexFunc(others, func(n cluster.Node) bool {
 		// The trail's own gateway must find for itself that its disk has lost something.
 		return s.Silent[n.Name] == nil && n.Name != s.Gateway && !slices.Contains(leaving, n.Name)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -37,7 +38,10 @@ type Survey struct {
 	// Starts has the other nodes that have copies, and which start of theirs answered. Silent ones have 0.
 	Starts map[string]uint64
 
-	nodes    Nodes
+	nodes Nodes
+	// config is the one that the nodes were asked by.
+	config   *cluster.Config
+	ranks    map[string][]cluster.Node
 	listings map[string]*wire.ListTrailResponse
 	// copies has the gateway's own first.
 	copies map[trail.Segment][]Copy
@@ -45,11 +49,12 @@ type Survey struct {
 
 // Survey asks every node about one gateway's trail.
 func (n Nodes) Survey(ctx context.Context, gateway string) *Survey {
+	config := n.Config()
 	var names []string
-	if _, current := n.Config().Node(gateway); current {
+	if _, current := config.Node(gateway); current {
 		names = append(names, gateway)
 	}
-	for _, node := range rank(n.Config(), gateway) {
+	for _, node := range rank(config, gateway) {
 		names = append(names, node.Name)
 	}
 	listings, errs := make([]*wire.ListTrailResponse, len(names)), make([]error, len(names))
@@ -63,6 +68,7 @@ func (n Nodes) Survey(ctx context.Context, gateway string) *Survey {
 	}
 	calls.Wait()
 	s := &Survey{Gateway: gateway, Silent: map[string]error{}, nodes: n, copies: map[trail.Segment][]Copy{}}
+	s.config, s.ranks = config, map[string][]cluster.Node{}
 	s.Starts, s.listings = map[string]uint64{}, map[string]*wire.ListTrailResponse{}
 	for i, name := range names {
 		if errs[i] != nil {

@@ -24,50 +24,53 @@ const otherConfig = "it runs by another cluster.json than this one: copy the cur
 
 // Checker asks nodes how they are.
 type Checker struct {
-	config  *cluster.Config
-	peers   []*transport.Peer
+	live    *cluster.Live
+	follows bool
+	peers   *transport.Peers
 	keyring *cluster.Keyring // if the Checker has its own
 }
 
 // NewChecker returns a Checker of every node, which asks as Admin. Close it after use.
 func NewChecker(config *cluster.Config) (*Checker, error) {
-	keyring, err := cluster.OpenKeyring(cluster.Fixed(config), cluster.Admin)
+	live := cluster.Fixed(config)
+	keyring, err := cluster.OpenKeyring(live, cluster.Admin)
 	if err != nil {
 		return nil, err
 	}
-	checker := CheckerOver(config, keyring.Peer)
-	checker.keyring = keyring
-	return checker, nil
+	return &Checker{live: live, peers: transport.NewPeers(keyring.Peer), keyring: keyring}, nil
 }
 
 // CheckerOver is NewChecker with connections of the caller's making.
 func CheckerOver(config *cluster.Config, dial func(name string) *transport.Peer) *Checker {
-	checker := &Checker{config: config}
-	for _, node := range config.Nodes {
-		checker.peers = append(checker.peers, dial(node.Name))
-	}
-	return checker
+	return &Checker{live: cluster.Fixed(config), peers: transport.NewPeers(dial)}
 }
 
+// FollowConfig has each round read cluster.json again, so that a wait sees the nodes that other commands add, move
+// and retire meanwhile.
+func (c *Checker) FollowConfig() { c.follows = true }
+
+// Config returns the configuration of the latest round.
+func (c *Checker) Config() *cluster.Config { return c.live.Config() }
+
 // Close ends the Checker's connections.
-func (c *Checker) Close() {
-	for _, peer := range c.peers {
-		peer.Close()
-	}
-}
+func (c *Checker) Close() { c.peers.Close() }
 
 // Ask returns what each node says now, in the configuration's order.
 func (c *Checker) Ask(ctx context.Context) []Answer {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	answers := make([]Answer, len(c.config.Nodes))
+	if c.follows {
+		c.live.Reload()
+	}
+	config := c.Config()
+	answers := make([]Answer, len(config.Nodes))
 	var asking sync.WaitGroup
-	for i, node := range c.config.Nodes {
+	for i, node := range config.Nodes {
 		asking.Go(func() {
 			answer := Answer{Node: node, Status: &wire.NodeStatus{}}
-			if answer.Err = c.peers[i].Call(ctx, wire.MethodStatus, &wire.Empty{}, answer.Status); answer.Err != nil {
+			if answer.Err = c.peers.To(node.Name).Call(ctx, wire.MethodStatus, &wire.Empty{}, answer.Status); answer.Err != nil {
 				answer.Status = nil
-			} else if theirs := answer.Status.Config; theirs != 0 && theirs != c.config.Digest() {
+			} else if theirs := answer.Status.Config; theirs != 0 && theirs != config.Digest() {
 				answer.Status.Warnings = append(answer.Status.Warnings, otherConfig)
 			}
 			answers[i] = answer
