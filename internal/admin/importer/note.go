@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
@@ -66,12 +67,36 @@ func withoutRepeats(stale []age.Stale, diff *rules.Diff, mayRepeat func(age.Stal
 	return slices.DeleteFunc(slices.Clone(stale), func(s age.Stale) bool { return mayRepeat(s) && diff.Repeats(s.File) })
 }
 
-// closeOnly applies what stale files close, and then fails. It leaves the source's note as it is.
-func (s *session) closeOnly(ctx context.Context, diff *rules.Diff, stale []age.Stale) error {
+// closeOnly applies what stale files close, and then fails. They replace no file in the source's note.
+func (s *session) closeOnly(ctx context.Context, files *rules.Set, diff *rules.Diff, stale []age.Stale) error {
 	s.endsPins = false
-	if err := s.apply(ctx, "restrictions", diff.Closings()); err != nil {
+	closings := diff.Closings()
+	if len(closings) > 0 {
+		if _, err := untilNoteHolds(func() (struct{}, error) { return struct{}{}, s.noteStale(ctx, files) }); err != nil {
+			return err
+		}
+	}
+	if err := s.apply(ctx, "restrictions", closings); err != nil {
 		return err
 	}
 	return &age.Error{Stale: stale, Outcome: fmt.Sprintf(
 		"Nothing was granted, and no document loaded. Changes that close access: %d applied.", s.changed)}
+}
+
+// noteStale records the date of stale files, so that an older file can't open what they are about to close.
+func (s *session) noteStale(ctx context.Context, files *rules.Set) error {
+	current, err := s.readPermissions(ctx, onlyNotes)
+	if err != nil {
+		return err
+	}
+	note, err := s.noteIn(current)
+	if err != nil {
+		return err
+	}
+	now, changed := time.Now(), false
+	note = note.Upgraded(true, now)
+	if note.History, changed = note.AfterStale(files.Load(note, s.asOf, rules.Drop), now); !changed {
+		return nil
+	}
+	return s.saveNote(ctx, current, note, "")
 }

@@ -64,7 +64,7 @@ func (l *loader) planRows(
 	}
 	switch stale = withoutRepeats(stale, diff, func(age.Stale) bool { return true }); {
 	case len(stale)+len(l.refused) > 0:
-		return plan, l.closeOnly(ctx, diff, append(stale, l.refused...))
+		return plan, l.closeOnly(ctx, files, diff, append(stale, l.refused...))
 	case len(problems) > 0:
 		return plan, l.restrictOnly(ctx, diff, problems)
 	case diff.Unfinished():
@@ -104,7 +104,7 @@ func (l *loader) restrictBesideBadRows(ctx context.Context, files *rules.Set) er
 	case err != nil:
 		return errors.Join(badRows, err)
 	case len(stale) > 0:
-		return errors.Join(badRows, l.closeOnly(ctx, diff, stale))
+		return errors.Join(badRows, l.closeOnly(ctx, files, diff, stale))
 	}
 	return errors.Join(badRows, l.restrictOnly(ctx, diff, problems))
 }

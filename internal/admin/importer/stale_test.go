@@ -98,6 +98,36 @@ func TestAStaleFileOpensNothing(t *testing.T) {
 	}
 }
 
+// A feed that goes back to an earlier state is stale by its rows, though it is the source's latest word.
+func TestAnOlderFileUndoesNothingThatAStaleOneClosed(t *testing.T) {
+	const deputy = "folder:open,viewer,user:deputy"
+	with := func(rows ...string) []string { return slices.Concat(rows, everyDay) }
+	for name, older := range map[string]func(*world) string{
+		"the last load's": func(w *world) string { return w.named("tue.csv", 3*day, with(deputy)...) },
+		"one in between":  func(w *world) string { return w.named("late.csv", 2*day, with(deputy, "doc:new,viewer,user:cy")...) },
+	} {
+		for _, command := range list("sync", "import") {
+			t.Run(command+", "+name, func(t *testing.T) {
+				w := newWorld(t)
+				unchanging := w.named("board.csv", 9*day, "folder:board,viewer,user:cy")
+				w.accepts("sync", unchanging, w.named("mon.csv", 4*day, everyDay...))
+				w.accepts("sync", unchanging, w.named("tue.csv", 3*day, with(deputy)...))
+				w.findsStale("sync", unchanging, w.named("wed.csv", day, everyDay...))
+				for range 2 {
+					w.findsStale(command, unchanging, older(w))
+					require.NotContains(t, w.rows(), deputy)
+				}
+				thursday := with(deputy)
+				if command == "import" { // importing the unchanging file has replaced Tuesday's rows
+					thursday = with(deputy, "doc:newer,viewer,user:cy")
+				}
+				w.accepts(command, unchanging, w.named("thu.csv", 0, thursday...))
+				require.Contains(t, w.rows(), deputy)
+			})
+		}
+	}
+}
+
 func TestACopyOfAnImportedFileUndoesNoLaterImport(t *testing.T) {
 	for _, first := range list("sync", "import") {
 		w := newWorld(t)

@@ -91,7 +91,9 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	load.Complete = options.Complete
 	note = note.UpgradedBySync(len(own) > 0, now)
 	undigested := s.judgeByPast(ctx, diff, note, load)
-	stale := withoutRepeats(note.Judge(load, now), diff, func(s age.Stale) bool { return s.Amended || s.Cut || note.LacksDigests() })
+	stale := withoutRepeats(note.Judge(load, now), diff, func(s age.Stale) bool {
+		return s.Amended || s.Cut || s.Outdated || note.LacksDigests()
+	})
 	stale = append(stale, undigested...)
 	load.Whole = len(problems)+len(malformed) == 0 // files that only get to restrict replace none
 	s.endsPins = load.Whole && len(stale) == 0 && (options.Complete || !diff.MayBeCut(note, now) && len(warnings) == 0)
@@ -102,7 +104,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	case refusal != nil:
 		return nil, errors.Join(badRows, refusal, errUnwritten(stale))
 	case len(stale) > 0:
-		return nil, errors.Join(badRows, s.closeOnly(ctx, diff, stale))
+		return nil, errors.Join(badRows, s.closeOnly(ctx, files, diff, stale))
 	case badRows != nil && len(problems)+len(diff.Restrictions()) == 0: // so the last file isn't stale once it is mended
 		return nil, badRows
 	}

@@ -136,6 +136,15 @@ type History struct {
 	OutlinesForgotten int64 `json:"outlines_forgotten,omitempty"`
 	// Awaited has, in order, the files of a folder that were current when its cluster was lost, and whose text is lost too.
 	Awaited []Digest `json:"awaited,omitempty"`
+	// Partial is the latest stale load that closed access, for as long as it is dated after Newest.
+	Partial Partial `json:"partial,omitzero"`
+}
+
+// A Partial is a load that was stale for its content alone, and of which only what closes access was applied. It may
+// well have been the source's latest word, so no file of an earlier date may open that again.
+type Partial struct {
+	Date  time.Time `json:"date"`
+	Files []Digest  `json:"files"`
 }
 
 // A Stale is one finding against a load.
@@ -146,11 +155,32 @@ type Stale struct {
 	Amended bool
 	// Cut says that the file is only the beginning of a replaced one. So is an honest one whose last people have left.
 	Cut bool
-	Why string
+	// Outdated says that the file is only dated before a Partial.
+	Outdated bool
+	Why      string
 }
 
-// Judge returns the load's stale files. The files of the last load are never stale, however old they are.
-func (h History) Judge(load Load, now time.Time) (stale []Stale) {
+// Judge returns the load's stale files.
+func (h History) Judge(load Load, now time.Time) []Stale {
+	stale := h.judgeByFullLoads(load, now)
+	if h.Partial.Date.Sub(now) > wrongClock {
+		return stale
+	}
+	for _, file := range load.Files {
+		date := load.dateOf(file, now)
+		if !date.Before(h.Partial.Date) || slices.Contains(h.Partial.Files, file.Digest) {
+			continue
+		}
+		if !slices.ContainsFunc(stale, func(s Stale) bool { return s.File == file.Name }) {
+			why := fmt.Sprintf("it is dated %s, and one of %s has closed access since", show(date), show(h.Partial.Date))
+			stale = append(stale, Stale{File: file.Name, Outdated: true, Why: why})
+		}
+	}
+	return stale
+}
+
+// judgeByFullLoads never finds the files of the last load stale, however old they are.
+func (h History) judgeByFullLoads(load Load, now time.Time) (stale []Stale) {
 	if h.Vouches(load, now) {
 		return nil
 	}
@@ -233,6 +263,16 @@ func (h History) After(load Load, now time.Time) History {
 	return next
 }
 
+// AfterStale returns the history once a stale load has begun to close access, and reports whether that has changed it.
+func (h History) AfterStale(load Load, now time.Time) (next History, changed bool) {
+	for _, file := range load.Files {
+		if date := load.dateOf(file, now); date.After(h.Newest) && date.After(h.Partial.Date) {
+			h.Partial, changed = Partial{Date: date, Files: load.digests()}, true
+		}
+	}
+	return h, changed
+}
+
 // AfterChanges is After for a folder, which may have too many files to remember each. It takes the dates of those that
 // are loaded already, so that an interrupted run makes none stale. If too many are replaced, dates alone must do,
 // and it reports that.
@@ -282,11 +322,14 @@ func Merge(a, b History, now time.Time) History {
 	return merged
 }
 
-// remember fills Replaced with all that the earlier histories have, unless it is still current.
+// remember fills Replaced with all that the earlier histories have, unless it is still current, and keeps their Partial.
 func (h *History) remember(now time.Time, earlier ...History) {
 	h.Replaced = map[Digest]int64{}
 	for _, e := range earlier {
 		h.Forgotten = max(h.Forgotten, e.Forgotten)
+		if e.Partial.Date.After(h.Newest) && e.Partial.Date.After(h.Partial.Date) {
+			h.Partial = e.Partial
+		}
 		for digest, replaced := range e.Replaced {
 			h.Replaced[digest] = max(h.Replaced[digest], replaced)
 		}

@@ -3,6 +3,7 @@ package rules
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -18,6 +19,12 @@ var (
 	columnNames = []string{"object", "relation", "subject"}
 	separators  = []rune{',', ';', '\t', '|'}
 	rowNumber   = regexp.MustCompile(`^\d+$`)
+	// endHeading matches, in lower case and with spaces between its words, a heading for the time at which a row ends.
+	endHeading = regexp.MustCompile(`expir|terminat|revok|lapse|\b(un)?till?\b|\b(end|ends|ended|ending|ttl|duration|thru|through)\b|` +
+		`^to$|\bto ?date\b|\b(valid|effective|active|date) ?(to|until|thru|through)\b|\bend ?(date|time)|\bnot ?after\b`)
+	// noEnd matches what such a column has for a row that lasts.
+	noEnd     = regexp.MustCompile(`(?i)^(|-|never|none|null|n/a|no|false|\\N)$|\b9999\b`)
+	wordBreak = regexp.MustCompile(`(\p{Ll})(\p{Lu})|[^\pL]+`)
 )
 
 // headSize is how far into a file its first row is looked for.
@@ -189,6 +196,8 @@ type table struct {
 	header  []string
 	columns [3]int // of object, relation and subject
 	ignored []string
+	// endColumns are those whose headings say that they hold the time at which a row ends.
+	endColumns []int
 	// number is the last row number in a column with no heading.
 	number string
 }
@@ -222,7 +231,12 @@ func (t *table) readHeader(cells []string) bool {
 			return false
 		}
 	}
-	t.header, t.columns, t.number = slices.Clone(cells), columns, ""
+	t.header, t.columns, t.number, t.endColumns = slices.Clone(cells), columns, "", nil
+	for i, heading := range cells {
+		if endHeading.MatchString(strings.ToLower(wordBreak.ReplaceAllString(heading, "$1 $2"))) {
+			t.endColumns = append(t.endColumns, i)
+		}
+	}
 	return true
 }
 
@@ -239,20 +253,25 @@ func (t *table) parse(line int, cells []string) (Rule, bool, error) {
 		return Rule{}, false, nil
 	}
 	var row [3]string
+	var ends, extra error
 	for i, cell := range cells {
 		if err := textfile.Check([]byte(cell)); err != nil {
 			return Rule{}, false, err
 		}
 		if column := slices.Index(t.columns[:], i); column >= 0 {
 			row[column] = cell
-		} else if err := t.checkExtra(i, cell); err != nil {
-			return Rule{}, false, err
+		} else {
+			ends, extra = cmp.Or(ends, t.checkEnd(i, cell)), cmp.Or(extra, t.checkExtra(i, cell))
 		}
 	}
 	if missing := slices.Index(row[:], ""); missing >= 0 {
-		return Rule{}, false, fmt.Errorf("the row has no %s", columnNames[missing])
+		return Rule{}, false, cmp.Or(extra, fmt.Errorf("the row has no %s", columnNames[missing]))
 	}
 	rule, err := parseRule(row[0], row[1], row[2])
+	if err != nil || rule.Restricts() && !rule.isDefault() {
+		ends = nil // a restriction that outlasts its date opens nothing
+	}
+	err = cmp.Or(ends, extra, err)
 	return rule, err == nil, err
 }
 
@@ -280,6 +299,16 @@ func (t *table) checkQuotes(cells []string) error {
 	return nil
 }
 
+// checkEnd refuses a cell that says when its row ends, even in an ignored column: the row would outlast that time.
+func (t *table) checkEnd(column int, cell string) error {
+	if !slices.Contains(t.endColumns, column) || noEnd.MatchString(cell) {
+		return nil
+	}
+	return fmt.Errorf("the column %q says that this row ends (%.40q), but Picket's grants last until they are removed, "+
+		"so it can't be ignored; export only the rows that are in force, without that column, and load each new export with picket sync",
+		t.header[column], cell)
+}
+
 func (t *table) checkExtra(column int, cell string) error {
 	var name string
 	if column < len(t.header) {
@@ -298,5 +327,6 @@ func (t *table) checkExtra(column int, cell string) error {
 	case name == "":
 		return fmt.Errorf("%q stands in column %d, which has no heading; quote a name that holds %q", cell, column+1, t.separator)
 	}
-	return fmt.Errorf("the column %q is unknown; remove it, or pass --ignore-column %q", name, name)
+	return fmt.Errorf("the column %q is unknown; if it neither ends, limits nor negates any row, remove it or pass --ignore-column %[1]q: "+
+		"every row then holds as it stands, for good", name)
 }

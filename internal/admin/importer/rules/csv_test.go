@@ -68,6 +68,30 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 	}
 }
 
+func TestAColumnThatEndsAGrantCannotBeIgnored(t *testing.T) {
+	read := func(heading, row, cell string) error {
+		text := fmt.Sprintf("object,relation,subject,%s\n%s,%s\n", heading, row, cell)
+		return (&Set{}).ReadCSV("f.csv", strings.NewReader(text), []string{heading})
+	}
+	opening := []string{"doc:1,viewer,user:a", "group:g,member,user:a", "user:a,level,2", "user:a,suspended,false"}
+	for _, heading := range []string{
+		"expires_at", "Expiry Date", "until", "validUntil", "VALID_TO", "validto", "end_date", "EndDate", "access ends", "ttl",
+		"notAfter", "effective_through", "revoked_on", "TerminationDate", "to",
+	} {
+		for _, row := range opening {
+			require.ErrorContains(t, read(heading, row, "2020-01-01"), "can't be ignored", "%s: %s", heading, row)
+			require.ErrorContains(t, read(heading, row, "2999-01-01"), "can't be ignored", "%s: %s", heading, row)
+			for _, lasts := range []string{"", "never", "NULL", "9999-12-31", "31/12/9999"} {
+				require.NoError(t, read(heading, row, lasts), heading)
+			}
+		}
+		require.NoError(t, read(heading, "doc:1,blocked,user:a", "2020-01-01"), heading)
+	}
+	for _, heading := range []string{"created_at", "vendor", "weekend", "assigned_to", "sender", "utility"} {
+		require.NoError(t, read(heading, opening[0], "2020-01-01"), heading)
+	}
+}
+
 func TestTheMembersOfAGroupAreTheGroup(t *testing.T) {
 	rules := mustRead(t, "doc:1,blocked,group:x#member\ndoc:1,viewer,user:a_b.com#EXT#@c\ndoc:1,viewer,group:c#dev\n")
 	require.Equal(t, "[doc:1,viewer,group:c#dev doc:1,viewer,user:a_b.com#EXT#@c doc:1,blocked,group:x]", fmt.Sprint(rules.Sorted()))
