@@ -35,9 +35,12 @@ func TestUnknownFieldsNeverReachAStoresLog(t *testing.T) {
 		require.ErrorContains(t, err, "unknown field 999")
 	}
 
-	t.Log("a gateway drops a client's")
-	written, err := s.WritePermissions(s.ctx(), req)
-	require.NoError(t, err)
-	require.Equal(t, []bool{true}, written.GetChanged())
+	t.Log("a gateway refuses them in a client's write, and drops them from a search")
+	s.put(doc("memo", "text"))
+	refused(t, errorOf(s.WritePermissions(s.ctx(), req)), connect.CodeInvalidArgument, "changes[0].add has the unknown field 999")
+	search := everything("ana")
+	search.ProtoReflect().SetUnknown(unknown)
+	require.Empty(t, s.search(search).GetResults())
+	require.Nil(t, s.get("ana", "memo"))
 	c.WaitReady()
 }

@@ -14,6 +14,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/apijson"
 	"larkmoor.example/picket/internal/gateway/admission"
+	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/validate"
 )
@@ -24,7 +25,7 @@ const (
 	unchargedParts = uncounted / 2
 )
 
-// A codec is one of Connect's, with three differences. An unknown JSON field is
+// A codec is one of Connect's, with three differences. An unknown field, in JSON or in a write, is
 // an error, since a misspelt "expiresAt" must not mean "never". Its errors
 // are refusals like any other. And it counts a request's parts before it decodes them.
 type codec struct {
@@ -48,10 +49,15 @@ func withCodecs() connect.HandlerOption {
 	return connect.WithHandlerOptions(options...)
 }
 
-// unmarshalBinary ignores unknown fields, as protobuf clients expect. It also drops
-// them, since a store refuses a command with a field that it doesn't know.
+// unmarshalBinary leaves no unknown field in a request that it accepts.
 func unmarshalBinary(data []byte, m proto.Message) error {
-	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, m)
+	if calls.IgnoresUnknownFields(m.ProtoReflect().Descriptor()) {
+		return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, m)
+	}
+	if err := proto.Unmarshal(data, m); err != nil {
+		return err
+	}
+	return validate.AllKnown(m.ProtoReflect())
 }
 
 // appendBinary spares a search's results the reflection that each one's metadata would cost.

@@ -76,3 +76,24 @@ func TestPartsAreChargedBeforeTheyAreDecoded(t *testing.T) {
 		require.Nil(t, got.Write)
 	}
 }
+
+func TestAWriteWithAnUnknownFieldIsRefusedAtAnyDepthAndSize(t *testing.T) {
+	unknown, padding := inField(1000, "a later condition"), inField(1, inField(1, strings.Repeat("x", 2*uncounted)))
+	for _, c := range []struct {
+		m           proto.Message
+		body, where string
+	}{
+		{&picketv1.WritePermissionsRequest{}, unknown, "WritePermissionsRequest has"},
+		{&picketv1.WritePermissionsRequest{}, inField(1, "") + inField(1, inField(1, unknown)), "changes[1].add has"},
+		{&picketv1.PutDocumentsRequest{}, padding + inField(1, unknown), "documents[1] has"},
+		{&picketv1.RetractDocumentsRequest{}, inField(1, unknown), "retractions[0] has"},
+		{&picketv1.SetSignInRequest{}, inField(1, unknown), "sign_in has"},
+		{&picketv1.CreateKeyRequest{}, unknown, "CreateKeyRequest has"},
+		{&picketv1.PreviewRequest{}, inField(1, unknown), "write has"},
+	} {
+		require.ErrorContains(t, decode(t, newLanes().puts, codecs[0], c.body, c.m), c.where+" the unknown field 1000")
+	}
+	search := &picketv1.SearchRequest{}
+	require.NoError(t, decode(t, newLanes().puts, codecs[0], unknown, search))
+	require.Empty(t, search.ProtoReflect().GetUnknown())
+}

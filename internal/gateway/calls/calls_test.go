@@ -61,7 +61,10 @@ func TestRowsAgreeWithTheirMessages(t *testing.T) {
 		if slices.Equal(call.Scopes, search) {
 			require.True(t, call.Is(ForUser), "staff could call %s as anybody", procedure)
 		}
+		mayWrite := request.ByName("request_id") != nil || response.ByName("token") != nil || call.Is(Restricts|Seals)
+		require.False(t, mayWrite && IgnoresUnknownFields(method.Input()), "%s would drop a newer client's condition", procedure)
 		if call.Is(ForUser) {
+			require.True(t, IgnoresUnknownFields(method.Input()), procedure)
 			require.NotNil(t, request.ByName("user"), procedure)
 		}
 		if call.Is(WritesPermissions | WritesVersions) {
