@@ -19,7 +19,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"strings"
 	"time"
+	"unicode"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -34,7 +36,7 @@ import (
 type Config struct {
 	// URLs are the gateways', such as "https://host:7400".
 	URLs []string
-	// Key is the bearer credential.
+	// Key is the bearer credential. Spaces and line ends around it are dropped.
 	Key string
 	// CAFile is a PEM file of the certificates to trust. Empty means the system's.
 	CAFile string
@@ -70,8 +72,11 @@ type Client struct {
 
 // New returns a Client. It connects on first use.
 func New(config Config) (*Client, error) {
-	if config.Key == "" {
+	switch config.Key = strings.TrimSpace(config.Key); {
+	case config.Key == "":
 		return nil, errors.New("client: Config.Key is empty, and every call needs a credential")
+	case strings.ContainsFunc(config.Key, unicode.IsControl):
+		return nil, errors.New("client: the key has a line break or another control character inside it")
 	}
 	balancer, err := newBalancer(config)
 	if err != nil {

@@ -100,19 +100,6 @@ func canSeeCommand() *cobra.Command {
 	return cmd
 }
 
-// refuseUnknown keeps the answer about a misspelt name from passing for the truth about the right one.
-func refuseUnknown(cmd *cobra.Command, c *client.Client, names ...string) error {
-	checked, err := c.CheckNames(cmd.Context(), &picketv1.CheckNamesRequest{Names: names})
-	switch unknown := checked.GetUnknown(); {
-	case len(unknown) == 0:
-		return err
-	case unknown[0].Similar != "":
-		return fmt.Errorf("nothing has ever named %q; %q is known", unknown[0].Name, unknown[0].Similar)
-	default:
-		return fmt.Errorf("nothing has ever named %q", unknown[0].Name)
-	}
-}
-
 // previewFlags are those of a command that writes permissions.
 type previewFlags struct{ on, asCSV bool }
 

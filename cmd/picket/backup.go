@@ -14,14 +14,14 @@ func backupCommand() *cobra.Command {
 	cmd := withSession(&cobra.Command{
 		Use:   "backup --dir DIR BACKUP",
 		Short: "Copy one snapshot of permissions and documents into a new directory, while serving",
-		Args:  cobra.ExactArgs(1),
+		Args:  localDirectoryArg,
 	}, func(ctx context.Context, s *operator.Session, args []string) error {
 		return backup.Take(ctx, s, args[0])
 	})
 	cmd.AddCommand(&cobra.Command{
 		Use:   "verify BACKUP",
 		Short: "Check every byte of a backup, without a cluster",
-		Args:  cobra.ExactArgs(1),
+		Args:  localDirectoryArg,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			manifest, err := backup.Verify(cmd.Context(), args[0])
 			if err == nil {
@@ -41,7 +41,7 @@ func restoreCommand() *cobra.Command {
 		Long: `Loads a backup into a new, running cluster, which then refuses reads until picket release.
 If the cluster has another embedding model or vector length, the text is embedded again.
 An interrupted restore goes on from where it was when it is run again.`,
-		Args: cobra.ExactArgs(1),
+		Args: localDirectoryArg,
 	}, func(ctx context.Context, s *operator.Session, args []string) error {
 		return backup.Restore(ctx, s, args[0], allowMissingVectors)
 	})

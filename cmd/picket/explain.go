@@ -1,7 +1,7 @@
 package main
 
 import (
-	"fmt"
+	"cmp"
 	"strings"
 	"time"
 
@@ -42,20 +42,20 @@ func explainCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := cmp.Or(dropType(cmd, c, "user:", &req.User), dropType(cmd, c, "doc:", &req.DocumentId)); err != nil {
+			return err
+		}
 		why, err := client.Service(c, picketv1connect.NewAuditServiceClient).Explain(cmd.Context(), req)
 		if err != nil {
 			return err
 		}
+		if !why.Allowed {
+			defer warnOfUnknown(cmd, c, "user:"+req.User, "doc:"+req.DocumentId)
+		}
 		if asJSON {
 			return display.JSON(cmd.OutOrStdout(), why)
 		}
-		if err := display.Explanation(cmd.OutOrStdout(), req, why); err != nil || why.Allowed {
-			return err
-		}
-		if unknown := refuseUnknown(cmd, c, "user:"+req.User, "doc:"+req.DocumentId); unknown != nil {
-			fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", display.Safe(unknown.Error()))
-		}
-		return nil
+		return display.Explanation(cmd.OutOrStdout(), req, why)
 	}
 	return cmd
 }

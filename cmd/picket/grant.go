@@ -110,9 +110,7 @@ func permissionCommand(cmd *cobra.Command, parse func(args []string) (*picketv1.
 		}
 		if add := change.GetAdd(); add != nil && add.Relation != "blocked" && !req.AllowUnknown {
 			// The store refuses a misspelt wall, but a grant may be a newcomer's first.
-			if unknown := refuseUnknown(cmd, c, add.Subject, add.Object); unknown != nil {
-				fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", display.Safe(unknown.Error()))
-			}
+			warnOfUnknown(cmd, c, add.Subject, add.Object)
 		}
 		saved, err := c.WritePermissions(cmd.Context(), req)
 		switch {

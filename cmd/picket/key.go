@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"strings"
@@ -48,11 +49,24 @@ func createKeyCommand() *cobra.Command {
 		}
 		req := &picketv1.CreateKeyRequest{Name: args[0], Scopes: *scopes, User: *user, RequestId: rand.Text()}
 		made, err := service.CreateKey(cmd.Context(), req)
-		if err == nil {
-			fmt.Fprintln(cmd.OutOrStdout(), made.Secret)
+		if err != nil {
+			return err
 		}
-		return err
+		surviveClosedPipes()
+		if _, err := fmt.Fprintln(cmd.OutOrStdout(), made.Secret); err != nil {
+			return revokeLostKey(cmd.Context(), service, req.Name, err)
+		}
+		return nil
 	})
+}
+
+// revokeLostKey ends a key whose secret could not be printed, or only in part, and returns the error that says so.
+func revokeLostKey(ctx context.Context, service credentials, name string, cause error) error {
+	outcome := "The key is revoked"
+	if _, err := service.RevokeKey(context.WithoutCancel(ctx), &picketv1.RevokeKeyRequest{Name: name}); err != nil {
+		outcome = fmt.Sprintf("Revoking the key failed too (%v), so run picket key revoke", err)
+	}
+	return fmt.Errorf("the secret of %q is lost: %w\n%s. Create another, under a new name", name, cause, outcome)
 }
 
 func addScopeFlag(cmd *cobra.Command) *[]string {

@@ -2,12 +2,9 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +17,8 @@ func rootCommand() *cobra.Command {
 		Short:         "Semantic search that never returns what the asker may not see",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: checkDirectoryFlags,
 	}
 	root.AddCommand(
 		initCommand(), upCommand(), nodeCommand(), statusCommand(), bundleCommand(), moveCommand(), shardCommand(),
@@ -42,10 +41,7 @@ type exitError struct {
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := rootCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
+	if err := execute(rootCommand()); err != nil {
 		fmt.Fprintln(os.Stderr, "picket:", display.SafeLines(err.Error()))
 		if own, ok := errors.AsType[exitError](err); ok {
 			os.Exit(own.code)

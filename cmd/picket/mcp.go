@@ -28,6 +28,9 @@ func mcpCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := dropType(cmd, c, "user:", user); err != nil {
+			return err
+		}
 		credentials := client.Service(c, picketv1connect.NewCredentialServiceClient)
 		who, err := credentials.WhoAmI(cmd.Context(), &picketv1.WhoAmIRequest{})
 		switch {

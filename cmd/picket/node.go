@@ -22,6 +22,7 @@ func nodeCommand() *cobra.Command {
 		Long:  "Run one node in the foreground, logging JSON to standard error.\nThe same command brings it back after a crash, also with an empty or older disk.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			surviveClosedPipes()
 			err := node.Run(cmd.Context(), dir, name, listen, wall, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 			if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
 				return nil // it was told to stop while it was starting

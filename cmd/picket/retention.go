@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"larkmoor.example/picket/client"
@@ -68,8 +69,13 @@ func auditKeptCommand() *cobra.Command {
 		Args:  cobra.MaximumNArgs(1),
 	}
 	version, asCSV := cmd.Flags().Uint64("version", 0, "print this version's text"), csvFlag(cmd)
-	return withRetention(cmd, func(service retention, args []string) error {
-		id := strings.Join(args, "")
+	target := addClientFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		c, err := target.dial()
+		if err != nil {
+			return err
+		}
+		service, id := client.Service(c, picketv1connect.NewRetentionServiceClient), strings.Join(args, "")
 		if *version != 0 {
 			kept, err := service.ReadKept(cmd.Context(), &picketv1.ReadKeptRequest{DocumentId: id, Version: *version})
 			if err != nil {
@@ -86,6 +92,11 @@ func auditKeptCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if id != "" && len(list.Versions)+len(list.Holds) == 0 {
+			if err := refuseUnknown(cmd, c, "doc:"+id); err != nil && connect.CodeOf(err) != connect.CodePermissionDenied {
+				return err
+			}
+		}
 		if id != "" {
 			fmt.Fprintln(remarks(cmd, *asCSV), "Kept versions:", list.Versions)
 		}
@@ -94,7 +105,8 @@ func auditKeptCommand() *cobra.Command {
 			table.Row(hold.DocumentId, display.Time(hold.Time), hold.Author, hold.Reason)
 		}
 		return table.Flush()
-	})
+	}
+	return cmd
 }
 
 func purgeCommand() *cobra.Command {

@@ -63,9 +63,15 @@ func searchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := dropTypes(cmd, c, req); err != nil {
+			return err
+		}
 		found, err := searchPage(cmd.Context(), c, req, page)
 		if err != nil {
 			return err
+		}
+		if len(found.GetResults()) == 0 {
+			defer warnOfUnknown(cmd, c, namesIn(req)...)
 		}
 		if asJSON {
 			return display.JSON(cmd.OutOrStdout(), found)
@@ -73,6 +79,28 @@ func searchCommand() *cobra.Command {
 		return display.Results(cmd.OutOrStdout(), found)
 	}
 	return cmd
+}
+
+func dropTypes(cmd *cobra.Command, c *client.Client, req *picketv1.SearchRequest) error {
+	err := dropType(cmd, c, "user:", &req.User)
+	for i := 0; i < len(req.GetWithin().GetDocuments()) && err == nil; i++ {
+		err = dropType(cmd, c, "doc:", &req.Within.Documents[i])
+	}
+	return err
+}
+
+// namesIn returns the user, folders and documents of a search, with their types.
+func namesIn(req *picketv1.SearchRequest) (names []string) {
+	if req.User != "" {
+		names = append(names, "user:"+req.User)
+	}
+	for _, folder := range req.GetWithin().GetFolders() {
+		names = append(names, "folder:"+strings.TrimPrefix(folder, "folder:"))
+	}
+	for _, document := range req.GetWithin().GetDocuments() {
+		names = append(names, "doc:"+document)
+	}
+	return names
 }
 
 func parseMode(name string) (picketv1.SearchMode, error) {

@@ -67,6 +67,7 @@ func (f *initFlags) loadOrCreate(warnings io.Writer) (*cluster.Config, error) {
 // runNodes starts this machine's nodes, calls ready once the cluster is, and
 // stops them: then and there, or with stay when ctx ends.
 func runNodes(ctx context.Context, config *cluster.Config, out io.Writer, ready func() error, stay bool) error {
+	surviveClosedPipes()
 	binary, err := os.Executable()
 	if err != nil {
 		return err

@@ -93,7 +93,7 @@ func (g *gateway) routes() http.Handler {
 	var services []string
 	api := func(path string, service http.Handler) {
 		services = append(services, strings.Trim(path, "/"))
-		mux.Handle(path, g.noteArrival(g.guard(service)))
+		mux.Handle(path, g.noteArrival(g.guard(explainProtocol(service))))
 	}
 	api(picketv1connect.NewSearchServiceHandler(g, options))
 	api(picketv1connect.NewPermissionServiceHandler(g, options))

@@ -40,10 +40,10 @@ var errSuperseded = errors.New("its content has been replaced or retracted, and 
 
 // Take writes a backup into dir, which must be absent or empty. If it fails, it removes what it wrote.
 func Take(ctx context.Context, s *operator.Session, dir string) error {
-	if names, err := os.ReadDir(dir); len(names) > 0 {
+	if names, err := (withoutLostAndFound{os.DirFS(dir)}).ReadDir("."); len(names) > 0 {
 		return fmt.Errorf("%s is not empty: each backup needs a directory of its own", dir)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return fmt.Errorf("%s: %w", dir, err)
 	}
 	if hold, err := readHold(ctx, s); err != nil {
 		return err
