@@ -854,7 +854,8 @@ type LogEntry struct {
 	// The leader's wall clock, in microseconds since 1970.
 	Time int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	// For how long the leader had led since its previous entry, by its ticks.
-	ElapsedMs     uint64 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	ElapsedMs uint64 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The leader's own setting. Since protocol 5 the store's Retention counts instead.
 	HistoryKeepMs uint64 `protobuf:"varint,4,opt,name=history_keep_ms,json=historyKeepMs,proto3" json:"history_keep_ms,omitempty"`
 	// Becomes the history id, unless there is one.
 	Mint uint64 `protobuf:"fixed64,5,opt,name=mint,proto3" json:"mint,omitempty"`

@@ -59,6 +59,68 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_picket_wire_status_proto_rawDescGZIP(), []int{0}
 }
 
+// How long a cluster keeps things. Each store has one, under keys.RetentionKey.
+type Retention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the times that picket settings has set it.
+	Revision         uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	HistoryKeepMs    uint64 `protobuf:"varint,2,opt,name=history_keep_ms,json=historyKeepMs,proto3" json:"history_keep_ms,omitempty"`
+	KeepSupersededMs uint64 `protobuf:"varint,3,opt,name=keep_superseded_ms,json=keepSupersededMs,proto3" json:"keep_superseded_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_picket_wire_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_picket_wire_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Retention) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Retention) GetHistoryKeepMs() uint64 {
+	if x != nil {
+		return x.HistoryKeepMs
+	}
+	return 0
+}
+
+func (x *Retention) GetKeepSupersededMs() uint64 {
+	if x != nil {
+		return x.KeepSupersededMs
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Serving, and caught up as far as it knows.
@@ -79,6 +141,8 @@ type NodeStatus struct {
 	Warnings []string `protobuf:"bytes,41,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// A digest of the cluster.json that it runs by, addresses aside.
 	Config uint64 `protobuf:"fixed64,42,opt,name=config,proto3" json:"config,omitempty"`
+	// What that file asks for.
+	Retention *Retention `protobuf:"bytes,110,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Connections that have been asked to redial, and are still open.
 	OldConnections uint32 `protobuf:"varint,43,opt,name=old_connections,json=oldConnections,proto3" json:"old_connections,omitempty"`
 	// Stores.
@@ -118,7 +182,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_picket_wire_status_proto_msgTypes[1]
+	mi := &file_picket_wire_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +194,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_status_proto_msgTypes[1]
+	mi := &file_picket_wire_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +207,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_picket_wire_status_proto_rawDescGZIP(), []int{1}
+	return file_picket_wire_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeStatus) GetReady() bool {
@@ -214,6 +278,13 @@ func (x *NodeStatus) GetConfig() uint64 {
 		return x.Config
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetOldConnections() uint32 {
@@ -378,7 +449,7 @@ type ShardSize struct {
 
 func (x *ShardSize) Reset() {
 	*x = ShardSize{}
-	mi := &file_picket_wire_status_proto_msgTypes[2]
+	mi := &file_picket_wire_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +461,7 @@ func (x *ShardSize) String() string {
 func (*ShardSize) ProtoMessage() {}
 
 func (x *ShardSize) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_status_proto_msgTypes[2]
+	mi := &file_picket_wire_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +474,7 @@ func (x *ShardSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSize.ProtoReflect.Descriptor instead.
 func (*ShardSize) Descriptor() ([]byte, []int) {
-	return file_picket_wire_status_proto_rawDescGZIP(), []int{2}
+	return file_picket_wire_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardSize) GetPostings() uint64 {
@@ -446,7 +517,11 @@ var File_picket_wire_status_proto protoreflect.FileDescriptor
 const file_picket_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18picket/wire/status.proto\x12\vpicket.wire\"\a\n" +
-	"\x05Empty\"\xe5\a\n" +
+	"\x05Empty\"}\n" +
+	"\tRetention\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
+	"\x0fhistory_keep_ms\x18\x02 \x01(\x04R\rhistoryKeepMs\x12,\n" +
+	"\x12keep_superseded_ms\x18\x03 \x01(\x04R\x10keepSupersededMs\"\x9b\b\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
@@ -458,7 +533,8 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\x0fanonymous_bytes\x18\x10 \x01(\x04R\x0eanonymousBytes\x12\x16\n" +
 	"\x06faults\x18( \x03(\tR\x06faults\x12\x1a\n" +
 	"\bwarnings\x18) \x03(\tR\bwarnings\x12\x16\n" +
-	"\x06config\x18* \x01(\x06R\x06config\x12'\n" +
+	"\x06config\x18* \x01(\x06R\x06config\x124\n" +
+	"\tretention\x18n \x01(\v2\x16.picket.wire.RetentionR\tretention\x12'\n" +
 	"\x0fold_connections\x18+ \x01(\rR\x0eoldConnections\x12\x19\n" +
 	"\bhas_data\x18, \x01(\bR\ahasData\x12\x18\n" +
 	"\adamaged\x18- \x01(\bR\adamaged\x12#\n" +
@@ -503,19 +579,21 @@ func file_picket_wire_status_proto_rawDescGZIP() []byte {
 	return file_picket_wire_status_proto_rawDescData
 }
 
-var file_picket_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_picket_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_picket_wire_status_proto_goTypes = []any{
 	(*Empty)(nil),      // 0: picket.wire.Empty
-	(*NodeStatus)(nil), // 1: picket.wire.NodeStatus
-	(*ShardSize)(nil),  // 2: picket.wire.ShardSize
+	(*Retention)(nil),  // 1: picket.wire.Retention
+	(*NodeStatus)(nil), // 2: picket.wire.NodeStatus
+	(*ShardSize)(nil),  // 3: picket.wire.ShardSize
 }
 var file_picket_wire_status_proto_depIdxs = []int32{
-	2, // 0: picket.wire.NodeStatus.size:type_name -> picket.wire.ShardSize
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: picket.wire.NodeStatus.retention:type_name -> picket.wire.Retention
+	3, // 1: picket.wire.NodeStatus.size:type_name -> picket.wire.ShardSize
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_status_proto_init() }
@@ -529,7 +607,7 @@ func file_picket_wire_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_status_proto_rawDesc), len(file_picket_wire_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

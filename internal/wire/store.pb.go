@@ -172,6 +172,10 @@ type Command struct {
 	Signer uint64 `protobuf:"fixed64,60,opt,name=signer,proto3" json:"signer,omitempty"`
 	// The feed that it speaks for, or "hand", for the audit history.
 	Source string `protobuf:"bytes,70,opt,name=source,proto3" json:"source,omitempty"`
+	// A time, in microseconds since 1970, that a fence has shown to be past. It raises the store's time floor.
+	PastTime int64 `protobuf:"varint,80,opt,name=past_time,json=pastTime,proto3" json:"past_time,omitempty"`
+	// Forgets the time floor, which the operator says is wrong.
+	ResetTimeFloor bool `protobuf:"varint,81,opt,name=reset_time_floor,json=resetTimeFloor,proto3" json:"reset_time_floor,omitempty"`
 	// The revisions of the same request's earlier steps, in order. It is not late for what those closed.
 	OwnRevisions  []uint64 `protobuf:"varint,71,rep,packed,name=own_revisions,json=ownRevisions,proto3" json:"own_revisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -285,6 +289,20 @@ func (x *Command) GetSource() string {
 	return ""
 }
 
+func (x *Command) GetPastTime() int64 {
+	if x != nil {
+		return x.PastTime
+	}
+	return 0
+}
+
+func (x *Command) GetResetTimeFloor() bool {
+	if x != nil {
+		return x.ResetTimeFloor
+	}
+	return false
+}
+
 func (x *Command) GetOwnRevisions() []uint64 {
 	if x != nil {
 		return x.OwnRevisions
@@ -366,8 +384,10 @@ func (x *Outcome) GetSigner() uint64 {
 type WriteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Command, which goes into the log as it is.
-	Command       []byte       `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
-	Poll          *PollRequest `protobuf:"bytes,2,opt,name=poll,proto3" json:"poll,omitempty"`
+	Command []byte       `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	Poll    *PollRequest `protobuf:"bytes,2,opt,name=poll,proto3" json:"poll,omitempty"`
+	// If set, the receiver passes the request on to this replica, counted from 1, which the client can't reach.
+	RelayTo       uint32 `protobuf:"varint,3,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +434,13 @@ func (x *WriteRequest) GetPoll() *PollRequest {
 		return x.Poll
 	}
 	return nil
+}
+
+func (x *WriteRequest) GetRelayTo() uint32 {
+	if x != nil {
+		return x.RelayTo
+	}
+	return 0
 }
 
 type WriteResponse struct {
@@ -827,7 +854,9 @@ type PollResponse struct {
 	// How far apart it asks a gateway's rounds to be, in microseconds. It only times them.
 	PaceUs uint32 `protobuf:"varint,10,opt,name=pace_us,json=paceUs,proto3" json:"pace_us,omitempty"`
 	// The answer to ago_us, newest first.
-	Ages          []*RevisionAge `protobuf:"bytes,11,rep,name=ages,proto3" json:"ages,omitempty"`
+	Ages []*RevisionAge `protobuf:"bytes,11,rep,name=ages,proto3" json:"ages,omitempty"`
+	// As in Position, and no older than point.
+	TimeFloor     int64 `protobuf:"varint,12,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +966,13 @@ func (x *PollResponse) GetAges() []*RevisionAge {
 		return x.Ages
 	}
 	return nil
+}
+
+func (x *PollResponse) GetTimeFloor() int64 {
+	if x != nil {
+		return x.TimeFloor
+	}
+	return 0
 }
 
 // For how long a replica has had every change through a revision.
@@ -1140,7 +1176,11 @@ type Position struct {
 	// The term of point. It is filled in for readers, and not stored.
 	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// Every change made after this time is still kept, in microseconds since 1970. It is 0 if that isn't known.
-	KeptSince     int64 `protobuf:"varint,7,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
+	KeptSince int64 `protobuf:"varint,7,opt,name=kept_since,json=keptSince,proto3" json:"kept_since,omitempty"`
+	// From the store's Retention. While it is 0, no history is dropped.
+	HistoryKeepMs uint64 `protobuf:"varint,8,opt,name=history_keep_ms,json=historyKeepMs,proto3" json:"history_keep_ms,omitempty"`
+	// The latest past_time of any command since the last reset. Clocks that show less have gone back.
+	TimeFloor     int64 `protobuf:"varint,9,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1260,20 @@ func (x *Position) GetTerm() uint64 {
 func (x *Position) GetKeptSince() int64 {
 	if x != nil {
 		return x.KeptSince
+	}
+	return 0
+}
+
+func (x *Position) GetHistoryKeepMs() uint64 {
+	if x != nil {
+		return x.HistoryKeepMs
+	}
+	return 0
+}
+
+func (x *Position) GetTimeFloor() int64 {
+	if x != nil {
+		return x.TimeFloor
 	}
 	return 0
 }
@@ -1540,7 +1594,7 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"F\n" +
 	"\x06Roster\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x06R\fincarnations\x12\x18\n" +
-	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\xe8\x02\n" +
+	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\xaf\x03\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -1553,16 +1607,19 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\bbased_on\x18\b \x01(\bR\abasedOn\x12\x18\n" +
 	"\aupgrade\x18\t \x01(\bR\aupgrade\x12\x16\n" +
 	"\x06signer\x18< \x01(\x06R\x06signer\x12\x16\n" +
-	"\x06source\x18F \x01(\tR\x06source\x12#\n" +
+	"\x06source\x18F \x01(\tR\x06source\x12\x1b\n" +
+	"\tpast_time\x18P \x01(\x03R\bpastTime\x12(\n" +
+	"\x10reset_time_floor\x18Q \x01(\bR\x0eresetTimeFloor\x12#\n" +
 	"\rown_revisions\x18G \x03(\x04R\fownRevisions\"w\n" +
 	"\aOutcome\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06signer\x18< \x01(\x06R\x06signer\"V\n" +
+	"\x06signer\x18< \x01(\x06R\x06signer\"q\n" +
 	"\fWriteRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12,\n" +
-	"\x04poll\x18\x02 \x01(\v2\x18.picket.wire.PollRequestR\x04poll\"t\n" +
+	"\x04poll\x18\x02 \x01(\v2\x18.picket.wire.PollRequestR\x04poll\x12\x19\n" +
+	"\brelay_to\x18\x03 \x01(\rR\arelayTo\"t\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.picket.wire.OutcomeR\aoutcome\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.picket.wire.PollResponseR\aapplied\"r\n" +
@@ -1592,7 +1649,7 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x05await\x18\x02 \x01(\x04R\x05await\x12#\n" +
 	"\rawait_request\x18\x03 \x01(\tR\fawaitRequest\x120\n" +
 	"\twitnessed\x18\x04 \x03(\v2\x12.picket.wire.PointR\twitnessed\x12\x15\n" +
-	"\x06ago_us\x18\x05 \x01(\x04R\x05agoUs\"\xe9\x02\n" +
+	"\x06ago_us\x18\x05 \x01(\x04R\x05agoUs\"\x88\x03\n" +
 	"\fPollResponse\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12(\n" +
@@ -1606,7 +1663,9 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\areplica\x18\t \x01(\rR\areplica\x12\x17\n" +
 	"\apace_us\x18\n" +
 	" \x01(\rR\x06paceUs\x12,\n" +
-	"\x04ages\x18\v \x03(\v2\x18.picket.wire.RevisionAgeR\x04ages\"@\n" +
+	"\x04ages\x18\v \x03(\v2\x18.picket.wire.RevisionAgeR\x04ages\x12\x1d\n" +
+	"\n" +
+	"time_floor\x18\f \x01(\x03R\ttimeFloor\"@\n" +
 	"\vRevisionAge\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x15\n" +
 	"\x06age_us\x18\x02 \x01(\x04R\x05ageUs\"O\n" +
@@ -1618,7 +1677,7 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\abuckets\x18\x02 \x01(\fR\abuckets\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x14\n" +
 	"\x05audit\x18\x04 \x01(\bR\x05audit\x12\x1a\n" +
-	"\babridged\x18\x06 \x01(\bR\babridgedJ\x04\b\x05\x10\x06\"\x98\x02\n" +
+	"\babridged\x18\x06 \x01(\bR\babridgedJ\x04\b\x05\x10\x06\"\xdf\x02\n" +
 	"\bPosition\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x127\n" +
 	"\rhighest_stamp\x18\x02 \x01(\v2\x12.picket.wire.PointR\fhighestStamp\x12%\n" +
@@ -1628,7 +1687,10 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\tannounced\x18\x05 \x01(\v2\x12.picket.wire.PointR\tannounced\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"kept_since\x18\a \x01(\x03R\tkeptSince\"\xa4\x01\n" +
+	"kept_since\x18\a \x01(\x03R\tkeptSince\x12&\n" +
+	"\x0fhistory_keep_ms\x18\b \x01(\x04R\rhistoryKeepMs\x12\x1d\n" +
+	"\n" +
+	"time_floor\x18\t \x01(\x03R\ttimeFloor\"\xa4\x01\n" +
 	"\vScanRequest\x12\x18\n" +
 	"\abuckets\x18\x01 \x01(\fR\abuckets\x12\x19\n" +
 	"\bat_least\x18\x02 \x01(\x04R\aatLeast\x12\x16\n" +

@@ -160,6 +160,25 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResetTimeFloor {
+		i--
+		if m.ResetTimeFloor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.PastTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PastTime))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.OwnRevisions) > 0 {
 		var pksize2 int
 		for _, num := range m.OwnRevisions {
@@ -372,6 +391,11 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RelayTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayTo))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Poll != nil {
 		size, err := m.Poll.MarshalToSizedBufferVT(dAtA[:i])
@@ -777,6 +801,11 @@ func (m *PollResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeFloor))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.Ages) > 0 {
 		for iNdEx := len(m.Ages) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Ages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1061,6 +1090,16 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeFloor))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.HistoryKeepMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryKeepMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.KeptSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptSince))
@@ -1494,6 +1533,12 @@ func (m *Command) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.PastTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PastTime))
+	}
+	if m.ResetTimeFloor {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1535,6 +1580,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.Poll != nil {
 		l = m.Poll.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RelayTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1726,6 +1774,9 @@ func (m *PollResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.TimeFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1822,6 +1873,12 @@ func (m *Position) SizeVT() (n int) {
 	}
 	if m.KeptSince != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptSince))
+	}
+	if m.HistoryKeepMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryKeepMs))
+	}
+	if m.TimeFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2634,6 +2691,45 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnRevisions", wireType)
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PastTime", wireType)
+			}
+			m.PastTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PastTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResetTimeFloor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResetTimeFloor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2905,6 +3001,25 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayTo", wireType)
+			}
+			m.RelayTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayTo |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4134,6 +4249,25 @@ func (m *PollResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeFloor", wireType)
+			}
+			m.TimeFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeFloor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4753,6 +4887,44 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptSince |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryKeepMs", wireType)
+			}
+			m.HistoryKeepMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryKeepMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeFloor", wireType)
+			}
+			m.TimeFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeFloor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
