@@ -14,6 +14,7 @@ var fingerprintFields = func() map[protowire.Number]bool {
 		fields.ByName("marks").Number():            true,
 		fields.ByName("transfers").Number():        true,
 		fields.ByName("sketch").Number():           true,
+		fields.ByName("file_identity").Number():    true,
 		fields.ByName("text_digest").Number():      true,
 		fields.ByName("retracted_sketch").Number(): true,
 		fields.ByName("wording").Number():          true,

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/traces"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -98,19 +99,25 @@ const EarlierCuts = 4096
 
 // addCut records sentences that have left a document's file for no other.
 func addCut(v *wire.Version, cut *wire.Transfer) {
-	earlier, latest := 0, fingerprint.Passages(cut.Passages).Union(nil)
+	earlier, latest := 0, traces.OfTransfer(cut)
 	for i, t := range slices.Backward(v.Transfers) {
 		if t.To == "" {
-			rest := fingerprint.Passages(t.Passages).Without(latest)
+			rest := traces.OfTransfer(t).Without(latest)
 			rest = rest[:min(len(rest), EarlierCuts-earlier)]
-			v.Transfers[i], earlier = &wire.Transfer{Passages: rest, Last: t.Last}, earlier+len(rest)
+			v.Transfers[i], earlier = withTraces(&wire.Transfer{Last: t.Last, LostAt: t.LostAt}, rest), earlier+len(rest)
 		}
 	}
 	v.Transfers = slices.DeleteFunc(v.Transfers, func(t *wire.Transfer) bool { return len(t.Passages) == 0 })
-	v.Transfers = append(v.Transfers, &wire.Transfer{Passages: latest, Last: v.Number})
+	v.Transfers = append(v.Transfers, withTraces(&wire.Transfer{Last: v.Number, LostAt: cut.LostAt}, latest))
+}
+
+func withTraces(transfer *wire.Transfer, set traces.Set) *wire.Transfer {
+	transfer.Passages, transfer.HighBits = set.Split()
+	return transfer
 }
 
 // AddTransfer records that some sentences have gone from a document's file to another, or to none.
+// No entry of a protocol before 5 has high bits or a time, and without those the result has none.
 func AddTransfer(v *wire.Version, transfer *wire.Transfer) {
 	if transfer.To == "" { // no entry of an earlier protocol has this
 		addCut(v, transfer)
@@ -121,8 +128,8 @@ func AddTransfer(v *wire.Version, transfer *wire.Transfer) {
 		i, v.Transfers = len(v.Transfers), append(v.Transfers, &wire.Transfer{To: transfer.To})
 	}
 	known := v.Transfers[i]
-	v.Transfers[i] = &wire.Transfer{
-		To: known.To, Passages: fingerprint.Passages(known.Passages).Union(transfer.Passages), Left: known.Left || transfer.Left,
-		Outright: known.Outright || transfer.Outright,
-	}
+	v.Transfers[i] = withTraces(&wire.Transfer{
+		To: known.To, Left: known.Left || transfer.Left, Outright: known.Outright || transfer.Outright,
+		LostAt: max(known.LostAt, transfer.LostAt),
+	}, traces.OfTransfer(known).Union(traces.OfTransfer(transfer)))
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
 )
@@ -86,6 +88,12 @@ func checkHistory(history *picketv1.SourceHistory) error {
 // DescribeDocuments checks a request.
 func DescribeDocuments(req *picketv1.DescribeDocumentsRequest) error {
 	switch {
+	case req.ChangedSince != nil && !proto.Equal(req, &picketv1.DescribeDocumentsRequest{ChangedSince: req.ChangedSince}):
+		return invalid(errors.New("changed_since goes with no other field"))
+	case req.ChangedSince != nil:
+		return invalid(checkText("changed_since", req.GetChangedSince(), MaxID))
+	case req.GetWithTraces() && len(req.GetDocumentIds()) == 0:
+		return invalid(errors.New("with_traces needs document_ids"))
 	case req.GetSample() && (req.GetPrefix() != "" || len(req.GetDocumentIds()) > 0):
 		return invalid(errors.New("sample goes with neither document_ids nor prefix"))
 	case req.GetSample():
@@ -100,6 +108,12 @@ func DescribeDocuments(req *picketv1.DescribeDocumentsRequest) error {
 		return invalid(errors.New("page must be 0, or a response's next_page"))
 	}
 	return invalid(checkKnown(req), checkText("prefix", req.GetPrefix(), MaxID+1))
+}
+
+// DescribeAccess checks a request.
+func DescribeAccess(req *picketv1.DescribeAccessRequest) error {
+	check := func(object string) error { return checkName("object", object, []string{"doc", "folder"}) }
+	return invalid(checkKnown(req), each("objects", req.GetObjects(), check))
 }
 
 // WithdrawFiles checks a request.
@@ -128,6 +142,12 @@ func WithdrawFiles(req *picketv1.WithdrawFilesRequest) error {
 func checkTransfer(transfer *picketv1.Transfer) error {
 	if len(transfer.GetPassages()) == 0 {
 		return errors.New("a transfer needs a passage")
+	}
+	if high := len(transfer.GetHighBits()); high > 0 && high != len(transfer.GetPassages()) {
+		return fmt.Errorf("a transfer has %d passages, but %d high_bits", len(transfer.GetPassages()), high)
+	}
+	if transfer.GetLostAt() != nil && !transfer.GetLostAt().IsValid() {
+		return errors.New("a transfer's lost_at is no valid time")
 	}
 	to := cmp.Or(transfer.GetTo(), transfer.GetFrom()) // it may be empty
 	return cmp.Or(checkKnown(transfer), checkID("from", transfer.GetFrom()), checkID("to", to))

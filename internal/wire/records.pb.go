@@ -176,6 +176,8 @@ type Version struct {
 	KeptPassages []uint32 `protobuf:"fixed32,48,rep,packed,name=kept_passages,json=keptPassages,proto3" json:"kept_passages,omitempty"`
 	// A file's fingerprint.Sketch.
 	Sketch []byte `protobuf:"bytes,13,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// The traces.Identity of the file that a load last found in its place.
+	FileIdentity uint64 `protobuf:"fixed64,49,opt,name=file_identity,json=fileIdentity,proto3" json:"file_identity,omitempty"`
 	// Retracted is set only because the file is gone. A put needs no reinstate for that.
 	Withdrawn bool `protobuf:"varint,14,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The id of the file's new place.
@@ -390,6 +392,13 @@ func (x *Version) GetSketch() []byte {
 		return x.Sketch
 	}
 	return nil
+}
+
+func (x *Version) GetFileIdentity() uint64 {
+	if x != nil {
+		return x.FileIdentity
+	}
+	return 0
 }
 
 func (x *Version) GetWithdrawn() bool {
@@ -683,8 +692,11 @@ type Transfer struct {
 	Passages []uint32               `protobuf:"fixed32,2,rep,packed,name=passages,proto3" json:"passages,omitempty"`
 	Left     bool                   `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
 	// Where to is empty: the last version that had the passages.
-	Last          uint64 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
-	Outright      bool   `protobuf:"varint,5,opt,name=outright,proto3" json:"outright,omitempty"`
+	Last     uint64   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	Outright bool     `protobuf:"varint,5,opt,name=outright,proto3" json:"outright,omitempty"`
+	HighBits []uint32 `protobuf:"fixed32,6,rep,packed,name=high_bits,json=highBits,proto3" json:"high_bits,omitempty"`
+	// Microseconds since 1970, or 0 if it is unknown.
+	LostAt        int64 `protobuf:"varint,7,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +764,20 @@ func (x *Transfer) GetOutright() bool {
 		return x.Outright
 	}
 	return false
+}
+
+func (x *Transfer) GetHighBits() []uint32 {
+	if x != nil {
+		return x.HighBits
+	}
+	return nil
+}
+
+func (x *Transfer) GetLostAt() int64 {
+	if x != nil {
+		return x.LostAt
+	}
+	return 0
 }
 
 // What a gateway found when it compared a version's title with its document's retracted text.
@@ -3092,7 +3118,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xcb\f\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xf0\f\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -3115,7 +3141,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vreplaced_by\x18/ \x01(\tR\n" +
 	"replacedBy\x12#\n" +
 	"\rkept_passages\x180 \x03(\aR\fkeptPassages\x12\x16\n" +
-	"\x06sketch\x18\r \x01(\fR\x06sketch\x12\x1c\n" +
+	"\x06sketch\x18\r \x01(\fR\x06sketch\x12#\n" +
+	"\rfile_identity\x181 \x01(\x06R\ffileIdentity\x12\x1c\n" +
 	"\twithdrawn\x18\x0e \x01(\bR\twithdrawn\x12\x19\n" +
 	"\bmoved_to\x18\x0f \x01(\tR\amovedTo\x12\"\n" +
 	"\ralso_moved_to\x18\x18 \x03(\tR\valsoMovedTo\x12\x19\n" +
@@ -3157,13 +3184,15 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04seal\x18\x03 \x01(\fR\x04seal\"F\n" +
 	"\x04Debt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
-	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"z\n" +
+	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"\xb0\x01\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
 	"\bpassages\x18\x02 \x03(\aR\bpassages\x12\x12\n" +
 	"\x04left\x18\x03 \x01(\bR\x04left\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x04R\x04last\x12\x1a\n" +
-	"\boutright\x18\x05 \x01(\bR\boutright\"\x8f\x01\n" +
+	"\boutright\x18\x05 \x01(\bR\boutright\x12\x1b\n" +
+	"\thigh_bits\x18\x06 \x03(\aR\bhighBits\x12\x17\n" +
+	"\alost_at\x18\a \x01(\x03R\x06lostAt\"\x8f\x01\n" +
 	"\n" +
 	"TitleCheck\x12)\n" +
 	"\x10retracted_chunks\x18\x01 \x01(\rR\x0fretractedChunks\x12\x1c\n" +

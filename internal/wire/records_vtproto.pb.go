@@ -112,6 +112,14 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.FileIdentity != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FileIdentity))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x89
+	}
 	if len(m.KeptPassages) > 0 {
 		for iNdEx := len(m.KeptPassages) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -577,6 +585,20 @@ func (m *Transfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAt))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.HighBits) > 0 {
+		for iNdEx := len(m.HighBits) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.HighBits[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HighBits)*4))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.Outright {
 		i--
@@ -3068,6 +3090,9 @@ func (m *Version) SizeVT() (n int) {
 	if len(m.KeptPassages) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.KeptPassages)*4)) + len(m.KeptPassages)*4
 	}
+	if m.FileIdentity != 0 {
+		n += 10
+	}
 	if m.Overflowed {
 		n += 3
 	}
@@ -3155,6 +3180,12 @@ func (m *Transfer) SizeVT() (n int) {
 	}
 	if m.Outright {
 		n += 2
+	}
+	if len(m.HighBits) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HighBits)*4)) + len(m.HighBits)*4
+	}
+	if m.LostAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5125,6 +5156,16 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptPassages", wireType)
 			}
+		case 49:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileIdentity", wireType)
+			}
+			m.FileIdentity = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FileIdentity = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overflowed", wireType)
@@ -5771,6 +5812,77 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Outright = bool(v != 0)
+		case 6:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.HighBits = append(m.HighBits, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.HighBits) == 0 {
+					m.HighBits = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.HighBits = append(m.HighBits, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighBits", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAt", wireType)
+			}
+			m.LostAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

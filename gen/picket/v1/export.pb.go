@@ -489,7 +489,7 @@ type StoredDocument struct {
 	FirstId string `protobuf:"bytes,15,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
 	// The text that its file has lost to other files.
 	Transfers []*Transfer `protobuf:"bytes,16,rep,name=transfers,proto3" json:"transfers,omitempty"`
-	// With whole_sketches: its text could not be read, so its sketch has only a sample.
+	// With whole_sketches or with_traces: its text could not be read, so only the sample in its sketch is known.
 	Unread bool `protobuf:"varint,17,opt,name=unread,proto3" json:"unread,omitempty"`
 	// The other new ids of a feed's document that has been split.
 	AlsoMovedTo []string `protobuf:"bytes,25,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
@@ -497,7 +497,7 @@ type StoredDocument struct {
 	SkippedBy []string `protobuf:"bytes,26,rep,name=skipped_by,json=skippedBy,proto3" json:"skipped_by,omitempty"`
 	// Those new ids of a feed's document that got just the words of this version.
 	MovedWholeTo []string `protobuf:"bytes,30,rep,name=moved_whole_to,json=movedWholeTo,proto3" json:"moved_whole_to,omitempty"`
-	// With document_ids, unless it is retracted: a hash of what a load last sent.
+	// Unless it is retracted: a hash of what a load last sent.
 	Digest []byte `protobuf:"bytes,31,opt,name=digest,proto3" json:"digest,omitempty"`
 	// With whole_sketches: a short hash of all its words.
 	WordsDigest []byte `protobuf:"bytes,36,opt,name=words_digest,json=wordsDigest,proto3" json:"words_digest,omitempty"`
@@ -506,10 +506,16 @@ type StoredDocument struct {
 	// With whole_sketches: a short hash of its words that have no digit.
 	ProseDigest []byte `protobuf:"bytes,46,opt,name=prose_digest,json=proseDigest,proto3" json:"prose_digest,omitempty"`
 	// With whole_sketches: the last id that a feed moved here in place of other text, and the sentences that stayed from that text.
-	ReplacedBy    string   `protobuf:"bytes,47,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
-	KeptPassages  []uint32 `protobuf:"fixed32,48,rep,packed,name=kept_passages,json=keptPassages,proto3" json:"kept_passages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplacedBy   string   `protobuf:"bytes,47,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	KeptPassages []uint32 `protobuf:"fixed32,48,rep,packed,name=kept_passages,json=keptPassages,proto3" json:"kept_passages,omitempty"`
+	// As in Document, from the last load of its file.
+	FileIdentity uint64 `protobuf:"fixed64,60,opt,name=file_identity,json=fileIdentity,proto3" json:"file_identity,omitempty"`
+	// With with_traces: a hash of each sentence and cell in what is left of its text, and the same for the retracted
+	// chunks that aren't erased yet.
+	Traces          []uint64 `protobuf:"fixed64,61,rep,packed,name=traces,proto3" json:"traces,omitempty"`
+	RetractedTraces []uint64 `protobuf:"fixed64,62,rep,packed,name=retracted_traces,json=retractedTraces,proto3" json:"retracted_traces,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredDocument) Reset() {
@@ -724,18 +730,45 @@ func (x *StoredDocument) GetKeptPassages() []uint32 {
 	return nil
 }
 
+func (x *StoredDocument) GetFileIdentity() uint64 {
+	if x != nil {
+		return x.FileIdentity
+	}
+	return 0
+}
+
+func (x *StoredDocument) GetTraces() []uint64 {
+	if x != nil {
+		return x.Traces
+	}
+	return nil
+}
+
+func (x *StoredDocument) GetRetractedTraces() []uint64 {
+	if x != nil {
+		return x.RetractedTraces
+	}
+	return nil
+}
+
 // Some sentences that went from one file to another, or were copied. If they come back, they bring that file's restrictions.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// Empty for what an edit or a deletion took out of the file, which may turn up anywhere later.
 	To string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	// Their hashes, as a sketch has them.
+	// The low 32 bits of their hashes, as a sketch has them.
 	Passages []uint32 `protobuf:"fixed32,3,rep,packed,name=passages,proto3" json:"passages,omitempty"`
 	// In WithdrawFiles: the text is no longer in from. So a stored document at to takes its expiry and retracted text at once.
 	Left bool `protobuf:"varint,4,opt,name=left,proto3" json:"left,omitempty"`
 	// No import saw most of the text in both files: it was moved in one step, and not copied first.
-	Outright      bool `protobuf:"varint,5,opt,name=outright,proto3" json:"outright,omitempty"`
+	Outright bool `protobuf:"varint,5,opt,name=outright,proto3" json:"outright,omitempty"`
+	// The high 32 bits of each of passages, or 0 where they aren't known. Empty if none are, as in what release 0.2.0 recorded.
+	HighBits []uint32 `protobuf:"fixed32,6,rep,packed,name=high_bits,json=highBits,proto3" json:"high_bits,omitempty"`
+	// When the text left, as the import that saw it has dated that.
+	LostAt *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	// From DescribeDocuments, where to is empty: the last version that had the text.
+	LastVersion   uint64 `protobuf:"varint,8,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +838,27 @@ func (x *Transfer) GetOutright() bool {
 	return false
 }
 
+func (x *Transfer) GetHighBits() []uint32 {
+	if x != nil {
+		return x.HighBits
+	}
+	return nil
+}
+
+func (x *Transfer) GetLostAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LostAt
+	}
+	return nil
+}
+
+func (x *Transfer) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
 var File_picket_v1_export_proto protoreflect.FileDescriptor
 
 const file_picket_v1_export_proto_rawDesc = "" +
@@ -840,7 +894,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xb1\a\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\x99\b\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -871,14 +925,20 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\fprose_digest\x18. \x01(\fR\vproseDigest\x12\x1f\n" +
 	"\vreplaced_by\x18/ \x01(\tR\n" +
 	"replacedBy\x12#\n" +
-	"\rkept_passages\x180 \x03(\aR\fkeptPassagesB\x11\n" +
-	"\x0f_source_version\"z\n" +
+	"\rkept_passages\x180 \x03(\aR\fkeptPassages\x12#\n" +
+	"\rfile_identity\x18< \x01(\x06R\ffileIdentity\x12\x16\n" +
+	"\x06traces\x18= \x03(\x06R\x06traces\x12)\n" +
+	"\x10retracted_traces\x18> \x03(\x06R\x0fretractedTracesB\x11\n" +
+	"\x0f_source_version\"\xef\x01\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1a\n" +
 	"\bpassages\x18\x03 \x03(\aR\bpassages\x12\x12\n" +
 	"\x04left\x18\x04 \x01(\bR\x04left\x12\x1a\n" +
-	"\boutright\x18\x05 \x01(\bR\boutright*C\n" +
+	"\boutright\x18\x05 \x01(\bR\boutright\x12\x1b\n" +
+	"\thigh_bits\x18\x06 \x03(\aR\bhighBits\x123\n" +
+	"\alost_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x06lostAt\x12!\n" +
+	"\flast_version\x18\b \x01(\x04R\vlastVersion*C\n" +
 	"\x06Origin\x12\x16\n" +
 	"\x12ORIGIN_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
@@ -929,17 +989,18 @@ var file_picket_v1_export_proto_depIdxs = []int32{
 	13, // 7: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
 	0,  // 8: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
 	8,  // 9: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
-	1,  // 10: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
-	3,  // 11: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
-	5,  // 12: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
-	2,  // 13: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
-	4,  // 14: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
-	6,  // 15: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 10: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
+	1,  // 11: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
+	3,  // 12: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
+	5,  // 13: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
+	2,  // 14: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
+	4,  // 15: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
+	6,  // 16: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_export_proto_init() }

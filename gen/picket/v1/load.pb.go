@@ -383,7 +383,7 @@ func (x *SaveRootsResponse) GetToken() string {
 
 type DescribeDocumentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Exactly one of document_ids (1 to 10,000), prefix and sample.
+	// Exactly one of document_ids (1 to 10,000), prefix, sample and changed_since.
 	DocumentIds []string `protobuf:"bytes,1,rep,name=document_ids,json=documentIds,proto3" json:"document_ids,omitempty"`
 	Prefix      string   `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// With prefix: 0, and then the last response's next_page.
@@ -394,7 +394,12 @@ type DescribeDocumentsRequest struct {
 	// sentences, not a sample. A document whose text can't be read within seconds keeps its own.
 	WholeSketches bool `protobuf:"varint,5,opt,name=whole_sketches,json=wholeSketches,proto3" json:"whole_sketches,omitempty"`
 	// Up to 1,000 documents, whatever their ids.
-	Sample        bool `protobuf:"varint,20,opt,name=sample,proto3" json:"sample,omitempty"`
+	Sample bool `protobuf:"varint,20,opt,name=sample,proto3" json:"sample,omitempty"`
+	// With document_ids: reads the same text as whole_sketches, and gives its traces.
+	WithTraces bool `protobuf:"varint,30,opt,name=with_traces,json=withTraces,proto3" json:"with_traces,omitempty"`
+	// The documents in roots whose records have changed since an earlier response's cursor. To begin, send "", list the
+	// roots by prefix, and then go on from the cursor.
+	ChangedSince  *string `protobuf:"bytes,31,opt,name=changed_since,json=changedSince,proto3,oneof" json:"changed_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +476,20 @@ func (x *DescribeDocumentsRequest) GetSample() bool {
 	return false
 }
 
+func (x *DescribeDocumentsRequest) GetWithTraces() bool {
+	if x != nil {
+		return x.WithTraces
+	}
+	return false
+}
+
+func (x *DescribeDocumentsRequest) GetChangedSince() string {
+	if x != nil && x.ChangedSince != nil {
+		return *x.ChangedSince
+	}
+	return ""
+}
+
 type DescribeDocumentsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In no useful order, without content, and without those that never existed.
@@ -481,8 +500,16 @@ type DescribeDocumentsResponse struct {
 	Awaited []*Transfer `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// The same, of ids that have been put again since they got that text.
 	AwaitedEarlier []*Transfer `protobuf:"bytes,20,rep,name=awaited_earlier,json=awaitedEarlier,proto3" json:"awaited_earlier,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The rest answers changed_since. Send the cursor next time, and at once if more is set.
+	Cursor string `protobuf:"bytes,30,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	More   bool   `protobuf:"varint,31,opt,name=more,proto3" json:"more,omitempty"`
+	// The changes can't be told, since the cursor is empty, too old, another cluster's, or from a history that the store no
+	// longer has. Whatever the caller remembers must be listed again.
+	StartOver bool `protobuf:"varint,32,opt,name=start_over,json=startOver,proto3" json:"start_over,omitempty"`
+	// The changed ids that have no record now.
+	RemovedIds    []string `protobuf:"bytes,33,rep,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeDocumentsResponse) Reset() {
@@ -543,6 +570,266 @@ func (x *DescribeDocumentsResponse) GetAwaitedEarlier() []*Transfer {
 	return nil
 }
 
+func (x *DescribeDocumentsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *DescribeDocumentsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *DescribeDocumentsResponse) GetStartOver() bool {
+	if x != nil {
+		return x.StartOver
+	}
+	return false
+}
+
+func (x *DescribeDocumentsResponse) GetRemovedIds() []string {
+	if x != nil {
+		return x.RemovedIds
+	}
+	return nil
+}
+
+type DescribeAccessRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 10,000 of "doc:ID" and "folder:ID". They need not exist.
+	Objects       []string `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeAccessRequest) Reset() {
+	*x = DescribeAccessRequest{}
+	mi := &file_picket_v1_load_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeAccessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeAccessRequest) ProtoMessage() {}
+
+func (x *DescribeAccessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_load_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeAccessRequest.ProtoReflect.Descriptor instead.
+func (*DescribeAccessRequest) Descriptor() ([]byte, []int) {
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DescribeAccessRequest) GetObjects() []string {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+type DescribeAccessResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each of the objects, and every folder above them, once.
+	Objects []*ObjectAccess `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	// The caller has neither of the scopes permissions and audit, so only on_hold is set.
+	PermissionsHidden bool `protobuf:"varint,2,opt,name=permissions_hidden,json=permissionsHidden,proto3" json:"permissions_hidden,omitempty"`
+	// The caller has neither of the scopes documents and audit, so on_hold is never set.
+	HoldsHidden   bool `protobuf:"varint,3,opt,name=holds_hidden,json=holdsHidden,proto3" json:"holds_hidden,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeAccessResponse) Reset() {
+	*x = DescribeAccessResponse{}
+	mi := &file_picket_v1_load_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeAccessResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeAccessResponse) ProtoMessage() {}
+
+func (x *DescribeAccessResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_load_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeAccessResponse.ProtoReflect.Descriptor instead.
+func (*DescribeAccessResponse) Descriptor() ([]byte, []int) {
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DescribeAccessResponse) GetObjects() []*ObjectAccess {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *DescribeAccessResponse) GetPermissionsHidden() bool {
+	if x != nil {
+		return x.PermissionsHidden
+	}
+	return false
+}
+
+func (x *DescribeAccessResponse) GetHoldsHidden() bool {
+	if x != nil {
+		return x.HoldsHidden
+	}
+	return false
+}
+
+// The rules of one document or folder itself. Those of its parent apply to it too.
+type ObjectAccess struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Object string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	// "folder:ID", or empty.
+	Parent string `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The parent brings its walls and levels, and no grant.
+	WallsOnlyParent bool `protobuf:"varint,3,opt,name=walls_only_parent,json=wallsOnlyParent,proto3" json:"walls_only_parent,omitempty"`
+	// Subjects, as "user:ID" or "group:ID".
+	Viewers []string `protobuf:"bytes,4,rep,name=viewers,proto3" json:"viewers,omitempty"`
+	Blocked []string `protobuf:"bytes,5,rep,name=blocked,proto3" json:"blocked,omitempty"`
+	Level   uint32   `protobuf:"varint,6,opt,name=level,proto3" json:"level,omitempty"`
+	// The document is on legal hold.
+	OnHold bool `protobuf:"varint,7,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	// The viewers that are revoked, and that no load can bring back.
+	RevokedViewers []string `protobuf:"bytes,8,rep,name=revoked_viewers,json=revokedViewers,proto3" json:"revoked_viewers,omitempty"`
+	// Its parent is revoked or withheld.
+	CutOff bool `protobuf:"varint,9,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// A person has chosen its parent.
+	PlacedByHand  bool `protobuf:"varint,10,opt,name=placed_by_hand,json=placedByHand,proto3" json:"placed_by_hand,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectAccess) Reset() {
+	*x = ObjectAccess{}
+	mi := &file_picket_v1_load_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectAccess) ProtoMessage() {}
+
+func (x *ObjectAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_load_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectAccess.ProtoReflect.Descriptor instead.
+func (*ObjectAccess) Descriptor() ([]byte, []int) {
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ObjectAccess) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+func (x *ObjectAccess) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
+func (x *ObjectAccess) GetWallsOnlyParent() bool {
+	if x != nil {
+		return x.WallsOnlyParent
+	}
+	return false
+}
+
+func (x *ObjectAccess) GetViewers() []string {
+	if x != nil {
+		return x.Viewers
+	}
+	return nil
+}
+
+func (x *ObjectAccess) GetBlocked() []string {
+	if x != nil {
+		return x.Blocked
+	}
+	return nil
+}
+
+func (x *ObjectAccess) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *ObjectAccess) GetOnHold() bool {
+	if x != nil {
+		return x.OnHold
+	}
+	return false
+}
+
+func (x *ObjectAccess) GetRevokedViewers() []string {
+	if x != nil {
+		return x.RevokedViewers
+	}
+	return nil
+}
+
+func (x *ObjectAccess) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
+func (x *ObjectAccess) GetPlacedByHand() bool {
+	if x != nil {
+		return x.PlacedByHand
+	}
+	return false
+}
+
 type WithdrawFilesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// May be empty if there are transfers.
@@ -556,7 +843,7 @@ type WithdrawFilesRequest struct {
 
 func (x *WithdrawFilesRequest) Reset() {
 	*x = WithdrawFilesRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[8]
+	mi := &file_picket_v1_load_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +855,7 @@ func (x *WithdrawFilesRequest) String() string {
 func (*WithdrawFilesRequest) ProtoMessage() {}
 
 func (x *WithdrawFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[8]
+	mi := &file_picket_v1_load_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +868,7 @@ func (x *WithdrawFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{8}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WithdrawFilesRequest) GetFiles() []*WithdrawFilesRequest_File {
@@ -614,7 +901,7 @@ type WithdrawFilesResponse struct {
 
 func (x *WithdrawFilesResponse) Reset() {
 	*x = WithdrawFilesResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[9]
+	mi := &file_picket_v1_load_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +913,7 @@ func (x *WithdrawFilesResponse) String() string {
 func (*WithdrawFilesResponse) ProtoMessage() {}
 
 func (x *WithdrawFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[9]
+	mi := &file_picket_v1_load_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +926,7 @@ func (x *WithdrawFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{9}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WithdrawFilesResponse) GetToken() string {
@@ -658,7 +945,7 @@ type AwaitIndexRequest struct {
 
 func (x *AwaitIndexRequest) Reset() {
 	*x = AwaitIndexRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[10]
+	mi := &file_picket_v1_load_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +957,7 @@ func (x *AwaitIndexRequest) String() string {
 func (*AwaitIndexRequest) ProtoMessage() {}
 
 func (x *AwaitIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[10]
+	mi := &file_picket_v1_load_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +970,7 @@ func (x *AwaitIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitIndexRequest.ProtoReflect.Descriptor instead.
 func (*AwaitIndexRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{10}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AwaitIndexRequest) GetAtLeast() []string {
@@ -701,7 +988,7 @@ type AwaitIndexResponse struct {
 
 func (x *AwaitIndexResponse) Reset() {
 	*x = AwaitIndexResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[11]
+	mi := &file_picket_v1_load_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +1000,7 @@ func (x *AwaitIndexResponse) String() string {
 func (*AwaitIndexResponse) ProtoMessage() {}
 
 func (x *AwaitIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[11]
+	mi := &file_picket_v1_load_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +1013,7 @@ func (x *AwaitIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitIndexResponse.ProtoReflect.Descriptor instead.
 func (*AwaitIndexResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{11}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{14}
 }
 
 type SaveRootsRequest_Change struct {
@@ -740,7 +1027,7 @@ type SaveRootsRequest_Change struct {
 
 func (x *SaveRootsRequest_Change) Reset() {
 	*x = SaveRootsRequest_Change{}
-	mi := &file_picket_v1_load_proto_msgTypes[12]
+	mi := &file_picket_v1_load_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +1039,7 @@ func (x *SaveRootsRequest_Change) String() string {
 func (*SaveRootsRequest_Change) ProtoMessage() {}
 
 func (x *SaveRootsRequest_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[12]
+	mi := &file_picket_v1_load_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +1087,7 @@ type WithdrawFilesRequest_File struct {
 
 func (x *WithdrawFilesRequest_File) Reset() {
 	*x = WithdrawFilesRequest_File{}
-	mi := &file_picket_v1_load_proto_msgTypes[13]
+	mi := &file_picket_v1_load_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +1099,7 @@ func (x *WithdrawFilesRequest_File) String() string {
 func (*WithdrawFilesRequest_File) ProtoMessage() {}
 
 func (x *WithdrawFilesRequest_File) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[13]
+	mi := &file_picket_v1_load_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +1112,7 @@ func (x *WithdrawFilesRequest_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesRequest_File.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesRequest_File) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{8, 0}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *WithdrawFilesRequest_File) GetDocumentId() string {
@@ -894,19 +1181,47 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\v2\x0f.picket.v1.RootR\x04root\x12+\n" +
 	"\bexpected\x18\x02 \x01(\v2\x0f.picket.v1.RootR\bexpected\")\n" +
 	"\x11SaveRootsResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xcd\x01\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xaa\x02\n" +
 	"\x18DescribeDocumentsRequest\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\rR\x04page\x12#\n" +
 	"\rmake_sketches\x18\x04 \x01(\bR\fmakeSketches\x12%\n" +
 	"\x0ewhole_sketches\x18\x05 \x01(\bR\rwholeSketches\x12\x16\n" +
-	"\x06sample\x18\x14 \x01(\bR\x06sample\"\xde\x01\n" +
+	"\x06sample\x18\x14 \x01(\bR\x06sample\x12\x1f\n" +
+	"\vwith_traces\x18\x1e \x01(\bR\n" +
+	"withTraces\x12(\n" +
+	"\rchanged_since\x18\x1f \x01(\tH\x00R\fchangedSince\x88\x01\x01B\x10\n" +
+	"\x0e_changed_since\"\xca\x02\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\rR\bnextPage\x12-\n" +
 	"\aawaited\x18\x03 \x03(\v2\x13.picket.v1.TransferR\aawaited\x12<\n" +
-	"\x0fawaited_earlier\x18\x14 \x03(\v2\x13.picket.v1.TransferR\x0eawaitedEarlier\"\xc1\x02\n" +
+	"\x0fawaited_earlier\x18\x14 \x03(\v2\x13.picket.v1.TransferR\x0eawaitedEarlier\x12\x16\n" +
+	"\x06cursor\x18\x1e \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04more\x18\x1f \x01(\bR\x04more\x12\x1d\n" +
+	"\n" +
+	"start_over\x18  \x01(\bR\tstartOver\x12\x1f\n" +
+	"\vremoved_ids\x18! \x03(\tR\n" +
+	"removedIds\"1\n" +
+	"\x15DescribeAccessRequest\x12\x18\n" +
+	"\aobjects\x18\x01 \x03(\tR\aobjects\"\x9d\x01\n" +
+	"\x16DescribeAccessResponse\x121\n" +
+	"\aobjects\x18\x01 \x03(\v2\x17.picket.v1.ObjectAccessR\aobjects\x12-\n" +
+	"\x12permissions_hidden\x18\x02 \x01(\bR\x11permissionsHidden\x12!\n" +
+	"\fholds_hidden\x18\x03 \x01(\bR\vholdsHidden\"\xb5\x02\n" +
+	"\fObjectAccess\x12\x16\n" +
+	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\tR\x06parent\x12*\n" +
+	"\x11walls_only_parent\x18\x03 \x01(\bR\x0fwallsOnlyParent\x12\x18\n" +
+	"\aviewers\x18\x04 \x03(\tR\aviewers\x12\x18\n" +
+	"\ablocked\x18\x05 \x03(\tR\ablocked\x12\x14\n" +
+	"\x05level\x18\x06 \x01(\rR\x05level\x12\x17\n" +
+	"\aon_hold\x18\a \x01(\bR\x06onHold\x12'\n" +
+	"\x0frevoked_viewers\x18\b \x03(\tR\x0erevokedViewers\x12\x17\n" +
+	"\acut_off\x18\t \x01(\bR\x06cutOff\x12$\n" +
+	"\x0eplaced_by_hand\x18\n" +
+	" \x01(\bR\fplacedByHand\"\xc1\x02\n" +
 	"\x14WithdrawFilesRequest\x12:\n" +
 	"\x05files\x18\x01 \x03(\v2$.picket.v1.WithdrawFilesRequest.FileR\x05files\x12\x1d\n" +
 	"\n" +
@@ -923,11 +1238,12 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\".\n" +
 	"\x11AwaitIndexRequest\x12\x19\n" +
 	"\bat_least\x18\x01 \x03(\tR\aatLeast\"\x14\n" +
-	"\x12AwaitIndexResponse2\x9c\x03\n" +
+	"\x12AwaitIndexResponse2\xf3\x03\n" +
 	"\vLoadService\x12F\n" +
 	"\tListRoots\x12\x1b.picket.v1.ListRootsRequest\x1a\x1c.picket.v1.ListRootsResponse\x12F\n" +
 	"\tSaveRoots\x12\x1b.picket.v1.SaveRootsRequest\x1a\x1c.picket.v1.SaveRootsResponse\x12^\n" +
-	"\x11DescribeDocuments\x12#.picket.v1.DescribeDocumentsRequest\x1a$.picket.v1.DescribeDocumentsResponse\x12R\n" +
+	"\x11DescribeDocuments\x12#.picket.v1.DescribeDocumentsRequest\x1a$.picket.v1.DescribeDocumentsResponse\x12U\n" +
+	"\x0eDescribeAccess\x12 .picket.v1.DescribeAccessRequest\x1a!.picket.v1.DescribeAccessResponse\x12R\n" +
 	"\rWithdrawFiles\x12\x1f.picket.v1.WithdrawFilesRequest\x1a .picket.v1.WithdrawFilesResponse\x12I\n" +
 	"\n" +
 	"AwaitIndex\x12\x1c.picket.v1.AwaitIndexRequest\x1a\x1d.picket.v1.AwaitIndexResponseB0Z.larkmoor.example/picket/gen/picket/v1;picketv1b\x06proto3"
@@ -944,7 +1260,7 @@ func file_picket_v1_load_proto_rawDescGZIP() []byte {
 	return file_picket_v1_load_proto_rawDescData
 }
 
-var file_picket_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_picket_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_picket_v1_load_proto_goTypes = []any{
 	(*Root)(nil),                      // 0: picket.v1.Root
 	(*SourceHistory)(nil),             // 1: picket.v1.SourceHistory
@@ -954,41 +1270,47 @@ var file_picket_v1_load_proto_goTypes = []any{
 	(*SaveRootsResponse)(nil),         // 5: picket.v1.SaveRootsResponse
 	(*DescribeDocumentsRequest)(nil),  // 6: picket.v1.DescribeDocumentsRequest
 	(*DescribeDocumentsResponse)(nil), // 7: picket.v1.DescribeDocumentsResponse
-	(*WithdrawFilesRequest)(nil),      // 8: picket.v1.WithdrawFilesRequest
-	(*WithdrawFilesResponse)(nil),     // 9: picket.v1.WithdrawFilesResponse
-	(*AwaitIndexRequest)(nil),         // 10: picket.v1.AwaitIndexRequest
-	(*AwaitIndexResponse)(nil),        // 11: picket.v1.AwaitIndexResponse
-	(*SaveRootsRequest_Change)(nil),   // 12: picket.v1.SaveRootsRequest.Change
-	(*WithdrawFilesRequest_File)(nil), // 13: picket.v1.WithdrawFilesRequest.File
-	(*StoredDocument)(nil),            // 14: picket.v1.StoredDocument
-	(*Transfer)(nil),                  // 15: picket.v1.Transfer
+	(*DescribeAccessRequest)(nil),     // 8: picket.v1.DescribeAccessRequest
+	(*DescribeAccessResponse)(nil),    // 9: picket.v1.DescribeAccessResponse
+	(*ObjectAccess)(nil),              // 10: picket.v1.ObjectAccess
+	(*WithdrawFilesRequest)(nil),      // 11: picket.v1.WithdrawFilesRequest
+	(*WithdrawFilesResponse)(nil),     // 12: picket.v1.WithdrawFilesResponse
+	(*AwaitIndexRequest)(nil),         // 13: picket.v1.AwaitIndexRequest
+	(*AwaitIndexResponse)(nil),        // 14: picket.v1.AwaitIndexResponse
+	(*SaveRootsRequest_Change)(nil),   // 15: picket.v1.SaveRootsRequest.Change
+	(*WithdrawFilesRequest_File)(nil), // 16: picket.v1.WithdrawFilesRequest.File
+	(*StoredDocument)(nil),            // 17: picket.v1.StoredDocument
+	(*Transfer)(nil),                  // 18: picket.v1.Transfer
 }
 var file_picket_v1_load_proto_depIdxs = []int32{
 	0,  // 0: picket.v1.ListRootsResponse.roots:type_name -> picket.v1.Root
-	12, // 1: picket.v1.SaveRootsRequest.changes:type_name -> picket.v1.SaveRootsRequest.Change
+	15, // 1: picket.v1.SaveRootsRequest.changes:type_name -> picket.v1.SaveRootsRequest.Change
 	1,  // 2: picket.v1.SaveRootsRequest.history:type_name -> picket.v1.SourceHistory
-	14, // 3: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	15, // 4: picket.v1.DescribeDocumentsResponse.awaited:type_name -> picket.v1.Transfer
-	15, // 5: picket.v1.DescribeDocumentsResponse.awaited_earlier:type_name -> picket.v1.Transfer
-	13, // 6: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
-	15, // 7: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
-	0,  // 8: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
-	0,  // 9: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
-	2,  // 10: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
-	4,  // 11: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
-	6,  // 12: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
-	8,  // 13: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
-	10, // 14: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
-	3,  // 15: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
-	5,  // 16: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
-	7,  // 17: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
-	9,  // 18: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
-	11, // 19: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 3: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	18, // 4: picket.v1.DescribeDocumentsResponse.awaited:type_name -> picket.v1.Transfer
+	18, // 5: picket.v1.DescribeDocumentsResponse.awaited_earlier:type_name -> picket.v1.Transfer
+	10, // 6: picket.v1.DescribeAccessResponse.objects:type_name -> picket.v1.ObjectAccess
+	16, // 7: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
+	18, // 8: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
+	0,  // 9: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
+	0,  // 10: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
+	2,  // 11: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
+	4,  // 12: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
+	6,  // 13: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
+	8,  // 14: picket.v1.LoadService.DescribeAccess:input_type -> picket.v1.DescribeAccessRequest
+	11, // 15: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
+	13, // 16: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
+	3,  // 17: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
+	5,  // 18: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
+	7,  // 19: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
+	9,  // 20: picket.v1.LoadService.DescribeAccess:output_type -> picket.v1.DescribeAccessResponse
+	12, // 21: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
+	14, // 22: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_load_proto_init() }
@@ -997,13 +1319,14 @@ func file_picket_v1_load_proto_init() {
 		return
 	}
 	file_picket_v1_export_proto_init()
+	file_picket_v1_load_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_load_proto_rawDesc), len(file_picket_v1_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

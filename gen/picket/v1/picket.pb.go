@@ -1446,8 +1446,10 @@ type Document struct {
 	MetadataLists map[string]*structpb.ListValue `protobuf:"bytes,30,rep,name=metadata_lists,json=metadataLists,proto3" json:"metadata_lists,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In a load, what an earlier reader made of the same file, if that differs. It is never stored.
 	EarlierReading *EarlierReading `protobuf:"bytes,40,opt,name=earlier_reading,json=earlierReading,proto3" json:"earlier_reading,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a load of files, a hash of the file's inode and time of birth, or 0 if those can't be trusted. It makes no new version.
+	FileIdentity  uint64 `protobuf:"fixed64,41,opt,name=file_identity,json=fileIdentity,proto3" json:"file_identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Document) Reset() {
@@ -1576,6 +1578,13 @@ func (x *Document) GetEarlierReading() *EarlierReading {
 		return x.EarlierReading
 	}
 	return nil
+}
+
+func (x *Document) GetFileIdentity() uint64 {
+	if x != nil {
+		return x.FileIdentity
+	}
+	return 0
 }
 
 // Retracted text is known by its exact wording, which changes when a file is read in a better way.
@@ -3343,7 +3352,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\rKIND_REPLACED\x10\x02\x12\x12\n" +
 	"\x0eKIND_UNCHANGED\x10\x03\x12\x11\n" +
 	"\rKIND_OUTDATED\x10\x04\x12\x12\n" +
-	"\x0eKIND_RETRACTED\x10\x05\"\xa0\x06\n" +
+	"\x0eKIND_RETRACTED\x10\x05\"\xc5\x06\n" +
 	"\bDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12=\n" +
@@ -3361,7 +3370,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"moved_from\x18\v \x03(\tR\tmovedFrom\x12\x1b\n" +
 	"\ttext_from\x18\f \x03(\tR\btextFrom\x12M\n" +
 	"\x0emetadata_lists\x18\x1e \x03(\v2&.picket.v1.Document.MetadataListsEntryR\rmetadataLists\x12B\n" +
-	"\x0fearlier_reading\x18( \x01(\v2\x19.picket.v1.EarlierReadingR\x0eearlierReading\x1a;\n" +
+	"\x0fearlier_reading\x18( \x01(\v2\x19.picket.v1.EarlierReadingR\x0eearlierReading\x12#\n" +
+	"\rfile_identity\x18) \x01(\x06R\ffileIdentity\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a\\\n" +

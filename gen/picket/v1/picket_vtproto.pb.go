@@ -1208,6 +1208,14 @@ func (m *Document) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FileIdentity != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FileIdentity))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc9
+	}
 	if m.EarlierReading != nil {
 		size, err := m.EarlierReading.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3559,6 +3567,9 @@ func (m *Document) SizeVT() (n int) {
 	if m.EarlierReading != nil {
 		l = m.EarlierReading.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FileIdentity != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7725,6 +7736,16 @@ func (m *Document) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileIdentity", wireType)
+			}
+			m.FileIdentity = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FileIdentity = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,6 +38,8 @@ type Options struct {
 	// ReinstateUnknown is both of those.
 	ReinstateUnknown bool
 	Tree             tree.Options
+	// CacheDir is the folder of the cache of traces. Without one, the cache is made anew in memory.
+	CacheDir string
 	// Progress may be nil.
 	Progress Progress
 }
@@ -83,6 +85,8 @@ type Report struct {
 func Import(ctx context.Context, cluster Cluster, paths []string, options Options) (*Report, error) {
 	s := newSession(cluster, options.Progress)
 	s.source, s.allowUnknown, s.asOf = options.Source, options.AllowUnknown, options.AsOf
+	s.cacheDir = options.CacheDir
+	defer s.closeCache()
 	in, err := s.check(ctx, paths, options)
 	if err != nil {
 		return nil, s.explain(err)

@@ -17,63 +17,6 @@ import (
 	"larkmoor.example/picket/internal/validate"
 )
 
-// catalog implements tree.Catalog.
-type catalog struct{ *session }
-
-func (c catalog) Describe(ctx context.Context, ids []string, makeSketches bool) ([]*picketv1.StoredDocument, error) {
-	return c.describe(ctx, ids, &picketv1.DescribeDocumentsRequest{MakeSketches: makeSketches})
-}
-
-// WholeSketches asks again for the documents that a request had no time for, until one reads none of them.
-func (c catalog) WholeSketches(ctx context.Context, ids []string) (docs []*picketv1.StoredDocument, err error) {
-	for len(ids) > 0 {
-		found, err := c.describe(ctx, ids, &picketv1.DescribeDocumentsRequest{WholeSketches: true})
-		if err != nil {
-			return nil, err
-		}
-		if !slices.ContainsFunc(found, func(doc *picketv1.StoredDocument) bool { return !doc.GetUnread() }) {
-			return append(docs, found...), nil
-		}
-		ids = nil
-		for _, doc := range found {
-			if doc.GetUnread() {
-				ids = append(ids, doc.GetId())
-			} else {
-				docs = append(docs, doc)
-			}
-		}
-	}
-	return docs, nil
-}
-
-// describe sends a request for each batch of the ids.
-func (c catalog) describe(
-	ctx context.Context, ids []string, req *picketv1.DescribeDocumentsRequest,
-) (docs []*picketv1.StoredDocument, err error) {
-	ids = slices.DeleteFunc(ids, func(id string) bool { return validate.ID("id", id) != nil }) // no document has it
-	for req.DocumentIds = range slices.Chunk(ids, batchItems) {
-		resp, err := patiently(ctx, c.cluster.DescribeDocuments, req)
-		if err != nil {
-			return nil, err
-		}
-		docs = append(docs, resp.GetDocuments()...)
-	}
-	return docs, nil
-}
-
-func (c catalog) List(ctx context.Context, prefix string) (docs []*picketv1.StoredDocument, err error) {
-	for page := uint32(0); ; {
-		resp, err := patiently(
-			ctx,
-			c.cluster.DescribeDocuments,
-			&picketv1.DescribeDocumentsRequest{Prefix: prefix, Page: page},
-		)
-		if docs, page = append(docs, resp.GetDocuments()...), resp.GetNextPage(); err != nil || page == 0 {
-			return docs, err
-		}
-	}
-}
-
 // moves is the part of a loader that concerns files which have left their places.
 type moves struct {
 	plannedMoves *tree.Plan

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/admin/importer/tracecache"
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/refusal"
 )
@@ -53,6 +55,10 @@ type session struct {
 	turns map[string]turn
 	// grants is nil until KeepsGrants needs it.
 	grants *grants
+	// traceCache is nil until cache is called. It is kept in cacheDir, or in memory if that is empty.
+	traceCache *tracecache.Cache
+	cacheDir   string
+	openCache  sync.Once
 }
 
 func newSession(cluster Cluster, progress Progress) *session {

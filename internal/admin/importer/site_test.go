@@ -36,7 +36,10 @@ type site struct {
 }
 
 func newSite(t *testing.T) *site {
-	return &site{Store: loadingtest.New(t), t: t, dir: t.TempDir(), permissions: permissionstest.New(t)}
+	s := &site{Store: loadingtest.New(t), t: t, dir: t.TempDir(), permissions: permissionstest.New(t)}
+	s.Permissions = s.permissions
+	s.Lacks = func(scope string) bool { return s.documentsOnly && scope != "documents" }
+	return s
 }
 
 func hooked[Req, Resp any](

@@ -65,6 +65,8 @@ var (
 	documentsOrPermissions = []string{credential.Documents, credential.Permissions}
 	loadersOrAudit         = []string{credential.Documents, credential.Permissions, credential.Audit}
 	auditOrKept            = []string{credential.Audit, credential.Kept}
+
+	documentsPermissionsOrAudit = []string{credential.Documents, credential.Permissions, credential.Audit}
 )
 
 var table = map[string]Call{
@@ -86,6 +88,7 @@ var table = map[string]Call{
 	api.LoadServiceListRootsProcedure:         {documents, Reports, 0},
 	api.LoadServiceSaveRootsProcedure:         {documents, Reports, 0},
 	api.LoadServiceDescribeDocumentsProcedure: {documents, Reports, 0},
+	api.LoadServiceDescribeAccessProcedure:    {documentsPermissionsOrAudit, Reports, 0},
 	api.LoadServiceWithdrawFilesProcedure:     {documents, Puts, Restricts},
 	api.LoadServiceAwaitIndexProcedure:        {documentsOrPermissions, Queries, 0},
 

@@ -267,13 +267,13 @@ func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 		l.outcome.DoubtedChunks = nil // they aren't the stored version's
 		return skipped
 	}
-	complete := bytes.Equal(latest.Digest, next.Digest) && latest.MovedTo == "" &&
+	complete := bytes.Equal(latest.Digest, next.Digest) && latest.MovedTo == "" && latest.FileIdentity == l.fileIdentity() &&
 		(!l.GetFiles() || latest.Origin == wire.Version_ORIGIN_FILE) && len(l.put.Inherits)+len(next.Marks) == 0
 	if complete {
 		return skipped
 	}
 	l.identify()
-	note := l.note(&wire.Version{Origin: next.Origin, Digest: next.Digest, Sketch: next.Sketch, Marks: next.Marks})
+	note := l.note(&wire.Version{Origin: next.Origin, Digest: next.Digest, Sketch: next.Sketch, Marks: next.Marks, FileIdentity: next.FileIdentity})
 	note.Inherits, note.MovedFrom, note.MadeFrom, note.TextFrom = l.put.Inherits, l.put.MovedFrom, l.put.MadeFrom, l.put.TextFrom
 	skipped.notes = append(skipped.notes, note)
 	return skipped
@@ -307,13 +307,21 @@ func (l *load) identify() {
 		return
 	}
 	next, chunks := l.next, l.doc.GetChunks()
-	next.Origin = wire.Version_ORIGIN_FILE
+	next.Origin, next.FileIdentity = wire.Version_ORIGIN_FILE, l.fileIdentity()
 	if len(next.RetractedChunks) == 0 {
 		next.Sketch = fingerprint.Record(chunks)
 		return
 	}
 	held, kept := partition(next, chunks)
 	next.Sketch = fingerprint.SketchOf(chunks).RecordWith(kept, held, nil)
+}
+
+// fileIdentity returns the identity that the record is to have. A load that knows none leaves the one that is known.
+func (l *load) fileIdentity() uint64 {
+	if l.GetFiles() && l.doc.GetFileIdentity() != 0 {
+		return l.doc.GetFileIdentity()
+	}
+	return l.latest.GetFileIdentity()
 }
 
 // write makes a version.

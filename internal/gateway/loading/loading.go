@@ -38,6 +38,7 @@ type Request interface {
 
 // Backend is what this package needs of a gateway.
 type Backend interface {
+	Describer
 	// Read reads the version store, at a revision with every write that was acknowledged before the call.
 	Read(ctx context.Context, req *wire.GetRequest) (*wire.GetResponse, error)
 	// Content returns what is left of a version. A chunk that has been erased is empty.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -42,6 +43,12 @@ type Store struct {
 	Basis *wire.Point
 	// BeforeCommit, if set, runs between the planning of a put and its commit, and may fail it.
 	BeforeCommit func() error
+	// Permissions, if set, is the permission store that DescribeAccess reads. Without it, there are no permissions.
+	Permissions interface {
+		Read(*wire.GetRequest) *wire.GetResponse
+	}
+	// Lacks, if set, reports whether the caller lacks a scope.
+	Lacks func(scope string) bool
 
 	t       testing.TB
 	mu      sync.Mutex
@@ -77,7 +84,7 @@ func (s *Store) commitAs(command *wire.Command, cmd *wire.VersionCommand) (saved
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	command.Body, command.Basis = s.encode(cmd), s.Basis
-	entry := &wire.LogEntry{Command: s.encode(command), Protocol: wire.Protocol}
+	entry := &wire.LogEntry{Command: s.encode(command), Protocol: wire.Protocol, Time: time.Now().UnixMicro()}
 	if s.Replaying {
 		entry.Protocol = 0
 	}

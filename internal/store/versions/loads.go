@@ -31,6 +31,7 @@ func inherit(p *wire.VersionCommand_Put, latest *wire.Version) {
 	}
 	if latest.Number > 0 && !latest.Withdrawn && !keys.RetractedAndDeleted(latest) { // a file's document stays the file's
 		next.Origin, next.Sketch, next.FirstId = latest.Origin, latest.Sketch, latest.FirstId
+		next.FileIdentity = latest.FileIdentity
 	}
 }
 
@@ -110,6 +111,7 @@ func (w *writer) note(n *wire.VersionCommand_Note) {
 // learn is for what was learned of the latest version.
 func (w *writer) learn(v, learned *wire.Version) {
 	v.Origin, v.ExpirySource = cmp.Or(learned.Origin, v.Origin), cmp.Or(learned.ExpirySource, v.ExpirySource)
+	v.FileIdentity = cmp.Or(learned.FileIdentity, v.FileIdentity)
 	w.shorten(v, learned)
 	if len(learned.Digest) > 0 { // a load has found the file in this place
 		v.Digest, v.MovedTo, v.AlsoMovedTo = learned.Digest, "", nil

@@ -43,6 +43,9 @@ const (
 	// LoadServiceDescribeDocumentsProcedure is the fully-qualified name of the LoadService's
 	// DescribeDocuments RPC.
 	LoadServiceDescribeDocumentsProcedure = "/picket.v1.LoadService/DescribeDocuments"
+	// LoadServiceDescribeAccessProcedure is the fully-qualified name of the LoadService's
+	// DescribeAccess RPC.
+	LoadServiceDescribeAccessProcedure = "/picket.v1.LoadService/DescribeAccess"
 	// LoadServiceWithdrawFilesProcedure is the fully-qualified name of the LoadService's WithdrawFiles
 	// RPC.
 	LoadServiceWithdrawFilesProcedure = "/picket.v1.LoadService/WithdrawFiles"
@@ -56,8 +59,10 @@ type LoadServiceClient interface {
 	ListRoots(context.Context, *v1.ListRootsRequest) (*v1.ListRootsResponse, error)
 	// Records where roots are, as one step.
 	SaveRoots(context.Context, *v1.SaveRootsRequest) (*v1.SaveRootsResponse, error)
-	// Returns the records of documents, chosen by id or by the start of their ids.
+	// Returns the records of documents, chosen by id, by the start of their ids, or as those that have changed.
 	DescribeDocuments(context.Context, *v1.DescribeDocumentsRequest) (*v1.DescribeDocumentsResponse, error)
+	// Says what opens and closes some documents and folders, as far as the caller's scopes let it know.
+	DescribeAccess(context.Context, *v1.DescribeAccessRequest) (*v1.DescribeAccessResponse, error)
 	// Stops serving documents whose files are gone. This is no retraction: a later put needs no reinstate.
 	WithdrawFiles(context.Context, *v1.WithdrawFilesRequest) (*v1.WithdrawFilesResponse, error)
 	// Returns once every shard has taken in the named writes and all earlier ones.
@@ -93,6 +98,12 @@ func NewLoadServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(loadServiceMethods.ByName("DescribeDocuments")),
 			connect.WithClientOptions(opts...),
 		),
+		describeAccess: connect.NewClient[v1.DescribeAccessRequest, v1.DescribeAccessResponse](
+			httpClient,
+			baseURL+LoadServiceDescribeAccessProcedure,
+			connect.WithSchema(loadServiceMethods.ByName("DescribeAccess")),
+			connect.WithClientOptions(opts...),
+		),
 		withdrawFiles: connect.NewClient[v1.WithdrawFilesRequest, v1.WithdrawFilesResponse](
 			httpClient,
 			baseURL+LoadServiceWithdrawFilesProcedure,
@@ -113,6 +124,7 @@ type loadServiceClient struct {
 	listRoots         *connect.Client[v1.ListRootsRequest, v1.ListRootsResponse]
 	saveRoots         *connect.Client[v1.SaveRootsRequest, v1.SaveRootsResponse]
 	describeDocuments *connect.Client[v1.DescribeDocumentsRequest, v1.DescribeDocumentsResponse]
+	describeAccess    *connect.Client[v1.DescribeAccessRequest, v1.DescribeAccessResponse]
 	withdrawFiles     *connect.Client[v1.WithdrawFilesRequest, v1.WithdrawFilesResponse]
 	awaitIndex        *connect.Client[v1.AwaitIndexRequest, v1.AwaitIndexResponse]
 }
@@ -144,6 +156,15 @@ func (c *loadServiceClient) DescribeDocuments(ctx context.Context, req *v1.Descr
 	return nil, err
 }
 
+// DescribeAccess calls picket.v1.LoadService.DescribeAccess.
+func (c *loadServiceClient) DescribeAccess(ctx context.Context, req *v1.DescribeAccessRequest) (*v1.DescribeAccessResponse, error) {
+	response, err := c.describeAccess.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WithdrawFiles calls picket.v1.LoadService.WithdrawFiles.
 func (c *loadServiceClient) WithdrawFiles(ctx context.Context, req *v1.WithdrawFilesRequest) (*v1.WithdrawFilesResponse, error) {
 	response, err := c.withdrawFiles.CallUnary(ctx, connect.NewRequest(req))
@@ -168,8 +189,10 @@ type LoadServiceHandler interface {
 	ListRoots(context.Context, *v1.ListRootsRequest) (*v1.ListRootsResponse, error)
 	// Records where roots are, as one step.
 	SaveRoots(context.Context, *v1.SaveRootsRequest) (*v1.SaveRootsResponse, error)
-	// Returns the records of documents, chosen by id or by the start of their ids.
+	// Returns the records of documents, chosen by id, by the start of their ids, or as those that have changed.
 	DescribeDocuments(context.Context, *v1.DescribeDocumentsRequest) (*v1.DescribeDocumentsResponse, error)
+	// Says what opens and closes some documents and folders, as far as the caller's scopes let it know.
+	DescribeAccess(context.Context, *v1.DescribeAccessRequest) (*v1.DescribeAccessResponse, error)
 	// Stops serving documents whose files are gone. This is no retraction: a later put needs no reinstate.
 	WithdrawFiles(context.Context, *v1.WithdrawFilesRequest) (*v1.WithdrawFilesResponse, error)
 	// Returns once every shard has taken in the named writes and all earlier ones.
@@ -201,6 +224,12 @@ func NewLoadServiceHandler(svc LoadServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(loadServiceMethods.ByName("DescribeDocuments")),
 		connect.WithHandlerOptions(opts...),
 	)
+	loadServiceDescribeAccessHandler := connect.NewUnaryHandlerSimple(
+		LoadServiceDescribeAccessProcedure,
+		svc.DescribeAccess,
+		connect.WithSchema(loadServiceMethods.ByName("DescribeAccess")),
+		connect.WithHandlerOptions(opts...),
+	)
 	loadServiceWithdrawFilesHandler := connect.NewUnaryHandlerSimple(
 		LoadServiceWithdrawFilesProcedure,
 		svc.WithdrawFiles,
@@ -221,6 +250,8 @@ func NewLoadServiceHandler(svc LoadServiceHandler, opts ...connect.HandlerOption
 			loadServiceSaveRootsHandler.ServeHTTP(w, r)
 		case LoadServiceDescribeDocumentsProcedure:
 			loadServiceDescribeDocumentsHandler.ServeHTTP(w, r)
+		case LoadServiceDescribeAccessProcedure:
+			loadServiceDescribeAccessHandler.ServeHTTP(w, r)
 		case LoadServiceWithdrawFilesProcedure:
 			loadServiceWithdrawFilesHandler.ServeHTTP(w, r)
 		case LoadServiceAwaitIndexProcedure:
@@ -244,6 +275,10 @@ func (UnimplementedLoadServiceHandler) SaveRoots(context.Context, *v1.SaveRootsR
 
 func (UnimplementedLoadServiceHandler) DescribeDocuments(context.Context, *v1.DescribeDocumentsRequest) (*v1.DescribeDocumentsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("picket.v1.LoadService.DescribeDocuments is not implemented"))
+}
+
+func (UnimplementedLoadServiceHandler) DescribeAccess(context.Context, *v1.DescribeAccessRequest) (*v1.DescribeAccessResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("picket.v1.LoadService.DescribeAccess is not implemented"))
 }
 
 func (UnimplementedLoadServiceHandler) WithdrawFiles(context.Context, *v1.WithdrawFilesRequest) (*v1.WithdrawFilesResponse, error) {

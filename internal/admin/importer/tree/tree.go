@@ -27,6 +27,7 @@ import (
 
 // A Catalog reads the records of a cluster's documents.
 type Catalog interface {
+	Lookups
 	// Confirm closes a root to the puts of imports that have ended.
 	Confirm(ctx context.Context, root *picketv1.Root) error
 	// Describe leaves out the ids that were never stored.
