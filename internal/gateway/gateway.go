@@ -110,6 +110,9 @@ func Run(ctx context.Context, cfg Config) error {
 	g.noteRemovals()
 	g.uncheckedLog.Interval = 10 * time.Second
 	g.auth = credential.NewAuthenticator(adminKey, credentialRecords{g})
+	g.auth.OnProviderFailure(func(cause error) {
+		g.uncheckedLog.Do(func() { g.Log.Warn("the sign-in provider's keys could not be fetched", "cause", cause) })
+	})
 	g.auth.Resource = cfg.Node.URL + credential.MCPPath
 	g.follower = mirror.NewFollower(cfg.Stores, cfg.Clock, cfg.Log)
 	g.index = fanout.New(cfg.Cluster, cfg.Dial, g.sealer)

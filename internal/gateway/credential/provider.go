@@ -3,13 +3,18 @@ package credential
 import (
 	"cmp"
 	"context"
+	"crypto"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
 	"golang.org/x/time/rate"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -18,22 +23,20 @@ import (
 
 const (
 	providerTimeout = 5 * time.Second
-	// providerLife bounds how long a signing key is trusted after the provider
-	// has withdrawn it. go-oidc keeps its keys until it meets an unknown one.
-	providerLife = 10 * time.Minute
-	// maxProviderReply bounds what go-oidc would read whole, however long.
+	// maxProviderReply bounds what would be read whole, however long.
 	maxProviderReply = 1 << 20
 )
 
-// A provider is what was learned of the issuer in some sign-in settings.
+// A provider is what was learned, at one time, of the issuer in some sign-in settings. It never changes.
 type provider struct {
-	settings  string // as stored
-	userClaim string
+	settings          string // as stored
+	issuer, userClaim string
 	// applications are client ids, and resources what access tokens may be issued for.
 	applications, resources []string
-	verifier                *oidc.IDTokenVerifier
+	keys                    oidc.StaticKeySet
+	algorithms              []string
 	login                   Login
-	expires                 time.Time
+	fetched                 time.Time
 }
 
 // Login is what a browser needs to get an ID token, by the authorization code flow. None of it is secret.
@@ -44,7 +47,7 @@ type Login struct {
 }
 
 // toProvider is how a gateway calls a provider. Anyone can cause a call with a
-// forged token, since go-oidc fetches the keys for each signature that fails.
+// forged token, since the keys are fetched for each signature that fails.
 type toProvider struct{ pace *rate.Limiter }
 
 var providerClient = &http.Client{Timeout: providerTimeout, Transport: toProvider{rate.NewLimiter(2, 10)}}
@@ -64,22 +67,63 @@ func (t toProvider) RoundTrip(req *http.Request) (*http.Response, error) {
 	return resp, err
 }
 
+// discover fetches a provider's description and keys.
 func discover(ctx context.Context, stored []byte) (*provider, error) {
 	var settings picketv1.SignIn
 	if err := settings.UnmarshalVT(stored); err != nil {
 		return nil, err
 	}
-	// Other requests may be waiting for this one's discovery.
-	found, err := oidc.NewProvider(oidc.ClientContext(context.WithoutCancel(ctx), providerClient), settings.Issuer)
+	p := &provider{
+		settings: string(stored), issuer: settings.Issuer, userClaim: settings.UserClaim, fetched: time.Now(),
+		applications: append(settings.Applications, settings.Audience), resources: settings.Resources,
+	}
+	found, err := oidc.NewProvider(oidc.ClientContext(ctx, providerClient), settings.Issuer)
 	if err != nil {
 		return nil, err
 	}
-	return &provider{
-		settings: string(stored), userClaim: settings.UserClaim, expires: time.Now().Add(providerLife),
-		applications: append(settings.Applications, settings.Audience), resources: settings.Resources,
-		login:    Login{settings.Audience, found.Endpoint().AuthURL, found.Endpoint().TokenURL},
-		verifier: found.Verifier(&oidc.Config{SkipClientIDCheck: true}), // checkPurpose reads the audience
-	}, nil
+	var described struct {
+		KeysURL    string   `json:"jwks_uri"`
+		Algorithms []string `json:"id_token_signing_alg_values_supported"`
+	}
+	if err := found.Claims(&described); err != nil {
+		return nil, err
+	}
+	p.login = Login{settings.Audience, found.Endpoint().AuthURL, found.Endpoint().TokenURL}
+	p.algorithms = slices.DeleteFunc(described.Algorithms, func(name string) bool { return name == "none" || strings.HasPrefix(name, "HS") })
+	p.keys.PublicKeys, err = fetchKeys(ctx, described.KeysURL)
+	return p, err
+}
+
+// fetchKeys stands in for go-oidc's remote key set, which never forgets a key, and whose errors say only in words
+// whether the token or the provider is at fault. It passes over keys of unknown types, as RFC 7517 asks.
+func fetchKeys(ctx context.Context, url string) (keys []crypto.PublicKey, _ error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Cache-Control", "no-cache")
+	resp, err := providerClient.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return nil, err
+	}
+	var set struct {
+		Keys []json.RawMessage `json:"keys"`
+	}
+	if resp.StatusCode != http.StatusOK || json.Unmarshal(body, &set) != nil || set.Keys == nil {
+		return nil, fmt.Errorf("its keys' address answers %s, with no key set", resp.Status)
+	}
+	for _, encoded := range set.Keys {
+		var key jose.JSONWebKey
+		if key.UnmarshalJSON(encoded) == nil && key.IsPublic() && key.Use != "enc" {
+			keys = append(keys, key.Key)
+		}
+	}
+	return keys, nil
 }
 
 func errNoProvider(cause error) error {
@@ -92,10 +136,27 @@ type purpose struct {
 	isIDToken   bool
 }
 
-// user returns whom a valid token names, and what it was issued for.
+// errUnknownKey is about a token that none of the known keys has signed. The provider may have a newer one.
+var errUnknownKey = errors.New("the OIDC token is refused: its signature is by none of the provider's keys")
+
+// A signatureCheck is a key set for one token, which remembers whether the signature was what failed.
+type signatureCheck struct {
+	keys   oidc.KeySet
+	failed bool
+}
+
+func (s *signatureCheck) VerifySignature(ctx context.Context, jwt string) ([]byte, error) {
+	payload, err := s.keys.VerifySignature(ctx, jwt)
+	s.failed = err != nil
+	return payload, err
+}
+
+// user returns whom a valid token names, and what it was issued for. Its error is errUnknownKey, or a refusal.
 func (p *provider) user(ctx context.Context, jwt, ownResource string) (user string, issued purpose, err error) {
 	var said claims
-	verified, err := p.verifier.Verify(ctx, jwt)
+	signature := &signatureCheck{keys: &p.keys}
+	config := &oidc.Config{SupportedSigningAlgs: p.algorithms, SkipClientIDCheck: true} // checkPurpose reads the audience
+	verified, err := oidc.NewVerifier(p.issuer, signature, config).Verify(ctx, jwt)
 	if err == nil {
 		err = verified.Claims(&said)
 	}
@@ -108,8 +169,8 @@ func (p *provider) user(ctx context.Context, jwt, ownResource string) (user stri
 	switch {
 	case err == nil:
 		return user, issued, nil
-	case strings.HasPrefix(err.Error(), "failed to verify signature: fetching keys"): // go-oidc keeps only the cause's text
-		return "", purpose{}, errNoProvider(err)
+	case signature.failed:
+		return "", purpose{}, errUnknownKey
 	}
 	return "", purpose{}, errInvalid(fmt.Sprintf("the OIDC token is refused: %.300s", err))
 }

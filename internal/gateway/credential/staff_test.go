@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,9 +74,27 @@ func TestStaffTokensFollowTheProvidersKeys(t *testing.T) {
 	}
 	require.NoError(t, open(first))
 
+	t.Log("the last keys outlast an outage, for a day, and no request but the first waits for the provider")
+	age := func(by time.Duration) {
+		older := *auth.staff.current.Load()
+		older.fetched = older.fetched.Add(-by)
+		auth.staff.current.Store(&older)
+		auth.staff.failed.Store(nil)
+	}
+	var calls atomic.Int32
+	rotate("unseen", func(w http.ResponseWriter) { calls.Add(1); w.WriteHeader(http.StatusBadGateway) })
+	age(keysFreshFor)
+	require.NoError(t, open(first))
+	require.EqualValues(t, 1, calls.Load())
+	auth.staff.failed.Store(new(time.Now().Add(time.Hour))) // so that no retry falls due on a slow machine
+	require.NoError(t, open(first))
+	require.EqualValues(t, 1, calls.Load())
+	age(keysUsableFor)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(open(first)))
+	age(-keysUsableFor)
+
 	t.Log("a withdrawn key is forgotten, though no token names another")
 	third := rotate("third", nil)
-	auth.staff.current.Load().expires = time.Now()
 	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(open(first)))
 	require.NoError(t, open(third))
 }
