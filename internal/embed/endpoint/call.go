@@ -22,8 +22,8 @@ import (
 const (
 	// callTimeout bounds one call, and retryFor the time in which a failed one is made again.
 	callTimeout, retryFor = time.Minute, 30 * time.Second
-	maxTries              = 6
-	firstPause            = 100 * time.Millisecond
+	// The pauses between those calls double from the first to the longest.
+	firstRetryPause, longestRetryPause = 100 * time.Millisecond, 2 * time.Second
 	// An answer may have so many bytes for each number in it, and so many besides.
 	bytesPerNumber, otherBytes = 64, 64 << 10
 )
@@ -76,7 +76,7 @@ func (c *Client) callPatiently(ctx context.Context, inputs []string, vectors [][
 		giveUp = deadline
 	}
 	pauses := backoff.NewExponentialBackOff()
-	pauses.InitialInterval, pauses.Multiplier = firstPause, 2
+	pauses.InitialInterval, pauses.Multiplier, pauses.MaxInterval = firstRetryPause, 2, longestRetryPause
 	timeLeft := max(time.Until(giveUp), 1) // zero would mean no limit
 	_, err := backoff.Retry(ctx, func() (none struct{}, err error) {
 		if err := c.awaitTurn(ctx, giveUp); err != nil {
@@ -96,7 +96,7 @@ func (c *Client) callPatiently(ctx context.Context, inputs []string, vectors [][
 			return none, failure
 		}
 		return none, backoff.Permanent(failure)
-	}, backoff.WithBackOff(pauses), backoff.WithMaxTries(maxTries), backoff.WithMaxElapsedTime(timeLeft))
+	}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(timeLeft))
 	return err
 }
 

@@ -134,6 +134,20 @@ func TestPassingFailuresAreTriedAgain(t *testing.T) {
 	require.GreaterOrEqual(t, time.Duration(nextAt.Load()-limitedAt.Load()), time.Second)
 }
 
+func TestACallIsRepeatedHoweverOftenItFails(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var calls atomic.Int32
+	f.SetFault(func(w http.ResponseWriter, _ *http.Request, _ embedtest.Request) bool {
+		if calls.Add(1) > 7 {
+			return false
+		}
+		embedtest.Refuse(w, http.StatusServiceUnavailable, "", "restarting")
+		return true
+	})
+	f.requireVectors(0.999, "flood")
+}
+
 func TestALongPauseIsKeptByEveryCaller(t *testing.T) {
 	t.Parallel()
 	for name, value := range map[string]string{
