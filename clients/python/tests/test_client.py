@@ -5,6 +5,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, date, datetime
 from pathlib import Path
 
@@ -51,6 +52,18 @@ def test_concurrent_calls_and_repeats(cluster: Cluster) -> None:
             return await asyncio.gather(*(client.put([document], request_id="only-once") for _ in range(20)))
 
     assert {tuple(written.versions) for written in asyncio.run(put_twenty_times())} == {(1,)}
+
+
+@pytest.mark.filterwarnings("error")
+def test_an_async_client_outlives_its_loops(cluster: Cluster) -> None:
+    client = picket.AsyncClient(cluster.urls, cluster.key)
+    for _ in range(6):
+        asyncio.run(client.search("flood", user="ana"))
+    with ThreadPoolExecutor(3) as threads:
+        list(threads.map(lambda _: asyncio.run(client.search("flood", user="ana")), range(9)))
+    asyncio.run(client.close())
+    with pytest.raises(picket.PicketError, match="closed"):
+        asyncio.run(client.search("flood", user="ana"))
 
 
 @pytest.mark.filterwarnings("ignore:.*fork")

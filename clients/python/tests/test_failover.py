@@ -135,7 +135,8 @@ def test_a_further_attempt_takes_no_idle_connection(monkeypatch: pytest.MonkeyPa
 
     async def revoke(url: str) -> None:
         async with asyncio.timeout(60), picket.AsyncClient(url, "key", patience=2) as client:
-            await asyncio.gather(*(client._balancer.http.get(url) for _ in range(3)))
+            balancer = await client._balancers.current()
+            await asyncio.gather(*(balancer.http.get(url) for _ in range(3)))
             await client.retract([{"document_id": "a"}])
 
     with serving(Gateway) as url:
@@ -153,11 +154,12 @@ def test_a_put_that_may_be_embedding_is_not_copied() -> None:
     async def check(url: str) -> None:
         def is_copied(method: str) -> bool:
             path = f"/picket.v1.DocumentService/{method}"
-            return failover.Call(client._balancer, client._writes, path, b"")._overdue() <= 4 * 60
+            return failover.Call(balancer, client._writes, path, b"")._overdue() <= 4 * 60
 
         async with picket.AsyncClient(url, "key") as client:
+            balancer = await client._balancers.current()
             assert is_copied("PutDocuments")
-            await client._balancer.gateways[0]._probe()
+            await balancer.gateways[0]._probe()
             assert not is_copied("PutDocuments")
             assert is_copied("RetractDocuments")
 

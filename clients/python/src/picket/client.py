@@ -14,7 +14,7 @@ from itertools import islice
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 
 from picket.errors import PicketError
-from picket.failover import Balancer, Call, Policy
+from picket.failover import Balancers, Call, Policy
 from picket.messages import (
     Change,
     Citation,
@@ -44,7 +44,7 @@ class Options(TypedDict, total=False):
 
 
 class AsyncClient:
-    """Calls a cluster. One is enough for an event loop.
+    """Calls a cluster. One is enough, also for several event loops.
 
     A write gets a request id, so that a repeat is applied once, and a basis, so that a copy which
     arrives after the call has ended undoes no later restriction. A user is an id without "user:".
@@ -57,7 +57,9 @@ class AsyncClient:
             raise ValueError(f"the gateways' URLs must look like https://host:port, not {urls!r}")
         if not key.strip():
             raise ValueError("the key is empty, and every call needs a credential")
-        self._balancer = Balancer(urls, key.strip(), options.get("ca_file"))
+        if not key.strip().isprintable():
+            raise ValueError("the key has a line break or another control character inside it")
+        self._balancers, self._closed = Balancers(urls, key.strip(), options.get("ca_file")), False
         patience = options.get("patience", 0.1)
         self._reads = Policy(options.get("retry_for", 2), patience, is_write=False)
         self._writes = Policy(options.get("retry_for", 30), patience + 1, is_write=True)
@@ -122,12 +124,16 @@ class AsyncClient:
         return Written.from_json(await self._call(procedure, request, self._writes))
 
     async def _call(self, procedure: str, request: Json, policy: Policy) -> Json:
+        if self._closed:
+            raise PicketError("canceled", "the client is closed")
         body = json.dumps(request, default=to_json, allow_nan=False).encode()
-        answer: Json = (await Call(self._balancer, policy, f"/picket.v1.{procedure}", body).run()).json()
+        balancer = await self._balancers.current()
+        answer: Json = (await Call(balancer, policy, f"/picket.v1.{procedure}", body).run()).json()
         return answer
 
     async def close(self) -> None:
-        await self._balancer.close()
+        self._closed = True
+        await self._balancers.close()
 
     async def __aenter__(self) -> Self:
         return self

@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 import ssl
-from collections.abc import Sequence
+from collections.abc import AsyncGenerator, Sequence
 from dataclasses import dataclass, field
 from time import monotonic
 
@@ -70,9 +71,9 @@ class Policy:
 
 
 class Balancer:
-    def __init__(self, urls: Sequence[str], key: str, ca_file: str | None) -> None:
-        trusted = ssl.create_default_context(cafile=ca_file)
+    """The connections of one event loop, and what they have shown of the gateways."""
 
+    def __init__(self, urls: Sequence[str], key: str, trusted: ssl.SSLContext) -> None:
         def pool(idle: int) -> httpx.AsyncClient:
             return httpx.AsyncClient(
                 headers={"Content-Type": "application/json", "Picket-Snapshot-Once": "1"},
@@ -96,6 +97,38 @@ class Balancer:
         await asyncio.gather(*probes, return_exceptions=True)
         await self.http.aclose()
         await self.fresh.aclose()
+
+
+class Balancers:
+    """Has a Balancer for each event loop, since a connection works only on the loop that made it."""
+
+    def __init__(self, urls: Sequence[str], key: str, ca_file: str | None) -> None:
+        self._make = functools.partial(Balancer, urls, key, ssl.create_default_context(cafile=ca_file))
+        self._open: dict[asyncio.AbstractEventLoop, tuple[Balancer, AsyncGenerator[None, None]]] = {}
+
+    async def current(self) -> Balancer:
+        loop = asyncio.get_running_loop()
+        if loop not in self._open:
+            for ended in [other for other in list(self._open) if other.is_closed()]:
+                self._open.pop(ended, None)
+            balancer = self._make()
+            lifetime = _close_with_loop(balancer)
+            self._open[loop] = balancer, lifetime
+            await anext(lifetime)
+        return self._open[loop][0]
+
+    async def close(self) -> None:
+        """Closes this loop's connections. Those of another end with it."""
+        if opened := self._open.pop(asyncio.get_running_loop(), None):
+            await opened[1].aclose()
+
+
+async def _close_with_loop(balancer: Balancer) -> AsyncGenerator[None, None]:
+    """asyncio.run closes unfinished generators as it ends, which is the only notice that it gives."""
+    try:
+        yield
+    finally:
+        await balancer.close()
 
 
 @dataclass
