@@ -5,8 +5,11 @@
 package apijson
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -23,8 +26,11 @@ type object map[string]jsontext.Value
 func Unmarshal(data []byte, m proto.Message) error {
 	err := protojson.Unmarshal(data, m)
 	var members object
-	if err == nil && !hasBareNumbers(m) || json.Unmarshal(data, &members) != nil {
-		return err
+	if err == nil && !hasBareNumbers(m) {
+		return nil
+	}
+	if malformed := json.Unmarshal(data, &members); malformed != nil {
+		return explainBadText(data, malformed, err)
 	}
 	var own error
 	switch m.(type) {
@@ -44,6 +50,25 @@ func Unmarshal(data []byte, m proto.Message) error {
 		return own
 	}
 	return protojson.Unmarshal(encode(members), m)
+}
+
+// explainBadText names the string that isn't Unicode, if that is why JSON is malformed. Otherwise it returns protojson's
+// error, which for such a string has only a column, and quotes the innocent text after it.
+func explainBadText(data []byte, malformed, otherwise error) error {
+	syntax, ok := errors.AsType[*jsontext.SyntacticError](malformed)
+	if !ok || otherwise == nil || !jsontext.Value(data).IsValid(jsontext.AllowInvalidUTF8(true)) {
+		return otherwise
+	}
+	var path strings.Builder
+	for step := range syntax.JSONPointer.Tokens() {
+		if _, err := strconv.Atoi(step); err == nil {
+			fmt.Fprintf(&path, "[%s]", step)
+		} else {
+			fmt.Fprintf(&path, ".%.40s", step)
+		}
+	}
+	return fmt.Errorf("%s is not Unicode: it has bytes that aren't UTF-8, or half of a UTF-16 surrogate pair, as when text is cut inside an emoji",
+		cmp.Or(strings.TrimPrefix(path.String(), "."), "a field's name"))
 }
 
 func encode(v any) jsontext.Value {

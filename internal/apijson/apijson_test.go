@@ -61,3 +61,11 @@ func TestPartsCountsWhatIsCostlyToDecode(t *testing.T) {
 	require.Greater(t, parts(put, `{"documents": [`, `]}`), 1000)
 	require.Greater(t, parts(&picketv1.SearchRequest{}, `{"where": {"a": {"one_of": [`, `]}}}`), 1000)
 }
+
+func TestTextThatIsNoUnicodeIsNamed(t *testing.T) {
+	for _, text := range []string{`thanks \ud83d`, `\ud83d and more`, `\udc4d`, "caf\xe9"} {
+		body := `{"documents": [{"id": "a"}, {"id": "b", "chunks": [{"text": "` + text + `"}]}]}`
+		require.ErrorContains(t, Unmarshal([]byte(body), &picketv1.PutDocumentsRequest{}), "documents[1].chunks[0].text is not Unicode")
+	}
+	require.NotContains(t, Unmarshal([]byte(`{"documents": [`), &picketv1.PutDocumentsRequest{}).Error(), "Unicode")
+}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 	"google.golang.org/protobuf/types/known/structpb"
@@ -65,10 +66,25 @@ type passage struct {
 	citation
 	Title         string              `json:"title,omitempty"`
 	Text          string              `json:"text"`
+	Omitted       bool                `json:"omitted,omitempty" jsonschema:"the answer had no room for this passage: read it with get, from this chunk"`
 	Metadata      map[string]string   `json:"metadata,omitempty"`
 	MetadataLists map[string][]string `json:"metadata_lists,omitempty"`
 	ChunkMetadata map[string]string   `json:"chunk_metadata,omitempty" jsonschema:"such as the passage's page"`
 	Snapshot      string              `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
+}
+
+// size counts the bytes that came from the document.
+func (p passage) size() int {
+	size := len(p.Title) + len(p.Text)
+	for _, pairs := range []map[string]string{p.Metadata, p.ChunkMetadata} {
+		for key, value := range pairs {
+			size += len(key) + len(value)
+		}
+	}
+	for key, list := range p.MetadataLists {
+		size += len(key) + len(strings.Join(list, ","))
+	}
+	return size
 }
 
 func listsOf(stored map[string]*structpb.ListValue) map[string][]string {
@@ -121,12 +137,16 @@ func (t tools) search(ctx context.Context, in searchInput) (out searchOutput, er
 	found, err := t.api.Search(ctx, req)
 	out = searchOutput{Results: []passage{}, Partial: found.GetPartial(), NextPageToken: found.GetNextPageToken()}
 	out.Snapshot = found.GetSnapshot()
+	// Passages past the cap are only cited. Cutting one could drop its exception, and leaving it out would make pages skip it.
+	size := 0
 	for _, r := range found.GetResults() {
-		out.Results = append(out.Results, passage{
-			citation: citation{r.DocumentId, r.Version, r.Chunk},
-			Title:    r.Title, Text: r.Text, Metadata: r.Metadata, MetadataLists: listsOf(r.MetadataLists),
-			ChunkMetadata: r.ChunkMetadata, Snapshot: r.Snapshot,
-		})
+		p := passage{citation: citation{r.DocumentId, r.Version, r.Chunk}, Snapshot: r.Snapshot, Omitted: size >= mostTextBytes}
+		if !p.Omitted {
+			p.Title, p.Text, p.ChunkMetadata = r.Title, r.Text, r.ChunkMetadata
+			p.Metadata, p.MetadataLists = r.Metadata, listsOf(r.MetadataLists)
+		}
+		size += p.size()
+		out.Results = append(out.Results, p)
 	}
 	return out, err
 }
@@ -160,10 +180,9 @@ func (t tools) get(ctx context.Context, in getInput) (getOutput, error) {
 			out.NextChunk = position
 			break
 		}
-		size += len(chunk.Text)
-		out.Passages = append(out.Passages, passage{
-			citation: citation{in.DocumentID, found.Version, position}, Text: chunk.Text, ChunkMetadata: chunk.Metadata,
-		})
+		p := passage{citation: citation{in.DocumentID, found.Version, position}, Text: chunk.Text, ChunkMetadata: chunk.Metadata}
+		size += p.size()
+		out.Passages = append(out.Passages, p)
 	}
 	return out, err
 }

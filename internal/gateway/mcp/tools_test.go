@@ -3,6 +3,8 @@ package mcp
 import (
 	"context"
 	"encoding/json"
+	"slices"
+	"strings"
 	"testing"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
@@ -14,12 +16,13 @@ import (
 
 type searchLog struct {
 	picketv1connect.SearchServiceClient
-	asked []*picketv1.SearchRequest
+	asked   []*picketv1.SearchRequest
+	results []*picketv1.Result
 }
 
 func (l *searchLog) Search(_ context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
 	l.asked = append(l.asked, req)
-	return &picketv1.SearchResponse{}, nil
+	return &picketv1.SearchResponse{Results: l.results}, nil
 }
 
 func TestSearchRefusesANumberThatWouldBeRounded(t *testing.T) {
@@ -43,4 +46,20 @@ func TestSearchRefusesANumberThatWouldBeRounded(t *testing.T) {
 	require.False(t, search("1200.5").IsError)
 	require.Len(t, api.asked, 1)
 	require.InDelta(t, 1200.5, api.asked[0].Where["claim"].GetEq().GetNumberValue(), 0)
+}
+
+func TestSearchOnlyCitesThePassagesThatItHasNoRoomFor(t *testing.T) {
+	long := strings.Repeat("x", mostTextBytes/8)
+	for _, result := range []*picketv1.Result{
+		{DocumentId: "d", Text: long}, {DocumentId: "d", Text: "short", Metadata: map[string]string{"summary": long}},
+	} {
+		api := &searchLog{results: slices.Repeat([]*picketv1.Result{result}, mostResults)}
+		out, err := tools{api: api}.search(t.Context(), searchInput{Query: "x", arguments: json.RawMessage("{}")})
+		require.NoError(t, err)
+		require.Len(t, out.Results, mostResults)
+		require.Equal(t, result.Text, out.Results[7].Text)
+		for _, p := range out.Results[8:] {
+			require.Equal(t, passage{citation: citation{DocumentID: "d"}, Omitted: true}, p)
+		}
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"connectrpc.com/connect"
@@ -35,6 +37,7 @@ func Handler(store Store, gatewayURL string) http.Handler {
 		e := endpoint{d, k, base}
 		mux.Handle("GET "+k.endpoint, answer(http.StatusOK, e.list))
 		mux.Handle("POST "+k.endpoint, answer(http.StatusCreated, e.post))
+		mux.Handle("POST "+k.endpoint+"/.search", answer(http.StatusOK, e.search))
 		mux.Handle("GET "+k.endpoint+"/{id}", answer(http.StatusOK, e.get))
 		mux.Handle("PUT "+k.endpoint+"/{id}", answer(http.StatusOK, e.put))
 		mux.Handle("PATCH "+k.endpoint+"/{id}", answer(http.StatusOK, e.patch))
@@ -50,6 +53,11 @@ func Handler(store Store, gatewayURL string) http.Handler {
 	discovery, _ := library.NewServer(&library.ServerArgs{ServiceProviderConfig: config, ResourceTypes: types})
 	for _, path := range []string{"/ServiceProviderConfig", "/Schemas", "/Schemas/{id}", "/ResourceTypes", "/ResourceTypes/{id}"} {
 		mux.Handle("GET "+path, discovery)
+	}
+	for _, path := range []string{"/.search", "/Bulk", "/Me"} {
+		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			Refuse(w, r, scimerrors.ScimError{Status: http.StatusNotImplemented, Detail: path + " is not supported; use /Users and /Groups"})
+		})
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		Refuse(w, r, scimerrors.ScimError{Status: http.StatusNotFound, Detail: "no such endpoint, or not with this method"})
@@ -70,6 +78,36 @@ func (e endpoint) viewFor(r *http.Request) view {
 func (e endpoint) list(r *http.Request) (object, error) { return e.viewFor(r).list() }
 func (e endpoint) get(r *http.Request) (object, error)  { return e.viewFor(r).get(r.PathValue("id")) }
 
+// search is list with its parameters in the body (RFC 7644, 3.4.3).
+func (e endpoint) search(r *http.Request) (object, error) {
+	body, err := e.bodyOf(r)
+	if err != nil {
+		return nil, err
+	}
+	query := r.URL.Query()
+	for _, name := range []string{"filter", "attributes", "excludedAttributes", "startIndex", "count"} {
+		if value := body.get(name); value != nil && asParameter(value) != "" {
+			query.Set(name, asParameter(value))
+		}
+	}
+	return e.view(r.Context(), e.kind, e.base, query).list()
+}
+
+// asParameter spells a value of JSON as a URL's query would have it.
+func asParameter(value any) string {
+	switch value := value.(type) {
+	case float64:
+		return strconv.FormatFloat(value, 'f', -1, 64)
+	case []any:
+		parts := make([]string, len(value))
+		for i, item := range value {
+			parts[i] = asParameter(item)
+		}
+		return strings.Join(parts, ",")
+	}
+	return fmt.Sprint(value)
+}
+
 func (e endpoint) post(r *http.Request) (object, error) {
 	body, err := e.bodyOf(r)
 	if err != nil {
@@ -89,9 +127,9 @@ func (e endpoint) put(r *http.Request) (object, error) {
 	return e.get(r)
 }
 
-// patch doesn't send a group back, which Entra asks.
+// patch doesn't send a group back, which Entra asks, unless the request names attributes (RFC 7644, 3.5.2).
 func (e endpoint) patch(r *http.Request) (object, error) {
-	if err := e.change(r, e.kind.operations); err != nil || e.kind.isGroup() {
+	if err := e.change(r, e.kind.operations); err != nil || e.kind.isGroup() && !r.URL.Query().Has("attributes") {
 		return nil, err
 	}
 	return e.get(r)

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"net/http"
 	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	scimerrors "github.com/elimity-com/scim/errors"
 	"github.com/scim2/filter-parser/v2"
 
 	"larkmoor.example/picket/internal/refusal"
@@ -69,7 +71,9 @@ func (p *patch) apply(op, path string, value any) error {
 	}
 	parsed, err := parsePath(path)
 	if err != nil || name == "" {
-		return refusal.Invalid("the path %.200q is malformed", path)
+		return scimerrors.ScimError{
+			Status: http.StatusBadRequest, ScimType: scimerrors.ScimTypeInvalidPath, Detail: fmt.Sprintf("the path %.200q is malformed", path),
+		}
 	}
 	if op == "remove" && name != "members" {
 		value = nil
@@ -100,7 +104,9 @@ func (k kind) isMisspelt(path string) bool {
 
 func (p *patch) applyEach(op string, value any) error {
 	values, ok := value.(map[string]any)
-	if !ok || op == "remove" {
+	if op == "remove" {
+		return scimerrors.ScimError{Status: http.StatusBadRequest, ScimType: scimerrors.ScimTypeNoTarget, Detail: "a remove needs a path"}
+	} else if !ok {
 		return refusal.Invalid("an operation without a path must add or replace an object")
 	}
 	var first error

@@ -67,6 +67,21 @@ func TestDetailsOfTheStandard(t *testing.T) {
 	require.NotContains(t, g.call(http.StatusOK, "GET", zoe+"?excludedAttributes=userName", ""), "userName")
 	require.Len(t, g.call(http.StatusOK, "GET", "/Users?filter="+url.QueryEscape(`userName eq "zo\u00eb"`), "")["Resources"], 1)
 
+	staff := "/Groups/" + g.group("staff", g.user("member"))
+	patched := g.patch(http.StatusOK, staff+"?attributes=displayName", "replace", "displayName", "crew")
+	require.Equal(t, "crew", patched["displayName"])
+	require.NotContains(t, patched, "members")
+	require.Equal(t, "noTarget", g.patch(http.StatusBadRequest, zoe, "remove", "", nil)["scimType"])
+	require.Equal(t, "invalidPath", g.patch(http.StatusBadRequest, zoe, "remove", "emails[", nil)["scimType"])
+
+	g.user("abe")
+	found := g.call(http.StatusOK, "POST", "/Users/.search", `{"filter": "userName eq \"abe\"", "attributes": ["userName"], "count": 5}`)
+	require.Len(t, found["Resources"], 1)
+	require.NotContains(t, items(found["Resources"])[0], "active")
+	require.Len(t, g.call(http.StatusOK, "POST", "/Users/.search", `{"startIndex": 3}`)["Resources"], 1)
+	g.call(http.StatusBadRequest, "POST", "/Users/.search", `{"filter": {"userName": "abe"}}`)
+	g.call(http.StatusNotImplemented, "POST", "/.search", `{}`)
+
 	resp := httptest.NewRecorder()
 	Refuse(resp, nil, connect.NewError(connect.CodeUnauthenticated, nil))
 	require.Equal(t, "Bearer", resp.Header().Get("WWW-Authenticate"))
