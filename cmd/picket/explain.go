@@ -18,13 +18,13 @@ func explainCommand() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:     "explain --dir DIR --user USER --doc DOC",
-		Short:   "Show why a user may or may not see a document",
-		Example: "  picket explain --dir DIR --user ana --doc claim-17",
+		Short:   "Show why a user may or may not see a document, or how imports follow a file",
+		Example: "  picket explain --dir DIR --user ana --doc claim-17\n  picket explain --traces handbook/leave.md",
 		Args:    cobra.NoArgs,
 	}
 	target := addClientFlags(cmd)
-	cmd.Flags().StringVar(&req.User, "user", "", "the user's id, without \"user:\" (required)")
-	cmd.Flags().StringVar(&req.DocumentId, "doc", "", "the document's id, without \"doc:\" (required)")
+	cmd.Flags().StringVar(&req.User, "user", "", "the user's id, without \"user:\"")
+	cmd.Flags().StringVar(&req.DocumentId, "doc", "", "the document's id, without \"doc:\"")
 	cmd.Flags().Func("at", "`WHEN`: the snapshot token of an earlier response, or "+timeForms+" (default now)", func(text string) error {
 		var when time.Time
 		if strings.HasPrefix(text, "pk") {
@@ -35,9 +35,12 @@ func explainCommand() *cobra.Command {
 		req.Time = timestampOf(when)
 		return err
 	})
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print the API's response as JSON")
-	requireFlags(cmd, "user", "doc")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	file := tracesFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.Flags().Changed("traces") {
+			return explainTraces(cmd, *file, asJSON)
+		}
 		c, err := target.dial()
 		if err != nil {
 			return err

@@ -48,6 +48,7 @@ Only what differs is written, so the same command also finishes an interrupted i
 		options.Zone, err = source.ParseZone(name)
 		return err
 	})
+	cacheDir := cacheFlag(cmd, target)
 	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if cmd.Flags().Changed("max-removals") {
@@ -61,7 +62,7 @@ Only what differs is written, so the same command also finishes an interrupted i
 			return err
 		}
 		progress, erase := importer.Bar(cmd.ErrOrStderr())
-		options.Progress = progress
+		options.Progress, options.CacheDir = progress, cacheDir()
 		report, err := importer.Import(cmd.Context(), importer.Over(c), paths, options)
 		erase()
 		if report == nil {

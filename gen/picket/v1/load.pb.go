@@ -724,8 +724,10 @@ type ObjectAccess struct {
 	RevokedViewers []string `protobuf:"bytes,8,rep,name=revoked_viewers,json=revokedViewers,proto3" json:"revoked_viewers,omitempty"`
 	// Its parent is revoked or withheld.
 	CutOff bool `protobuf:"varint,9,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
-	// A person has chosen its parent.
-	PlacedByHand  bool `protobuf:"varint,10,opt,name=placed_by_hand,json=placedByHand,proto3" json:"placed_by_hand,omitempty"`
+	// Its parent doesn't just mirror the place of a file: a person, a source or a question has had a say.
+	ParentChosen bool `protobuf:"varint,10,opt,name=parent_chosen,json=parentChosen,proto3" json:"parent_chosen,omitempty"`
+	// One of its walls, or its level, has come with an open question.
+	Provisional   bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,9 +825,16 @@ func (x *ObjectAccess) GetCutOff() bool {
 	return false
 }
 
-func (x *ObjectAccess) GetPlacedByHand() bool {
+func (x *ObjectAccess) GetParentChosen() bool {
 	if x != nil {
-		return x.PlacedByHand
+		return x.ParentChosen
+	}
+	return false
+}
+
+func (x *ObjectAccess) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
 	}
 	return false
 }
@@ -1209,7 +1218,7 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x16DescribeAccessResponse\x121\n" +
 	"\aobjects\x18\x01 \x03(\v2\x17.picket.v1.ObjectAccessR\aobjects\x12-\n" +
 	"\x12permissions_hidden\x18\x02 \x01(\bR\x11permissionsHidden\x12!\n" +
-	"\fholds_hidden\x18\x03 \x01(\bR\vholdsHidden\"\xb5\x02\n" +
+	"\fholds_hidden\x18\x03 \x01(\bR\vholdsHidden\"\xd6\x02\n" +
 	"\fObjectAccess\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12*\n" +
@@ -1219,9 +1228,10 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x05level\x18\x06 \x01(\rR\x05level\x12\x17\n" +
 	"\aon_hold\x18\a \x01(\bR\x06onHold\x12'\n" +
 	"\x0frevoked_viewers\x18\b \x03(\tR\x0erevokedViewers\x12\x17\n" +
-	"\acut_off\x18\t \x01(\bR\x06cutOff\x12$\n" +
-	"\x0eplaced_by_hand\x18\n" +
-	" \x01(\bR\fplacedByHand\"\xc1\x02\n" +
+	"\acut_off\x18\t \x01(\bR\x06cutOff\x12#\n" +
+	"\rparent_chosen\x18\n" +
+	" \x01(\bR\fparentChosen\x12 \n" +
+	"\vprovisional\x18\v \x01(\bR\vprovisional\"\xc1\x02\n" +
 	"\x14WithdrawFilesRequest\x12:\n" +
 	"\x05files\x18\x01 \x03(\v2$.picket.v1.WithdrawFilesRequest.FileR\x05files\x12\x1d\n" +
 	"\n" +

@@ -761,9 +761,19 @@ func (m *ObjectAccess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PlacedByHand {
+	if m.Provisional {
 		i--
-		if m.PlacedByHand {
+		if m.Provisional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ParentChosen {
+		i--
+		if m.ParentChosen {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1413,7 +1423,10 @@ func (m *ObjectAccess) SizeVT() (n int) {
 	if m.CutOff {
 		n += 2
 	}
-	if m.PlacedByHand {
+	if m.ParentChosen {
+		n += 2
+	}
+	if m.Provisional {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3464,7 +3477,7 @@ func (m *ObjectAccess) UnmarshalVT(dAtA []byte) error {
 			m.CutOff = bool(v != 0)
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PlacedByHand", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ParentChosen", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3481,7 +3494,27 @@ func (m *ObjectAccess) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.PlacedByHand = bool(v != 0)
+			m.ParentChosen = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Provisional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -87,8 +87,10 @@ func (c chains) accessOf(name string) tree.Access {
 			a.Viewers = append(a.Viewers, object.GetViewers()...)
 		}
 		a.Unplaced = a.Unplaced || object.GetParent() == "" && name != "" && !object.GetCutOff()
-		a.Revoked = a.Revoked || object.GetCutOff() || len(object.GetRevokedViewers()) > 0
-		a.ByHand = a.ByHand || object.GetPlacedByHand()
+		if object.GetCutOff() || object.GetParentChosen() || len(object.GetRevokedViewers()) > 0 {
+			a.Pinned = append(a.Pinned, object.GetObject())
+		}
+		a.Provisional = a.Provisional || object.GetProvisional()
 		grants = grants && !object.GetWallsOnlyParent() && !object.GetCutOff()
 	}
 	slices.Sort(a.Walls)

@@ -14,6 +14,9 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
+// provisionalSource is the source of the restrictions that open questions have added.
+const provisionalSource = "review"
+
 // DescribeAccess tells of permissions only a caller that may list them. It tells of holds only one that may place or
 // list them, and never a hold's name. It leaves the hidden store unread, so that not even its time tells anything.
 func (s Service) DescribeAccess(ctx context.Context, req *picketv1.DescribeAccessRequest) (*picketv1.DescribeAccessResponse, error) {
@@ -82,7 +85,11 @@ func addFact(objects map[string]*picketv1.ObjectAccess, op *wire.Op) error {
 	if err != nil {
 		return err
 	}
-	switch object := objects[fact.Name()]; fact.Relation {
+	object := objects[fact.Name()]
+	if fact.Restricts() && slices.Contains(strings.Split(fact.Sources(), ","), provisionalSource) {
+		object.Provisional = true
+	}
+	switch fact.Relation {
 	case keys.Viewer:
 		object.Viewers = append(object.Viewers, string(fact.Target))
 	case keys.Blocked:
@@ -91,7 +98,7 @@ func addFact(objects map[string]*picketv1.ObjectAccess, op *wire.Op) error {
 		object.Level = uint32(fact.Level())
 	case keys.Parent:
 		object.Parent, object.WallsOnlyParent = "folder:"+string(fact.Target), fact.WallsOnly
-		object.PlacedByHand = slices.Contains(strings.Split(fact.Sources(), ","), keys.ByHand)
+		object.ParentChosen = fact.Sources() != keys.FolderSource
 	case keys.MemberOf, keys.Suspended: // only principals have these
 	}
 	return nil

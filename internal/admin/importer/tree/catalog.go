@@ -32,9 +32,10 @@ type Access struct {
 	Held bool
 	// Unplaced says that some of the chain is only what its path would give, so that it may not have those viewers yet.
 	Unplaced bool
-	// Revoked says that something in the chain has a standing revocation of a viewer or of its parent, and ByHand that a
-	// person has chosen something's parent.
-	Revoked, ByHand bool
+	// Pinned has the objects in the chain with a standing revocation, or with a parent that doesn't just mirror their place.
+	Pinned []string
+	// Provisional says that some wall or level in the chain has come with an open question.
+	Provisional bool
 	// Hidden says that the key may not read permissions. Only Held is then known.
 	Hidden bool
 }
