@@ -68,6 +68,7 @@ type Client struct {
 	permissions picketv1connect.PermissionServiceClient
 	documents   picketv1connect.DocumentServiceClient
 	tokens      picketv1connect.TokenServiceClient
+	review      picketv1connect.ReviewServiceClient
 }
 
 // New returns a Client. It connects on first use.
@@ -87,6 +88,7 @@ func New(config Config) (*Client, error) {
 	c.permissions = Service(c, picketv1connect.NewPermissionServiceClient)
 	c.documents = Service(c, picketv1connect.NewDocumentServiceClient)
 	c.tokens = Service(c, picketv1connect.NewTokenServiceClient)
+	c.review = Service(c, picketv1connect.NewReviewServiceClient)
 	return c, nil
 }
 

@@ -122,6 +122,11 @@ func (s *Service) describe(req, resp any) (entry *wire.TrailEntry, err error) {
 	case *picketv1.ReadKeptResponse:
 		shown := []*wire.TrailEntry_Shown{shownDocument(resp.Document, resp.Version)}
 		entry, snapshot = &wire.TrailEntry{Call: wire.TrailEntry_CALL_READ_KEPT, Shown: shown}, resp.Token
+	case *picketv1.QuoteTracesResponse:
+		entry, snapshot = &wire.TrailEntry{Call: wire.TrailEntry_CALL_FETCH_DOCUMENTS}, resp.Token
+		if resp.Document != nil {
+			entry.Shown = append(entry.Shown, shownDocument(resp.Document, resp.Version))
+		}
 	case *picketv1.FetchDocumentsResponse:
 		entry, snapshot = &wire.TrailEntry{Call: wire.TrailEntry_CALL_FETCH_DOCUMENTS}, resp.Token
 		for _, stored := range resp.Documents {

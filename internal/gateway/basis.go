@@ -241,7 +241,7 @@ func (w *write) renewBasis(ctx context.Context, stale error) error {
 
 // takesTurns reports whether the write replaces whole records, so that whatever competes with it counts as a restriction.
 func (w *write) takesTurns() bool {
-	return w.arrival.onlyRecords || w.versions != nil && w.versions.Expire == nil && w.versions.Retention == nil
+	return w.arrival.onlyRecords || w.versions != nil && w.versions.Expire == nil && w.versions.Retention == nil && w.versions.Answer == nil
 }
 
 // baseOnLanding gives a bare write the newest basis that it can have.

@@ -26,6 +26,7 @@ import (
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/export"
 	"larkmoor.example/picket/internal/gateway/mcp"
+	"larkmoor.example/picket/internal/gateway/questions"
 	"larkmoor.example/picket/internal/gateway/scim"
 	"larkmoor.example/picket/internal/release"
 )
@@ -106,6 +107,7 @@ func (g *gateway) routes() http.Handler {
 	exports := export.New(g.Stores, g.tokens, g.fetchContent, g.serving)
 	exports.CheckValues = g.checkValues
 	api(picketv1connect.NewExportServiceHandler(exports, options))
+	api(picketv1connect.NewReviewServiceHandler(questions.Service{Backend: questionsBackend{exports, g}}, options))
 	api(picketv1connect.NewLoadServiceHandler(g.loading(), options))
 	credentials := &credential.Service{
 		Permissions: g.Stores[token.Permissions], Write: g.writeCredential, Secrets: g.secretsInUse,

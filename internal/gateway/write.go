@@ -110,6 +110,12 @@ func fingerprint(req writeRequest) ([]byte, error) {
 
 // commit returns the write's token, once a majority has applied it.
 func (w *write) commit(ctx context.Context, body, result transport.Message) (_ string, err error) {
+	switch cmd := body.(type) {
+	case *wire.VersionCommand:
+		cmd.Time = time.Now().UnixMicro()
+	case *wire.PermissionCommand:
+		cmd.Time = time.Now().UnixMicro()
+	}
 	if w.command.Body, err = body.MarshalVT(); err != nil {
 		return "", err
 	}

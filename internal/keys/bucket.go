@@ -17,17 +17,19 @@ type Bucket uint16
 
 // The buckets that hold no documents.
 const (
-	Folders    Bucket = Partitions + iota // rules of folders
-	Principals                            // memberships, clearances and suspensions
-	Control                               // credentials, the hold, the placement and the epoch
-	Seen                                  // every name that a permission has mentioned
-	Pinned                                // a wire.PermissionPin under the key of a fact, whether or not that exists
-	Derived                               // indexes of the facts, for the permission store's own use
-	Roots                                 // in the version store, a picket.v1.Root under its name
-	Directory                             // in the permission store, SCIM's users and groups
-	Retention                             // in the version store, legal holds, kept versions, purges and backups
-	Marks                                 // in the version store, the fingerprints of retracted text
-	Sources                               // in the version store, the history of each source's document files
+	Folders     Bucket = Partitions + iota // rules of folders
+	Principals                             // memberships, clearances and suspensions
+	Control                                // credentials, the hold, the placement and the epoch
+	Seen                                   // every name that a permission has mentioned
+	Pinned                                 // a wire.PermissionPin under the key of a fact, whether or not that exists
+	Derived                                // indexes of the facts, for the permission store's own use
+	Roots                                  // in the version store, a picket.v1.Root under its name
+	Directory                              // in the permission store, SCIM's users and groups
+	Retention                              // in the version store, legal holds, kept versions, purges and backups
+	Marks                                  // in the version store, the fingerprints of retracted text
+	Sources                                // in the version store, the history of each source's document files
+	Questions                              // what has been asked and answered about pairs of documents, and what is stock
+	Provisional                            // the restrictions that an answer may end
 	bucketCount
 )
 

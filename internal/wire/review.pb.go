@@ -32,6 +32,8 @@ const (
 	Hop_KIND_SURE           Hop_Kind = 1
 	Hop_KIND_REVOKED_FOLDER Hop_Kind = 2
 	Hop_KIND_OLD_ID         Hop_Kind = 3
+	// It stands for a guess in a pin, and is never stored.
+	Hop_KIND_EARLIER_GUESS Hop_Kind = 4
 )
 
 // Enum value maps for Hop_Kind.
@@ -41,12 +43,14 @@ var (
 		1: "KIND_SURE",
 		2: "KIND_REVOKED_FOLDER",
 		3: "KIND_OLD_ID",
+		4: "KIND_EARLIER_GUESS",
 	}
 	Hop_Kind_value = map[string]int32{
 		"KIND_ASKED":          0,
 		"KIND_SURE":           1,
 		"KIND_REVOKED_FOLDER": 2,
 		"KIND_OLD_ID":         3,
+		"KIND_EARLIER_GUESS":  4,
 	}
 )
 
@@ -152,7 +156,7 @@ func (x Restriction_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Restriction_Kind.Descriptor instead.
 func (Restriction_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_picket_wire_review_proto_rawDescGZIP(), []int{2, 0}
+	return file_picket_wire_review_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // One step by which a restriction has passed from one document or folder to another. Both are "type:id".
@@ -261,13 +265,58 @@ func (x *Path) GetHops() []*Hop {
 	return nil
 }
 
+// Follows the kind in the value of a link of the permission store, if only questions lead over it.
+type LinkPaths struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         []*Path                `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkPaths) Reset() {
+	*x = LinkPaths{}
+	mi := &file_picket_wire_review_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkPaths) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkPaths) ProtoMessage() {}
+
+func (x *LinkPaths) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_review_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkPaths.ProtoReflect.Descriptor instead.
+func (*LinkPaths) Descriptor() ([]byte, []int) {
+	return file_picket_wire_review_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LinkPaths) GetPaths() []*Path {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 // One restriction, and every path by which it has come.
 type Restriction struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Kind   Restriction_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=picket.wire.Restriction_Kind" json:"kind,omitempty"`
 	Number int64                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Value  []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	// A path with no hops makes it permanent.
+	// Without any, it is permanent.
 	Paths []*Path `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
 	// When it first came, in microseconds since 1970, or 0 if that is unknown.
 	Since         int64 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
@@ -277,7 +326,7 @@ type Restriction struct {
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_picket_wire_review_proto_msgTypes[2]
+	mi := &file_picket_wire_review_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +338,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_review_proto_msgTypes[2]
+	mi := &file_picket_wire_review_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +351,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_picket_wire_review_proto_rawDescGZIP(), []int{2}
+	return file_picket_wire_review_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Restriction) GetKind() Restriction_Kind {
@@ -355,7 +404,7 @@ type ProvisionalFact struct {
 
 func (x *ProvisionalFact) Reset() {
 	*x = ProvisionalFact{}
-	mi := &file_picket_wire_review_proto_msgTypes[3]
+	mi := &file_picket_wire_review_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +416,7 @@ func (x *ProvisionalFact) String() string {
 func (*ProvisionalFact) ProtoMessage() {}
 
 func (x *ProvisionalFact) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_review_proto_msgTypes[3]
+	mi := &file_picket_wire_review_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +429,7 @@ func (x *ProvisionalFact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalFact.ProtoReflect.Descriptor instead.
 func (*ProvisionalFact) Descriptor() ([]byte, []int) {
-	return file_picket_wire_review_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_review_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProvisionalFact) GetRestrictions() []*Restriction {
@@ -424,7 +473,7 @@ type ProvisionalVersion struct {
 
 func (x *ProvisionalVersion) Reset() {
 	*x = ProvisionalVersion{}
-	mi := &file_picket_wire_review_proto_msgTypes[4]
+	mi := &file_picket_wire_review_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +485,7 @@ func (x *ProvisionalVersion) String() string {
 func (*ProvisionalVersion) ProtoMessage() {}
 
 func (x *ProvisionalVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_review_proto_msgTypes[4]
+	mi := &file_picket_wire_review_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +498,7 @@ func (x *ProvisionalVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalVersion.ProtoReflect.Descriptor instead.
 func (*ProvisionalVersion) Descriptor() ([]byte, []int) {
-	return file_picket_wire_review_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_review_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProvisionalVersion) GetRestrictions() []*Restriction {
@@ -483,14 +532,13 @@ type PairRecord struct {
 	// Sorted: the traces, and the hashes of the names and folders, that have been released. Then those that have been kept.
 	Released      []uint64 `protobuf:"fixed64,3,rep,packed,name=released,proto3" json:"released,omitempty"`
 	Kept          []uint64 `protobuf:"fixed64,4,rep,packed,name=kept,proto3" json:"kept,omitempty"`
-	Asked         int64    `protobuf:"varint,5,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PairRecord) Reset() {
 	*x = PairRecord{}
-	mi := &file_picket_wire_review_proto_msgTypes[5]
+	mi := &file_picket_wire_review_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +550,7 @@ func (x *PairRecord) String() string {
 func (*PairRecord) ProtoMessage() {}
 
 func (x *PairRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_review_proto_msgTypes[5]
+	mi := &file_picket_wire_review_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +563,7 @@ func (x *PairRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairRecord.ProtoReflect.Descriptor instead.
 func (*PairRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_review_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_review_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PairRecord) GetSuspicion() []byte {
@@ -546,13 +594,6 @@ func (x *PairRecord) GetKept() []uint64 {
 	return nil
 }
 
-func (x *PairRecord) GetAsked() int64 {
-	if x != nil {
-		return x.Asked
-	}
-	return 0
-}
-
 // A person's answer, as either store gets it.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -564,14 +605,18 @@ type Answer struct {
 	Stock []byte `protobuf:"bytes,4,opt,name=stock,proto3" json:"stock,omitempty"`
 	Giver string `protobuf:"bytes,5,opt,name=giver,proto3" json:"giver,omitempty"`
 	// For the permission store: the keys of facts whose pins have a guess of an earlier release.
-	Guesses       [][]byte `protobuf:"bytes,6,rep,name=guesses,proto3" json:"guesses,omitempty"`
+	Guesses [][]byte `protobuf:"bytes,6,rep,name=guesses,proto3" json:"guesses,omitempty"`
+	// The hops are all that lead to one taker. To keep them also makes permanent what earlier questions have passed to it.
+	WholeTaker bool `protobuf:"varint,7,opt,name=whole_taker,json=wholeTaker,proto3" json:"whole_taker,omitempty"`
+	// The name that the person gave.
+	Name          string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_picket_wire_review_proto_msgTypes[6]
+	mi := &file_picket_wire_review_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +628,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_review_proto_msgTypes[6]
+	mi := &file_picket_wire_review_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +641,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_picket_wire_review_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_review_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Answer) GetRelease() bool {
@@ -641,23 +686,40 @@ func (x *Answer) GetGuesses() [][]byte {
 	return nil
 }
 
+func (x *Answer) GetWholeTaker() bool {
+	if x != nil {
+		return x.WholeTaker
+	}
+	return false
+}
+
+func (x *Answer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_picket_wire_review_proto protoreflect.FileDescriptor
 
 const file_picket_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x18picket/wire/review.proto\x12\vpicket.wire\"\xad\x01\n" +
+	"\x18picket/wire/review.proto\x12\vpicket.wire\"\xc5\x01\n" +
 	"\x03Hop\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\tR\x05giver\x12\x14\n" +
 	"\x05taker\x18\x02 \x01(\tR\x05taker\x12)\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x15.picket.wire.Hop.KindR\x04kind\"O\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x15.picket.wire.Hop.KindR\x04kind\"g\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_ASKED\x10\x00\x12\r\n" +
 	"\tKIND_SURE\x10\x01\x12\x17\n" +
 	"\x13KIND_REVOKED_FOLDER\x10\x02\x12\x0f\n" +
-	"\vKIND_OLD_ID\x10\x03\",\n" +
+	"\vKIND_OLD_ID\x10\x03\x12\x16\n" +
+	"\x12KIND_EARLIER_GUESS\x10\x04\",\n" +
 	"\x04Path\x12$\n" +
-	"\x04hops\x18\x01 \x03(\v2\x10.picket.wire.HopR\x04hops\"\x8a\x03\n" +
+	"\x04hops\x18\x01 \x03(\v2\x10.picket.wire.HopR\x04hops\"4\n" +
+	"\tLinkPaths\x12'\n" +
+	"\x05paths\x18\x01 \x03(\v2\x11.picket.wire.PathR\x05paths\"\x8a\x03\n" +
 	"\vRestriction\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.picket.wire.Restriction.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x14\n" +
@@ -688,21 +750,23 @@ const file_picket_wire_review_proto_rawDesc = "" +
 	"\x12ProvisionalVersion\x12<\n" +
 	"\frestrictions\x18\x01 \x03(\v2\x18.picket.wire.RestrictionR\frestrictions\x12#\n" +
 	"\rexpiry_source\x18\x02 \x01(\tR\fexpirySource\x12)\n" +
-	"\x10expiry_shortened\x18\x03 \x01(\bR\x0fexpiryShortened\"\x8a\x01\n" +
+	"\x10expiry_shortened\x18\x03 \x01(\bR\x0fexpiryShortened\"t\n" +
 	"\n" +
 	"PairRecord\x12\x1c\n" +
 	"\tsuspicion\x18\x01 \x01(\fR\tsuspicion\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\rR\averdict\x12\x1a\n" +
 	"\breleased\x18\x03 \x03(\x06R\breleased\x12\x12\n" +
-	"\x04kept\x18\x04 \x03(\x06R\x04kept\x12\x14\n" +
-	"\x05asked\x18\x05 \x01(\x03R\x05asked\"\xa8\x01\n" +
+	"\x04kept\x18\x04 \x03(\x06R\x04kept\"\xdd\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\bR\arelease\x12$\n" +
 	"\x04hops\x18\x02 \x03(\v2\x10.picket.wire.HopR\x04hops\x12\x18\n" +
 	"\aobjects\x18\x03 \x03(\tR\aobjects\x12\x14\n" +
 	"\x05stock\x18\x04 \x01(\fR\x05stock\x12\x14\n" +
 	"\x05giver\x18\x05 \x01(\tR\x05giver\x12\x18\n" +
-	"\aguesses\x18\x06 \x03(\fR\aguessesB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
+	"\aguesses\x18\x06 \x03(\fR\aguesses\x12\x1f\n" +
+	"\vwhole_taker\x18\a \x01(\bR\n" +
+	"wholeTaker\x12\x12\n" +
+	"\x04name\x18\b \x01(\tR\x04nameB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
 
 var (
 	file_picket_wire_review_proto_rawDescOnce sync.Once
@@ -717,31 +781,33 @@ func file_picket_wire_review_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_review_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_wire_review_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_picket_wire_review_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_picket_wire_review_proto_goTypes = []any{
 	(Hop_Kind)(0),              // 0: picket.wire.Hop.Kind
 	(Restriction_Kind)(0),      // 1: picket.wire.Restriction.Kind
 	(*Hop)(nil),                // 2: picket.wire.Hop
 	(*Path)(nil),               // 3: picket.wire.Path
-	(*Restriction)(nil),        // 4: picket.wire.Restriction
-	(*ProvisionalFact)(nil),    // 5: picket.wire.ProvisionalFact
-	(*ProvisionalVersion)(nil), // 6: picket.wire.ProvisionalVersion
-	(*PairRecord)(nil),         // 7: picket.wire.PairRecord
-	(*Answer)(nil),             // 8: picket.wire.Answer
+	(*LinkPaths)(nil),          // 4: picket.wire.LinkPaths
+	(*Restriction)(nil),        // 5: picket.wire.Restriction
+	(*ProvisionalFact)(nil),    // 6: picket.wire.ProvisionalFact
+	(*ProvisionalVersion)(nil), // 7: picket.wire.ProvisionalVersion
+	(*PairRecord)(nil),         // 8: picket.wire.PairRecord
+	(*Answer)(nil),             // 9: picket.wire.Answer
 }
 var file_picket_wire_review_proto_depIdxs = []int32{
 	0, // 0: picket.wire.Hop.kind:type_name -> picket.wire.Hop.Kind
 	2, // 1: picket.wire.Path.hops:type_name -> picket.wire.Hop
-	1, // 2: picket.wire.Restriction.kind:type_name -> picket.wire.Restriction.Kind
-	3, // 3: picket.wire.Restriction.paths:type_name -> picket.wire.Path
-	4, // 4: picket.wire.ProvisionalFact.restrictions:type_name -> picket.wire.Restriction
-	4, // 5: picket.wire.ProvisionalVersion.restrictions:type_name -> picket.wire.Restriction
-	2, // 6: picket.wire.Answer.hops:type_name -> picket.wire.Hop
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 2: picket.wire.LinkPaths.paths:type_name -> picket.wire.Path
+	1, // 3: picket.wire.Restriction.kind:type_name -> picket.wire.Restriction.Kind
+	3, // 4: picket.wire.Restriction.paths:type_name -> picket.wire.Path
+	5, // 5: picket.wire.ProvisionalFact.restrictions:type_name -> picket.wire.Restriction
+	5, // 6: picket.wire.ProvisionalVersion.restrictions:type_name -> picket.wire.Restriction
+	2, // 7: picket.wire.Answer.hops:type_name -> picket.wire.Hop
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_review_proto_init() }
@@ -749,14 +815,14 @@ func file_picket_wire_review_proto_init() {
 	if File_picket_wire_review_proto != nil {
 		return
 	}
-	file_picket_wire_review_proto_msgTypes[3].OneofWrappers = []any{}
+	file_picket_wire_review_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_review_proto_rawDesc), len(file_picket_wire_review_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

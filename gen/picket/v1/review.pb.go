@@ -174,7 +174,9 @@ type Suspicion struct {
 	// The id of the folder that they share, if the taker would be free in another.
 	Folder string `protobuf:"bytes,6,opt,name=folder,proto3" json:"folder,omitempty"`
 	// The taker isn't loaded until the question is answered.
-	Waits         bool `protobuf:"varint,7,opt,name=waits,proto3" json:"waits,omitempty"`
+	Waits bool `protobuf:"varint,7,opt,name=waits,proto3" json:"waits,omitempty"`
+	// Of doubted text: the positions of the chunks that are held back, from 0.
+	Chunks        []uint32 `protobuf:"varint,8,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *Suspicion) GetWaits() bool {
 		return x.Waits
 	}
 	return false
+}
+
+func (x *Suspicion) GetChunks() []uint32 {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
 }
 
 type SharedTrace struct {
@@ -773,9 +782,11 @@ func (x *QuoteTracesRequest) GetTraces() []uint64 {
 type QuoteTracesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only what the document's latest version serves. Retracted text is never among it.
-	Quotes        []*QuoteTracesResponse_Quote `protobuf:"bytes,1,rep,name=quotes,proto3" json:"quotes,omitempty"`
-	Version       uint64                       `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Token         string                       `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	Quotes  []*QuoteTracesResponse_Quote `protobuf:"bytes,1,rep,name=quotes,proto3" json:"quotes,omitempty"`
+	Version uint64                       `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Token   string                       `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// The text around them, as FetchDocuments gives it. The audit trail records the call as one of that.
+	Document      *Document `protobuf:"bytes,4,opt,name=document,proto3" json:"document,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +840,13 @@ func (x *QuoteTracesResponse) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *QuoteTracesResponse) GetDocument() *Document {
+	if x != nil {
+		return x.Document
+	}
+	return nil
 }
 
 type AnswerQuestionRequest struct {
@@ -1068,8 +1086,10 @@ type ListAnswersResponse struct {
 	Stock *Stock                 `protobuf:"bytes,1,opt,name=stock,proto3" json:"stock,omitempty"`
 	// The documents whose whole question was answered, and the version that each had then.
 	AnsweredGivers map[string]uint64 `protobuf:"bytes,2,rep,name=answered_givers,json=answeredGivers,proto3" json:"answered_givers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When each of those was last answered.
+	AnsweredAt    map[string]*timestamppb.Timestamp `protobuf:"bytes,3,rep,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAnswersResponse) Reset() {
@@ -1116,11 +1136,17 @@ func (x *ListAnswersResponse) GetAnsweredGivers() map[string]uint64 {
 	return nil
 }
 
+func (x *ListAnswersResponse) GetAnsweredAt() map[string]*timestamppb.Timestamp {
+	if x != nil {
+		return x.AnsweredAt
+	}
+	return nil
+}
+
 type QuoteTracesResponse_Quote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Trace         uint64                 `protobuf:"fixed64,1,opt,name=trace,proto3" json:"trace,omitempty"`
 	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
-	Chunk         uint32                 `protobuf:"varint,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,18 +1195,11 @@ func (x *QuoteTracesResponse_Quote) GetText() string {
 	return ""
 }
 
-func (x *QuoteTracesResponse_Quote) GetChunk() uint32 {
-	if x != nil {
-		return x.Chunk
-	}
-	return 0
-}
-
 var File_picket_v1_review_proto protoreflect.FileDescriptor
 
 const file_picket_v1_review_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/v1/review.proto\x12\tpicket.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf4\x03\n" +
+	"\x16picket/v1/review.proto\x12\tpicket.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16picket/v1/picket.proto\"\x8c\x04\n" +
 	"\tSuspicion\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\tR\x05giver\x12\x14\n" +
 	"\x05taker\x18\x02 \x01(\tR\x05taker\x123\n" +
@@ -1188,7 +1207,8 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\x06traces\x18\x04 \x03(\v2\x16.picket.v1.SharedTraceR\x06traces\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x16\n" +
 	"\x06folder\x18\x06 \x01(\tR\x06folder\x12\x14\n" +
-	"\x05waits\x18\a \x01(\bR\x05waits\"\x93\x02\n" +
+	"\x05waits\x18\a \x01(\bR\x05waits\x12\x16\n" +
+	"\x06chunks\x18\b \x03(\rR\x06chunks\"\x93\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11REASON_MOVED_TEXT\x10\x01\x12\x16\n" +
@@ -1242,15 +1262,15 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\x12QuoteTracesRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x16\n" +
-	"\x06traces\x18\x02 \x03(\x06R\x06traces\"\xcc\x01\n" +
+	"\x06traces\x18\x02 \x03(\x06R\x06traces\"\xe7\x01\n" +
 	"\x13QuoteTracesResponse\x12<\n" +
 	"\x06quotes\x18\x01 \x03(\v2$.picket.v1.QuoteTracesResponse.QuoteR\x06quotes\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\x1aG\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12/\n" +
+	"\bdocument\x18\x04 \x01(\v2\x13.picket.v1.DocumentR\bdocument\x1a1\n" +
 	"\x05Quote\x12\x14\n" +
 	"\x05trace\x18\x01 \x01(\x06R\x05trace\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
-	"\x05chunk\x18\x03 \x01(\rR\x05chunk\"\xbc\x01\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xbc\x01\n" +
 	"\x15AnswerQuestionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x12.picket.v1.VerdictR\averdict\x12\x14\n" +
@@ -1265,13 +1285,18 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\x06traces\x18\x01 \x03(\x06R\x06traces\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x18\n" +
 	"\afolders\x18\x03 \x03(\tR\afolders\"\x14\n" +
-	"\x12ListAnswersRequest\"\xdd\x01\n" +
+	"\x12ListAnswersRequest\"\x89\x03\n" +
 	"\x13ListAnswersResponse\x12&\n" +
 	"\x05stock\x18\x01 \x01(\v2\x10.picket.v1.StockR\x05stock\x12[\n" +
-	"\x0fanswered_givers\x18\x02 \x03(\v22.picket.v1.ListAnswersResponse.AnsweredGiversEntryR\x0eansweredGivers\x1aA\n" +
+	"\x0fanswered_givers\x18\x02 \x03(\v22.picket.v1.ListAnswersResponse.AnsweredGiversEntryR\x0eansweredGivers\x12O\n" +
+	"\vanswered_at\x18\x03 \x03(\v2..picket.v1.ListAnswersResponse.AnsweredAtEntryR\n" +
+	"answeredAt\x1aA\n" +
 	"\x13AnsweredGiversEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*I\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aY\n" +
+	"\x0fAnsweredAtEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05value:\x028\x01*I\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fVERDICT_KEEP\x10\x01\x12\x13\n" +
@@ -1296,7 +1321,7 @@ func file_picket_v1_review_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_review_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_v1_review_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_picket_v1_review_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_picket_v1_review_proto_goTypes = []any{
 	(Verdict)(0),                      // 0: picket.v1.Verdict
 	(Suspicion_Reason)(0),             // 1: picket.v1.Suspicion.Reason
@@ -1317,7 +1342,9 @@ var file_picket_v1_review_proto_goTypes = []any{
 	(*ListAnswersResponse)(nil),       // 16: picket.v1.ListAnswersResponse
 	(*QuoteTracesResponse_Quote)(nil), // 17: picket.v1.QuoteTracesResponse.Quote
 	nil,                               // 18: picket.v1.ListAnswersResponse.AnsweredGiversEntry
-	(*timestamppb.Timestamp)(nil),     // 19: google.protobuf.Timestamp
+	nil,                               // 19: picket.v1.ListAnswersResponse.AnsweredAtEntry
+	(*timestamppb.Timestamp)(nil),     // 20: google.protobuf.Timestamp
+	(*Document)(nil),                  // 21: picket.v1.Document
 }
 var file_picket_v1_review_proto_depIdxs = []int32{
 	1,  // 0: picket.v1.Suspicion.reason:type_name -> picket.v1.Suspicion.Reason
@@ -1325,32 +1352,35 @@ var file_picket_v1_review_proto_depIdxs = []int32{
 	2,  // 2: picket.v1.AskRequest.suspicions:type_name -> picket.v1.Suspicion
 	0,  // 3: picket.v1.AskResponse.verdicts:type_name -> picket.v1.Verdict
 	8,  // 4: picket.v1.ListQuestionsResponse.questions:type_name -> picket.v1.Question
-	19, // 5: picket.v1.ListQuestionsResponse.oldest:type_name -> google.protobuf.Timestamp
-	19, // 6: picket.v1.Question.opened:type_name -> google.protobuf.Timestamp
+	20, // 5: picket.v1.ListQuestionsResponse.oldest:type_name -> google.protobuf.Timestamp
+	20, // 6: picket.v1.Question.opened:type_name -> google.protobuf.Timestamp
 	9,  // 7: picket.v1.Question.held:type_name -> picket.v1.HeldItem
 	2,  // 8: picket.v1.HeldItem.suspicion:type_name -> picket.v1.Suspicion
-	19, // 9: picket.v1.HeldItem.expires_at:type_name -> google.protobuf.Timestamp
+	20, // 9: picket.v1.HeldItem.expires_at:type_name -> google.protobuf.Timestamp
 	17, // 10: picket.v1.QuoteTracesResponse.quotes:type_name -> picket.v1.QuoteTracesResponse.Quote
-	0,  // 11: picket.v1.AnswerQuestionRequest.verdict:type_name -> picket.v1.Verdict
-	14, // 12: picket.v1.AnswerQuestionRequest.declared:type_name -> picket.v1.Stock
-	8,  // 13: picket.v1.AnswerQuestionResponse.answered:type_name -> picket.v1.Question
-	14, // 14: picket.v1.ListAnswersResponse.stock:type_name -> picket.v1.Stock
-	18, // 15: picket.v1.ListAnswersResponse.answered_givers:type_name -> picket.v1.ListAnswersResponse.AnsweredGiversEntry
-	4,  // 16: picket.v1.ReviewService.Ask:input_type -> picket.v1.AskRequest
-	6,  // 17: picket.v1.ReviewService.ListQuestions:input_type -> picket.v1.ListQuestionsRequest
-	10, // 18: picket.v1.ReviewService.QuoteTraces:input_type -> picket.v1.QuoteTracesRequest
-	12, // 19: picket.v1.ReviewService.AnswerQuestion:input_type -> picket.v1.AnswerQuestionRequest
-	15, // 20: picket.v1.ReviewService.ListAnswers:input_type -> picket.v1.ListAnswersRequest
-	5,  // 21: picket.v1.ReviewService.Ask:output_type -> picket.v1.AskResponse
-	7,  // 22: picket.v1.ReviewService.ListQuestions:output_type -> picket.v1.ListQuestionsResponse
-	11, // 23: picket.v1.ReviewService.QuoteTraces:output_type -> picket.v1.QuoteTracesResponse
-	13, // 24: picket.v1.ReviewService.AnswerQuestion:output_type -> picket.v1.AnswerQuestionResponse
-	16, // 25: picket.v1.ReviewService.ListAnswers:output_type -> picket.v1.ListAnswersResponse
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	21, // 11: picket.v1.QuoteTracesResponse.document:type_name -> picket.v1.Document
+	0,  // 12: picket.v1.AnswerQuestionRequest.verdict:type_name -> picket.v1.Verdict
+	14, // 13: picket.v1.AnswerQuestionRequest.declared:type_name -> picket.v1.Stock
+	8,  // 14: picket.v1.AnswerQuestionResponse.answered:type_name -> picket.v1.Question
+	14, // 15: picket.v1.ListAnswersResponse.stock:type_name -> picket.v1.Stock
+	18, // 16: picket.v1.ListAnswersResponse.answered_givers:type_name -> picket.v1.ListAnswersResponse.AnsweredGiversEntry
+	19, // 17: picket.v1.ListAnswersResponse.answered_at:type_name -> picket.v1.ListAnswersResponse.AnsweredAtEntry
+	20, // 18: picket.v1.ListAnswersResponse.AnsweredAtEntry.value:type_name -> google.protobuf.Timestamp
+	4,  // 19: picket.v1.ReviewService.Ask:input_type -> picket.v1.AskRequest
+	6,  // 20: picket.v1.ReviewService.ListQuestions:input_type -> picket.v1.ListQuestionsRequest
+	10, // 21: picket.v1.ReviewService.QuoteTraces:input_type -> picket.v1.QuoteTracesRequest
+	12, // 22: picket.v1.ReviewService.AnswerQuestion:input_type -> picket.v1.AnswerQuestionRequest
+	15, // 23: picket.v1.ReviewService.ListAnswers:input_type -> picket.v1.ListAnswersRequest
+	5,  // 24: picket.v1.ReviewService.Ask:output_type -> picket.v1.AskResponse
+	7,  // 25: picket.v1.ReviewService.ListQuestions:output_type -> picket.v1.ListQuestionsResponse
+	11, // 26: picket.v1.ReviewService.QuoteTraces:output_type -> picket.v1.QuoteTracesResponse
+	13, // 27: picket.v1.ReviewService.AnswerQuestion:output_type -> picket.v1.AnswerQuestionResponse
+	16, // 28: picket.v1.ReviewService.ListAnswers:output_type -> picket.v1.ListAnswersResponse
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_review_proto_init() }
@@ -1358,13 +1388,14 @@ func file_picket_v1_review_proto_init() {
 	if File_picket_v1_review_proto != nil {
 		return
 	}
+	file_picket_v1_picket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_review_proto_rawDesc), len(file_picket_v1_review_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

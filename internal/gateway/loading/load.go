@@ -36,6 +36,8 @@ type load struct {
 	outcome *picketv1.LoadOutcome
 	// reinstates is what mayReinstate has found.
 	reinstates bool
+	// doubt is the encoded question that holdInDoubt has raised, if any.
+	doubt []byte
 	// writes says that the plan makes a version.
 	writes bool
 	// parted has the old ids that other documents have moved to since, and that give this version nothing.

@@ -106,6 +106,7 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 	if err != nil {
 		return nil, err
 	}
+	askAboutDoubts(steps, plan.Command)
 	return plan, retractFromTakers(ctx, steps, plan.Command)
 }
 

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,6 +57,8 @@ type Store struct {
 	content map[uint64]*picketv1.Document
 	// erasedUnmarked has the documents with a retraction by release 0.1.0, which waited for no marks.
 	erasedUnmarked map[string]bool
+	// anyHeld has every command applied as a dry run is, which needs no copies of held versions.
+	anyHeld atomic.Bool
 }
 
 // New returns an empty store, which lasts as long as the test.
@@ -76,13 +79,15 @@ func (s *Store) encode(message interface{ MarshalVT() ([]byte, error) }) []byte 
 	return encoded
 }
 
-func (s *Store) commit(cmd *wire.VersionCommand) (saved string, result *wire.VersionResult, err error) {
+// Commit applies a command as it is.
+func (s *Store) Commit(cmd *wire.VersionCommand) (saved string, result *wire.VersionResult, err error) {
 	return s.commitAs(&wire.Command{}, cmd)
 }
 
 func (s *Store) commitAs(command *wire.Command, cmd *wire.VersionCommand) (saved string, result *wire.VersionResult, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	cmd.Time, cmd.DryRun = time.Now().UnixMicro(), cmd.DryRun || s.anyHeld.Load()
 	command.Body, command.Basis = s.encode(cmd), s.Basis
 	entry := &wire.LogEntry{Command: s.encode(command), Protocol: wire.Protocol, Time: time.Now().UnixMicro()}
 	if s.Replaying {
@@ -159,7 +164,7 @@ func (s *Store) Retract(id string, chunks ...uint32) error {
 			[]*picketv1.Retraction{{DocumentId: id, Chunks: chunks}},
 		)
 	}
-	_, _, err := s.commit(cmd)
+	_, _, err := s.Commit(cmd)
 	return err
 }
 
@@ -167,7 +172,7 @@ func (s *Store) Retract(id string, chunks ...uint32) error {
 func (s *Store) PayDebts(ids ...string) {
 	for _, id := range ids {
 		if notes := s.MarkRetracted(s.t.Context(), []string{id}, nil); len(notes) > 0 {
-			_, _, err := s.commit(&wire.VersionCommand{Notes: notes})
+			_, _, err := s.Commit(&wire.VersionCommand{Notes: notes})
 			require.NoError(s.t, err)
 		}
 	}
@@ -181,13 +186,13 @@ func (s *Store) Rewrite(id string, change func(*wire.Version)) {
 	require.NoError(s.t, v.UnmarshalVT(found.Ops[0].Value))
 	change(&v)
 	entry := &wire.RawWrite_Entry{Key: keys.VersionKey(id), Value: s.encode(&v)}
-	_, _, err = s.commit(&wire.VersionCommand{Raw: &wire.RawWrite{Entries: []*wire.RawWrite_Entry{entry}}})
+	_, _, err = s.Commit(&wire.VersionCommand{Raw: &wire.RawWrite{Entries: []*wire.RawWrite_Entry{entry}}})
 	require.NoError(s.t, err)
 }
 
 // SetExpiry takes microseconds since 1970, or nil for never.
 func (s *Store) SetExpiry(id string, expires *int64) error {
-	_, _, err := s.commit(
+	_, _, err := s.Commit(
 		&wire.VersionCommand{Expire: &wire.VersionCommand_Expire{Ids: []string{id}, Expires: expires}},
 	)
 	return err
@@ -263,7 +268,7 @@ func (s *Store) without(id string, contentID uint64, positions []uint32) *picket
 }
 
 func (b backend) Write(_ context.Context, _ loading.Request, cmd *wire.VersionCommand) (string, error) {
-	saved, _, err := b.commit(cmd)
+	saved, _, err := b.Commit(cmd)
 	return saved, err
 }
 
@@ -285,4 +290,14 @@ func (s *Store) RecordSize(id string) (size int) {
 		size += len(op.Value)
 	}
 	return size
+}
+
+// Keys returns the keys and values in some buckets.
+func (s *Store) Keys(buckets keys.Set) []*wire.Op {
+	view, err := s.state.View()
+	require.NoError(s.t, err)
+	defer view.Close()
+	ops, _, err := view.Scan(buckets, nil, math.MaxInt)
+	require.NoError(s.t, err)
+	return ops
 }

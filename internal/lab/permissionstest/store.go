@@ -7,6 +7,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -69,8 +70,18 @@ func (s *Store) WriteUnchecked(req *picketv1.WritePermissionsRequest) (*picketv1
 
 // WriteWithRecords also stores some keys as they are, as SCIM does.
 func (s *Store) WriteWithRecords(req *picketv1.WritePermissionsRequest, raw *wire.RawWrite) (*picketv1.WritePermissionsResponse, error) {
-	body := s.encode(&wire.PermissionCommand{Request: s.encode(req), Raw: raw, MayLift: !s.NoLift && !s.Replaying})
-	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: body, Basis: s.Basis}), Protocol: s.Protocol}
+	return s.commit(&wire.PermissionCommand{Request: s.encode(req), Raw: raw})
+}
+
+// Answer applies this store's part of an answer to a question.
+func (s *Store) Answer(answer *wire.Answer) error {
+	_, err := s.commit(&wire.PermissionCommand{Answer: answer})
+	return err
+}
+
+func (s *Store) commit(cmd *wire.PermissionCommand) (*picketv1.WritePermissionsResponse, error) {
+	cmd.MayLift, cmd.Time = !s.NoLift && !s.Replaying, time.Now().UnixMicro()
+	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: s.encode(cmd), Basis: s.Basis}), Protocol: s.Protocol}
 	if s.Replaying {
 		entry.Protocol = 0
 	}

@@ -6,6 +6,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/provisional"
 )
 
 // restrictions is all that keeps one document, folder, user or group closed.
@@ -46,6 +47,10 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		w.mark(c.To)
 		return false
 	}
+	if c.Provisional {
+		changed = w.copyProvisionally(c)
+		return w.withholdLeaver(c, heard) || changed
+	}
 	w.copying = c
 	defer func() { w.copying = nil }()
 	r := w.restrictionsLeaving(c)
@@ -69,7 +74,8 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		r.folder = nil // until the new id is in its folder, nobody can tell what it lacks there
 	}
 	changed = w.carry(r, c.To, source)
-	changed = w.withholdIfRevoked(c, r, source) || changed
+	changed = !c.Strict && w.withholdIfRevoked(c, r, source) || changed
+	changed = w.tx.Protocol() >= 5 && !isPrincipal(c.To) && w.withholdLeaver(c, heard) || changed
 	return !w.protocol3 && isUser(c.From) && w.carryClearance(c.From, c.To) || changed
 }
 
@@ -78,6 +84,9 @@ func (w *writer) restrictionsOf(name string) restrictions {
 	if !isGroup(name) || !w.protocol2 {
 		prefix := keys.FactPrefix(name)
 		suffixes := slices.Concat(w.suffixes(prefix), w.suffixes(keys.PinKey(prefix)))
+		if w.anyProvisional() {
+			suffixes = append(suffixes, w.suffixes(keys.ProvisionalFactKey(prefix))...)
+		}
 		slices.Sort(suffixes)
 		for _, suffix := range slices.Compact(suffixes) {
 			r.own = append(r.own, w.load(slices.Concat(prefix, []byte(suffix))))
@@ -109,7 +118,7 @@ func (w *writer) pinnedGrants(principal string) (slots []*slot) {
 		w.scan(keys.Pinned.Key(""), func(key, _ []byte) { w.notePin(keys.Name(key)) })
 	}
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(w.links.pinned[principal]))) {
-		if s := w.load([]byte(key)); s.pin != nil {
+		if s := w.load([]byte(key)); s.pin != nil || len(s.provisional) > 0 {
 			slots = append(slots, s)
 		}
 	}
@@ -129,15 +138,18 @@ func (w *writer) notePin(key []byte) {
 // carry closes a name at least as far as the restrictions closed theirs.
 func (w *writer) carry(r restrictions, to, source string) (changed bool) {
 	for _, s := range r.own {
-		key := slices.Concat(keys.FactPrefix(to), s.key[len(keys.FactPrefix(r.name)):])
+		key := s.keyAt(to)
 		if s.fact.Relation == keys.Parent && !w.protocol3 {
 			changed = w.carryParent(s, w.load(key), r, source) || changed
 		} else {
 			changed = w.carrySlot(s, w.load(key), r.link, source) || changed
 		}
+		changed = w.passOn(s, provisional.Sure(r.name, to)) || changed
 	}
 	for _, s := range r.against {
-		changed = w.carrySlot(s, w.load(keys.FactKey(s.fact.Name(), s.fact.Relation, to)), r.link, source) || changed
+		key := keys.FactKey(s.fact.Name(), s.fact.Relation, to)
+		changed = w.carrySlot(s, w.load(key), r.link, source) || changed
+		changed = w.restrictAll(key, s) || changed
 	}
 	if r.folder != nil { // the name is treated as if it had left that folder for its own
 		lost := w.restrictionsLost(to, r.folder, w.folderOf(to))
@@ -158,7 +170,7 @@ func (w *writer) keepWallsOf(groups []string, principal, source string) (changed
 			continue
 		}
 		for _, object := range w.walls.against(group) {
-			w.keepWall(object, principal, group, source)
+			w.keepGroupsWall(object, principal, group, source)
 			changed = true
 		}
 	}

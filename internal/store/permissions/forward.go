@@ -81,7 +81,11 @@ func (w *writer) repeatEverywhere(change *picketv1.PermissionChange, s *slot, e 
 			if j > 0 {
 				w.vouchFor(target.name)
 			}
-			changed = w.repeat(w.renamed(change, owner.name, target.name, s), owner.link) || changed
+			if len(owner.paths) > 0 {
+				changed = w.forwardProvisionally(s, e, owner, target.name) || changed
+			} else {
+				changed = w.repeat(w.renamed(change, owner.name, target.name, s), owner.link) || changed
+			}
 		}
 	}
 	return changed
@@ -152,7 +156,7 @@ func (w *writer) renamed(change *picketv1.PermissionChange, owner, target string
 		r.Object, r.Subject = object, subject
 	case s.fact.Relation == keys.Level:
 		level := next.GetSetLevel()
-		level.Object, level.Level = owner, new(max(level.GetLevel(), uint32(w.single(owner, keys.Level).Level())))
+		level.Object, level.Level = owner, new(max(level.GetLevel(), uint32(w.ownLevel(owner))))
 	default:
 		next.Change = &picketv1.PermissionChange_Suspend{Suspend: owner}
 	}

@@ -8,6 +8,8 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/provisional"
+	"larkmoor.example/picket/internal/wire"
 )
 
 // A link leads from an id that a file, folder, user or group has left to one that it took. Only an id that nothing
@@ -113,6 +115,35 @@ func parseLinkKind(value []byte) linkKind {
 type place struct {
 	name string
 	link linkKind
+	// paths has the questions on the way, unless some way has none.
+	paths provisional.Paths
+}
+
+// then returns where a link from a place leads.
+func (p place) then(next place) place {
+	return place{next.name, max(p.link, next.link), p.paths.Along(next.paths)}
+}
+
+// or joins two ways to one place. A way with no question decides alone, so that no release leaves another's kind behind.
+func (p place) or(other place) place {
+	switch {
+	case len(p.paths) == 0 && len(other.paths) > 0:
+		return p
+	case len(p.paths) > 0 && len(other.paths) == 0:
+		return other
+	}
+	return place{p.name, min(p.link, other.link), p.paths.Or(other.paths)}
+}
+
+func (p place) equal(other place) bool { return p.link == other.link && p.paths.Equal(other.paths) }
+
+// parseLink takes the id at one end of a link, and its value.
+func (k *records) parseLink(name string, value []byte) place {
+	var stored wire.LinkPaths
+	if len(value) > 1 {
+		k.fail(stored.UnmarshalVT(value[1:]))
+	}
+	return place{name, parseLinkKind(value), stored.Paths}
 }
 
 // A linkCache is what one command has learned about links.
@@ -162,7 +193,7 @@ func (w *writer) setDerived(prefix, name, other string, value []byte) {
 func (w *writer) linksFrom(name string) (next []place) {
 	if w.isUsed(keys.Derived.Key(forwardPrefix)) {
 		prefix := indexKey(forwardPrefix, name, "")
-		w.scan(prefix, func(key, value []byte) { next = append(next, place{string(key[len(prefix):]), parseLinkKind(value)}) })
+		w.scan(prefix, func(key, value []byte) { next = append(next, w.parseLink(string(key[len(prefix):]), value)) })
 	}
 	return next
 }
@@ -187,25 +218,36 @@ func (w *writer) linksInto(name string) (earlier []place) {
 	}
 	for _, from := range slices.Sorted(maps.Keys(w.links.into[name])) {
 		value, _ := w.get(indexKey(forwardPrefix, from, name))
-		earlier = append(earlier, place{from, parseLinkKind(value)})
+		earlier = append(earlier, w.parseLink(from, value))
 	}
 	return earlier
 }
 
-func (w *writer) setLink(from, to string, kind linkKind) {
-	w.setDerived(forwardPrefix, from, to, linkValue(kind))
+func (w *writer) setLink(from string, to place) {
+	value := linkValue(to.link)
+	if len(to.paths) > 0 {
+		paths, err := (&wire.LinkPaths{Paths: to.paths}).MarshalVT()
+		w.fail(err)
+		value = append([]byte{byte(to.link)}, paths...)
+	}
+	w.setDerived(forwardPrefix, from, to.name, value)
 	if isUser(from) || isGroup(from) && !w.protocol3 {
 		w.set(oldNameKey(from), nil)
 	}
-	if into := w.links.into[to]; into != nil {
+	if into := w.links.into[to.name]; into != nil {
 		into[from] = true
 	}
 }
 
 // addLink keeps a link that is there already, if it is surer.
-func (w *writer) addLink(from, to string, kind linkKind) {
-	if value, ok := w.get(indexKey(forwardPrefix, from, to)); from != to && (!ok || kind < parseLinkKind(value)) {
-		w.setLink(from, to, kind)
+func (w *writer) addLink(from string, to place) {
+	value, ok := w.get(indexKey(forwardPrefix, from, to.name))
+	known := w.parseLink(to.name, value)
+	if ok {
+		to = known.or(to)
+	}
+	if from != to.name && (!ok || !to.equal(known)) {
+		w.setLink(from, to)
 	}
 }
 
@@ -231,7 +273,8 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 		w.tx.Opens(linksKey(c.To), c.To)
 	}
 	kind := w.kindOf(c)
-	if kind == mergedLink && w.hearingOf(c) != repeated { // it is no longer just the file that its earlier ids had
+	to := place{c.To, kind, questionOf(c)}
+	if kind == mergedLink && !c.Provisional && w.hearingOf(c) != repeated { // it is no longer just the file that its earlier ids had
 		w.weakenLinksInto(c.To, guessedLink)
 	}
 	switch {
@@ -242,13 +285,13 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 			w.cutLinksInto(c.To)
 		}
 	case c.Vacated:
-		w.addLink(c.From, c.To, kind)
+		w.addLink(c.From, to)
 		w.tx.Closes(linksKey(c.From))
 	case departs(c):
-		w.addLink(departureOf(c), c.To, kind)
+		w.addLink(departureOf(c), to)
 	case c.Refilled: // nobody knows which of the two files an earlier id meant
 		for _, earlier := range w.linksInto(c.From) {
-			w.addLink(earlier.name, c.To, max(earlier.link, kind, guessedLink))
+			w.addLink(earlier.name, earlier.then(place{c.To, max(kind, guessedLink), to.paths}))
 		}
 		if kind == exactLink {
 			w.weakenLinksInto(c.From, guessedLink)
@@ -269,7 +312,7 @@ func (w *writer) reuse(name string) bool {
 	for _, earlier := range w.linksInto(name) {
 		w.deleteLink(earlier.name, name)
 		for _, to := range next {
-			w.addLink(earlier.name, to.name, max(earlier.link, to.link))
+			w.addLink(earlier.name, earlier.then(to))
 		}
 	}
 	w.cutLinks(name)
@@ -282,7 +325,7 @@ func (w *writer) reuse(name string) bool {
 func (w *writer) cutLinksInto(name string) {
 	for _, earlier := range w.linksInto(name) {
 		w.deleteLink(earlier.name, name)
-		w.addLink(earlier.name, departureOf(&picketv1.CopyRestrictions{From: name}), guessedLink)
+		w.addLink(earlier.name, place{name: departureOf(&picketv1.CopyRestrictions{From: name}), link: guessedLink})
 		w.tx.Opens(linksKey(earlier.name), name)
 	}
 	put(&w.links.reused, name, true)
@@ -290,7 +333,7 @@ func (w *writer) cutLinksInto(name string) {
 
 func (w *writer) weakenLinksInto(name string, kind linkKind) {
 	for _, earlier := range w.linksInto(name) {
-		w.setLink(earlier.name, name, max(earlier.link, kind))
+		w.setLink(earlier.name, earlier.then(place{name: name, link: kind}))
 	}
 }
 
@@ -322,7 +365,7 @@ func (w *writer) makeDepartures() {
 		put(&w.links.reused, c.From, true)
 		w.tx.Closes(linksKey(c.From))
 		for _, earlier := range w.linksInto(c.From) {
-			w.addLink(earlier.name, departureOf(c), earlier.link)
+			w.addLink(earlier.name, earlier.then(place{name: departureOf(c)}))
 			if isSure[c.From] {
 				w.deleteLink(earlier.name, c.From)
 			}
@@ -333,7 +376,7 @@ func (w *writer) makeDepartures() {
 
 // reach returns the first of some names, and then once each the others and every id that their links and spellings lead to.
 func (w *writer) reach(names ...string) []place {
-	best := map[string]linkKind{}
+	best := map[string]place{}
 	var order []string
 	var queue []place
 	for _, name := range names {
@@ -341,22 +384,24 @@ func (w *writer) reach(names ...string) []place {
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
 		at := queue[0]
-		if kind, seen := best[at.name]; seen && kind <= at.link {
-			continue
-		} else if !seen && !strings.HasPrefix(at.name, departurePrefix) {
+		if known, seen := best[at.name]; seen {
+			if at = known.or(at); at.equal(known) {
+				continue
+			}
+		} else if !strings.HasPrefix(at.name, departurePrefix) {
 			order = append(order, at.name)
 		}
-		best[at.name] = at.link
+		best[at.name] = at
 		for _, next := range w.linksFrom(at.name) {
-			queue = append(queue, place{next.name, max(at.link, next.link)})
+			queue = append(queue, at.then(next))
 		}
 		for _, spelling := range w.spellings(at.name) {
-			queue = append(queue, place{spelling, at.link})
+			queue = append(queue, at.then(place{name: spelling}))
 		}
 	}
 	places := make([]place, len(order))
 	for i, name := range order {
-		places[i] = place{name, best[name]}
+		places[i] = best[name]
 	}
 	return places
 }

@@ -57,7 +57,7 @@ func (w *writer) findArrivals() (arrivals []arrival) {
 }
 
 func (w *writer) isArrival(c *picketv1.CopyRestrictions) bool {
-	if !c.GetPlaced() || c.From == c.To || !c.Anew && (!c.Named || w.isNamedMove(c.From, c.To)) {
+	if !c.GetPlaced() || c.Provisional || c.From == c.To || !c.Anew && (!c.Named || w.isNamedMove(c.From, c.To)) {
 		return false
 	}
 	isSure := c.Named || !c.Guessed

@@ -401,7 +401,11 @@ func (w *writer) forwardParent(change *picketv1.PermissionChange, before, after 
 		w.holdForOldID(after, e.source)
 	}
 	for _, to := range w.reach(after.fact.Name())[1:] {
-		w.vouchFor(to.name)
+		isPlacedExactly := e.present && e.byHand() && to.link == exactLink
+		if w.vouchFor(to.name); len(to.paths) > 0 && !isPlacedExactly {
+			changed = w.forwardParentProvisionally(before, after, e, to) || changed
+			continue
+		}
 		if e.present && !isThere && to.link != mergedLink {
 			w.forwardHeldMoves(after, to.name)
 		}
@@ -437,7 +441,7 @@ func (w *writer) holdForOldID(s *slot, feed string) {
 	}
 	for _, earlier := range w.linksInto(s.fact.Name()) {
 		old := w.load(keys.FactKey(earlier.name, keys.Parent, ""))
-		if earlier.link != mergedLink && !s.closedToAll() && (old.has(feed) || slices.Contains(w.oldIDsFeeds(old), feed)) {
+		if earlier.link != mergedLink && (len(earlier.paths) == 0 || earlier.link == exactLink) && !s.closedToAll() && (old.has(feed) || slices.Contains(w.oldIDsFeeds(old), feed)) {
 			after := s.clone()
 			w.carryWaiting(old, after, []string{feed})
 			w.saveCarried(s, after, feed)

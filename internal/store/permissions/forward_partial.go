@@ -13,7 +13,7 @@ import (
 func (w *writer) notePartialGuesses() {
 	givers := map[string][]string{}
 	for _, change := range w.req.Changes {
-		if c := change.GetCopyRestrictions(); !w.protocol3 && c.GetFrom() != c.GetTo() && isDocument(c.To) {
+		if c := change.GetCopyRestrictions(); !w.protocol3 && c.GetFrom() != c.GetTo() && isDocument(c.To) && !c.Provisional {
 			givers[c.To] = append(givers[c.To], c.From)
 		}
 	}

@@ -112,7 +112,7 @@ func (w *writer) forwardWallsOnPaths(old, group string, objects []string, visite
 func (w *writer) relinkAsProtocol3(c *picketv1.CopyRestrictions) {
 	w.cutLinks(c.To)
 	if c.Vacated && c.From != c.To {
-		w.setLink(c.From, c.To, guessedLink)
+		w.setLink(c.From, place{name: c.To, link: guessedLink})
 	}
 }
 

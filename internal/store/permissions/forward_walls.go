@@ -81,7 +81,7 @@ func (w *writer) forwardWalls(old, group string, objects []string) {
 func (w *writer) keepGroupWalls(principal, group string, objects []string) {
 	if !w.principals(principal)[group] {
 		for _, object := range objects {
-			w.keepWall(object, principal, group, keys.ByHand)
+			w.keepGroupsWall(object, principal, group, keys.ByHand)
 		}
 	}
 }
@@ -97,7 +97,7 @@ func (w *writer) liftsLiveWall(s *slot, e edit) bool {
 	for _, name := range names {
 		own := w.principals(principal)
 		for _, group := range slices.Sorted(maps.Keys(w.principals(name))) {
-			if !own[group] && !slices.Contains(names, group) && w.has(keys.FactKey(s.fact.Name(), keys.Blocked, group)) {
+			if !own[group] && !slices.Contains(names, group) && w.hasOwnWall(s.fact.Name(), group) {
 				return true
 			}
 		}

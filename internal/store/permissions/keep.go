@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/provisional"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -61,11 +62,20 @@ func (w *writer) changeMembership(before, after *slot, source string) {
 		if !remaining[left] {
 			for _, object := range w.walls.against(left) {
 				if w.countWall(member); w.err == nil {
-					w.keepWall(object, member, left, source)
+					w.keepGroupsWall(object, member, left, source)
 				}
 			}
 		}
 	}
+}
+
+// keepGroupsWall gives a principal the wall between a group and an object. What is provisional of it stays so.
+func (w *writer) keepGroupsWall(object, principal, group, source string) {
+	original := w.load(keys.FactKey(object, keys.Blocked, group))
+	if original.present || len(original.provisional) == 0 {
+		w.keepWall(object, principal, group, source)
+	}
+	w.restrictAll(keys.FactKey(object, keys.Blocked, principal), original)
 }
 
 // keepWall walls a principal off from an object, because one of them has left origin.
@@ -99,7 +109,7 @@ func (w *writer) dropKeptWalls(member string) {
 		pin := after.ensurePin()
 		pin.KeptFrom = slices.DeleteFunc(pin.KeptFrom, func(origin string) bool {
 			// In a cycle of groups, the origin's wall may itself have been kept from the member.
-			return principals[origin] && w.has(keys.FactKey(object, keys.Blocked, origin))
+			return principals[origin] && w.hasOwnWall(object, origin)
 		})
 		if len(pin.KeptFrom) == 0 {
 			after.dropSources(keys.Kept)
@@ -146,6 +156,8 @@ type inherited struct {
 	level uint8
 	// hidden is instead of level, if the object's own is as high.
 	hidden uint8
+	// provisional has the folders' slots with provisional walls and levels.
+	provisional []*slot
 }
 
 type folderWall struct{ folder, principal string }
@@ -154,22 +166,23 @@ type folderWall struct{ folder, principal string }
 func (w *writer) restrictionsLost(object string, from, to *folder) (lost inherited) {
 	remaining, level := map[*folder]bool{}, uint8(0)
 	for f := range w.tree.chain(to) {
-		remaining[f], level = true, max(level, w.single(f.name, keys.Level).Level())
+		remaining[f], level = true, max(level, w.ownLevel(f.name))
 	}
 	for left := range w.tree.chain(from) {
 		if remaining[left] {
 			break
 		}
-		if had := w.single(left.name, keys.Level).Level(); had > level {
+		if had := w.ownLevel(left.name); had > level {
 			lost.level, level = had, had
 		}
+		lost.provisional = append(lost.provisional, w.provisionalLost(left, to)...)
 		for _, principal := range w.walledOff(left.name) {
-			if w.countWall(object); w.err == nil && !w.isWalled(to, principal) {
+			if w.countWall(object); w.err == nil && w.hasOwnWall(left.name, principal) && !w.isWalled(to, principal) {
 				lost.walls = append(lost.walls, folderWall{left.name, principal})
 			}
 		}
 	}
-	if lost.level <= w.single(object, keys.Level).Level() {
+	if lost.level <= w.ownLevel(object) {
 		lost.level, lost.hidden = 0, lost.level
 	}
 	return lost
@@ -185,6 +198,9 @@ func (w *writer) walledOff(object string) []string {
 func (w *writer) keep(object string, r inherited, source string) {
 	for _, wall := range r.walls {
 		w.keepWall(object, wall.principal, wall.folder, source)
+	}
+	for _, s := range r.provisional {
+		w.passOn(s, provisional.Sure(s.fact.Name(), object))
 	}
 	if r.level > 0 {
 		w.keepLevel(object, r.level, source)
@@ -205,10 +221,10 @@ func (w *writer) keepLevel(object string, level uint8, source string) {
 	w.tx.Closes(after.key)
 }
 
-// isWalled reports whether a folder, or one above it, has a wall against the principal.
+// isWalled reports whether a folder, or one above it, has a wall against the principal that no release can end.
 func (w *writer) isWalled(in *folder, principal string) bool {
 	for f := range w.tree.chain(in) {
-		if w.has(keys.FactKey(f.name, keys.Blocked, principal)) {
+		if w.hasOwnWall(f.name, principal) {
 			return true
 		}
 	}

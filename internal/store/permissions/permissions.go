@@ -8,6 +8,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/provisional"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/store/raw"
@@ -32,7 +33,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err == nil && req.ExportId != "" {
 		overtaken, err = followExport(tx, &req)
 	}
-	if err != nil || len(req.Changes) == 0 {
+	if err != nil || len(req.Changes) == 0 && cmd.Answer == nil {
 		return nil, err
 	}
 	k := newRecords(tx, cmd.KnownDocuments)
@@ -42,9 +43,9 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	w := &writer{
 		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun,
 		protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4,
-		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken, standIns: cmd.StandIns,
+		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken, standIns: cmd.StandIns, now: cmd.Time,
 	}
-	result, err := w.write()
+	result, err := w.write(cmd.Answer)
 	if cmd.DocumentsUnchecked && refusal.ReasonOf(err) == refusal.Unknown && slices.ContainsFunc(w.unknown, isDocument) {
 		err = refusal.Unavailable(refusal.NamesUnchecked, "the version store can't say whether these documents exist, "+
 			"and no permission names them: %s; try again, or set allow_unknown", refusal.List(w.unknown))
@@ -66,6 +67,8 @@ type writer struct {
 	overtaken bool
 	// standIns says that the request's walls-only memberships are a catch-up's stand-ins for ones that granted.
 	standIns bool
+	// now is the gateway's clock, which dates provisional restrictions.
+	now int64
 	// carrying is set while a carried slot is saved. That lifts nothing, whoever the caller is.
 	carrying bool
 	// copying is the copy whose new id is being closed, if any.
@@ -91,13 +94,21 @@ type writer struct {
 	details           picketv1.WritePermissionsResponse
 }
 
-func (w *writer) write() ([]byte, error) {
+func (w *writer) write(answer *wire.Answer) ([]byte, error) {
 	if w.req.Lift && !w.mayLift {
 		return nil, errNoRight("the request")
 	}
 	w.walls = openIndexes(w.records)
 	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
 	w.prefetch(w.req.Changes)
+	for _, change := range w.req.Changes {
+		if c := change.GetCopyRestrictions(); c.GetProvisional() {
+			c.Guessed = true
+		}
+	}
+	if answer != nil {
+		w.answer(provisional.AnswerOf(answer))
+	}
 	result := wire.PermissionResult{Changed: make([]bool, len(w.req.Changes))}
 	arrivals := w.findArrivals()
 	for i, change := range w.req.Changes {
@@ -140,6 +151,11 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	e := w.editOf(change, before)
 	after := before.clone()
 	after.keepsPins = w.req.KeepPins
+	if w.liftsProvisional(before, e) {
+		after.provisional = nil
+		w.guardChange(change, true)
+		return w.store(before, after)
+	}
 	placesWallsOnly := e.wallsOnly && before.fact.Relation == keys.Parent
 	if before.outranksMirror(e) || w.liftsLiveWall(before, e) {
 		return false
@@ -148,7 +164,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	if !placesWallsOnly || w.tree.check(before.fact.Name(), w.tree.folder(target)) == nil {
 		deferred, allowed = after.decide(e)
 	}
-	if !allowed {
+	if !allowed || !after.overrule(e) {
 		w.fail(errNoRight(before.describe()))
 		return false
 	}
@@ -178,7 +194,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	if after.present && !before.present && !after.isTempWall() {
 		w.noteClosing(after.fact)
 	}
-	return w.forwardChange(change, before, after, e) || resumed || !after.sameFact(before)
+	return w.forwardChange(change, before, after, e) || resumed || !after.sameFact(before) || len(after.provisional) < len(before.provisional)
 }
 
 func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {

@@ -19,6 +19,8 @@ type records struct {
 	// noPins says that the store is known to hold none, as during a first load.
 	noPins bool
 	links  linkCache
+	// hasProvisional is anyProvisional's.
+	hasProvisional *bool
 }
 
 func newRecords(tx store.Txn, knownDocuments []string) *records {
@@ -94,6 +96,20 @@ func (k *records) single(object string, relation keys.Relation) keys.Fact {
 	key := keys.FactKey(object, relation, "")
 	value, _ := k.get(key)
 	return k.parse(key, value)
+}
+
+// ownLevel returns an object's level, leaving out any that is provisional.
+func (k *records) ownLevel(object string) uint8 {
+	if k.anyProvisional() {
+		return uint8(k.load(keys.FactKey(object, keys.Level, "")).strength())
+	}
+	return k.single(object, keys.Level).Level()
+}
+
+// hasOwnWall reports whether an object has a wall against a principal that is not provisional.
+func (k *records) hasOwnWall(object, principal string) bool {
+	key := keys.FactKey(object, keys.Blocked, principal)
+	return k.has(key) && (!k.anyProvisional() || k.load(key).present)
 }
 
 // fewFacts have their pins read sooner than the store can say that it has none.

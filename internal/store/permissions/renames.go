@@ -29,7 +29,11 @@ func (f Forward) WithoutGrants(value []byte) []byte {
 	if isPrincipal(f.From) {
 		return value
 	}
-	return linkValue(max(parseLinkKind(value), guessedLink))
+	kind := max(parseLinkKind(value), guessedLink)
+	if len(value) > 1 { // its questions follow
+		return append([]byte{byte(kind)}, value[1:]...)
+	}
+	return linkValue(kind)
 }
 
 // IsDeparture reports whether one end of a Forward is no id, but stands for a version that has left one.

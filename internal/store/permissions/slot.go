@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/provisional"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -28,6 +29,8 @@ type slot struct {
 	inherited bool
 	// pin is nil or empty if there is none.
 	pin *wire.PermissionPin
+	// provisional lies over the rest, which is as it would be without that. See provisional.go.
+	provisional provisional.Restrictions
 	// keepsPins is the request's: its source's agreement to a pin counts for nothing.
 	keepsPins bool
 	// protocol3 says that release 0.1.2 or an earlier one logged the entry that reads the slot.
@@ -35,22 +38,41 @@ type slot struct {
 }
 
 func (k *records) load(key []byte) *slot {
-	s := &slot{key: key, protocol3: k.tx.Protocol() < 4}
-	var value []byte
-	value, s.present = k.get(key)
-	s.fact = k.parse(key, value)
-	if s.present {
+	own, restrictions := k.loadProvisional(key, k.valuesOf(key))
+	s, err := parseSlot(key, own)
+	k.fail(err)
+	s.provisional, s.protocol3 = restrictions, k.tx.Protocol() < 4
+	return s
+}
+
+func (k *records) valuesOf(key []byte) (v values) {
+	v.fact, v.present = k.get(key)
+	v.pin, _ = k.getPin(key)
+	return v
+}
+
+func parseSlot(key []byte, v values) (s *slot, err error) {
+	s = &slot{key: key, present: v.present}
+	if s.fact, err = keys.ParseFact(key, v.fact); s.present {
 		s.sources, s.inherited = strings.Split(s.fact.Sources(), ","), !s.fact.NamesSources()
 		s.wallsOnly = s.fact.WallsOnly
 		if s.fact.Relation == keys.Parent || s.fact.Relation == keys.Level {
 			s.target = s.fact.Target
 		}
 	}
-	if value, ok := k.getPin(key); ok {
+	if len(v.pin) > 0 && err == nil {
 		s.pin = &wire.PermissionPin{}
-		k.fail(s.pin.UnmarshalVT(value))
+		err = s.pin.UnmarshalVT(v.pin)
 	}
-	return s
+	return s, err
+}
+
+// value returns that of a fact which is present.
+func (s *slot) value() []byte {
+	if s.wallsOnly {
+		return keys.WallsOnlyValue(s.target, s.sources)
+	}
+	return keys.FactValue(s.target, s.sources)
 }
 
 func (s *slot) clone() *slot {
@@ -77,6 +99,9 @@ func (s *slot) describe() string {
 
 // store writes what differs between two states of a slot, and reports whether anything does.
 func (w *writer) store(before, after *slot) (differs bool) {
+	if len(before.provisional)+len(after.provisional) > 0 {
+		return w.storeProvisional(before, after)
+	}
 	if !after.sameFact(before) || !slices.Equal(before.sources, after.sources) {
 		differs = true
 		w.storeFact(before, after)
@@ -121,11 +146,7 @@ func (w *writer) storeFact(before, after *slot) {
 		w.mark(string(after.fact.Target))
 	default:
 	}
-	if after.wallsOnly {
-		w.set(after.key, keys.WallsOnlyValue(after.target, after.sources))
-	} else {
-		w.set(after.key, keys.FactValue(after.target, after.sources))
-	}
+	w.set(after.key, after.value())
 }
 
 // The rest of this file is the small steps that decide.go is written in.

@@ -41,6 +41,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 			w.checkConfirmed(seen)
 		}
 	}
+	review := w.beginReview(&cmd)
 	w.followLinks(&cmd)
 	result.OtherDocuments = w.linking.others
 	if len(cmd.Puts) > 0 && !w.protocol3 {
@@ -85,6 +86,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	w.forwardExpiries(cmd.Puts)
 	w.dateConfirmations()
 	w.dropProvisional()
+	result.Verdicts = w.endReview(review)
 	if !cmd.DryRun {
 		w.requireCopies()
 	}
@@ -102,7 +104,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 // Abridge implements state.Abridger.
 func (Machine) Abridge(key, value []byte) []byte {
 	switch bucket := keys.BucketOf(key); {
-	case bucket == keys.Marks || bucket == keys.Sources:
+	case bucket == keys.Marks || bucket == keys.Sources || bucket == keys.Questions || bucket == keys.Provisional:
 		return nil
 	case bucket >= keys.Partitions:
 		return value

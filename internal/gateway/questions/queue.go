@@ -1,0 +1,305 @@
+package questions
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/provisional"
+	"larkmoor.example/picket/internal/store/permissions"
+	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A queue is all provisional restrictions of both stores.
+type queue struct {
+	entries []entry
+	// moved has the documents whose files have gone on to other ids. Those are listed instead.
+	moved map[string]bool
+}
+
+// An entry is one restriction of one document or folder.
+type entry struct {
+	*wire.Restriction
+	object string
+	// principal is whom a wall or a revocation is against.
+	principal string
+	// inEffect is false while the object is closed that far anyway.
+	inEffect bool
+	// guess is the key of the fact, if the restriction is a guess in a pin, and so has no real hop.
+	guess []byte
+}
+
+func (s Service) readQueue(ctx context.Context) (*queue, error) {
+	q := &queue{moved: map[string]bool{}}
+	var guesses []entry
+	hasRecord := map[string]bool{}
+	err := s.Backend.Scan(ctx, token.Permissions, keys.NewSet(keys.Pinned, keys.Provisional), func(op *wire.Op) error {
+		if key, ok := keys.CutProvisionalKey(op.Key); ok {
+			hasRecord[string(key)] = true
+			return q.addFact(key, op.Value)
+		}
+		guess, err := guessIn(keys.Name(op.Key), op.Value)
+		guesses = append(guesses, guess...)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	guesses = slices.DeleteFunc(guesses, func(e entry) bool { return hasRecord[string(e.guess)] })
+	if err := s.readLevels(ctx, guesses); err != nil {
+		return nil, err
+	}
+	q.entries = append(q.entries, guesses...)
+	if err := s.Backend.Scan(ctx, token.Versions, keys.NewSet(keys.Provisional), q.addVersion); err != nil {
+		return nil, err
+	}
+	return q, s.findMoved(ctx, q)
+}
+
+func (q *queue) addFact(key, value []byte) error {
+	var record wire.ProvisionalFact
+	fact, err := keys.ParseFact(key, nil)
+	if err = cmp.Or(err, record.UnmarshalVT(value)); err != nil {
+		return fmt.Errorf("the provisional restrictions under %q: %w", key, err)
+	}
+	inEffect, err := permissions.InEffect(key, &record)
+	for _, r := range record.Restrictions {
+		q.entries = append(q.entries, entry{Restriction: r, object: fact.Name(), principal: string(fact.Target), inEffect: inEffect.Find(r) != nil})
+	}
+	return err
+}
+
+func (q *queue) addVersion(op *wire.Op) error {
+	id, _ := keys.CutProvisionalKey(op.Key)
+	var record wire.ProvisionalVersion
+	if err := record.UnmarshalVT(op.Value); err != nil {
+		return fmt.Errorf("the provisional restrictions of %q: %w", id, err)
+	}
+	for _, r := range provisional.Restrictions(record.Restrictions).Without(provisional.IsPermanent) {
+		expiresSooner := slices.ContainsFunc(record.Restrictions, func(own *wire.Restriction) bool {
+			return own.Kind == r.Kind && r.Kind == wire.Restriction_KIND_EXPIRY && provisional.IsPermanent(own) && own.Number <= r.Number
+		})
+		q.entries = append(q.entries, entry{Restriction: r, object: "doc:" + string(id), inEffect: !expiresSooner})
+	}
+	return nil
+}
+
+// guessIn returns what a pin lists as closed by a guess. That doesn't say where it came from, so its holder stands for its giver.
+func guessIn(key, value []byte) ([]entry, error) {
+	var pin wire.PermissionPin
+	fact, err := keys.ParseFact(key, nil)
+	if err = cmp.Or(err, pin.UnmarshalVT(value)); err != nil || !slices.ContainsFunc(pin.Wishes, func(wish *wire.PermissionPin_Wish) bool {
+		return wish.Reason == uint32(picketv1.HeldChange_REASON_GUESSED)
+	}) {
+		return nil, err
+	}
+	kinds := map[keys.Relation]wire.Restriction_Kind{
+		keys.Blocked: wire.Restriction_KIND_WALL, keys.Level: wire.Restriction_KIND_LEVEL,
+		keys.Viewer: wire.Restriction_KIND_REVOCATION, keys.Parent: wire.Restriction_KIND_WITHHELD,
+	}
+	r := provisional.Passed(&wire.Restriction{Kind: kinds[fact.Relation]}, guessHop(fact.Name()))
+	return []entry{{Restriction: r, object: fact.Name(), principal: string(fact.Target), inEffect: true, guess: slices.Clone(key)}}, nil
+}
+
+// readLevels fills in those of guesses, whose pins have only the level that a release would leave.
+func (s Service) readLevels(ctx context.Context, guesses []entry) error {
+	req, byKey := &wire.GetRequest{}, map[string]entry{}
+	for _, e := range guesses {
+		if e.Kind == wire.Restriction_KIND_LEVEL {
+			req.Keys, byKey[string(e.guess)] = append(req.Keys, e.guess), e
+		}
+	}
+	if len(req.Keys) == 0 {
+		return nil
+	}
+	found, err := s.Backend.Get(ctx, token.Permissions, req)
+	for _, op := range found {
+		fact, _ := keys.ParseFact(op.Key, op.Value) // guessIn has parsed the key
+		byKey[string(op.Key)].Number = int64(fact.Level())
+	}
+	return err
+}
+
+func guessHop(object string) provisional.Hop {
+	return provisional.Hop{Giver: object, Taker: object, Kind: wire.Hop_KIND_EARLIER_GUESS}
+}
+
+func (s Service) findMoved(ctx context.Context, q *queue) error {
+	var ids []string
+	for _, e := range q.entries {
+		if id, ok := strings.CutPrefix(e.object, "doc:"); ok && e.inEffect {
+			ids = append(ids, id)
+		}
+	}
+	for batch := range slices.Chunk(distinct(ids), validate.MaxItems/10) {
+		req := &wire.GetRequest{}
+		for _, id := range batch {
+			req.Keys = append(req.Keys, keys.VersionKey(id))
+		}
+		found, err := s.Backend.Get(ctx, token.Versions, req)
+		for _, op := range found {
+			var v wire.Version
+			err = cmp.Or(err, v.UnmarshalVT(op.Value))
+			q.moved["doc:"+string(keys.Name(op.Key))] = v.Retracted && v.MovedTo != ""
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e entry) hops() (all []provisional.Hop) {
+	for _, path := range e.Paths {
+		for _, hop := range path.Hops {
+			if h := provisional.HopOf(hop); !slices.Contains(all, h) {
+				all = append(all, h)
+			}
+		}
+	}
+	return all
+}
+
+// isListed reports whether an entry appears under a hop when a name is asked for. An empty name asks for all.
+func (q *queue) isListed(e entry, hop provisional.Hop, name string) bool {
+	switch {
+	case !e.inEffect || hop.Kind == wire.Hop_KIND_SURE:
+		return false
+	case name == "" || isQuestionName(name):
+		return !q.moved[e.object] && (name == "" || name == NameOf(hop.Giver))
+	}
+	return name == e.object
+}
+
+// questions returns those that are listed under a name, oldest first. Their suspicions have only what a hop tells.
+func (q *queue) questions(name string) []*picketv1.Question {
+	type item struct {
+		hop    provisional.Hop
+		object string
+	}
+	byGiver, items := map[string]*picketv1.Question{}, map[item]*picketv1.HeldItem{}
+	for _, e := range q.entries {
+		for _, hop := range e.hops() {
+			if !q.isListed(e, hop, name) {
+				continue
+			}
+			if byGiver[hop.Giver] == nil {
+				byGiver[hop.Giver] = &picketv1.Question{Name: NameOf(hop.Giver), Giver: hop.Giver}
+			}
+			question, held := byGiver[hop.Giver], items[item{hop, e.object}]
+			if held == nil {
+				held = &picketv1.HeldItem{Object: e.object, Suspicion: &picketv1.Suspicion{Giver: hop.Giver, Taker: hop.Taker, Reason: reasons[hop.Kind]}}
+				items[item{hop, e.object}], question.Held = held, append(question.Held, held)
+			}
+			e.addTo(held)
+			if since := time.UnixMicro(e.Since); e.Since > 0 && (question.Opened == nil || since.Before(question.Opened.AsTime())) {
+				question.Opened = timestamppb.New(since)
+			}
+		}
+	}
+	for _, question := range byGiver {
+		slices.SortStableFunc(question.Held, func(a, b *picketv1.HeldItem) int {
+			return cmp.Or(cmp.Compare(a.Object, b.Object), cmp.Compare(a.Suspicion.Taker, b.Suspicion.Taker))
+		})
+	}
+	return slices.SortedFunc(maps.Values(byGiver), func(a, b *picketv1.Question) int {
+		return cmp.Or(a.Opened.AsTime().Compare(b.Opened.AsTime()), cmp.Compare(a.Giver, b.Giver))
+	})
+}
+
+var reasons = map[wire.Hop_Kind]picketv1.Suspicion_Reason{
+	wire.Hop_KIND_REVOKED_FOLDER: picketv1.Suspicion_REASON_REVOKED_FOLDER,
+	wire.Hop_KIND_OLD_ID:         picketv1.Suspicion_REASON_OLD_ID,
+	wire.Hop_KIND_EARLIER_GUESS:  picketv1.Suspicion_REASON_EARLIER_GUESS,
+}
+
+func (e entry) addTo(held *picketv1.HeldItem) {
+	switch e.Kind {
+	case wire.Restriction_KIND_WALL, wire.Restriction_KIND_REVOCATION:
+		held.KeptOut = distinct(append(held.KeptOut, e.principal))
+	case wire.Restriction_KIND_LEVEL:
+		held.Level = max(held.Level, uint32(e.Number))
+	case wire.Restriction_KIND_WITHHELD:
+		held.Withheld = true
+	case wire.Restriction_KIND_EXPIRY:
+		if at := time.UnixMicro(e.Number); held.ExpiresAt == nil || at.Before(held.ExpiresAt.AsTime()) {
+			held.ExpiresAt = timestamppb.New(at)
+		}
+	case wire.Restriction_KIND_RETRACTED:
+		held.Retracted = true
+	case wire.Restriction_KIND_WAITING:
+		held.Waits = true
+	default:
+		held.TextHeldBack = true
+	}
+}
+
+// answerTo returns the hops that a name stands for, and all that has come over them, whether or not that is in effect.
+// A question stands for the hops that it lists, and a holder for all that lead to it.
+func (q *queue) answerTo(name string) *wire.Answer {
+	answer, hops := &wire.Answer{Name: name, WholeTaker: !isQuestionName(name)}, map[provisional.Hop]bool{}
+	for _, e := range q.entries {
+		for _, hop := range e.hops() {
+			if hops[hop] || hop.Taker != name && (answer.WholeTaker || !q.isListed(e, hop, name)) {
+				continue
+			}
+			hops[hop], answer.Hops = true, append(answer.Hops, hop.Wire())
+			if id, ok := strings.CutPrefix(hop.Giver, "doc:"); ok && !answer.WholeTaker && hop.Giver != hop.Taker {
+				answer.Giver = id
+			}
+		}
+	}
+	for _, e := range q.entries {
+		switch {
+		case !slices.ContainsFunc(e.hops(), func(hop provisional.Hop) bool { return hops[hop] }):
+		case e.guess != nil:
+			answer.Guesses = append(answer.Guesses, e.guess)
+		default:
+			answer.Objects = append(answer.Objects, e.object)
+		}
+	}
+	answer.Objects = distinct(answer.Objects)
+	return answer
+}
+
+// addSuspicions replaces those that were asked with what the version store has of them.
+func (s Service) addSuspicions(ctx context.Context, questions []*picketv1.Question) error {
+	asked := map[string][]*picketv1.HeldItem{}
+	for _, question := range questions {
+		for _, held := range question.Held {
+			if held.Suspicion.Reason == picketv1.Suspicion_REASON_UNSPECIFIED {
+				key := string(keys.PairKey(held.Suspicion.Giver, held.Suspicion.Taker))
+				asked[key] = append(asked[key], held)
+			}
+		}
+	}
+	const pairsARead = 200 // each may have 10,000 traces
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(asked)), pairsARead) {
+		req := &wire.GetRequest{}
+		for _, key := range batch {
+			req.Keys = append(req.Keys, []byte(key))
+		}
+		found, err := s.Backend.Get(ctx, token.Versions, req)
+		for _, op := range found {
+			record, suspicion := &wire.PairRecord{}, &picketv1.Suspicion{}
+			err = cmp.Or(err, record.UnmarshalVT(op.Value), suspicion.UnmarshalVT(record.Suspicion))
+			for _, held := range asked[string(op.Key)] {
+				held.Suspicion = suspicion
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

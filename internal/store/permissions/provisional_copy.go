@@ -1,0 +1,234 @@
+package permissions
+
+import (
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/provisional"
+	"larkmoor.example/picket/internal/wire"
+)
+
+func wall() *wire.Restriction { return &wire.Restriction{Kind: wire.Restriction_KIND_WALL} }
+
+func revocation() *wire.Restriction { return &wire.Restriction{Kind: wire.Restriction_KIND_REVOCATION} }
+
+func levelOf(level int) *wire.Restriction {
+	return &wire.Restriction{Kind: wire.Restriction_KIND_LEVEL, Number: int64(level)}
+}
+
+// withheldOutside takes the one folder whose grants may stay, or nil.
+func withheldOutside(folder []byte) *wire.Restriction {
+	return &wire.Restriction{Kind: wire.Restriction_KIND_WITHHELD, Value: folder}
+}
+
+func parentKey(object string) []byte { return keys.FactKey(object, keys.Parent, "") }
+
+// questionOf returns the paths of what follows a copy's link later.
+func questionOf(c *picketv1.CopyRestrictions) provisional.Paths {
+	switch {
+	case c.Provisional:
+		return provisional.Paths{}.Then(provisional.Hop{Giver: c.From, Taker: c.To})
+	case c.ProvisionalLater:
+		return provisional.Paths{}.Then(provisional.Hop{Giver: c.From, Taker: c.To, Kind: wire.Hop_KIND_OLD_ID})
+	}
+	return nil
+}
+
+// copyProvisionally lays all that closes a copy's old id over the new one. It changes no slot.
+func (w *writer) copyProvisionally(c *picketv1.CopyRestrictions) (changed bool) {
+	hop := provisional.Hop{Giver: c.From, Taker: c.To}
+	w.tx.Closes(keys.PairKey(c.From, c.To))
+	add := func(key []byte, r *wire.Restriction) {
+		if r == nil {
+			return
+		}
+		if w.countWall(c.To); w.err == nil {
+			changed = w.restrict(key, provisional.Passed(r, hop)) || changed
+		}
+	}
+	old := w.restrictionsOf(c.From)
+	for _, s := range old.own {
+		if isDocument(c.To) || s.fact.Restricts() {
+			add(s.keyAt(c.To), s.asRestriction())
+			changed = w.passOn(s, hop) || changed
+		}
+	}
+	if !c.Placed {
+		return changed
+	}
+	changed = w.restrictAsIfIn(c.To, old.folder, provisional.Paths{}.Then(hop)) || changed
+	if !isDocument(c.To) {
+		return changed
+	}
+	filed, own := w.load(parentKey(c.From)), w.load(parentKey(c.To))
+	if filed.grants() && len(w.placers(filed)) > 0 && (!own.grants() || w.exposes(own, c.From, filed.target)) {
+		add(own.key, withheldOutside(filed.target))
+	}
+	if c.Anew {
+		for _, s := range w.grantsBeyond(c.To, c.From) {
+			if s.fact.Relation == keys.Parent {
+				add(s.key, withheldOutside(nil))
+			} else {
+				add(s.key, revocation())
+			}
+		}
+	}
+	return changed
+}
+
+// asRestriction returns what a slot closes by itself, or nil.
+func (s *slot) asRestriction() *wire.Restriction {
+	switch relation := s.fact.Relation; {
+	case relation == keys.Blocked && s.present && !s.isTempWall():
+		return wall()
+	case relation == keys.Level && s.present:
+		return levelOf(s.strength())
+	case relation == keys.Viewer && !s.present && s.pin.GetClosed():
+		return revocation()
+	case relation == keys.Parent && !s.grants() && (s.pin.GetClosed() || s.isReserved() || len(s.others(keys.FolderSource)) > 0):
+		return withheldOutside(nil)
+	}
+	return nil
+}
+
+// restrictAsIfIn gives an object the walls and level that it would have in a folder, and lacks in its own.
+func (w *writer) restrictAsIfIn(object string, in *folder, paths provisional.Paths) (changed bool) {
+	lost := w.restrictionsLost(object, in, w.folderOf(object))
+	add := func(key []byte, r *wire.Restriction) {
+		changed = w.restrict(key, provisional.With(r, provisional.Paths(r.Paths).Along(paths))) || changed
+	}
+	for _, left := range lost.walls {
+		add(keys.FactKey(object, keys.Blocked, left.principal), wall())
+	}
+	if level := max(lost.level, lost.hidden); level > 0 {
+		add(keys.FactKey(object, keys.Level, ""), levelOf(int(level)))
+	}
+	for _, s := range lost.provisional {
+		for _, r := range s.provisional {
+			add(s.keyAt(object), r)
+		}
+	}
+	return changed
+}
+
+// provisionalLost returns the slots of a folder's provisional walls and level, with those that another place might not keep up.
+func (w *writer) provisionalLost(left, to *folder) (lost []*slot) {
+	for _, s := range w.provisionalSlots(left.name) {
+		if !s.fact.Restricts() {
+			continue
+		}
+		for f := range w.tree.chain(to) {
+			there := w.load(s.keyAt(f.name))
+			s.provisional = s.provisional.Without(func(r *wire.Restriction) bool {
+				same := there.provisional.Find(r)
+				return !there.isClosedFurtherBy(r) || same != nil && provisional.Paths(same.Paths).Outlasts(r.Paths)
+			})
+		}
+		lost = append(lost, s)
+	}
+	return lost
+}
+
+// grantsBeyond returns the slots by which a document has a reader that another lacks.
+func (w *writer) grantsBeyond(doc, other string) []*slot {
+	readers := w.targets(other, keys.Viewer)
+	if parent := w.load(parentKey(other)).shown(); parent.grants() {
+		readers = append(readers, w.viewers(parent.target)...)
+	}
+	return slices.DeleteFunc(w.restrictionsOf(doc).own, func(s *slot) bool {
+		switch {
+		case !s.grants():
+			return true
+		case s.fact.Relation == keys.Parent:
+			return !w.hasOtherReaders(s.target, readers)
+		}
+		return s.fact.Relation != keys.Viewer || !w.isKeptOut(string(s.fact.Target), readers)
+	})
+}
+
+// withholdLeaver keeps a copy's new id from its folder's grants if it has left a folder with a standing revocation.
+// Only a strict copy asks about permanent revocations. Any other has had them weighed by withholdIfRevoked.
+func (w *writer) withholdLeaver(c *picketv1.CopyRestrictions, heard hearing) (changed bool) {
+	if heard == first { // another file has come, of which no release has said anything
+		for _, folder := range w.suffixes(keys.PairsPrefix(c.To)) {
+			w.delete(keys.PairKey(folder, c.To))
+		}
+	}
+	if !c.Placed || c.Unchanged || c.Provisional && !isDocument(c.To) || !c.Strict && !w.anyProvisional() {
+		return false
+	}
+	from := w.folderOf(c.From)
+	add := func(paths provisional.Paths) {
+		changed = w.restrict(parentKey(c.To), provisional.With(withheldOutside(folderID(from.name)), paths)) || changed
+	}
+	var question provisional.Paths
+	if c.Provisional {
+		question = questionOf(c)
+	}
+	for _, left := range w.foldersLeftBehind(from, w.folderOf(c.To)) {
+		if heard == repeated && w.has(keys.PairKey(left.name, c.To)) {
+			continue
+		}
+		if c.Strict && w.hasPins(left) && (w.isFiledAway(left) || len(w.revokedFrom(left).viewers) > 0) {
+			add(question.Then(provisional.Hop{Giver: left.name, Taker: c.To, Kind: wire.Hop_KIND_REVOKED_FOLDER}))
+			w.tx.Closes(keys.PairKey(left.name, c.To))
+		}
+		for _, s := range w.provisionalSlots(left.name) {
+			for _, r := range s.provisional {
+				if !s.fact.Restricts() && (r.Kind == wire.Restriction_KIND_REVOCATION || s.isClosedFurtherBy(r)) {
+					add(provisional.Paths(r.Paths).Along(question).Then(provisional.Sure(left.name, c.To)))
+				}
+			}
+		}
+	}
+	return changed
+}
+
+// foldersLeftBehind returns the folders at and above one place that are not above another, under any exact name.
+func (w *writer) foldersLeftBehind(from, to *folder) (left []*folder) {
+	above := map[string]bool{}
+	for f := range w.tree.chain(to) {
+		above[f.name] = true
+	}
+	for f := range w.tree.chain(from) {
+		if slices.ContainsFunc(w.reach(f.name), func(p place) bool { return p.link == exactLink && above[p.name] }) {
+			break
+		}
+		left = append(left, f)
+	}
+	return left
+}
+
+// pathsFrom returns the paths of what an old id passes to a place that only questions lead to.
+func (p place) pathsFrom(old string) provisional.Paths {
+	if slices.ContainsFunc(p.paths, func(path *wire.Path) bool { return path.Hops[len(path.Hops)-1].Taker != p.name }) {
+		return p.paths.Then(provisional.Sure(old, p.name))
+	}
+	return p.paths
+}
+
+// forwardProvisionally repeats a wall, a level or a revocation at a place that only questions lead to.
+func (w *writer) forwardProvisionally(s *slot, e edit, to place, target string) (changed bool) {
+	r := revocation()
+	switch s.fact.Relation {
+	case keys.Blocked:
+		r = wall()
+	case keys.Level:
+		r, target = levelOf(e.strength()), ""
+	default:
+	}
+	return w.restrict(keys.FactKey(to.name, s.fact.Relation, target), provisional.With(r, to.pathsFrom(s.fact.Name())))
+}
+
+// forwardParentProvisionally does the same for a change to where an old id lies.
+func (w *writer) forwardParentProvisionally(before, after *slot, e edit, to place) (changed bool) {
+	paths, isMoved := to.pathsFrom(after.fact.Name()), e.byHand() || !after.sameFact(before)
+	switch {
+	case e.present && isMoved:
+		changed = w.restrict(parentKey(to.name), provisional.With(withheldOutside(e.target), paths))
+	case !e.present && !e.missing && !after.present && isMoved:
+		return w.restrict(parentKey(to.name), provisional.With(withheldOutside(nil), paths))
+	}
+	return e.present && w.restrictAsIfIn(to.name, w.tree.folder(e.target), paths) || changed
+}

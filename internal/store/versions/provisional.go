@@ -1,0 +1,425 @@
+package versions
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/provisional"
+	"larkmoor.example/picket/internal/store"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Expiry and retractions pass between documents in many ways, some of which a gateway has worked out. None of those
+// knows of questions. Instead a review watches the command, and afterwards accounts for each restriction of each
+// document that it has written: it was there, or a giver offers it over a link, or the command names it.
+// What can't be accounted for is permanent. The account is stored only while some of it is provisional.
+
+// A review is a store.Txn that remembers what a command has written.
+type review struct {
+	store.Txn
+	// before has the records of the documents that were written, as they were.
+	before map[string][]byte
+	// pages has, by document, the names of the pages of marks that were written, and whether each is new.
+	pages map[string]map[string]bool
+
+	now        int64
+	suspicions []*picketv1.Suspicion
+	verdicts   []uint32
+	// acts is what the command itself says, by document.
+	acts    map[string]*acts
+	isPurge bool
+	// offered and arriving are what the methods of those names have found.
+	offered  map[string]provisional.Restrictions
+	arriving map[string][]arrival
+}
+
+// acts is what a command says of one document.
+type acts struct {
+	// chunks are retracted, or with whole all of it is.
+	chunks []uint32
+	whole  bool
+	// setsExpiry says that a person gives it an expiry, or none. put may name one too.
+	setsExpiry bool
+	put        *wire.VersionCommand_Put
+	// givers has those that the command names for it, and whether each gives more than its retracted text.
+	givers map[string]bool
+	// asked is what its own questions add.
+	asked provisional.Restrictions
+}
+
+// An arrival is a restriction that a giver offers. If it isn't sure to pass, it counts only where nothing else explains a change.
+type arrival struct {
+	*wire.Restriction
+	passes bool
+}
+
+func retraction() *wire.Restriction { return &wire.Restriction{Kind: wire.Restriction_KIND_RETRACTED} }
+
+// retractedText stands for all that a record knows of retracted text, but for the pages that have an entry of their own.
+func retractedText() *wire.Restriction {
+	return &wire.Restriction{Kind: wire.Restriction_KIND_RETRACTED_TEXT}
+}
+
+func expiryAt(micros int64) *wire.Restriction {
+	return &wire.Restriction{Kind: wire.Restriction_KIND_EXPIRY, Number: micros}
+}
+
+func pageOfMarks(name []byte) *wire.Restriction {
+	return &wire.Restriction{Kind: wire.Restriction_KIND_MARKS, Value: name}
+}
+
+// Set implements store.Txn.
+func (r *review) Set(key, value []byte) error {
+	switch bucket := keys.BucketOf(key); {
+	case bucket < keys.Partitions:
+		id := string(keys.Name(key))
+		if _, seen := r.before[id]; !seen {
+			old, _, err := r.Get(key)
+			if r.before[id] = bytes.Clone(old); err != nil {
+				return err
+			}
+		}
+	case bucket == keys.Marks:
+		id, _, err := keys.ParseMarksPage(key, value)
+		_, existed, getErr := r.Get(key)
+		if err = cmp.Or(err, getErr); err != nil {
+			return err
+		}
+		if r.pages[id] == nil {
+			r.pages[id] = map[string]bool{}
+		}
+		name := string(key[len(keys.MarksPrefix(id)):])
+		r.pages[id][name] = r.pages[id][name] || !existed
+	}
+	return r.Txn.Set(key, value)
+}
+
+func (r *review) actsOn(id string) *acts {
+	if r.acts[id] == nil {
+		r.acts[id] = &acts{givers: map[string]bool{}}
+	}
+	return r.acts[id]
+}
+
+// beginReview applies a command's answer and questions, and comes before its other work.
+func (w *writer) beginReview(cmd *wire.VersionCommand) *review {
+	if w.tx.Protocol() < 5 || w.err != nil {
+		return nil
+	}
+	if cmd.Answer != nil {
+		w.answer(provisional.AnswerOf(cmd.Answer), cmd.Time)
+	}
+	r := &review{
+		Txn: w.tx, before: map[string][]byte{}, pages: map[string]map[string]bool{}, now: cmd.Time, acts: map[string]*acts{},
+		suspicions: w.parseSuspicions(cmd.Suspicions), verdicts: make([]uint32, len(cmd.Suspicions)),
+		isPurge: cmd.Retention.GetPurge() != nil, offered: map[string]provisional.Restrictions{}, arriving: map[string][]arrival{},
+	}
+	for i, s := range r.suspicions {
+		if s.Reason != picketv1.Suspicion_REASON_OLD_ID {
+			r.verdicts[i] = uint32(w.ask(s))
+			r.noteQuestion(s, picketv1.Verdict(r.verdicts[i]))
+		}
+	}
+	r.noteActs(cmd)
+	w.tx = r
+	return r
+}
+
+// noteQuestion is for the questions that hold something back by themselves.
+func (r *review) noteQuestion(s *picketv1.Suspicion, verdict picketv1.Verdict) {
+	id, isDocument := strings.CutPrefix(s.Taker, "doc:")
+	held := &wire.Restriction{Kind: wire.Restriction_KIND_WAITING}
+	if s.Reason == picketv1.Suspicion_REASON_DOUBTED_TEXT {
+		held.Kind = wire.Restriction_KIND_DOUBTED_TEXT
+	} else if !s.Waits {
+		return
+	}
+	if isDocument && verdict == picketv1.Verdict_VERDICT_UNSPECIFIED {
+		r.actsOn(id).asked = append(r.actsOn(id).asked, provisional.Passed(held, provisional.HopFor(s)))
+	}
+}
+
+// noteActs must see the command before the retractions that it implies are added.
+func (r *review) noteActs(cmd *wire.VersionCommand) {
+	for _, retract := range cmd.Retracts {
+		if !retract.Implied {
+			a := r.actsOn(retract.Id)
+			a.chunks, a.whole = append(a.chunks, retract.Chunks...), a.whole || len(retract.Chunks) == 0
+		}
+	}
+	for _, id := range cmd.Expire.GetIds() {
+		r.actsOn(id).setsExpiry = true
+	}
+	name := func(id string, givers []string, givesAll bool) {
+		for _, from := range givers {
+			r.actsOn(id).givers[from] = r.actsOn(id).givers[from] || givesAll
+		}
+	}
+	for _, p := range cmd.Puts {
+		if p.NamedExpiry != nil {
+			r.actsOn(p.Id).put = p
+		}
+		name(p.Id, p.Inherits, false)
+		name(p.Id, slices.Concat(p.MovedFrom, p.MadeFrom), true)
+	}
+	for _, n := range cmd.Notes {
+		name(n.Id, n.Inherits, false)
+		name(n.Id, slices.Concat(n.MovedFrom, n.MadeFrom), true)
+		if n.Transfer.GetLeft() && n.Transfer.To != "" {
+			name(n.Transfer.To, []string{n.Id}, true)
+		}
+	}
+}
+
+// endReview comes after all of a command's other work, and returns the verdicts on its suspicions.
+func (w *writer) endReview(r *review) []uint32 {
+	if r == nil {
+		return nil
+	}
+	w.tx = r.Txn
+	written := slices.Collect(maps.Keys(r.before))
+	for id, a := range r.acts {
+		if len(a.asked) > 0 || a.put != nil {
+			written = append(written, id)
+		}
+	}
+	anyAsked, err := w.tx.HasPrefix(keys.AllPairsPrefix)
+	if w.err = cmp.Or(w.err, err); !anyAsked {
+		written = nil
+	}
+	slices.Sort(written)
+	for _, id := range slices.Compact(written) {
+		if !keys.IsCopy(id) {
+			w.account(r, id)
+		}
+	}
+	for i, s := range r.suspicions {
+		if s.Reason == picketv1.Suspicion_REASON_OLD_ID {
+			r.verdicts[i] = uint32(w.ask(s))
+		}
+	}
+	return r.verdicts
+}
+
+func (w *writer) loadRestrictions(id string) *wire.ProvisionalVersion {
+	value, ok := w.get(keys.ProvisionalVersionKey(id))
+	if !ok {
+		return nil
+	}
+	record := &wire.ProvisionalVersion{}
+	w.err = cmp.Or(w.err, record.UnmarshalVT(value))
+	return record
+}
+
+func (w *writer) saveRestrictions(id string, record *wire.ProvisionalVersion) {
+	if len(provisional.Restrictions(record.Restrictions).Without(provisional.IsPermanent)) > 0 {
+		w.setMessage(keys.ProvisionalVersionKey(id), record)
+	} else {
+		w.delete(keys.ProvisionalVersionKey(id))
+	}
+}
+
+// restrictionsIn returns a record's, as permanent ones.
+func restrictionsIn(v *wire.Version) (all provisional.Restrictions) {
+	if v.Expires != nil {
+		all = append(all, expiryAt(*v.Expires))
+	}
+	if keys.WhollyRetracted(v) {
+		all = append(all, retraction())
+	}
+	// Chunks that are held back for no marks are left from a release, until the next load.
+	if rest := (&wire.Version{Marked: v.Marked, RetractedChunks: v.RetractedChunks}); keys.HasRetractions(v) &&
+		(v.RetractedAt > 0 || v.MarkPages > 0 || len(v.RetractedChunks) == 0 || keys.Unmarked(rest) || keys.IsForgotten(v)) {
+		all = append(all, retractedText())
+	}
+	return all
+}
+
+// account brings a document's account up to date, once, and returns all that it has had during the command.
+func (w *writer) account(r *review, id string) provisional.Restrictions {
+	if list, done := r.offered[id]; done {
+		return list
+	}
+	v, stored := w.load(id), w.loadRestrictions(id)
+	before := v
+	if value, isWritten := r.before[id]; isWritten {
+		before = &wire.Version{}
+		w.err = cmp.Or(w.err, before.UnmarshalVT(value))
+	}
+	record := &wire.ProvisionalVersion{ExpirySource: before.ExpirySource, ExpiryShortened: before.ExpiryShortened}
+	if stored != nil {
+		record = &wire.ProvisionalVersion{Restrictions: stored.Restrictions, ExpirySource: stored.ExpirySource, ExpiryShortened: stored.ExpiryShortened}
+	}
+	had := provisional.Restrictions(record.Restrictions)
+	for _, own := range restrictionsIn(before) {
+		if had.Find(own) == nil {
+			had = had.Add(own, 0)
+		}
+	}
+	r.offered[id] = had // for a giver that has also taken from it
+	a := cmp.Or(r.acts[id], &acts{})
+	if _, isWritten := r.before[id]; !isWritten && len(a.asked) == 0 && a.put == nil {
+		return had
+	}
+	list := w.withArrivals(r, id, v, had)
+	list = a.addOwn(list, before, record, r.isPurge)
+	if v.Number != before.Number {
+		list = list.Without(func(x *wire.Restriction) bool {
+			return x.Kind == wire.Restriction_KIND_WAITING || x.Kind == wire.Restriction_KIND_DOUBTED_TEXT && a.asked.Find(x) == nil
+		})
+	}
+	for _, asked := range a.asked {
+		list = list.Add(asked, r.now)
+	}
+	list = w.matchRecord(id, v, list)
+	record.Restrictions = list
+	if stored != nil || len(list.Without(provisional.IsPermanent)) > 0 {
+		w.saveRestrictions(id, record)
+		if !list.Equal(stored.GetRestrictions()) {
+			w.tx.Closes(keys.ProvisionalVersionKey(id))
+		}
+	}
+	r.offered[id] = slices.Concat(list, had.Without(func(x *wire.Restriction) bool { return list.Find(x) != nil }))
+	return r.offered[id]
+}
+
+// withArrivals adds to a document's account what its givers have passed to it.
+func (w *writer) withArrivals(r *review, id string, v *wire.Version, had provisional.Restrictions) provisional.Restrictions {
+	present := restrictionsIn(v)
+	if len(present) == 0 {
+		return had
+	}
+	list, offeredPages := had, map[string]bool{}
+	for _, a := range w.arrivals(r, id) {
+		if a.Kind == wire.Restriction_KIND_MARKS {
+			// A page that was there without an entry goes on sharing the paths of all the document's retracted text.
+			if offeredPages[string(a.Value)] = true; !r.pages[id][string(a.Value)] && had.Find(a.Restriction) == nil {
+				continue
+			}
+		}
+		if a.passes || had.Find(a.Restriction) == nil && present.Find(a.Restriction) != nil {
+			list = list.Add(a.Restriction, r.now)
+		}
+	}
+	return list.Without(func(x *wire.Restriction) bool {
+		_, isWritten := r.pages[id][string(x.Value)]
+		return x.Kind == wire.Restriction_KIND_MARKS && isWritten && !offeredPages[string(x.Value)]
+	})
+}
+
+// arrivals returns what a document's givers offer it in this command. One that the command neither writes nor names
+// only passes on what its own givers offer.
+func (w *writer) arrivals(r *review, id string) (all []arrival) {
+	if found, done := r.arriving[id]; done {
+		return found
+	}
+	r.arriving[id] = nil
+	links, named := map[string]link{}, cmp.Or(r.acts[id], &acts{}).givers
+	for from := range named {
+		links[from] = link{from, id, &wire.MoveRecord{Kind: part}}
+	}
+	for _, l := range w.linksTo(id) { // the latest from each giver counts
+		links[l.from] = l
+	}
+	for _, from := range slices.Sorted(maps.Keys(links)) {
+		hop := w.hopOver(links[from])
+		givesAll, isNamed := named[from]
+		if _, isWritten := r.before[from]; !isWritten && !isNamed {
+			for _, a := range w.arrivals(r, from) {
+				all = append(all, arrival{Restriction: provisional.Passed(a.Restriction, hop)})
+			}
+			continue
+		}
+		for _, offered := range w.offeredBy(r, from) {
+			isText := offered.Kind == wire.Restriction_KIND_MARKS || offered.Kind == wire.Restriction_KIND_RETRACTED_TEXT
+			all = append(all, arrival{provisional.Passed(offered, hop), isText || givesAll || links[from].isMove()})
+		}
+	}
+	r.arriving[id] = all
+	return all
+}
+
+// offeredBy returns a giver's restrictions, with an entry for each of its pages.
+func (w *writer) offeredBy(r *review, id string) provisional.Restrictions {
+	list := w.account(r, id).Without(func(x *wire.Restriction) bool {
+		return x.Kind == wire.Restriction_KIND_WAITING || x.Kind == wire.Restriction_KIND_DOUBTED_TEXT
+	})
+	if text := list.Find(retractedText()); text != nil {
+		for _, name := range w.pageNames(id) {
+			if page := pageOfMarks(name); list.Find(page) == nil {
+				list = append(list, provisional.With(page, text.Paths))
+			}
+		}
+	}
+	return list
+}
+
+func (w *writer) hopOver(l link) provisional.Hop {
+	from, to := "doc:"+l.from, "doc:"+l.to
+	if p := w.loadPair(from, to); p.suspicion != nil && l.Kind != exact && p.Verdict != uint32(picketv1.Verdict_VERDICT_KEEP) {
+		return provisional.HopFor(p.suspicion)
+	}
+	return provisional.Sure(from, to)
+}
+
+// addOwn adds what the command says of the document itself. That is permanent, even if it changes nothing.
+func (a *acts) addOwn(list provisional.Restrictions, before *wire.Version, record *wire.ProvisionalVersion, isPurge bool) provisional.Restrictions {
+	isKind := func(kind wire.Restriction_Kind) func(*wire.Restriction) bool {
+		return func(x *wire.Restriction) bool { return x.Kind == kind }
+	}
+	if a.whole || isPurge {
+		list = list.Add(retraction(), 0)
+	}
+	if a.whole || isPurge || len(a.chunks) > 0 {
+		list = list.Add(retractedText(), 0)
+	}
+	// Text that was held back already has no marks of its own, so the giver's are all that knows it.
+	if a.whole || isPurge || len(a.chunks) > 0 && keys.WhollyRetracted(before) ||
+		slices.ContainsFunc(a.chunks, func(chunk uint32) bool { return slices.Contains(before.RetractedChunks, chunk) }) {
+		list = list.Without(isKind(wire.Restriction_KIND_MARKS))
+	}
+	switch {
+	case a.setsExpiry:
+		record.ExpirySource, record.ExpiryShortened = "", false
+		return list.Without(isKind(wire.Restriction_KIND_EXPIRY)) // matchRecord adds the new one
+	case a.put == nil:
+		return list
+	}
+	own := list.Without(func(x *wire.Restriction) bool { return x.Kind != wire.Restriction_KIND_EXPIRY || !provisional.IsPermanent(x) })
+	if len(own) == 0 {
+		record.ExpirySource = a.put.NamedBy
+	} else if record.ExpirySource != a.put.NamedBy {
+		record.ExpirySource = ""
+	}
+	record.ExpiryShortened = record.ExpiryShortened || slices.ContainsFunc(own, func(x *wire.Restriction) bool { return *a.put.NamedExpiry < x.Number })
+	return list.Add(expiryAt(*a.put.NamedExpiry), 0)
+}
+
+// matchRecord drops from an account what the record doesn't have, and adds as permanent what nothing explains.
+func (w *writer) matchRecord(id string, v *wire.Version, list provisional.Restrictions) provisional.Restrictions {
+	present := restrictionsIn(v)
+	list = list.Without(func(x *wire.Restriction) bool {
+		switch x.Kind {
+		case wire.Restriction_KIND_EXPIRY:
+			return v.Expires == nil || x.Number < *v.Expires
+		case wire.Restriction_KIND_MARKS:
+			_, exists := w.get(append(keys.MarksPrefix(id), x.Value...))
+			return !exists || provisional.IsPermanent(x)
+		case wire.Restriction_KIND_RETRACTED, wire.Restriction_KIND_RETRACTED_TEXT:
+			return present.Find(x) == nil
+		default:
+			return false
+		}
+	})
+	for _, x := range present {
+		if list.Find(x) == nil {
+			list = list.Add(x, 0)
+		}
+	}
+	return list
+}
