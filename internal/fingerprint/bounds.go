@@ -191,3 +191,9 @@ func isEnd(before, stop, after string) bool {
 func isWithinName(before, after string) bool {
 	return nameEnd.MatchString(after) || nameStart.MatchString(before) && !opensSentence(after)
 }
+
+// opensSentence reports whether a text begins with a word such as "The", which is no name.
+func opensSentence(text string) bool {
+	first, _, _ := strings.Cut(text, " ")
+	return openers[first] || joiners[strings.ToLower(first)] && unicode.IsUpper(firstRune(first))
+}

@@ -90,12 +90,13 @@ func TestTheOtherRowsOfAnExportStayServed(t *testing.T) {
 	}
 }
 
+// assertCorrectable demands that a sentence is surely retracted, and that its correction is at most in doubt.
 func assertCorrectable(t *testing.T, sentences ...string) {
 	t.Helper()
 	for _, text := range sentences {
 		marks := Mark(texts(text), nil)
-		assert.True(t, isHeld(marks, "We met. "+text), text)
-		assert.False(t, isHeld(marks, strings.NewReplacer("Quillon", "Jones", "884213", "991407", "31.", "30.").Replace(text)), text)
+		assert.True(t, isHeld(marks.Sure(), "We met. "+text), text)
+		assert.False(t, isHeld(marks.Sure(), strings.NewReplacer("Quillon", "Jones", "884213", "991407", "31.", "30.").Replace(text)), text)
 	}
 }
 
@@ -182,7 +183,8 @@ func TestWhatSaysSomethingBesideAnAbbreviationStaysRetracted(t *testing.T) {
 func TestASpacedRowMayHaveSmallLetters(t *testing.T) {
 	marks := Mark(texts("17, open, suspected of staging the fire, 2500"), nil)
 	assert.True(t, isHeld(marks, "17, closed, suspected of staging the fire, 2500"))
-	assert.False(t, isHeld(marks, "17, open, cleared of all blame, 2500"))
+	assert.False(t, isHeld(marks.Sure(), "17, open, cleared of all blame, 2500"))
+	assert.False(t, isHeld(marks, "17, open, cleared of all blame, 900"))
 }
 
 func TestAReadingWithOtherPunctuationCostsNoSecondSearch(t *testing.T) {

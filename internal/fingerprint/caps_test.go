@@ -73,7 +73,7 @@ func TestAWrongRateCanBeCorrected(t *testing.T) {
 		for _, wrong := range rates {
 			marks := Mark(texts(fmt.Sprintf(form, wrong)), texts("Ask us for more.", "1 | Ask us"))
 			for _, right := range rates {
-				positions, _ := marks.Find(texts(fmt.Sprintf(form, right)))
+				positions, _ := marks.Sure().Find(texts(fmt.Sprintf(form, right)))
 				require.Equal(t, wrong == right, len(positions) > 0, "%s for %s in %q", right, wrong, form)
 			}
 		}

@@ -2,7 +2,6 @@ package fingerprint
 
 import (
 	"iter"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,24 +15,19 @@ import (
 // It says something of its row. So it is marked along with the row's key, and is found in any row that has both, in any order.
 
 var (
-	// stockAnswers say nothing even of their row, and stay when it is corrected.
+	// stockAnswers are states.
 	stockAnswers = wordSet(`yes no y n x na none nil true false ok tbc tbd unknown other new open closed shut pending active inactive`)
 	// headerRule is the line under the header of a table in Markdown.
 	headerRule = regexp.MustCompile(`^[ :|]*-[ :-]*\|[ :|-]*\s*$`)
-	// vagueKey is a row's position, a date, or words that may be a category. Other people's rows have the same.
-	vagueKey = regexp.MustCompile(`^(?:\d{1,3}[.)]?|\d{4}[-/.]\d\d?[-/.]\d\d?|` +
-		`(?:\d\d?[-/.]\d\d?[-/.]|\d\d?[ -]` + month + `[ -]|` + month + ` \d\d?,? )(?:\d\d){1,2}|\pL+(?: \p{Ll}+)*)$`)
 )
 
-const month = `(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*\.?`
-
-// Under a vague key, a row that names somebody else is another row, unless it shares more than one word. So the word is
-// marked as loose, and the row's other cells as witnesses, which hold nothing back by themselves.
+// Release 0.2.0 marked some cells with a tag. A loose one is found as any other is, and a witness holds nothing back.
 const loose, witness = "|loose", "|witness"
 
 func tagged(cell []byte, tag string) []byte { return slices.Concat(cell, []byte(tag)) }
 
-// rowsOf gives the cells of each line that has several, but for headers.
+// rowsOf gives the cells of each line that has several, but for headers. Where a line has other signs
+// that could end a cell, it also gives the fields of each sentence.
 func rowsOf(text string) iter.Seq[[]string] {
 	return func(yield func([]string) bool) {
 		lines := strings.Split(text, "\n")
@@ -43,16 +37,27 @@ func rowsOf(text string) iter.Seq[[]string] {
 			}
 			line := strings.Join(lines[first:i+1], " ")
 			first = i + 1
-			cells := slices.DeleteFunc(strings.FieldsFunc(line, isCellBreak), func(cell string) bool { return strings.TrimSpace(cell) == "" })
-			if len(cells) < 2 || i+1 < len(lines) && headerRule.MatchString(lines[i+1]) {
+			if i+1 < len(lines) && headerRule.MatchString(lines[i+1]) {
 				continue
 			}
-			if !yield(cells) {
+			cells := slices.DeleteFunc(strings.FieldsFunc(line, isCellBreak), isBlank)
+			if len(cells) > 1 && !yield(cells) {
 				return
+			}
+			if len(fieldsOf(line, rowSigns)) <= len(cells) || withoutHeadings(line) == "" ||
+				i == 0 && len(lines) > 1 && isHeader(withAllBars(line), withAllBars(lines[1])) {
+				continue
+			}
+			for whole := range sureSentences(line) {
+				if fields := fieldsOf(whole, rowSigns); len(fields) > 1 && !yield(fields) {
+					return
+				}
 			}
 		}
 	}
 }
+
+func withAllBars(line string) string { return strings.Join(fieldsOf(line, rowSigns), plainBar) }
 
 // wraps reports whether a line's last cell goes on in the next line, which is then no row of its own.
 func wraps(line, next string) bool {
@@ -86,6 +91,9 @@ func hasOwnWords(cell string) bool {
 	return countWords(cell) > 0 && !stockAnswers[string(fold(cell))]
 }
 
+// isState is true of words that say nothing even of their row, and stay when it is corrected.
+func isState(cell string) bool { return countWords(cell) > 0 && !hasOwnWords(cell) }
+
 // isTerse reports whether a cell says something in two words, as "Quillon absconded" does. A name has two capitals.
 func isTerse(cell string) bool {
 	words := strings.Fields(cell)
@@ -93,76 +101,29 @@ func isTerse(cell string) bool {
 		!capitalised.MatchString(words[1])
 }
 
-func isFullName(cell string) bool {
-	words := strings.Fields(cell)
-	return len(words) == 2 && capitalised.MatchString(words[0]) && capitalised.MatchString(words[1])
-}
-
-// cellsOf returns the folded cells of some chunks, in all of their spellings.
-func cellsOf(chunks []*picketv1.Chunk) map[string]bool {
-	cells := map[string]bool{}
-	for _, chunk := range slices.Concat(append(spellings(chunks), chunks)...) {
-		for row := range rowsOf(chunk.GetText()) {
-			for _, cell := range row {
-				cells[string(foldCell(cell))] = true
-			}
-		}
-	}
-	return cells
-}
-
-// markRows marks the cells that are too short for marks of their own. A name or a word that is among the served cells is
-// a category. A row's key is its first cell with words of its own. A number in the first cell is a key too.
-func markRows(text string, served func() map[string]bool) (marks []mark) {
+// markRows marks the cells that are too short for marks of their own, and its figures: a retraction doesn't say which
+// was its reason. A row's keys are its first cell, and the first with words of its own.
+func markRows(text string) (marks []mark) {
 	for row := range rowsOf(text) {
-		named := slices.IndexFunc(row, hasOwnWords)
-		if named < 0 || len(fold(strings.Join(row, " "))) < shortSentence {
-			continue
-		}
 		if isTerse(row[0]) {
 			marks = append(marks, keyedMark(foldKey(row[0]), nil))
 		}
-		marks = append(marks, markUnderKey(row[named], row[named+1:], named == 0, served)...)
-		if len(foldKey(row[0])) > 0 && countWords(row[0]) == 0 {
-			marks = append(marks, markUnderKey(row[0], row[1:], true, served)...)
+		if !isState(row[0]) {
+			marks = append(marks, markUnderKey(row[0], row[1:])...)
+		}
+		if named := slices.IndexFunc(row, hasOwnWords); named > 0 {
+			marks = append(marks, markUnderKey(row[named], row[named+1:])...)
 		}
 	}
 	return marks
 }
 
-func markUnderKey(keyCell string, cells []string, isFirst bool, served func() map[string]bool) (marks []mark) {
+func markUnderKey(keyCell string, cells []string) (marks []mark) {
 	key := foldKey(keyCell)
-	var witnesses, words []mark
-	if isFirst && vagueKey.MatchString(strings.TrimSpace(keyCell)) {
-		witnesses = markWitnesses(key, cells, served())
-	}
 	for _, cell := range cells {
-		switch own := foldCell(cell); {
-		case countWords(cell) >= cellWords && len(own) >= shortSentence || !hasOwnWords(cell) || !isTerse(cell) && served()[string(own)]:
-		case len(witnesses) > 0 && countWords(cell) == 1:
-			words = append(words, keyedMark(key, tagged(own, loose)))
-		default:
+		if own := foldCell(cell); len(key) > 0 && len(own) > 0 && !isState(cell) && (countWords(cell) < cellWords || len(own) < shortSentence) {
 			marks = append(marks, keyedMark(key, own))
 		}
-	}
-	if len(words) == 0 {
-		return marks
-	}
-	return slices.Concat(marks, words, witnesses)
-}
-
-// markWitnesses returns none unless the row has a name and a figure of its own, so that no one change makes it another row.
-func markWitnesses(key []byte, cells []string, served map[string]bool) (marks []mark) {
-	var hasName, hasFigure bool
-	for _, cell := range cells {
-		own := foldCell(cell)
-		if isFigure := len(own) > 0 && countWords(cell) == 0; !served[string(own)] && (isFigure || hasOwnWords(cell)) {
-			marks = append(marks, keyedMark(key, tagged(own, witness)))
-			hasName, hasFigure = hasName || isFullName(cell), hasFigure || isFigure
-		}
-	}
-	if !hasName || !hasFigure {
-		return nil
 	}
 	return marks
 }
@@ -184,34 +145,28 @@ func (f *finder) tryRow(chunk int, row []string) {
 			f.found[m], f.hit[chunk] = true, true
 		}
 	}
-	try(keyedMark(foldKey(row[0]), nil))
-	cells, keys := make([][]byte, len(row)), map[string]int{}
+	keys := map[string]int{}
 	for i, cell := range row {
-		cells[i] = foldCell(cell)
 		if key := foldKey(cell); f.keys[openingOf(key)] {
-			keys[string(key)] = i
+			if keys[string(key)] = i; i == 0 {
+				try(keyedMark(key, nil))
+			}
 		}
 	}
+	if len(keys) == 0 {
+		return
+	}
 	whole := span{f.ends[chunk] - len(f.chunk(chunk)), f.ends[chunk]}
-	for key, column := range keys {
-		var words []mark
-		witnesses, hasName := map[mark]bool{}, false
-		for i, cell := range cells {
+	for i, written := range row {
+		cell := foldCell(written)
+		for key, column := range keys {
 			if i == column || len(cell) == 0 || !f.affords(len(key)+len(cell), whole) {
 				continue
 			}
 			try(keyedMark([]byte(key), cell))
-			if m := keyedMark([]byte(key), tagged(cell, loose)); f.wanted[m] {
-				words = append(words, m)
-			}
+			try(keyedMark([]byte(key), tagged(cell, loose)))
 			if m := keyedMark([]byte(key), tagged(cell, witness)); f.wanted[m] {
-				witnesses[m] = true
-			}
-			hasName = hasName || isFullName(row[i])
-		}
-		if len(words) > 0 && (!hasName || len(witnesses) > 1) { // the word is one of them
-			for _, m := range slices.AppendSeq(words, maps.Keys(witnesses)) {
-				try(m)
+				f.found[m] = true
 			}
 		}
 	}

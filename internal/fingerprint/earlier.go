@@ -25,6 +25,21 @@ func (m mark) current() mark {
 	return m
 }
 
+// earlierOutlines returns those of the marks that earlier releases made. Text that opens as one of them does, and has more
+// small numbers than can be tried as footnotes, can't be ruled out.
+func (m Marks) earlierOutlines() map[outline]bool {
+	outlines := map[outline]bool{}
+	for _, each := range m.list() {
+		if each != each.current() {
+			outlines[outline{each.opening(), each.length()}] = true
+		}
+	}
+	return outlines
+}
+
+// HasEarlier reports whether an earlier release made some of the marks.
+func (m Marks) HasEarlier() bool { return len(m.earlierOutlines()) > 0 }
+
 // inDoubt returns the earlier releases' marks whose parts are unknown.
 func (m Marks) inDoubt() []mark {
 	return slices.DeleteFunc(m.list(), func(each mark) bool {
@@ -97,7 +112,7 @@ func (m Marks) Missing(chunks []*picketv1.Chunk, space Space) Marks {
 				if plain := withPlainBounds(text); plain != text {
 					missing = append(missing, Mark([]*picketv1.Chunk{{Text: plain}}, nil).list()...)
 				}
-				missing = append(append(missing, markSkeletons(text)...), markRows(text, func() map[string]bool { return nil })...)
+				missing = append(append(missing, markSkeletons(text)...), markRows(text)...)
 			}
 		}
 	}
@@ -141,8 +156,8 @@ func (m Marks) NotServed(served []*picketv1.Chunk) Marks {
 	if len(m) == 0 {
 		return nil
 	}
-	found := servedAmong(m.list(), served)
-	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return found[each] }))
+	found := servedAmong(m.sought(inText), served)
+	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return each.isAmong(found) }))
 }
 
 // Doubted returns the positions of the chunks that may have text of a mark in doubt. A mark doesn't tell a sentence from

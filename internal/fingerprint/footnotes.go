@@ -344,7 +344,9 @@ func (f *finder) skipNumbers(start int, head []byte, resume int, later []span, m
 			if !f.skippable[outline{hash, length}] || end <= resume || end > len(f.text) {
 				continue
 			}
-			if numbers := within(length); skippingCost(numbers, most, length) > passageBudget || f.left < 0 && numbers > 0 {
+			numbers := within(length)
+			hasTooMany := numbers > 0 && (f.left < 0 || most == 0 && f.unskeletal[outline{hash, length}])
+			if hasTooMany || skippingCost(numbers, most, length) > passageBudget {
 				f.hitChunks(start, end)
 				continue
 			}

@@ -39,7 +39,7 @@ func TestMarksFindASentenceAcrossAFooter(t *testing.T) {
 			clause[cut:] + "|So is hail."
 		positions, _ := marks.Find(chunks(pages))
 		require.Equal(t, []uint32{0, 2}, positions, pages)
-		positions, _ = marks.Find(chunks(strings.Replace(pages, "outcome", "cost", 1)))
+		positions, _ = marks.Sure().Find(chunks(strings.Replace(pages, "outcome", "cost", 1)))
 		require.Empty(t, positions, pages)
 	}
 }
@@ -47,7 +47,7 @@ func TestMarksFindASentenceAcrossAFooter(t *testing.T) {
 func TestDecorationsHoldBackNothingElse(t *testing.T) {
 	const shared = "See the [schedule](schedule.md) for your limits."
 	marks := Mark(chunks("The excess for a flood is: 100. Cover is that of tier1 only. "+shared), chunks("Fire. "+shared))
-	positions, _ := marks.Find(chunks("The excess for a flood is: 250. Cover is that of tier2 only. " +
+	positions, _ := marks.Sure().Find(chunks("The excess for a flood is: 250. Cover is that of tier2 only. " +
 		shared + "|Fire. " + shared))
 	require.Empty(t, positions)
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"sync"
 	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
@@ -66,6 +65,8 @@ const (
 	keyedCell
 	// skeleton is found only among many small numbers: see skeletons.go.
 	skeleton
+	// doubtful says that its text may be no part of its own: see doubts.go. It is found as anywhere is, but only in chunks.
+	doubtful
 )
 
 // exactValue is the kind of most Values.
@@ -177,36 +178,49 @@ func MarkAll(retracted, kept []*picketv1.Chunk) (_ Marks, complete bool) {
 }
 
 func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bool) {
-	var chunks, sentences []mark
+	var chunks, sentences, clauses []mark
 	complete = true
-	servedCells := sync.OnceValue(func() map[string]bool { return cellsOf(kept) })
+	sure := map[mark]bool{}
 	for _, chunk := range retracted {
-		if text := fold(chunk.GetText()); len(text) > 0 {
-			chunks = append(chunks, markPassage(chunk.GetText(), anywhere))
+		if m := markPassage(chunk.GetText(), anywhere); m.length() > 0 {
+			chunks = append(chunks, m)
 		} else {
 			chunks = append(chunks, wordless(chunk))
 		}
 		if !complete {
 			continue
 		}
-		own := append(markLayouts(chunk.GetText()), markRows(chunk.GetText(), servedCells)...)
+		own, plain := markLayouts(chunk.GetText()), withPlainBounds(chunk.GetText())
+		own, clauses = append(own, markRows(chunk.GetText())...), append(clauses, markClauses(chunk.GetText())...)
+		addSureParts(sure, withPlainTags(chunk.GetText()))
 		for _, spelt := range markedSpellings(chunk) {
 			if m := markPassage(spelt, anywhere); m.length() >= shortSentence {
 				chunks = append(chunks, m)
 			}
-			own = slices.Concat(own, markLayouts(spelt), markRows(spelt, servedCells))
+			own, clauses = slices.Concat(own, markLayouts(spelt), markRows(spelt)), append(clauses, markClauses(spelt)...)
+			if plain == chunk.GetText() { // so this spelling has the same bounds
+				addSureParts(sure, spelt)
+			}
 		}
 		if sentences = append(sentences, setOf(own).list()...); len(sentences) > most {
-			sentences, complete = nil, false
+			sentences, clauses, complete = nil, nil, false
 		}
 	}
-	served := servedAmong(slices.Concat(chunks, sentences), kept)
+	served := servedAmong(slices.Concat(chunks, sentences, clauses), kept)
 	for i, m := range chunks {
-		if served[m] {
+		if sure[m.as(doubtful)] = true; served[m] {
 			chunks[i] = m.as(wholeChunk)
 		}
 	}
-	return setOf(append(chunks, slices.DeleteFunc(sentences, func(m mark) bool { return served[m] })...)), complete
+	isServed := func(m mark) bool { return served[m] }
+	sentences = slices.DeleteFunc(sentences, isServed)
+	all := slices.Concat(chunks, sentences)
+	for _, m := range append(sentences, slices.DeleteFunc(clauses, isServed)...) {
+		if (m.isInner() || m.kind() == wholeSentence) && !sure[m.as(doubtful)] {
+			all = append(all, m.as(doubtful))
+		}
+	}
+	return setOf(all), complete
 }
 
 // servedAmong returns the marks whose text some chunks have. Every retraction waits
@@ -247,27 +261,23 @@ func markPassage(text string, kind byte) mark {
 	return newMark(f.text, kind)
 }
 
-// markSentences leaves out headings, which a corrected passage usually keeps.
-func markSentences(text string) (marks []mark) {
-	if strings.Contains(text, "#") {
-		text = headingLine.ReplaceAllString(text, "")
+// withoutHeadings leaves out what a corrected passage usually keeps.
+func withoutHeadings(text string) string {
+	if !strings.Contains(text, "#") {
+		return text
 	}
-	var starts []int // of the pieces of one sentence
-	end := 0
-	for piece := range sentencesOf(text) {
-		starts, end = append(starts, end), end+len(piece)
-		if endsFalsely(text[starts[0]:end], text[end:]) {
-			if !isStub(piece) {
-				marks = append(append(marks, markSentence(piece)...), markShortSentences(piece)...)
-			}
-			continue
-		}
-		for i, start := range starts {
-			if i == 0 || isNearAnEnd(i, len(starts)) && !restOfDate.MatchString(text[start:end]) {
-				marks = append(marks, markSentence(text[start:end])...)
+	return headingLine.ReplaceAllString(text, "")
+}
+
+// markSentences marks a sentence both across each stop that may not end it, and up to that.
+func markSentences(text string) (marks []mark) {
+	for whole := range sureSentences(withoutHeadings(text)) {
+		marks = append(marks, markSentence(whole)...)
+		for piece := range sentencesOf(whole) {
+			if marks = append(marks, markShortSentences(piece)...); len(piece) < len(whole) {
+				marks = append(marks, markSentence(piece)...)
 			}
 		}
-		marks, starts = append(marks, markShortSentences(piece)...), starts[:0]
 	}
 	return marks
 }
@@ -315,17 +325,35 @@ func (m Marks) find(chunks []*picketv1.Chunk, where place) (positions []uint32, 
 	if len(m) == 0 {
 		return nil, nil
 	}
-	marks := m.list()
-	for i, each := range marks {
-		marks[i] = each.current()
-	}
-	s := search(marks, chunks, where)
+	s := newFinder(m.sought(where), chunks)
+	s.where, s.unskeletal = where, m.earlierOutlines()
+	s.findSpelt(chunks)
 	for i, hit := range s.hit {
 		if hit {
 			positions = append(positions, uint32(i))
 		}
 	}
-	return positions, setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return s.found[each.current()] }))
+	return positions, setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return each.isAmong(s.found) }))
+}
+
+// sought returns the marks as a finder looks for them.
+func (m Marks) sought(where place) (marks []mark) {
+	for _, each := range m.list() {
+		if each.kind() != doubtful {
+			marks = append(marks, each.current())
+		} else if where == inText && each.length() >= shortSentence {
+			marks = append(marks, each.as(anywhere))
+		}
+	}
+	return marks
+}
+
+// isAmong reports whether a finder has found a mark's text.
+func (m mark) isAmong(found map[mark]bool) bool {
+	if m.kind() != doubtful {
+		return found[m.current()]
+	}
+	return found[m.as(anywhere)] || found[m.as(sentence)] || found[m.as(wholeSentence)]
 }
 
 // A finder looks for marks in one document.
@@ -333,9 +361,12 @@ type finder struct {
 	*folded
 	*budget
 	where         place
+	marks         []mark
 	wanted, found map[mark]bool
 	// skippable has the openings and lengths of the marks that may have gained footnotes, and nothing else of them.
 	skippable map[outline]bool
+	// unskeletal has those of the marks that have no skeleton, since an earlier release made them.
+	unskeletal map[outline]bool
 	// hasShort says that some short sentence is wanted.
 	hasShort bool
 	// lengths is by the size of the opening, and then by its hash.
@@ -355,6 +386,7 @@ func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
 	lengths := map[int]map[int][]int{}
 	f := &finder{
 		folded:  foldChunks(chunks),
+		marks:   marks,
 		wanted:  make(map[mark]bool, len(marks)),
 		found:   map[mark]bool{},
 		hit:     make([]bool, len(chunks)),
@@ -408,9 +440,14 @@ func (f *finder) findWhole() {
 func search(marks []mark, chunks []*picketv1.Chunk, where place) *finder {
 	f := newFinder(marks, chunks)
 	f.where = where
-	f.findAll(marks, chunks)
-	f.findRespelt(marks, chunks)
+	f.findSpelt(chunks)
 	return f
+}
+
+// findSpelt searches all spellings of the finder's chunks.
+func (f *finder) findSpelt(chunks []*picketv1.Chunk) {
+	f.findAll(f.marks, chunks)
+	f.findRespelt(f.marks, chunks)
 }
 
 func (f *finder) findRespelt(marks []mark, chunks []*picketv1.Chunk) {

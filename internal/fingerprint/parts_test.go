@@ -111,7 +111,10 @@ func rates(r *rand.Rand) string {
 func TestATableOfSmallNumbersIsToldFromItsNeighbour(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	retracted, kept := rates(r), rates(r)+"| 30 | $1 | $2 | $3 | $4 |\n"
-	positions, _ := Mark(texts(retracted), texts(kept)).Find(texts(kept, retracted, rates(r)))
+	marks := Mark(texts(retracted), texts(kept))
+	positions, _ := marks.Sure().Find(texts(kept, retracted, rates(r)))
+	require.Equal(t, []uint32{1}, positions)
+	positions, _ = marks.Find(texts(kept, retracted))
 	require.Equal(t, []uint32{1}, positions)
 }
 
@@ -131,7 +134,7 @@ func TestWhatIsPastTheBudgetIsHeldBackButNotFound(t *testing.T) {
 }
 
 func TestTooManySentencesLeaveOnlyTheMarksOfChunks(t *testing.T) {
-	retracted := texts("Floods are covered in full. So is fire in a garage.", "Hail is not covered at all. Nor is rot in a shed.")
+	retracted := texts("Floods are covered in full. So is fire in a garage.", "Hail is not covered here. Nor is rot in a shed.")
 	marks, complete := markUpTo(3, retracted, nil)
 	require.False(t, complete)
 	require.Len(t, marks.list(), 2)

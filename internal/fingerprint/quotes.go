@@ -31,17 +31,36 @@ func percentDecoded(value string) string {
 	})
 }
 
-// piecesOf returns the phrases of a value that its punctuation sets apart, by their marks.
-func piecesOf(value string) map[mark]string {
-	pieces := map[mark]string{}
+// piecesOf returns the phrases of a value that its punctuation sets apart, and each few of its words in a row, by their marks.
+func piecesOf(value string) map[mark]bool {
+	pieces := map[mark]bool{}
 	for whole := range sentencesOf(withPlainBounds(percentDecoded(value))) {
-		for _, piece := range splitIntoPieces(whole) {
+		for _, piece := range append(splitIntoPieces(whole), runsOf(whole)...) {
 			if m := newMark(fold(piece), anywhere); piece != value && isPhrase(piece) && m.length() >= shortSentence {
-				pieces[m] = piece
+				pieces[m] = true
 			}
 		}
 	}
 	return pieces
+}
+
+// runsOf returns, from each word of a text on, the fewest words that are as long as what a title must share with a text.
+func runsOf(text string) (runs []string) {
+	words := strings.Fields(text)
+	sizes := make([]int, len(words))
+	for i, word := range words {
+		sizes[i] = len(fold(word))
+	}
+	for start, end, size := 0, 0, 0; start < len(words); start++ {
+		for ; end < len(words) && (size < sharedRun || end-start < phraseWords); end++ {
+			size += sizes[end]
+		}
+		if size >= sharedRun && sizes[start] > 0 {
+			runs = append(runs, strings.Join(words[start:end], " "))
+		}
+		size -= sizes[start]
+	}
+	return runs
 }
 
 func splitIntoPieces(whole string) (pieces []string) {
@@ -59,21 +78,12 @@ func splitIntoPieces(whole string) (pieces []string) {
 	return pieces
 }
 
-// quotes returns the marks that remember the pieces which are a line of the retracted chunks, or a statement in them.
+// quotes returns the marks that remember the pieces which the retracted chunks have, and no others.
 func quotes(doc *picketv1.Document, retracted, kept []*picketv1.Chunk) Marks {
-	pieces, lines := map[mark]string{}, map[string]bool{}
+	pieces := map[mark]bool{}
 	for _, value := range valuesOf(doc) {
 		maps.Copy(pieces, piecesOf(value))
 	}
-	if len(pieces) == 0 {
-		return nil
-	}
-	for _, chunk := range retracted {
-		for line := range strings.Lines(withPlainBounds(chunk.GetText())) {
-			lines[string(fold(line))] = true
-		}
-	}
-	maps.DeleteFunc(pieces, func(_ mark, piece string) bool { return !isStatement(piece) && !lines[string(fold(piece))] })
 	if len(pieces) == 0 {
 		return nil
 	}

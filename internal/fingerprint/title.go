@@ -19,7 +19,8 @@ func (t Title) asChunks() []*picketv1.Chunk { return []*picketv1.Chunk{{Text: st
 // Marks returns the marks by which the title is found in a later one.
 // It has no cells: what follows a bar is usually a site's name, which the next title has too.
 func (t Title) Marks() Marks {
-	return Mark(Title(strings.NewReplacer(" | ", " ", "｜", " ", " · ", " ").Replace(string(t))).asChunks(), nil)
+	marks := Mark(Title(strings.NewReplacer(" | ", " ", "｜", " ", " · ", " ").Replace(string(t))).asChunks(), nil)
+	return marks.Without(marks.ofKind(doubtful))
 }
 
 // Find reports whether the title has any marked text, and returns the marks that it lacks.

@@ -164,25 +164,6 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 	return nil
 }
 
-// heldChunks returns the positions of the chunks that must not be served.
-func (l *load) heldChunks(ctx context.Context) ([]uint32, error) {
-	marked, _ := l.past.marks.Find(l.doc.GetChunks())
-	suspects, err := l.past.suspects(ctx, l.doc, l.next.Digest)
-	held := union(slices.Concat(marked, suspects), reworded(l.past.marks, l.doc))
-	if l.past.isForgotten() && !l.past.inDebt && len(suspects) > 0 {
-		// Whoever lifts the unknown text vouches only for what the file has then.
-		l.next.Marks = fingerprint.Mark(partition(&wire.Version{RetractedChunks: held}, l.doc.GetChunks())).Without(l.past.marks)
-	}
-	if err == nil {
-		held, err = l.holdUnmarkedParts(ctx, held)
-	}
-	// What was retracted by its position stays so. What a load held back is judged again, since a debt may be paid.
-	if bytes.Equal(l.next.Digest, l.latest.GetDigest()) && l.latest.RetractedAt == l.latest.Written {
-		held = union(held, l.latest.RetractedChunks)
-	}
-	return held, err
-}
-
 // staysItself reports whether a served file still has most of its own sentences, whatever it has gained.
 func (l *load) staysItself() bool {
 	had := fingerprint.ParsePassages(l.latest.GetSketch())

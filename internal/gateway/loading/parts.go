@@ -36,11 +36,7 @@ func (l *load) holdUnmarkedParts(ctx context.Context, held []uint32) ([]uint32, 
 	if l.past.vouched {
 		return known, nil
 	}
-	l.outcome.DoubtedChunks = slices.DeleteFunc(fingerprint.Union(marks, settled).Doubted(chunks, served), func(i uint32) bool {
-		_, isKnown := slices.BinarySearch(known, i)
-		return isKnown
-	})
-	return union(known, l.outcome.DoubtedChunks), nil
+	return union(known, fingerprint.Union(marks, settled).Doubted(chunks, served)), nil
 }
 
 // holdBack retracts chunks of the next version. If the caller vouches for the document, that ends every doubt about

@@ -23,6 +23,8 @@ type past struct {
 	unknown, inDebt bool
 	// vouched says that an operator has found none of the erased text in the document.
 	vouched bool
+	// revived and doubted say what reinstate has found: text that is surely retracted, or only some that may be.
+	revived, doubted bool
 	// notes pay the debts that could be paid meanwhile.
 	notes []*wire.VersionCommand_Note
 	// debtors is the records, as they will be after the notes.
@@ -124,9 +126,16 @@ func (p *past) reinstate(chunks []*picketv1.Chunk) bool {
 	suspects, spaces := p.space.Suspects(p.marks, chunks)
 	found, absent = append(found, suspects...), absent.Without(spaces)
 	if len(found) > 0 {
-		p.lifted, p.marks = fingerprint.Union(p.lifted, p.marks.Without(absent)), absent
+		p.revived = p.marks.Without(absent).HasSure()
+		p.doubted = !p.revived
+		p.keepOnly(absent)
 	}
 	return len(found) > 0
+}
+
+// keepOnly lifts all other marks.
+func (p *past) keepOnly(marks fingerprint.Marks) {
+	p.lifted, p.marks = fingerprint.Union(p.lifted, p.marks.Without(marks)), marks
 }
 
 func union(a, b []uint32) []uint32 {

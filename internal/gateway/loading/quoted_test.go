@@ -33,9 +33,9 @@ func TestAWithheldTitleIsWithheldInAnAddress(t *testing.T) {
 func TestAValueThatQuotesRetractedTextIsWithheldUntilThatIsServed(t *testing.T) {
 	const opening = "The adjuster suspects that Quillon forged all"
 	for value, want := range map[string]bool{
-		"Claims > " + heading: true, "Note: " + opening: true, theft + " " + opening + "…": true, "Claims > The adjuster suspects": false,
+		"Claims > " + heading: true, "Note: " + opening: true, theft + " " + opening + "…": true, "Claims > The adjuster suspects": true, "Claims > The adjuster": false,
 		`Preview, "` + opening + `" (page 2)`: true, "Report (" + opening + ")": true, "Report · " + opening: true,
-		"Report; " + opening: true, "Report '" + opening + "'": true, "Report (The adjuster suspects)": false,
+		"Report; " + opening: true, "Report '" + opening + "'": true, "Report (The adjuster suspects)": true,
 	} {
 		f := newFeed(t)
 		f.load(wikiPage("", value, theft, "## "+heading+"\n\n"+opening+" of the receipts."))

@@ -72,6 +72,7 @@ func (p *past) recallTitles(ctx context.Context, doc *picketv1.Document, next *w
 		next.RetractedTitles = fingerprint.Union(next.RetractedTitles, d.v.GetRetractedTitles())
 		next.DoubtedTitles = fingerprint.Union(next.DoubtedTitles, d.v.GetDoubtedTitles())
 		if !keys.TitleUnchecked(d.id, d.v) {
+			next.DoubtedTitles = fingerprint.Union(next.DoubtedTitles, d.titleClearedByText(ctx, doc))
 			continue
 		}
 		if stored, err := d.content(ctx); err == nil {
@@ -80,6 +81,24 @@ func (p *past) recallTitles(ctx context.Context, doc *picketv1.Document, next *w
 			rememberTitle(next, doc, next, &wire.TitleCheck{Doubted: true})
 		}
 	}
+}
+
+// titleClearedByText returns the marks of a title that may repeat what an earlier release retracted, and is served only
+// because a chunk has it too. Those releases didn't remember such a title, and have erased what would tell. If the stored
+// version can't be read, the new document's title stands in for it.
+func (d *debtor) titleClearedByText(ctx context.Context, doc *picketv1.Document) fingerprint.Marks {
+	if !fingerprint.Marks(d.v.GetMarks()).HasEarlier() || d.v.Retracted || keys.TitleWithheld(d.id, d.v) {
+		return nil
+	}
+	stored, err := d.content(ctx)
+	if err != nil {
+		return fingerprint.Title(doc.GetTitle()).Marks()
+	}
+	_, served := partition(d.v, stored.GetChunks())
+	if title := fingerprint.Title(stored.GetTitle()); title != "" && title.IsIn(served) {
+		return title.Marks()
+	}
+	return nil
 }
 
 // screenTitle gives a new version the check of its title, once its marks and retracted chunks are settled.
@@ -101,6 +120,14 @@ func (p *past) screenTitle(ctx context.Context, doc *picketv1.Document, next *wi
 	}
 }
 
+// reinstateTitle lifts the marks of the retracted sentences that a title has, and returns all that are lifted.
+func (p *past) reinstateTitle(doc *picketv1.Document) fingerprint.Marks {
+	if found, absent := fingerprint.Title(doc.GetTitle()).Find(p.marks); found {
+		p.keepOnly(absent)
+	}
+	return p.lifted
+}
+
 // hasClearedTitle reports whether a document's title is already served beside its unknown text. digest may be nil.
 func (p *past) hasClearedTitle(doc *picketv1.Document, digest []byte) bool {
 	return slices.ContainsFunc(p.debtors, func(d *debtor) bool {
@@ -115,7 +142,11 @@ func (p *past) hasClearedTitle(doc *picketv1.Document, digest []byte) bool {
 func (p *past) screenPutTitle(
 	ctx context.Context, doc *picketv1.Document, put *wire.VersionCommand_Put, latest *wire.Version,
 ) {
-	reinstates := doc.GetReinstate() && (put.Revives || keys.RetractedExtent(latest) == 0 && !p.mayHaveUnmarkedParts(ctx, doc))
+	unasked := doc.GetReinstate() && keys.RetractedExtent(latest) == 0 && !p.doubted && !p.mayHaveUnmarkedParts(ctx, doc)
+	if unasked && !p.revived {
+		put.Lifted = p.reinstateTitle(doc)
+	}
+	reinstates := unasked || doc.GetReinstate() && p.revived
 	p.screenTitle(ctx, doc, put.Version, p.unknown && !doc.GetReinstate(), reinstates)
 	put.Version.WithheldValues = p.stillWithheld(doc, put.Version, reinstates)
 }
@@ -127,6 +158,9 @@ func (l *load) screenTitle(ctx context.Context, reinstates bool) {
 	})
 	if l.next.Retracted || !inherits && l.next.RetractedAt == 0 {
 		return
+	}
+	if reinstates {
+		l.put.Lifted = l.past.reinstateTitle(l.doc)
 	}
 	l.past.screenTitle(ctx, l.doc, l.next, l.past.unknown && !reinstates, reinstates)
 	if isEmptied(l.next) {

@@ -1,0 +1,118 @@
+package fingerprint
+
+import (
+	"iter"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Nothing tells "Hollis, open, suspected of fraud" from prose, or "Ltd." from the end of a sentence. So retracted text is
+// parted wherever it might be, and every part is marked. A chunk that has only such a part may be the retracted text in a
+// changed row, or its correction. It is held back, and a person is asked which.
+//
+// A part in doubt has a mark of the kind doubtful, beside any other that it has. A cell of a word or two is always in
+// doubt: see cells.go.
+
+// Sure returns the marks whose text is retracted however it is parted: whole chunks, sentences and cells.
+func (m Marks) Sure() Marks {
+	var sure []mark
+	for _, each := range m.list() {
+		if each.kind() != keyedCell && !m.hasAs(each, doubtful) {
+			sure = append(sure, each.current())
+		}
+	}
+	return setOf(sure)
+}
+
+// HasSure reports whether some marks, which a search has found, show that it met text that is surely retracted.
+func (m Marks) HasSure() bool {
+	return slices.ContainsFunc(m.Sure().list(), func(each mark) bool { return each.kind() != skeleton && each.kind() != wholeValue })
+}
+
+// A colon may begin a clause. In a row it only follows a field's name, which is no cell of its own.
+const rowSigns, clauseSigns = ",;", ",;:："
+
+// fieldsOf parts a text at some signs, unless they are in a number, and wherever a cell could end in another script.
+func fieldsOf(text, signs string) (fields []string) {
+	start := 0
+	for i, r := range text {
+		end := i + utf8.RuneLen(r)
+		if strings.ContainsRune(signs, r) {
+			if isDigit(lastRune(text[:i])) && startsWithDigit(text[end:]) {
+				continue
+			}
+		} else if !isCellBreak(r) && (r < utf8.RuneSelf || r == '：' || !unicode.Is(unicode.Terminal_Punctuation, r)) {
+			continue
+		}
+		fields, start = append(fields, text[start:i]), end
+	}
+	return slices.DeleteFunc(append(fields, text[start:]), isBlank)
+}
+
+func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
+
+// markClauses marks the fields of a text's sentences that would say something as cells.
+func markClauses(text string) (marks []mark) {
+	for whole := range sentencesOf(withoutHeadings(text)) {
+		fields := fieldsOf(whole, clauseSigns)
+		for _, field := range fields {
+			if len(fields) > 1 && countWords(field) >= cellWords {
+				if folded := fold(undecorated(field)); len(folded) >= shortSentence {
+					marks = append(marks, newMark(folded, anywhere))
+				}
+			}
+		}
+	}
+	return marks
+}
+
+// mayGoOn reports whether the full stop that ends a piece of text could be an abbreviation's, or an ordinal's.
+func mayGoOn(piece, rest string) bool {
+	words, hasStop := strings.CutSuffix(strings.TrimRight(piece, " \n"), ".")
+	next := firstRune(strings.TrimLeft(rest, "\u00a0\u202f"))
+	if !hasStop || rest == "" || unicode.IsSpace(next) || opensSentence(rest[:min(len(rest), nearby)]) {
+		return false
+	}
+	return unicode.IsLower(next) || shortLastWord.MatchString(words[max(0, len(words)-len(" Messrs")):])
+}
+
+// shortLastWord is short enough for an abbreviation or a day.
+var shortLastWord = regexp.MustCompile(`(?:^|[^\pL\d])(?:\pL{1,3}|\p{Lu}\pL{3}|\d\d?)$`)
+
+// sureSentences gives a text's sentences, but ends none at a stop after which it may go on.
+func sureSentences(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		start, end := 0, 0
+		for piece := range sentencesOf(text) {
+			if end += len(piece); mayGoOn(piece, text[end:]) {
+				continue
+			}
+			if !yield(text[start:end]) {
+				return
+			}
+			start = end
+		}
+	}
+}
+
+// addSureParts adds to a set the sentences and cells of a text whose bounds are beyond doubt, as doubtful marks.
+func addSureParts(sure map[mark]bool, text string) {
+	add := func(part string) {
+		sure[newMark(fold(part), doubtful)] = true
+		if number := numberingOf(part); number != "" {
+			sure[newMark(fold(part[len(number):]), doubtful)] = true
+		}
+	}
+	for _, layout := range slices.Compact([]string{text, undecorated(text)}) {
+		for whole := range sureSentences(withoutHeadings(layout)) {
+			if add(whole); strings.ContainsFunc(whole, isCellBreak) {
+				for cell := range strings.FieldsFuncSeq(whole, isCellBreak) {
+					add(cell)
+				}
+			}
+		}
+	}
+}
