@@ -11,7 +11,7 @@ import (
 	"larkmoor.example/picket/internal/wire"
 )
 
-func (f feed) put(doc *picketv1.Document, reinstate bool) {
+func (f feed) putPlain(doc *picketv1.Document, reinstate bool) {
 	f.t.Helper()
 	doc.Reinstate = reinstate
 	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{doc}})
@@ -40,7 +40,7 @@ func TestTextThatMayBeRetractedIsHeldBackAndListed(t *testing.T) {
 func TestAReinstatedTitleStaysSo(t *testing.T) {
 	const title, signed = "Letter on subsidence from Marta Kowalski", "The roof was seen on Monday. Marta Kowalski."
 	for name, reinstate := range map[string]func(feed){
-		"by a put": func(f feed) { f.put(withTitle(title, theft, fire), true) },
+		"by a put": func(f feed) { f.putPlain(withTitle(title, theft, fire), true) },
 		"by a load": func(f feed) {
 			req := loadOf("feed", withTitle(title, theft, fire))
 			_, req.Load.ReinstateThrough = f.now()
@@ -48,13 +48,13 @@ func TestAReinstatedTitleStaysSo(t *testing.T) {
 		},
 	} {
 		f := newFeed(t)
-		f.put(withTitle(title, theft, signed), false)
+		f.putPlain(withTitle(title, theft, signed), false)
 		require.NoError(t, f.Retract("page", 1))
-		f.put(withTitle(title, theft, fire), true)
+		f.putPlain(withTitle(title, theft, fire), true)
 		require.True(t, keys.TitleWithheld("page", f.record("page")), "every correction says reinstate")
 		reinstate(f)
 		require.False(t, keys.TitleWithheld("page", f.record("page")), name)
-		f.put(withTitle(title, theft), false)
+		f.putPlain(withTitle(title, theft), false)
 		require.False(t, keys.TitleWithheld("page", f.record("page")), name)
 		require.Equal(t, []uint32{1}, f.load(withTitle(title, theft, "The roof was seen on Monday.")).HeldChunks, name)
 	}
@@ -63,9 +63,9 @@ func TestAReinstatedTitleStaysSo(t *testing.T) {
 func TestACorrectionThatKeepsAClauseLiftsNoTitle(t *testing.T) {
 	const title, form = "Quillon staged the fire", "## Quillon staged the fire\n\nIf the police agree with us, we pay %d pounds."
 	f := newFeed(t)
-	f.put(withTitle(title, theft, fmt.Sprintf(form, 4000)), false)
+	f.putPlain(withTitle(title, theft, fmt.Sprintf(form, 4000)), false)
 	require.NoError(t, f.Retract("page", 1))
-	f.put(withTitle(title, theft, "If the police agree with us, we pay nothing."), true)
+	f.putPlain(withTitle(title, theft, "If the police agree with us, we pay nothing."), true)
 	require.True(t, keys.TitleWithheld("page", f.record("page")))
 }
 
