@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
 	"larkmoor.example/picket/internal/metadata"
 )
@@ -41,9 +42,11 @@ func TestMetadataThatRepeatsARetractedChunkIsWithheld(t *testing.T) {
 		require.Zero(t, found("heading", struckTitle)+found("headings", "Re: "+struckTitle))
 		require.Positive(t, found("line", "home"))
 		require.Positive(t, found("headings", "Claims"))
+		require.True(t, s.get("ana", "memo").GetMetadataWithheld())
 		require.Equal(t, map[string]string{"page": "2"}, s.get("ana", "memo").GetDocument().GetChunks()[1].GetMetadata())
 	}
 	require.Equal(t, 3, found("heading", struckTitle))
+	require.False(t, s.get("ana", "memo").GetMetadataWithheld() || s.get("ana", "memo").GetTitleWithheld())
 
 	s.strike("memo", 0)
 	rig.Eventually(t, "the chunk has fingerprints", func() bool { return s.titleOf("memo") != "" })
@@ -121,4 +124,37 @@ func TestMetadataIsWithheldUntilItCanBeChecked(t *testing.T) {
 	rig.Eventually(t, "the value is erased", func() bool { return len(holders(c, "Quillfeather")) == 0 })
 	mustRun(t, "audit", "verify", "--dir", c.Dir, "--all-text")
 	require.Len(t, s.texts("ana"), 2*len(ids))
+}
+
+// A caller that reads a document, edits it and puts it must know that its copy lacks something.
+func TestAnAnswerSaysThatItsTitleAndMetadataAreWithheld(t *testing.T) {
+	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 2, Replicas: 1, StoreReplicas: 1, Gateways: 1}})
+	version := func(id, clause string) *pb.Document {
+		document := correction(id, steadyClause, clause)
+		document.Title, document.Metadata = "Home policy", map[string]string{"line": "home"}
+		return document
+	}
+	ids := each(4, "policy-%d")
+	var corrected []*pb.Document
+	for _, id := range ids {
+		s.share("ana", version(id, wrongClause))
+		corrected = append(corrected, version(id, rightClause))
+	}
+	withheld := func() (n int) {
+		for _, id := range ids {
+			got := s.get("ana", id)
+			require.Equal(t, got.GetDocument().GetTitle() == "", got.GetTitleWithheld())
+			require.Equal(t, len(got.GetDocument().GetMetadata()) == 0, got.GetMetadataWithheld())
+			if got.GetTitleWithheld() || got.GetMetadataWithheld() {
+				n++
+			}
+		}
+		return n
+	}
+	c.Pause(c.Replicas(0)...)
+	s.retract(ids...)
+	s.put(corrected...)
+	require.Positive(t, withheld())
+	c.Resume(c.Replicas(0)...)
+	rig.Eventually(t, "all have been compared with the retracted text", func() bool { return withheld() == 0 })
 }

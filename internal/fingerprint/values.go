@@ -67,6 +67,12 @@ func (v Values) AnyIn(doc *picketv1.Document) bool {
 	return v != Values{} && slices.ContainsFunc(valuesOf(doc), v.Has)
 }
 
+// Withholds reports whether a stored document is served without some of its metadata. A value that is certain may have
+// been erased already.
+func (v Values) Withholds(doc *picketv1.Document) bool {
+	return v != Values{} && (len(Certain(Marks(v.Exact))) > 0 || v.AnyIn(doc) || slices.ContainsFunc(statementKeys(doc), v.hasKey))
+}
+
 // InMetadata returns, as Values.Exact has them, the values and keys of a document's metadata that have marked text.
 func (m Marks) InMetadata(doc *picketv1.Document) []byte {
 	if len(m) == 0 {

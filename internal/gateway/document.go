@@ -49,9 +49,10 @@ func (g *gateway) GetDocument(
 			return nil, refusal.New(connect.CodeNotFound, refusal.Unknown,
 				"no document %q that %q may see", req.DocumentId, req.User)
 		}
-		doc, err := g.fetchDocument(ctx, req.DocumentId, latest, visible)
+		resp, err := g.fetchDocument(ctx, req.DocumentId, latest, visible)
 		if err == nil {
-			return &picketv1.GetDocumentResponse{Document: doc, Version: latest.Number, Snapshot: g.tokens.Encode(bound)}, nil
+			resp.Version, resp.Snapshot = latest.Number, g.tokens.Encode(bound)
+			return resp, nil
 		}
 		same := unfetched.Number == latest.Number && len(unfetched.RetractedChunks) == len(latest.RetractedChunks)
 		if same || refusal.ReasonOf(err) == refusal.Overload {
@@ -94,7 +95,7 @@ func (g *gateway) fetchInTurn(
 
 func (g *gateway) fetchDocument(
 	ctx context.Context, id string, latest mirror.Version, visible []bool,
-) (*picketv1.Document, error) {
+) (*picketv1.GetDocumentResponse, error) {
 	key := content.Key{Doc: id, ID: latest.Content}
 	blob, err := g.fetchInTurn(ctx, key, latest.Shard, latest.RetractedChunks, g.lanes.beginFetch)
 	if err != nil {
@@ -108,6 +109,7 @@ func (g *gateway) fetchDocument(
 	if !current {
 		return nil, refusal.Unavailable(refusal.Unreachable, "%q changed while it was being read", id)
 	}
+	resp := &picketv1.GetDocumentResponse{Document: doc, TitleWithheld: latest.TitleWithheld, MetadataWithheld: withheld.Withholds(doc)}
 	withheld.RemoveFrom(doc)
 	doc.Title = cmp.Or(doc.Title, latest.TitleInstead)
 	for i := range doc.Chunks {
@@ -118,7 +120,7 @@ func (g *gateway) fetchDocument(
 	if latest.Expires != access.Never {
 		doc.ExpiresAt = timestamp(latest.Expires)
 	}
-	return doc, nil
+	return resp, nil
 }
 
 func timestamp(micros int64) *timestamppb.Timestamp { return timestamppb.New(time.UnixMicro(micros)) }

@@ -3012,11 +3012,15 @@ func (x *GetDocumentRequest) GetAtLeast() []string {
 type GetDocumentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A retracted chunk keeps its position and is empty.
-	Document      *Document `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
-	Version       uint64    `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Snapshot      string    `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Document *Document `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	Version  uint64    `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Snapshot string    `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The document lacks its title, or some of its metadata, since that repeats retracted text or has yet to be compared
+	// with it. To put this copy would lose them: take them from the source, or read again later.
+	TitleWithheld    bool `protobuf:"varint,4,opt,name=title_withheld,json=titleWithheld,proto3" json:"title_withheld,omitempty"`
+	MetadataWithheld bool `protobuf:"varint,5,opt,name=metadata_withheld,json=metadataWithheld,proto3" json:"metadata_withheld,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetDocumentResponse) Reset() {
@@ -3068,6 +3072,20 @@ func (x *GetDocumentResponse) GetSnapshot() string {
 		return x.Snapshot
 	}
 	return ""
+}
+
+func (x *GetDocumentResponse) GetTitleWithheld() bool {
+	if x != nil {
+		return x.TitleWithheld
+	}
+	return false
+}
+
+func (x *GetDocumentResponse) GetMetadataWithheld() bool {
+	if x != nil {
+		return x.MetadataWithheld
+	}
+	return false
 }
 
 type DecodeTokenRequest struct {
@@ -3518,11 +3536,13 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1f\n" +
 	"\vdocument_id\x18\x02 \x01(\tR\n" +
 	"documentId\x12\x19\n" +
-	"\bat_least\x18\x03 \x03(\tR\aatLeast\"|\n" +
+	"\bat_least\x18\x03 \x03(\tR\aatLeast\"\xd0\x01\n" +
 	"\x13GetDocumentResponse\x12/\n" +
 	"\bdocument\x18\x01 \x01(\v2\x13.picket.v1.DocumentR\bdocument\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\"*\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12%\n" +
+	"\x0etitle_withheld\x18\x04 \x01(\bR\rtitleWithheld\x12+\n" +
+	"\x11metadata_withheld\x18\x05 \x01(\bR\x10metadataWithheld\"*\n" +
 	"\x12DecodeTokenRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\xa1\x01\n" +
 	"\x13DecodeTokenResponse\x12/\n" +
