@@ -21,6 +21,9 @@ func PutDocuments(req *picketv1.PutDocumentsRequest, dimensions int) error {
 		if len(doc.GetMovedFrom()) > 0 && req.GetLoad() == nil {
 			return fmt.Errorf("document %s has moved_from, which needs load", quote(doc.GetId()))
 		}
+		if doc.GetMovedAt() != nil && (req.GetLoad() == nil || req.GetLoad().GetFiles()) {
+			return fmt.Errorf("document %s has moved_at, which needs the load of a feed", quote(doc.GetId()))
+		}
 		if len(doc.GetTextFrom()) > 0 && req.GetLoad() == nil {
 			return fmt.Errorf("document %s has text_from, which needs load", quote(doc.GetId()))
 		}
@@ -48,6 +51,7 @@ func checkDocument(doc *picketv1.Document, dimensions int) error {
 		checkDimensions(doc.GetChunks(), dimensions),
 		checkChunks(doc.GetChunks()),
 		checkPlaces("moved_from", doc.GetMovedFrom()),
+		checkMovedAt(doc.GetMovedAt()),
 		checkPlaces("text_from", doc.GetTextFrom()),
 		checkEarlierReading(doc),
 	); err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
@@ -35,6 +36,17 @@ func checkEarlierReading(doc *picketv1.Document) error {
 		}
 	}
 	return nil
+}
+
+// checkMovedAt refuses the zero times of most languages, which would pass for one moment at which all moves happened.
+func checkMovedAt(at *timestamppb.Timestamp) error {
+	switch {
+	case at == nil:
+		return nil
+	case !at.IsValid() || at.GetSeconds() <= 0:
+		return errors.New("moved_at is not a time after the start of 1970 and before the year 10000")
+	}
+	return checkKnown(at)
 }
 
 func checkPlaces(field string, ids []string) error {

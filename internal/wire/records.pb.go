@@ -174,6 +174,9 @@ type Version struct {
 	// The last id that a feed moved here in place of other text, and the sentences that stayed from that text.
 	ReplacedBy   string   `protobuf:"bytes,47,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	KeptPassages []uint32 `protobuf:"fixed32,48,rep,packed,name=kept_passages,json=keptPassages,proto3" json:"kept_passages,omitempty"`
+	// The latest moved_at with which a feed has given the id to a document, in microseconds since 1970, and the version that it replaced.
+	MovedAt   int64  `protobuf:"varint,90,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
+	MovedOver uint64 `protobuf:"varint,91,opt,name=moved_over,json=movedOver,proto3" json:"moved_over,omitempty"`
 	// A file's fingerprint.Sketch.
 	Sketch []byte `protobuf:"bytes,13,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// The traces.Identity of the file that a load last found in its place.
@@ -385,6 +388,20 @@ func (x *Version) GetKeptPassages() []uint32 {
 		return x.KeptPassages
 	}
 	return nil
+}
+
+func (x *Version) GetMovedAt() int64 {
+	if x != nil {
+		return x.MovedAt
+	}
+	return 0
+}
+
+func (x *Version) GetMovedOver() uint64 {
+	if x != nil {
+		return x.MovedOver
+	}
+	return 0
 }
 
 func (x *Version) GetSketch() []byte {
@@ -1248,6 +1265,8 @@ type VersionCommand struct {
 	// As in picket.v1.PurgeRequest.
 	Also  []string `protobuf:"bytes,70,rep,name=also,proto3" json:"also,omitempty"`
 	Spare []string `protobuf:"bytes,71,rep,name=spare,proto3" json:"spare,omitempty"`
+	// The load is refused with this message, and the command has only its expiries.
+	Refusal string `protobuf:"bytes,90,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Encoded picket.v1.Suspicions. Those of old ids count from the next command on, and the others for this one too.
 	Suspicions [][]byte `protobuf:"bytes,80,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
 	Answer     *Answer  `protobuf:"bytes,81,opt,name=answer,proto3" json:"answer,omitempty"`
@@ -1378,6 +1397,13 @@ func (x *VersionCommand) GetSpare() []string {
 	return nil
 }
 
+func (x *VersionCommand) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 func (x *VersionCommand) GetSuspicions() [][]byte {
 	if x != nil {
 		return x.Suspicions
@@ -1417,6 +1443,8 @@ type VersionResult struct {
 	OtherDocuments []string `protobuf:"bytes,70,rep,name=other_documents,json=otherDocuments,proto3" json:"other_documents,omitempty"`
 	// An encoded RetractionTrace without its point, if the command has retracted or linked anything.
 	Trace []byte `protobuf:"bytes,71,opt,name=trace,proto3" json:"trace,omitempty"`
+	// As in VersionCommand, so that a repeat is refused too.
+	Refusal string `protobuf:"bytes,90,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// A picket.v1.Verdict for each of the command's suspicions.
 	Verdicts      []uint32 `protobuf:"varint,80,rep,packed,name=verdicts,proto3" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1507,6 +1535,13 @@ func (x *VersionResult) GetTrace() []byte {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *VersionResult) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 func (x *VersionResult) GetVerdicts() []uint32 {
@@ -2030,6 +2065,69 @@ func (x *MoveRecord) GetThrough() uint64 {
 	return 0
 }
 
+// The moves that feeds have declared from one id to another. They outlast their links, which a person may release.
+type DeclaredMoves struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order in which they were applied.
+	Moves []*DeclaredMoves_Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The two documents as the last move found and left them, with only number and digest.
+	From          *Version `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            *Version `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclaredMoves) Reset() {
+	*x = DeclaredMoves{}
+	mi := &file_picket_wire_records_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclaredMoves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclaredMoves) ProtoMessage() {}
+
+func (x *DeclaredMoves) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclaredMoves.ProtoReflect.Descriptor instead.
+func (*DeclaredMoves) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DeclaredMoves) GetMoves() []*DeclaredMoves_Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *DeclaredMoves) GetFrom() *Version {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *DeclaredMoves) GetTo() *Version {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
 type BackupRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -2044,7 +2142,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2154,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2167,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{18}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupRecord) GetHost() string {
@@ -2124,7 +2222,7 @@ type RawWrite_Entry struct {
 
 func (x *RawWrite_Entry) Reset() {
 	*x = RawWrite_Entry{}
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2234,7 @@ func (x *RawWrite_Entry) String() string {
 func (*RawWrite_Entry) ProtoMessage() {}
 
 func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2314,7 @@ type PermissionPin_Wish struct {
 
 func (x *PermissionPin_Wish) Reset() {
 	*x = PermissionPin_Wish{}
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2326,7 @@ func (x *PermissionPin_Wish) String() string {
 func (*PermissionPin_Wish) ProtoMessage() {}
 
 func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,14 +2446,18 @@ type VersionCommand_Put struct {
 	// From wording.Cores, if the document has a date, or may change the words of a stored one.
 	Cores [][]byte `protobuf:"bytes,41,rep,name=cores,proto3" json:"cores,omitempty"`
 	// Those of moved_from that the feed has named before, and whose present text the document gets only now.
-	MergedAgain   []string `protobuf:"bytes,60,rep,name=merged_again,json=mergedAgain,proto3" json:"merged_again,omitempty"`
+	MergedAgain []string `protobuf:"bytes,60,rep,name=merged_again,json=mergedAgain,proto3" json:"merged_again,omitempty"`
+	// The feed's moves to this id that are new. They count even if the put has no version.
+	Moves []*VersionCommand_Move `protobuf:"bytes,90,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The put gives the id to another document at this time, which ends the moves from it that are no later.
+	ReusesAt      int64 `protobuf:"varint,91,opt,name=reuses_at,json=reusesAt,proto3" json:"reuses_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2469,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,6 +2660,108 @@ func (x *VersionCommand_Put) GetMergedAgain() []string {
 	return nil
 }
 
+func (x *VersionCommand_Put) GetMoves() []*VersionCommand_Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *VersionCommand_Put) GetReusesAt() int64 {
+	if x != nil {
+		return x.ReusesAt
+	}
+	return 0
+}
+
+// Its fields are as in picket.v1.Move.
+type VersionCommand_Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	At    int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Until int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	// If set, the document has since moved on from this version of the new id. Otherwise it arrives with the put.
+	First uint64 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	// It only gives a time to a move that has been applied without one.
+	Dates bool `protobuf:"varint,5,opt,name=dates,proto3" json:"dates,omitempty"`
+	// With first: the expiry that the later places get, in expires, expiry_source and expiry_shortened.
+	Expiry        *Version `protobuf:"bytes,6,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionCommand_Move) Reset() {
+	*x = VersionCommand_Move{}
+	mi := &file_picket_wire_records_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionCommand_Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionCommand_Move) ProtoMessage() {}
+
+func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionCommand_Move.ProtoReflect.Descriptor instead.
+func (*VersionCommand_Move) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 1}
+}
+
+func (x *VersionCommand_Move) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *VersionCommand_Move) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *VersionCommand_Move) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *VersionCommand_Move) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *VersionCommand_Move) GetDates() bool {
+	if x != nil {
+		return x.Dates
+	}
+	return false
+}
+
+func (x *VersionCommand_Move) GetExpiry() *Version {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
 type VersionCommand_CopyOf struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2573,7 +2777,7 @@ type VersionCommand_CopyOf struct {
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2789,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2802,7 @@ func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_CopyOf.ProtoReflect.Descriptor instead.
 func (*VersionCommand_CopyOf) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *VersionCommand_CopyOf) GetId() string {
@@ -2645,7 +2849,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2861,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2874,7 @@ func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retention.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retention) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 3}
 }
 
 func (x *VersionCommand_Retention) GetId() string {
@@ -2733,7 +2937,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2949,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2962,7 @@ func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Seen.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Seen) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 4}
 }
 
 func (x *VersionCommand_Seen) GetId() string {
@@ -2832,7 +3036,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +3048,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +3061,7 @@ func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Note.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Note) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 5}
 }
 
 func (x *VersionCommand_Note) GetId() string {
@@ -2930,7 +3134,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3146,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3159,7 @@ func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Withdraw.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Withdraw) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 6}
 }
 
 func (x *VersionCommand_Withdraw) GetId() string {
@@ -3006,7 +3210,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3222,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3235,7 @@ func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retract.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retract) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 7}
 }
 
 func (x *VersionCommand_Retract) GetId() string {
@@ -3072,7 +3276,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3288,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3301,7 @@ func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Expire.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 8}
 }
 
 func (x *VersionCommand_Expire) GetIds() []string {
@@ -3114,11 +3318,88 @@ func (x *VersionCommand_Expire) GetExpires() int64 {
 	return 0
 }
 
+// Its fields are as in picket.v1.Move.
+type DeclaredMoves_Move struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	First         uint64                 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	Awaited       bool                   `protobuf:"varint,5,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclaredMoves_Move) Reset() {
+	*x = DeclaredMoves_Move{}
+	mi := &file_picket_wire_records_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclaredMoves_Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclaredMoves_Move) ProtoMessage() {}
+
+func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclaredMoves_Move.ProtoReflect.Descriptor instead.
+func (*DeclaredMoves_Move) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *DeclaredMoves_Move) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *DeclaredMoves_Move) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *DeclaredMoves_Move) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *DeclaredMoves_Move) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *DeclaredMoves_Move) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
 var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xf0\f\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xaa\r\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -3140,7 +3421,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\fprose_digest\x18. \x01(\fR\vproseDigest\x12\x1f\n" +
 	"\vreplaced_by\x18/ \x01(\tR\n" +
 	"replacedBy\x12#\n" +
-	"\rkept_passages\x180 \x03(\aR\fkeptPassages\x12\x16\n" +
+	"\rkept_passages\x180 \x03(\aR\fkeptPassages\x12\x19\n" +
+	"\bmoved_at\x18Z \x01(\x03R\amovedAt\x12\x1d\n" +
+	"\n" +
+	"moved_over\x18[ \x01(\x04R\tmovedOver\x12\x16\n" +
 	"\x06sketch\x18\r \x01(\fR\x06sketch\x12#\n" +
 	"\rfile_identity\x181 \x01(\x06R\ffileIdentity\x12\x1c\n" +
 	"\twithdrawn\x18\x0e \x01(\bR\twithdrawn\x12\x19\n" +
@@ -3244,7 +3528,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
 	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\"\xef\x15\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\xfb\x17\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -3258,12 +3542,13 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tretention\x18< \x01(\v2%.picket.wire.VersionCommand.RetentionR\tretention\x12\x17\n" +
 	"\adry_run\x18> \x01(\bR\x06dryRun\x12\x12\n" +
 	"\x04also\x18F \x03(\tR\x04also\x12\x14\n" +
-	"\x05spare\x18G \x03(\tR\x05spare\x12\x1e\n" +
+	"\x05spare\x18G \x03(\tR\x05spare\x12\x18\n" +
+	"\arefusal\x18Z \x01(\tR\arefusal\x12\x1e\n" +
 	"\n" +
 	"suspicions\x18P \x03(\fR\n" +
 	"suspicions\x12+\n" +
 	"\x06answer\x18Q \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
-	"\x04time\x18R \x01(\x03R\x04time\x1a\xf9\x06\n" +
+	"\x04time\x18R \x01(\x03R\x04time\x1a\xce\a\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -3293,9 +3578,18 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\fnamed_expiry\x18\x1e \x01(\x03H\x01R\vnamedExpiry\x88\x01\x01\x12\x19\n" +
 	"\bnamed_by\x18\x1f \x01(\tR\anamedBy\x12\x14\n" +
 	"\x05cores\x18) \x03(\fR\x05cores\x12!\n" +
-	"\fmerged_again\x18< \x03(\tR\vmergedAgainB\x13\n" +
+	"\fmerged_again\x18< \x03(\tR\vmergedAgain\x126\n" +
+	"\x05moves\x18Z \x03(\v2 .picket.wire.VersionCommand.MoveR\x05moves\x12\x1b\n" +
+	"\treuses_at\x18[ \x01(\x03R\breusesAtB\x13\n" +
 	"\x11_expected_versionB\x0f\n" +
-	"\r_named_expiry\x1ae\n" +
+	"\r_named_expiry\x1a\x9a\x01\n" +
+	"\x04Move\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x14\n" +
+	"\x05dates\x18\x05 \x01(\bR\x05dates\x12,\n" +
+	"\x06expiry\x18\x06 \x01(\v2\x14.picket.wire.VersionR\x06expiry\x1ae\n" +
 	"\x06CopyOf\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
 	"\x03put\x18\x02 \x01(\rH\x00R\x03put\x88\x01\x01\x12\x16\n" +
@@ -3345,7 +3639,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\aexpires\x18\x02 \x01(\x03H\x00R\aexpires\x88\x01\x01B\n" +
 	"\n" +
 	"\b_expiresB\b\n" +
-	"\x06_epoch\"\xbc\x02\n" +
+	"\x06_epoch\"\xd6\x02\n" +
 	"\rVersionResult\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x12#\n" +
 	"\rfirst_content\x18\x0f \x01(\x06R\ffirstContent\x12\x1a\n" +
@@ -3354,7 +3648,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vhad_no_hold\x18\x05 \x01(\bR\thadNoHold\x12.\n" +
 	"\x05purge\x18\x04 \x01(\v2\x18.picket.wire.PurgeRecordR\x05purge\x12'\n" +
 	"\x0fother_documents\x18F \x03(\tR\x0eotherDocuments\x12\x14\n" +
-	"\x05trace\x18G \x01(\fR\x05trace\x12\x1a\n" +
+	"\x05trace\x18G \x01(\fR\x05trace\x12\x18\n" +
+	"\arefusal\x18Z \x01(\tR\arefusal\x12\x1a\n" +
 	"\bverdicts\x18P \x03(\rR\bverdicts\"\x7f\n" +
 	"\tKeyRecord\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
@@ -3411,7 +3706,17 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"KIND_NAMED\x10\x04\x12\x10\n" +
 	"\fKIND_DERIVED\x10\x05\x12\r\n" +
-	"\tKIND_PART\x10\x06\"\x80\x01\n" +
+	"\tKIND_PART\x10\x06\"\x88\x02\n" +
+	"\rDeclaredMoves\x125\n" +
+	"\x05moves\x18\x01 \x03(\v2\x1f.picket.wire.DeclaredMoves.MoveR\x05moves\x12(\n" +
+	"\x04from\x18\x02 \x01(\v2\x14.picket.wire.VersionR\x04from\x12$\n" +
+	"\x02to\x18\x03 \x01(\v2\x14.picket.wire.VersionR\x02to\x1ap\n" +
+	"\x04Move\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x18\n" +
+	"\aawaited\x18\x05 \x01(\bR\aawaited\"\x80\x01\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -3432,7 +3737,7 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(MoveRecord_Kind)(0),             // 1: picket.wire.MoveRecord.Kind
@@ -3454,19 +3759,22 @@ var file_picket_wire_records_proto_goTypes = []any{
 	(*HoldRecord)(nil),               // 17: picket.wire.HoldRecord
 	(*PurgeRecord)(nil),              // 18: picket.wire.PurgeRecord
 	(*MoveRecord)(nil),               // 19: picket.wire.MoveRecord
-	(*BackupRecord)(nil),             // 20: picket.wire.BackupRecord
-	(*RawWrite_Entry)(nil),           // 21: picket.wire.RawWrite.Entry
-	(*PermissionPin_Wish)(nil),       // 22: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 23: picket.wire.VersionCommand.Put
-	(*VersionCommand_CopyOf)(nil),    // 24: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 25: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 26: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 27: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 28: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 29: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 30: picket.wire.VersionCommand.Expire
-	(*Answer)(nil),                   // 31: picket.wire.Answer
-	(*Point)(nil),                    // 32: picket.wire.Point
+	(*DeclaredMoves)(nil),            // 20: picket.wire.DeclaredMoves
+	(*BackupRecord)(nil),             // 21: picket.wire.BackupRecord
+	(*RawWrite_Entry)(nil),           // 22: picket.wire.RawWrite.Entry
+	(*PermissionPin_Wish)(nil),       // 23: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 24: picket.wire.VersionCommand.Put
+	(*VersionCommand_Move)(nil),      // 25: picket.wire.VersionCommand.Move
+	(*VersionCommand_CopyOf)(nil),    // 26: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 27: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 28: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 29: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 30: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 31: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 32: picket.wire.VersionCommand.Expire
+	(*DeclaredMoves_Move)(nil),       // 33: picket.wire.DeclaredMoves.Move
+	(*Answer)(nil),                   // 34: picket.wire.Answer
+	(*Point)(nil),                    // 35: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
@@ -3475,36 +3783,41 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	6,  // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
 	3,  // 4: picket.wire.Version.label_erasure:type_name -> picket.wire.LabelErasure
 	2,  // 5: picket.wire.Debt.version:type_name -> picket.wire.Version
-	21, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	22, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	8,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	31, // 8: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
-	22, // 9: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	22, // 10: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
-	23, // 11: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	29, // 12: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	30, // 13: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	34, // 8: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
+	23, // 9: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	23, // 10: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
+	24, // 11: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	31, // 12: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	32, // 13: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
 	8,  // 14: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	26, // 15: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	27, // 16: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	28, // 17: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	25, // 18: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	31, // 19: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	28, // 15: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	29, // 16: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	30, // 17: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	27, // 18: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	34, // 19: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
 	18, // 20: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
 	17, // 21: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
 	1,  // 22: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	2,  // 23: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	32, // 24: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	24, // 25: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	17, // 26: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	18, // 27: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	32, // 28: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	2,  // 29: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	5,  // 30: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	33, // 23: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	2,  // 24: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
+	2,  // 25: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
+	2,  // 26: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	35, // 27: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	26, // 28: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	25, // 29: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
+	2,  // 30: picket.wire.VersionCommand.Move.expiry:type_name -> picket.wire.Version
+	17, // 31: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	18, // 32: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	35, // 33: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	2,  // 34: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	5,  // 35: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -3517,19 +3830,19 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[10].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[16].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[19].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[21].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[20].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[22].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[24].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[27].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[28].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[29].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,14 @@ def test_times_and_refusals(client: picket.Client) -> None:
     assert (refused.value.code, refused.value.reason) == ("not_found", "UNKNOWN_NAME")
 
 
+def test_a_load_declares_a_move(client: picket.Client) -> None:
+    old: picket.Document = {"id": "claim-1", "chunks": [{"text": "Hail"}]}
+    client.put([old], load={"source": "claims"})
+    client.retract([{"document_id": "claim-1"}])
+    new: picket.Document = {**old, "id": "claim-2", "moved_from": ["claim-1"], "moved_at": datetime.now(UTC)}
+    assert client.put([new], load={"source": "claims"}).outcomes[0]["kind"] == "KIND_RETRACTED"
+
+
 def test_concurrent_calls_and_repeats(cluster: Cluster) -> None:
     async def put_twenty_times() -> list[picket.Written]:
         async with picket.AsyncClient(cluster.urls, cluster.key) as client:

@@ -508,6 +508,8 @@ type StoredDocument struct {
 	// With whole_sketches: the last id that a feed moved here in place of other text, and the sentences that stayed from that text.
 	ReplacedBy   string   `protobuf:"bytes,47,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	KeptPassages []uint32 `protobuf:"fixed32,48,rep,packed,name=kept_passages,json=keptPassages,proto3" json:"kept_passages,omitempty"`
+	// The latest moved_at with which a feed has given the id to a document.
+	MovedAt *timestamppb.Timestamp `protobuf:"bytes,90,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	// As in Document, from the last load of its file.
 	FileIdentity uint64 `protobuf:"fixed64,60,opt,name=file_identity,json=fileIdentity,proto3" json:"file_identity,omitempty"`
 	// With with_traces: a hash of each sentence and cell in what is left of its text, and the same for the retracted
@@ -730,6 +732,13 @@ func (x *StoredDocument) GetKeptPassages() []uint32 {
 	return nil
 }
 
+func (x *StoredDocument) GetMovedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MovedAt
+	}
+	return nil
+}
+
 func (x *StoredDocument) GetFileIdentity() uint64 {
 	if x != nil {
 		return x.FileIdentity
@@ -894,7 +903,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\x99\b\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xd0\b\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -925,7 +934,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\fprose_digest\x18. \x01(\fR\vproseDigest\x12\x1f\n" +
 	"\vreplaced_by\x18/ \x01(\tR\n" +
 	"replacedBy\x12#\n" +
-	"\rkept_passages\x180 \x03(\aR\fkeptPassages\x12#\n" +
+	"\rkept_passages\x180 \x03(\aR\fkeptPassages\x125\n" +
+	"\bmoved_at\x18Z \x01(\v2\x1a.google.protobuf.TimestampR\amovedAt\x12#\n" +
 	"\rfile_identity\x18< \x01(\x06R\ffileIdentity\x12\x16\n" +
 	"\x06traces\x18= \x03(\x06R\x06traces\x12)\n" +
 	"\x10retracted_traces\x18> \x03(\x06R\x0fretractedTracesB\x11\n" +
@@ -989,18 +999,19 @@ var file_picket_v1_export_proto_depIdxs = []int32{
 	13, // 7: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
 	0,  // 8: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
 	8,  // 9: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
-	12, // 10: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
-	1,  // 11: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
-	3,  // 12: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
-	5,  // 13: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
-	2,  // 14: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
-	4,  // 15: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
-	6,  // 16: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 10: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
+	12, // 11: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
+	1,  // 12: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
+	3,  // 13: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
+	5,  // 14: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
+	2,  // 15: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
+	4,  // 16: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
+	6,  // 17: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_export_proto_init() }

@@ -395,6 +395,8 @@ type DescribeDocumentsRequest struct {
 	WholeSketches bool `protobuf:"varint,5,opt,name=whole_sketches,json=wholeSketches,proto3" json:"whole_sketches,omitempty"`
 	// Up to 1,000 documents, whatever their ids.
 	Sample bool `protobuf:"varint,20,opt,name=sample,proto3" json:"sample,omitempty"`
+	// With document_ids: also returns the moves that feeds have declared from them.
+	Moves bool `protobuf:"varint,90,opt,name=moves,proto3" json:"moves,omitempty"`
 	// With document_ids: reads the same text as whole_sketches, and gives its traces.
 	WithTraces bool `protobuf:"varint,30,opt,name=with_traces,json=withTraces,proto3" json:"with_traces,omitempty"`
 	// The documents in roots whose records have changed since an earlier response's cursor. To begin, send "", list the
@@ -476,6 +478,13 @@ func (x *DescribeDocumentsRequest) GetSample() bool {
 	return false
 }
 
+func (x *DescribeDocumentsRequest) GetMoves() bool {
+	if x != nil {
+		return x.Moves
+	}
+	return false
+}
+
 func (x *DescribeDocumentsRequest) GetWithTraces() bool {
 	if x != nil {
 		return x.WithTraces
@@ -500,6 +509,7 @@ type DescribeDocumentsResponse struct {
 	Awaited []*Transfer `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// The same, of ids that have been put again since they got that text.
 	AwaitedEarlier []*Transfer `protobuf:"bytes,20,rep,name=awaited_earlier,json=awaitedEarlier,proto3" json:"awaited_earlier,omitempty"`
+	Moves          []*Move     `protobuf:"bytes,90,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The rest answers changed_since. Send the cursor next time, and at once if more is set.
 	Cursor string `protobuf:"bytes,30,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	More   bool   `protobuf:"varint,31,opt,name=more,proto3" json:"more,omitempty"`
@@ -566,6 +576,13 @@ func (x *DescribeDocumentsResponse) GetAwaited() []*Transfer {
 func (x *DescribeDocumentsResponse) GetAwaitedEarlier() []*Transfer {
 	if x != nil {
 		return x.AwaitedEarlier
+	}
+	return nil
+}
+
+func (x *DescribeDocumentsResponse) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
 	}
 	return nil
 }
@@ -839,6 +856,120 @@ func (x *ObjectAccess) GetProvisional() bool {
 	return false
 }
 
+// A move that a feed has declared with moved_from, and that has been applied. This is a stored format.
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Its moved_at, in microseconds since 1970, or 0 if it has none.
+	At int64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	// The moved_at with which the old id has since been given to another document, or 0.
+	Until int64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	// The last version of the old id, and the first of the new one, that have the document.
+	Last  uint64 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	First uint64 `protobuf:"varint,6,opt,name=first,proto3" json:"first,omitempty"`
+	// The old id had no document yet.
+	Awaited bool `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// The old id's and the new id's documents have changed since the last move between the two. A retracted one counts as unchanged.
+	FromChanged   bool `protobuf:"varint,8,opt,name=from_changed,json=fromChanged,proto3" json:"from_changed,omitempty"`
+	ToChanged     bool `protobuf:"varint,9,opt,name=to_changed,json=toChanged,proto3" json:"to_changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_picket_v1_load_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_load_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Move) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Move) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Move) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Move) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Move) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Move) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Move) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
+func (x *Move) GetFromChanged() bool {
+	if x != nil {
+		return x.FromChanged
+	}
+	return false
+}
+
+func (x *Move) GetToChanged() bool {
+	if x != nil {
+		return x.ToChanged
+	}
+	return false
+}
+
 type WithdrawFilesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// May be empty if there are transfers.
@@ -852,7 +983,7 @@ type WithdrawFilesRequest struct {
 
 func (x *WithdrawFilesRequest) Reset() {
 	*x = WithdrawFilesRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[11]
+	mi := &file_picket_v1_load_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +995,7 @@ func (x *WithdrawFilesRequest) String() string {
 func (*WithdrawFilesRequest) ProtoMessage() {}
 
 func (x *WithdrawFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[11]
+	mi := &file_picket_v1_load_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1008,7 @@ func (x *WithdrawFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{11}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WithdrawFilesRequest) GetFiles() []*WithdrawFilesRequest_File {
@@ -910,7 +1041,7 @@ type WithdrawFilesResponse struct {
 
 func (x *WithdrawFilesResponse) Reset() {
 	*x = WithdrawFilesResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[12]
+	mi := &file_picket_v1_load_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1053,7 @@ func (x *WithdrawFilesResponse) String() string {
 func (*WithdrawFilesResponse) ProtoMessage() {}
 
 func (x *WithdrawFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[12]
+	mi := &file_picket_v1_load_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1066,7 @@ func (x *WithdrawFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{12}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WithdrawFilesResponse) GetToken() string {
@@ -954,7 +1085,7 @@ type AwaitIndexRequest struct {
 
 func (x *AwaitIndexRequest) Reset() {
 	*x = AwaitIndexRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[13]
+	mi := &file_picket_v1_load_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1097,7 @@ func (x *AwaitIndexRequest) String() string {
 func (*AwaitIndexRequest) ProtoMessage() {}
 
 func (x *AwaitIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[13]
+	mi := &file_picket_v1_load_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1110,7 @@ func (x *AwaitIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitIndexRequest.ProtoReflect.Descriptor instead.
 func (*AwaitIndexRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{13}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AwaitIndexRequest) GetAtLeast() []string {
@@ -997,7 +1128,7 @@ type AwaitIndexResponse struct {
 
 func (x *AwaitIndexResponse) Reset() {
 	*x = AwaitIndexResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[14]
+	mi := &file_picket_v1_load_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1140,7 @@ func (x *AwaitIndexResponse) String() string {
 func (*AwaitIndexResponse) ProtoMessage() {}
 
 func (x *AwaitIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[14]
+	mi := &file_picket_v1_load_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1153,7 @@ func (x *AwaitIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitIndexResponse.ProtoReflect.Descriptor instead.
 func (*AwaitIndexResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{14}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{15}
 }
 
 type SaveRootsRequest_Change struct {
@@ -1036,7 +1167,7 @@ type SaveRootsRequest_Change struct {
 
 func (x *SaveRootsRequest_Change) Reset() {
 	*x = SaveRootsRequest_Change{}
-	mi := &file_picket_v1_load_proto_msgTypes[15]
+	mi := &file_picket_v1_load_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1179,7 @@ func (x *SaveRootsRequest_Change) String() string {
 func (*SaveRootsRequest_Change) ProtoMessage() {}
 
 func (x *SaveRootsRequest_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[15]
+	mi := &file_picket_v1_load_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1227,7 @@ type WithdrawFilesRequest_File struct {
 
 func (x *WithdrawFilesRequest_File) Reset() {
 	*x = WithdrawFilesRequest_File{}
-	mi := &file_picket_v1_load_proto_msgTypes[16]
+	mi := &file_picket_v1_load_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1239,7 @@ func (x *WithdrawFilesRequest_File) String() string {
 func (*WithdrawFilesRequest_File) ProtoMessage() {}
 
 func (x *WithdrawFilesRequest_File) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[16]
+	mi := &file_picket_v1_load_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1252,7 @@ func (x *WithdrawFilesRequest_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesRequest_File.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesRequest_File) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{11, 0}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *WithdrawFilesRequest_File) GetDocumentId() string {
@@ -1190,23 +1321,25 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\v2\x0f.picket.v1.RootR\x04root\x12+\n" +
 	"\bexpected\x18\x02 \x01(\v2\x0f.picket.v1.RootR\bexpected\")\n" +
 	"\x11SaveRootsResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xaa\x02\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xc0\x02\n" +
 	"\x18DescribeDocumentsRequest\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\rR\x04page\x12#\n" +
 	"\rmake_sketches\x18\x04 \x01(\bR\fmakeSketches\x12%\n" +
 	"\x0ewhole_sketches\x18\x05 \x01(\bR\rwholeSketches\x12\x16\n" +
-	"\x06sample\x18\x14 \x01(\bR\x06sample\x12\x1f\n" +
+	"\x06sample\x18\x14 \x01(\bR\x06sample\x12\x14\n" +
+	"\x05moves\x18Z \x01(\bR\x05moves\x12\x1f\n" +
 	"\vwith_traces\x18\x1e \x01(\bR\n" +
 	"withTraces\x12(\n" +
 	"\rchanged_since\x18\x1f \x01(\tH\x00R\fchangedSince\x88\x01\x01B\x10\n" +
-	"\x0e_changed_since\"\xca\x02\n" +
+	"\x0e_changed_since\"\xf1\x02\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\rR\bnextPage\x12-\n" +
 	"\aawaited\x18\x03 \x03(\v2\x13.picket.v1.TransferR\aawaited\x12<\n" +
-	"\x0fawaited_earlier\x18\x14 \x03(\v2\x13.picket.v1.TransferR\x0eawaitedEarlier\x12\x16\n" +
+	"\x0fawaited_earlier\x18\x14 \x03(\v2\x13.picket.v1.TransferR\x0eawaitedEarlier\x12%\n" +
+	"\x05moves\x18Z \x03(\v2\x0f.picket.v1.MoveR\x05moves\x12\x16\n" +
 	"\x06cursor\x18\x1e \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04more\x18\x1f \x01(\bR\x04more\x12\x1d\n" +
 	"\n" +
@@ -1231,7 +1364,18 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\x12#\n" +
 	"\rparent_chosen\x18\n" +
 	" \x01(\bR\fparentChosen\x12 \n" +
-	"\vprovisional\x18\v \x01(\bR\vprovisional\"\xc1\x02\n" +
+	"\vprovisional\x18\v \x01(\bR\vprovisional\"\xd6\x01\n" +
+	"\x04Move\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05first\x18\x06 \x01(\x04R\x05first\x12\x18\n" +
+	"\aawaited\x18\a \x01(\bR\aawaited\x12!\n" +
+	"\ffrom_changed\x18\b \x01(\bR\vfromChanged\x12\x1d\n" +
+	"\n" +
+	"to_changed\x18\t \x01(\bR\ttoChanged\"\xc1\x02\n" +
 	"\x14WithdrawFilesRequest\x12:\n" +
 	"\x05files\x18\x01 \x03(\v2$.picket.v1.WithdrawFilesRequest.FileR\x05files\x12\x1d\n" +
 	"\n" +
@@ -1270,7 +1414,7 @@ func file_picket_v1_load_proto_rawDescGZIP() []byte {
 	return file_picket_v1_load_proto_rawDescData
 }
 
-var file_picket_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_picket_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_picket_v1_load_proto_goTypes = []any{
 	(*Root)(nil),                      // 0: picket.v1.Root
 	(*SourceHistory)(nil),             // 1: picket.v1.SourceHistory
@@ -1283,44 +1427,46 @@ var file_picket_v1_load_proto_goTypes = []any{
 	(*DescribeAccessRequest)(nil),     // 8: picket.v1.DescribeAccessRequest
 	(*DescribeAccessResponse)(nil),    // 9: picket.v1.DescribeAccessResponse
 	(*ObjectAccess)(nil),              // 10: picket.v1.ObjectAccess
-	(*WithdrawFilesRequest)(nil),      // 11: picket.v1.WithdrawFilesRequest
-	(*WithdrawFilesResponse)(nil),     // 12: picket.v1.WithdrawFilesResponse
-	(*AwaitIndexRequest)(nil),         // 13: picket.v1.AwaitIndexRequest
-	(*AwaitIndexResponse)(nil),        // 14: picket.v1.AwaitIndexResponse
-	(*SaveRootsRequest_Change)(nil),   // 15: picket.v1.SaveRootsRequest.Change
-	(*WithdrawFilesRequest_File)(nil), // 16: picket.v1.WithdrawFilesRequest.File
-	(*StoredDocument)(nil),            // 17: picket.v1.StoredDocument
-	(*Transfer)(nil),                  // 18: picket.v1.Transfer
+	(*Move)(nil),                      // 11: picket.v1.Move
+	(*WithdrawFilesRequest)(nil),      // 12: picket.v1.WithdrawFilesRequest
+	(*WithdrawFilesResponse)(nil),     // 13: picket.v1.WithdrawFilesResponse
+	(*AwaitIndexRequest)(nil),         // 14: picket.v1.AwaitIndexRequest
+	(*AwaitIndexResponse)(nil),        // 15: picket.v1.AwaitIndexResponse
+	(*SaveRootsRequest_Change)(nil),   // 16: picket.v1.SaveRootsRequest.Change
+	(*WithdrawFilesRequest_File)(nil), // 17: picket.v1.WithdrawFilesRequest.File
+	(*StoredDocument)(nil),            // 18: picket.v1.StoredDocument
+	(*Transfer)(nil),                  // 19: picket.v1.Transfer
 }
 var file_picket_v1_load_proto_depIdxs = []int32{
 	0,  // 0: picket.v1.ListRootsResponse.roots:type_name -> picket.v1.Root
-	15, // 1: picket.v1.SaveRootsRequest.changes:type_name -> picket.v1.SaveRootsRequest.Change
+	16, // 1: picket.v1.SaveRootsRequest.changes:type_name -> picket.v1.SaveRootsRequest.Change
 	1,  // 2: picket.v1.SaveRootsRequest.history:type_name -> picket.v1.SourceHistory
-	17, // 3: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	18, // 4: picket.v1.DescribeDocumentsResponse.awaited:type_name -> picket.v1.Transfer
-	18, // 5: picket.v1.DescribeDocumentsResponse.awaited_earlier:type_name -> picket.v1.Transfer
-	10, // 6: picket.v1.DescribeAccessResponse.objects:type_name -> picket.v1.ObjectAccess
-	16, // 7: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
-	18, // 8: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
-	0,  // 9: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
-	0,  // 10: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
-	2,  // 11: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
-	4,  // 12: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
-	6,  // 13: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
-	8,  // 14: picket.v1.LoadService.DescribeAccess:input_type -> picket.v1.DescribeAccessRequest
-	11, // 15: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
-	13, // 16: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
-	3,  // 17: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
-	5,  // 18: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
-	7,  // 19: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
-	9,  // 20: picket.v1.LoadService.DescribeAccess:output_type -> picket.v1.DescribeAccessResponse
-	12, // 21: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
-	14, // 22: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 3: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	19, // 4: picket.v1.DescribeDocumentsResponse.awaited:type_name -> picket.v1.Transfer
+	19, // 5: picket.v1.DescribeDocumentsResponse.awaited_earlier:type_name -> picket.v1.Transfer
+	11, // 6: picket.v1.DescribeDocumentsResponse.moves:type_name -> picket.v1.Move
+	10, // 7: picket.v1.DescribeAccessResponse.objects:type_name -> picket.v1.ObjectAccess
+	17, // 8: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
+	19, // 9: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
+	0,  // 10: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
+	0,  // 11: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
+	2,  // 12: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
+	4,  // 13: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
+	6,  // 14: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
+	8,  // 15: picket.v1.LoadService.DescribeAccess:input_type -> picket.v1.DescribeAccessRequest
+	12, // 16: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
+	14, // 17: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
+	3,  // 18: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
+	5,  // 19: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
+	7,  // 20: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
+	9,  // 21: picket.v1.LoadService.DescribeAccess:output_type -> picket.v1.DescribeAccessResponse
+	13, // 22: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
+	15, // 23: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_load_proto_init() }
@@ -1336,7 +1482,7 @@ func file_picket_v1_load_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_load_proto_rawDesc), len(file_picket_v1_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

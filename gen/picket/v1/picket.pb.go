@@ -572,8 +572,10 @@ type CopyRestrictions struct {
 	Strict bool `protobuf:"varint,31,opt,name=strict,proto3" json:"strict,omitempty"`
 	// With vacated: the copy itself is certain, but what closes the old id later is provisional at the new one.
 	ProvisionalLater bool `protobuf:"varint,32,opt,name=provisional_later,json=provisionalLater,proto3" json:"provisional_later,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The new id has not been given to another document, so what closes it later still closes the ids that it was copied to.
+	KeepsLinks    bool `protobuf:"varint,40,opt,name=keeps_links,json=keepsLinks,proto3" json:"keeps_links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyRestrictions) Reset() {
@@ -714,6 +716,13 @@ func (x *CopyRestrictions) GetStrict() bool {
 func (x *CopyRestrictions) GetProvisionalLater() bool {
 	if x != nil {
 		return x.ProvisionalLater
+	}
+	return false
+}
+
+func (x *CopyRestrictions) GetKeepsLinks() bool {
+	if x != nil {
+		return x.KeepsLinks
 	}
 	return false
 }
@@ -1439,6 +1448,9 @@ type Document struct {
 	BasedOn string `protobuf:"bytes,10,opt,name=based_on,json=basedOn,proto3" json:"based_on,omitempty"`
 	// In a load, the ids that this document had before. It inherits their retractions and expiry.
 	MovedFrom []string `protobuf:"bytes,11,rep,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	// In a load of a feed, when the document came to this id. Each move, known by its two ids and this time, applies once, and
+	// moves with equal times are simultaneous. What has left this id by then is another document, unless moved_from has the id itself.
+	MovedAt *timestamppb.Timestamp `protobuf:"bytes,90,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	// In a load, other documents that some of its text comes from. It inherits their holds and their retracted text,
 	// but neither their expiry nor a retraction of the whole.
 	TextFrom []string `protobuf:"bytes,12,rep,name=text_from,json=textFrom,proto3" json:"text_from,omitempty"`
@@ -1555,6 +1567,13 @@ func (x *Document) GetBasedOn() string {
 func (x *Document) GetMovedFrom() []string {
 	if x != nil {
 		return x.MovedFrom
+	}
+	return nil
+}
+
+func (x *Document) GetMovedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MovedAt
 	}
 	return nil
 }
@@ -3280,7 +3299,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"\xd8\x03\n" +
+	"\x06change\"\xf9\x03\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -3297,7 +3316,9 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x04host\x18\x12 \x01(\tR\x04host\x12 \n" +
 	"\vprovisional\x18\x1e \x01(\bR\vprovisional\x12\x16\n" +
 	"\x06strict\x18\x1f \x01(\bR\x06strict\x12+\n" +
-	"\x11provisional_later\x18  \x01(\bR\x10provisionalLater\"\xb1\x02\n" +
+	"\x11provisional_later\x18  \x01(\bR\x10provisionalLater\x12\x1f\n" +
+	"\vkeeps_links\x18( \x01(\bR\n" +
+	"keepsLinks\"\xb1\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +
@@ -3370,7 +3391,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\rKIND_REPLACED\x10\x02\x12\x12\n" +
 	"\x0eKIND_UNCHANGED\x10\x03\x12\x11\n" +
 	"\rKIND_OUTDATED\x10\x04\x12\x12\n" +
-	"\x0eKIND_RETRACTED\x10\x05\"\xc5\x06\n" +
+	"\x0eKIND_RETRACTED\x10\x05\"\xfc\x06\n" +
 	"\bDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12=\n" +
@@ -3385,7 +3406,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\bbased_on\x18\n" +
 	" \x01(\tR\abasedOn\x12\x1d\n" +
 	"\n" +
-	"moved_from\x18\v \x03(\tR\tmovedFrom\x12\x1b\n" +
+	"moved_from\x18\v \x03(\tR\tmovedFrom\x125\n" +
+	"\bmoved_at\x18Z \x01(\v2\x1a.google.protobuf.TimestampR\amovedAt\x12\x1b\n" +
 	"\ttext_from\x18\f \x03(\tR\btextFrom\x12M\n" +
 	"\x0emetadata_lists\x18\x1e \x03(\v2&.picket.v1.Document.MetadataListsEntryR\rmetadataLists\x12B\n" +
 	"\x0fearlier_reading\x18( \x01(\v2\x19.picket.v1.EarlierReadingR\x0eearlierReading\x12#\n" +
@@ -3657,62 +3679,63 @@ var file_picket_v1_picket_proto_depIdxs = []int32{
 	40, // 14: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
 	18, // 15: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
 	50, // 16: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	41, // 17: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
-	17, // 18: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
-	42, // 19: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
-	43, // 20: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
-	15, // 21: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
-	21, // 22: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	50, // 23: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	44, // 24: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
-	0,  // 25: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	45, // 26: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
-	27, // 27: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
-	51, // 28: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	52, // 29: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	51, // 30: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	51, // 31: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	51, // 32: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	51, // 33: picket.v1.Condition.lte:type_name -> google.protobuf.Value
-	26, // 34: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	30, // 35: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
-	0,  // 36: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	46, // 37: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	28, // 38: picket.v1.Result.matches:type_name -> picket.v1.Match
-	28, // 39: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	47, // 40: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	48, // 41: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	31, // 42: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	49, // 43: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	32, // 44: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	16, // 45: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	50, // 46: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	52, // 47: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	26, // 48: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	52, // 49: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 50: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	7,  // 51: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	13, // 52: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	20, // 53: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	23, // 54: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	25, // 55: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	35, // 56: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	33, // 57: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	37, // 58: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	12, // 59: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	8,  // 60: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	19, // 61: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	22, // 62: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	24, // 63: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	29, // 64: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	36, // 65: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	34, // 66: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	38, // 67: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	59, // [59:68] is the sub-list for method output_type
-	50, // [50:59] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	50, // 17: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
+	41, // 18: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	17, // 19: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
+	42, // 20: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	43, // 21: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	15, // 22: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
+	21, // 23: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
+	50, // 24: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	44, // 25: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	0,  // 26: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
+	45, // 27: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	27, // 28: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
+	51, // 29: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	52, // 30: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	51, // 31: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	51, // 32: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	51, // 33: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	51, // 34: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	26, // 35: picket.v1.Condition.not:type_name -> picket.v1.Condition
+	30, // 36: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	0,  // 37: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
+	46, // 38: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	28, // 39: picket.v1.Result.matches:type_name -> picket.v1.Match
+	28, // 40: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	47, // 41: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	48, // 42: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	31, // 43: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	49, // 44: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	32, // 45: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	16, // 46: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	50, // 47: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	52, // 48: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	26, // 49: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	52, // 50: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 51: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	7,  // 52: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	13, // 53: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	20, // 54: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	23, // 55: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	25, // 56: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	35, // 57: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	33, // 58: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	37, // 59: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	12, // 60: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	8,  // 61: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	19, // 62: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	22, // 63: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	24, // 64: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	29, // 65: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	36, // 66: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	34, // 67: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	38, // 68: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	60, // [60:69] is the sub-list for method output_type
+	51, // [51:60] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }

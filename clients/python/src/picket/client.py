@@ -21,6 +21,7 @@ from picket.messages import (
     Document,
     Json,
     PermissionOptions,
+    PutOptions,
     Results,
     Retraction,
     SearchOptions,
@@ -91,7 +92,7 @@ class AsyncClient:
         """Applies the changes in order, as one step."""
         return await self._write("PermissionService/WritePermissions", {"changes": changes, **options})
 
-    async def put(self, documents: Sequence[Document], **options: Unpack[WriteOptions]) -> Written:
+    async def put(self, documents: Sequence[Document], **options: Unpack[PutOptions]) -> Written:
         """Saves a new version of each document, as one step."""
         return await self._write("DocumentService/PutDocuments", {"documents": documents, **options})
 
@@ -197,7 +198,7 @@ class Client:
     def write_permissions(self, changes: Sequence[Change], **options: Unpack[PermissionOptions]) -> Written:
         return self._wait(self._calls.write_permissions(changes, **options))
 
-    def put(self, documents: Sequence[Document], **options: Unpack[WriteOptions]) -> Written:
+    def put(self, documents: Sequence[Document], **options: Unpack[PutOptions]) -> Written:
         return self._wait(self._calls.put(documents, **options))
 
     def retract(

@@ -1,7 +1,7 @@
 """The API's messages. Requests are plain dictionaries, with the field names that picket.proto documents."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date, datetime
 from typing import Any, Literal, Required, Self, TypedDict
 
@@ -62,6 +62,8 @@ class Document(TypedDict, total=False):
     source_version: int
     reinstate: bool
     based_on: str
+    moved_from: Sequence[str]
+    moved_at: datetime
 
 
 class Retraction(TypedDict, total=False):
@@ -94,6 +96,16 @@ class Change(TypedDict, total=False):
 class WriteOptions(TypedDict, total=False):
     request_id: str
     based_on: str
+
+
+class Load(TypedDict, total=False):
+    """Makes a put a feed's, which skips what is unchanged, lifts no restriction, and may name moves."""
+
+    source: str
+
+
+class PutOptions(WriteOptions, total=False):
+    load: Load
 
 
 class PermissionOptions(WriteOptions, total=False):
@@ -205,11 +217,14 @@ class Written:
     """For permissions, whether each change made a difference."""
     held: list[Json]
     """For permissions, the changes that were held back because they would open access."""
+    outcomes: list[Json] = field(default_factory=list)
+    """For a load, what became of each document."""
 
     @classmethod
     def from_json(cls, answer: Json) -> Self:
         versions = [int(version) for version in answer.get("versions", [])]
-        return cls(answer["token"], versions, answer.get("changed", []), answer.get("held", []))
+        changed, held, outcomes = (answer.get(name, []) for name in ("changed", "held", "outcomes"))
+        return cls(answer["token"], versions, changed, held, outcomes)
 
 
 def to_json(value: object) -> object:

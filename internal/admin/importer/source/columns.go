@@ -111,7 +111,11 @@ func columnFor(name string, leaf parquet.LeafColumn, zone *time.Location) (c col
 		floats := t.Kind() == parquet.Float || t.Kind() == parquet.Double || holdsHalves(t)
 		return when(floats && leaf.MaxRepetitionLevel == 1, readVector), "lists of floats"
 	case "expires_at":
-		return when(flat, expiryColumn(t, zone)), "timestamps, dates or strings"
+		return when(flat, timeColumn(name, t, zone, func(r *row, at *timestamppb.Timestamp) { r.doc.ExpiresAt = at })), takesTimes
+	case "moved_at":
+		return when(flat, timeColumn(name, t, zone, func(r *row, at *timestamppb.Timestamp) { r.doc.MovedAt = at })), takesTimes
+	case "moved_from":
+		return when(flat || isList(leaf), spelt(spellerFor(t), addOldID)), "ids, or lists of ids"
 	case "metadata":
 		return metadataColumn(leaf, zone, ofDocument), "a map of single values, or a struct of " + takesValues
 	case "chunk_metadata":
@@ -176,7 +180,10 @@ func readVector(r *row, values []parquet.Value) error {
 	return nil
 }
 
-func expiryColumn(t parquet.Type, zone *time.Location) column {
+const takesTimes = "timestamps, dates or strings"
+
+// timeColumn returns nil for a type that holds no times.
+func timeColumn(name string, t parquet.Type, zone *time.Location, set func(*row, *timestamppb.Timestamp)) column {
 	read, isText := timeReaderFor(t, zone), holdsText(t)
 	if read == nil {
 		return nil
@@ -186,8 +193,23 @@ func expiryColumn(t parquet.Type, zone *time.Location) column {
 			return nil
 		}
 		at, err := read(values[0])
-		r.doc.ExpiresAt = timestamppb.New(at)
-		return err
+		if err != nil {
+			return fmt.Errorf("%s %w", name, err)
+		}
+		set(r, timestamppb.New(at))
+		return nil
+	}
+}
+
+// isList reports whether a leaf is the element of a list of single values, and no part of a map or struct.
+func isList(leaf parquet.LeafColumn) bool {
+	return leaf.MaxRepetitionLevel == 1 && (len(leaf.Path) == 1 || len(leaf.Path) == 3 && leaf.Path[1] == "list")
+}
+
+// addOldID passes over a null or an empty string, which is how tables say that there is none.
+func addOldID(r *row, id string) {
+	if id != "" {
+		r.doc.MovedFrom = append(r.doc.MovedFrom, id)
 	}
 }
 

@@ -19,7 +19,7 @@ var (
 	zoneLayouts  = []string{"Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC", " GMT"}
 )
 
-// parseTime reads an expiry. A time of day needs an offset of its own or a zone. A bare date is that day's start.
+// parseTime reads a time, and leaves it to the caller to name the field in an error. A time of day needs an offset of its own or a zone. A bare date is that day's start.
 func parseTime(spelling string, zone *time.Location) (time.Time, error) {
 	var found []time.Time
 	var given timeParts
@@ -31,9 +31,9 @@ func parseTime(spelling string, zone *time.Location) (time.Time, error) {
 	}
 	switch {
 	case len(found) == 0:
-		return time.Time{}, fmt.Errorf("expires_at %q is not a date; write it like 2030-12-31 or 2030-12-31T17:00:00Z", spelling)
+		return time.Time{}, fmt.Errorf("%q is not a date; write it like 2030-12-31 or 2030-12-31T17:00:00Z", spelling)
 	case !found[0].Equal(found[len(found)-1]):
-		return time.Time{}, fmt.Errorf("expires_at %q could be %s or %s; write the one that you mean",
+		return time.Time{}, fmt.Errorf("%q could be %s or %s; write the one that you mean",
 			spelling, found[0].Format(time.DateOnly), found[len(found)-1].Format(time.DateOnly))
 	case given == dateOnly:
 		return startOfDay(zone, found[0]), nil

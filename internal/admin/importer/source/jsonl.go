@@ -68,7 +68,10 @@ func decodeLine(line []byte, zone *time.Location) (*picketv1.Document, error) {
 		}
 		return nil, fmt.Errorf("each line must be one whole JSON object: %w", plainJSONError(err))
 	}
-	line, err := respellExpiry(line, zone)
+	line, err := respellTime(line, zone, "expires_at", "expiresAt")
+	if err == nil {
+		line, err = respellTime(line, zone, "moved_at", "movedAt")
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -85,8 +88,8 @@ func plainJSONError(err error) error {
 	return err
 }
 
-// respellExpiry rewrites the expiry of a JSON object in RFC 3339, and leaves every other byte alone.
-func respellExpiry(object []byte, zone *time.Location) ([]byte, error) {
+// respellTime rewrites one field of a JSON object in RFC 3339, and leaves every other byte alone.
+func respellTime(object []byte, zone *time.Location, field, jsonName string) ([]byte, error) {
 	fields := json.NewDecoder(bytes.NewReader(object))
 	if _, err := fields.Token(); err != nil {
 		return nil, err
@@ -98,14 +101,14 @@ func respellExpiry(object []byte, zone *time.Location) ([]byte, error) {
 			return nil, err
 		}
 		var spelling string
-		if name != "expires_at" && name != "expiresAt" || json.Unmarshal(value, &spelling) != nil {
+		if name != field && name != jsonName || json.Unmarshal(value, &spelling) != nil {
 			continue
 		}
 		respelt := "null"
 		if spelling != "" {
 			at, err := parseTime(spelling, zone)
 			if err != nil {
-				return nil, err
+				return nil, fmt.Errorf("%s %w", field, err)
 			}
 			respelt = `"` + at.UTC().Format(time.RFC3339Nano) + `"`
 		}

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -136,7 +135,7 @@ func valueSpellerFor(t parquet.Type, zone *time.Location) speller {
 	return func(v parquet.Value) (string, error) {
 		at, err := read(v)
 		if err != nil {
-			return "", errors.New(strings.TrimPrefix(err.Error(), "expires_at ")) // the caller names the column
+			return "", err
 		}
 		return at.UTC().Format(time.RFC3339Nano), nil
 	}

@@ -164,7 +164,7 @@ func (g *gatherer) add(values parquet.Row) error {
 		}
 		g.doc, g.first, g.size = r.doc, g.at, proto.Size(r.doc)
 	} else if !agrees(r.doc, g.doc) {
-		return g.at.Wrap(fmt.Errorf("document %q has another title, metadata, expiry or source version than in its first row", g.doc.GetId()))
+		return g.at.Wrap(fmt.Errorf("document %q has another title, metadata, expiry, move or source version than in its first row", g.doc.GetId()))
 	}
 	if r.position != nil && *r.position != uint64(len(g.doc.Chunks)) {
 		return g.at.Wrap(fmt.Errorf("document %q: chunk is %d where %d is due; sort the rows by id and chunk, counting from 0",
@@ -182,6 +182,8 @@ func agrees(later, first *picketv1.Document) bool {
 	return (later.Title == "" || later.Title == first.Title) &&
 		sameMetadata(later, first) &&
 		(later.ExpiresAt == nil || proto.Equal(later.ExpiresAt, first.ExpiresAt)) &&
+		(later.MovedAt == nil || proto.Equal(later.MovedAt, first.MovedAt)) &&
+		(later.MovedFrom == nil || slices.Equal(later.MovedFrom, first.MovedFrom)) &&
 		(later.SourceVersion == nil || first.SourceVersion != nil && *later.SourceVersion == *first.SourceVersion)
 }
 

@@ -38,17 +38,17 @@ func instantsOf(zone *time.Location, reading time.Time) (instants []time.Time) {
 func onClocksOf(zone *time.Location, reading time.Time) (time.Time, error) {
 	shown := reading.Format(time.DateTime)
 	if zone == nil {
-		return time.Time{}, fmt.Errorf("expires_at %s has a time of day but no zone; "+
+		return time.Time{}, fmt.Errorf("%s has a time of day but no zone; "+
 			"pass --zone, such as --zone Europe/Berlin or --zone UTC, or give it an offset in the file", shown)
 	}
 	switch instants := instantsOf(zone, reading); len(instants) {
 	case 0:
-		return time.Time{}, fmt.Errorf("expires_at %s doesn't exist in %s, whose clocks skip it; choose another time",
+		return time.Time{}, fmt.Errorf("%s doesn't exist in %s, whose clocks skip it; choose another time",
 			shown, zone)
 	case 1:
 		return instants[0], nil
 	default:
-		return time.Time{}, fmt.Errorf("expires_at %s comes twice in %s; write %s or %s",
+		return time.Time{}, fmt.Errorf("%s comes twice in %s; write %s or %s",
 			shown, zone, instants[0].Format(time.RFC3339), instants[1].Format(time.RFC3339))
 	}
 }
