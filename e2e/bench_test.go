@@ -65,6 +65,13 @@ func TestBenchRunsAgainOnAChurnedCluster(t *testing.T) {
 	require.ErrorContains(t, err, "another corpus")
 }
 
+func TestBenchChecksAStormOfReissuesBesideAPausedShard(t *testing.T) {
+	t.Parallel()
+	rig.Reserve(t)
+	out := bench(t, "--data", t.TempDir(), "--workload", "claims", "--event", "reissue-storm", "--pause", "index-0-0", "--pause-for", "500ms")
+	require.Regexp(t, `\n[1-9]\d* documents were put again`, out)
+}
+
 func TestBenchChecksClaimsBesideANeighbour(t *testing.T) {
 	t.Parallel()
 	c := rig.Start(t, rig.Options{})

@@ -85,8 +85,10 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 	f.Float64Var(&o.PermissionRate, "permission-rate", o.PermissionRate, "permission changes a second")
 	f.Float64Var(&o.DocumentRate, "document-rate", o.DocumentRate, "new versions and retractions a second")
 	f.Float64Var(&o.FolderRate, "folder-rate", o.FolderRate, "folders made or moved a second, in the claims workload")
-	f.StringVar(&o.Event, "event", "", bench.RemoveGroup+" or "+bench.RetractionStorm)
+	f.StringVar(&o.Event, "event", "", "one of "+strings.Join(bench.Events, ", "))
 	f.DurationVar(&o.EventAt, "event-at", o.EventAt, "when the event happens, after the warm-up")
+	f.StringSliceVar(&o.Pause, "pause", nil, "`nodes` of the temporary cluster that stop at the event, such as index-0-0")
+	f.DurationVar(&o.PauseFor, "pause-for", o.PauseFor, "how long they stop")
 	f.StringSliceVar(&o.Neighbour, "neighbour", nil,
 		"`kinds` of noise that a second key makes meanwhile: "+strings.Join(bench.NoiseKinds(), ", "))
 	f.StringSliceVar(&o.Paste, "paste", nil, "`kinds` of costly queries beside typed ones, by the same key: "+strings.Join(bench.PasteKinds, ", "))
@@ -97,7 +99,7 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 
 	f.Lookup("rate").DefValue = "3000"
 	command.MarkFlagsMutuallyExclusive("skip-load", "load-only")
-	for _, name := range []string{"shards", "replicas", "copies", "store-replicas", "gateways", "dimensions", "data"} {
+	for _, name := range []string{"shards", "replicas", "copies", "store-replicas", "gateways", "dimensions", "data", "pause"} {
 		command.MarkFlagsMutuallyExclusive("dir", name)
 	}
 	return command

@@ -41,6 +41,8 @@ type Supervisor struct {
 	startup  context.Context
 	fail     context.CancelCauseFunc
 	wasReady atomic.Bool
+	// processes has the latest *Process of each node, by its name.
+	processes sync.Map
 
 	mu         sync.Mutex // guards out and stopErrors
 	stopErrors []error
@@ -151,6 +153,13 @@ func (s *Supervisor) WaitReady() error {
 	}
 }
 
+// Process returns a node's latest process, or nil if it has had none.
+func (s *Supervisor) Process(name string) *Process {
+	found, _ := s.processes.Load(name)
+	process, _ := found.(*Process)
+	return process
+}
+
 // Stop stops every node cleanly, and waits for them.
 func (s *Supervisor) Stop() error {
 	s.stop()
@@ -190,6 +199,7 @@ func (s *Supervisor) runOnce(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	s.processes.Store(name, process)
 	select {
 	case <-process.Done():
 		if process.Wait() == nil { // it was moved or retired, which follow will soon see

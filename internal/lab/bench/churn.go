@@ -3,20 +3,13 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 )
 
-const (
-	writesInFlight = 1024
-
-	// A storm retracts every volatile document, at 1,000 a second.
-	stormBatch, stormEvery = 10, 10 * time.Millisecond
-)
+const writesInFlight = 1024
 
 // The random streams of a run. Those of its stages count up from firstStageStream.
 const (
@@ -110,46 +103,4 @@ func (r *run) finish(timing *timings, due time.Time, err error) {
 		return
 	}
 	timing.add(due, time.Since(due))
-}
-
-// Events that a run can stage.
-const (
-	RemoveGroup     = "remove-group"
-	RetractionStorm = "retraction-storm"
-)
-
-// stageEvent waits for the event's time, and undoes a removal once more ends.
-func (r *run) stageEvent(ctx, more context.Context, at time.Time) {
-	if !clock.Sleep(more, time.Until(at)) {
-		return
-	}
-	if r.Event == RetractionStorm {
-		r.storm(ctx, more, at)
-		return
-	}
-	r.finish(&r.eventWrites, at, r.set(ctx, larkmoor.LibraryToggle, false))
-	<-more.Done()
-	if err := r.set(ctx, larkmoor.LibraryToggle, true); err != nil {
-		r.abort(err)
-	}
-}
-
-func (r *run) storm(ctx, more context.Context, at time.Time) {
-	places := sequence[int](larkmoor.FirstChurnDocument, len(r.world.Volatile))
-	for batch := range slices.Chunk(places, stormBatch) {
-		if !clock.Sleep(more, time.Until(at)) {
-			return
-		}
-		due := at
-		at = at.Add(stormEvery)
-		if batch = slices.DeleteFunc(batch, func(place int) bool { return !r.documents.take(place) }); len(batch) == 0 {
-			continue
-		}
-		r.background.Go(func() {
-			r.finish(&r.eventWrites, due, r.retract(ctx, batch, true))
-			for _, place := range batch {
-				r.documents.release(place)
-			}
-		})
-	}
 }

@@ -146,6 +146,26 @@ func (c *Cluster) Close() error {
 	return err
 }
 
+// Pause implements pauser, for a cluster from StartCluster.
+func (c *Cluster) Pause(ctx context.Context, names []string, d time.Duration) (err error) {
+	for _, name := range names {
+		if c.nodes == nil || c.nodes.Process(name) == nil {
+			return fmt.Errorf("--pause takes nodes of the temporary cluster, such as index-0-0, not %q", name)
+		}
+	}
+	if d == 0 {
+		return nil
+	}
+	for _, name := range names {
+		err = errors.Join(err, c.nodes.Process(name).Pause())
+	}
+	clock.Sleep(ctx, d)
+	for _, name := range names {
+		err = errors.Join(err, c.nodes.Process(name).Resume())
+	}
+	return err
+}
+
 // Decode implements System.
 func (c *Cluster) Decode(text string) (model.Snapshot, error) {
 	t, err := c.tokens.Decode(text)

@@ -34,6 +34,9 @@ type Options struct {
 	// Event, if set, happens EventAt after the warm-up.
 	Event   string        `json:"event,omitempty"`
 	EventAt time.Duration `json:"event_at_ns,omitempty"`
+	// Pause names the nodes that stop at the event, for PauseFor.
+	Pause    []string      `json:"pause,omitempty"`
+	PauseFor time.Duration `json:"pause_for_ns,omitempty"`
 	// Neighbour lists the kinds of noise that a second key makes throughout. See NoiseKinds.
 	Neighbour []string `json:"neighbour,omitempty"`
 
@@ -57,7 +60,7 @@ func DefaultOptions() Options {
 		Rates: []float64{3000}, Warmup: 5 * time.Second, Duration: 30 * time.Second, Op: "search", Limit: 10,
 		By:             model.ByVector,
 		PermissionRate: 500, DocumentRate: 200, FolderRate: 200,
-		EventAt: 10 * time.Second, RecallSamples: 200, Progress: io.Discard,
+		EventAt: 10 * time.Second, PauseFor: 10 * time.Second, RecallSamples: 200, Progress: io.Discard,
 	}
 }
 
@@ -108,10 +111,12 @@ func (o *Options) validateNeighbour() error {
 
 func (o *Options) validateEvent() error {
 	switch {
+	case len(o.Pause) > 0 && (o.Event == "" || o.PauseFor <= 0):
+		return errors.New("--pause needs an --event, and a --pause-for above 0s")
 	case o.Event == "":
 		return nil
-	case o.Event != RemoveGroup && o.Event != RetractionStorm:
-		return fmt.Errorf("--event is %s or %s, not %q", RemoveGroup, RetractionStorm, o.Event)
+	case !slices.Contains(Events, o.Event):
+		return fmt.Errorf("--event is one of %v, not %q", Events, o.Event)
 	case len(o.Rates) > 1 || o.EventAt < 0 || o.EventAt >= o.Duration:
 		return errors.New("--event needs one --rate, and an --event-at within --duration")
 	}

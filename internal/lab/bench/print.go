@@ -31,6 +31,12 @@ func (r *Report) String() string {
 	if e := r.Event; e != nil {
 		fmt.Fprintf(w, "\n%s at Unix time %d: %d writes, the slowest acknowledged in %v ms\n", r.Options.Event, e.At.Unix(), e.Writes.Count, e.Writes.Max)
 		fmt.Fprintf(w, "before: %s\nin the %v after: %s\n", e.Before.brief(), aftermath, e.After.brief())
+		if e.Partial.Count > 0 {
+			fmt.Fprintf(w, "of those that failed, %d were only partial, with a p99 of %v ms\n", e.Partial.Count, e.Partial.P99)
+		}
+		if e.Reissued > 0 {
+			fmt.Fprintf(w, "%d documents were put again, with a p50 of %v ms and a p99 of %v ms\n", e.Reissued, e.Reissues.P50, e.Reissues.P99)
+		}
 	}
 	if r.Neighbour != nil {
 		r.Neighbour.print(w)

@@ -74,6 +74,11 @@ type EventReport struct {
 	Writes Latency   `json:"writes"`
 	Before Window    `json:"before"`
 	After  Window    `json:"after"`
+	// Partial has the true times of the reads in After that count as failed only because they were partial.
+	Partial Latency `json:"partial,omitzero"`
+	// Reissues are the puts of a ReissueStorm, and Reissued their documents.
+	Reissues Latency `json:"reissues,omitzero"`
+	Reissued int64   `json:"reissued,omitempty"`
 }
 
 // Answered is the complete answers a second.
@@ -101,7 +106,15 @@ func (r *run) report(stages []*Stage) *Report {
 		report.Event = &EventReport{
 			At: at, Writes: r.eventWrites.between(at, stages[0].End),
 			Before: r.window(stages[0].Start, at), After: r.window(at, at.Add(aftermath)),
+			Reissues: r.reissues.between(at, time.Now()), Reissued: r.reissued.Load(),
 		}
+		var partial []time.Duration
+		for _, a := range r.timedReads(at, at.Add(aftermath)) {
+			if a.Outcome == model.Partial {
+				partial = append(partial, a.Took)
+			}
+		}
+		report.Event.Partial = summarise(partial)
 	}
 	if r.ExtraLoad {
 		return report

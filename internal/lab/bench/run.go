@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,9 @@ type run struct {
 	revocations, grants, puts, retractions, eventWrites timings
 	foldersMade, foldersMoved                           timings
 	grantsFound, versionsFound, handshakes              timings
+	reissues                                            timings
+	// reissued counts documents.
+	reissued atomic.Int64
 	// These are metered only with Costs.
 	idle, reading, writing phase
 
@@ -83,7 +87,7 @@ func Run(ctx context.Context, system System, world *larkmoor.World, options Opti
 }
 
 func (r *run) prepare(ctx context.Context) (err error) {
-	if err := r.requireCorpus(ctx); err != nil {
+	if err := cmp.Or(r.pause(ctx, 0), r.requireCorpus(ctx)); err != nil {
 		return err
 	}
 	fmt.Fprintln(r.Progress, "resetting what runs change")

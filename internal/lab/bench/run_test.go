@@ -43,6 +43,7 @@ func TestRightAnswersPassRunAfterRun(t *testing.T) {
 	system, world := loaded(t)
 	for _, change := range []func(*Options){
 		func(o *Options) { o.Event = RetractionStorm },
+		func(o *Options) { o.Event = ReissueStorm },
 		func(o *Options) { o.Event, o.Limit = RemoveGroup, 100 },
 		func(o *Options) { o.Filter = map[string]string{"line": "marine"} },
 		func(o *Options) { o.Ranges = []larkmoor.Range{{Key: "year", First: "2010", Last: "2014"}} },

@@ -38,6 +38,11 @@ type System interface {
 	Usage(context.Context) []Usage
 }
 
+// A pauser is a System whose nodes can be stopped for a while. With no time, it only checks their names.
+type pauser interface {
+	Pause(ctx context.Context, names []string, d time.Duration) error
+}
+
 // writeTimeout is how long a write is repeated. Until its outcome is known, no answer can be checked.
 const writeTimeout = 5 * time.Minute
 

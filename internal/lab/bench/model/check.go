@@ -181,18 +181,12 @@ func (v *view) checkResult(hit Hit, asked *search) error {
 		return err
 	}
 	var room [larkmoor.MaxText]byte
-	title, text := d.Title(), v.World.AppendText(room[:0], d.ID, version.Edition, hit.Chunk)
-	digestWith := func(title string) uint64 {
-		return v.addContext(xxh3.HashSeed(text, labelDigest(title, d.Metadata())), &d, version, hit.Chunk, asked.Context)
-	}
-	if d.volatile && hit.Digest == digestWith("") {
-		if !v.mayLackTitle(&d) {
-			return fmt.Errorf("its title is withheld without cause")
-		}
-		title = ""
-	}
-	if hit.Digest != digestWith(title) {
-		return fmt.Errorf("wrong text, title, metadata or context")
+	text := v.World.AppendText(room[:0], d.ID, version.Edition, hit.Chunk)
+	title, err := v.matchLabel(&d, func(title string, metadata map[string]string) bool {
+		return hit.Digest == v.addContext(xxh3.HashSeed(text, labelDigest(title, metadata)), &d, version, hit.Chunk, asked.Context)
+	})
+	if err != nil {
+		return err
 	}
 	if !admits(&asked.TypedQuery, &d.Doc) {
 		return fmt.Errorf("outside the filter")
@@ -237,11 +231,11 @@ func (v *view) checkDocument(asked uint32, hit Hit) error {
 	if version.WithoutLast {
 		want.Chunks[d.Chunks-1].Text = ""
 	}
-	if hit != HitOfDocument(v.World, want, version.Number) && v.mayLackTitle(&d) {
-		want.Title = ""
-	}
-	if hit != HitOfDocument(v.World, want, version.Number) {
-		return fmt.Errorf("%s: wrong text, title or metadata", want.Id)
+	if _, err := v.matchLabel(&d, func(title string, metadata map[string]string) bool {
+		want.Title, want.Metadata = title, metadata
+		return hit == HitOfDocument(v.World, want, version.Number)
+	}); err != nil {
+		return fmt.Errorf("%s: %w", want.Id, err)
 	}
 	return nil
 }

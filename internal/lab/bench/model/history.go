@@ -4,11 +4,7 @@
 package model
 
 import (
-	"slices"
 	"sort"
-	"strings"
-	"time"
-	"unicode"
 
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 )
@@ -37,63 +33,6 @@ type Version struct {
 	WithoutLast bool
 	// RetractedAt is when its last retraction was acknowledged, in microseconds since 1970.
 	RetractedAt int64
-}
-
-// TitleDelay is how long a title may be withheld until it has been compared with a retracted chunk. It is as late as
-// promise 5 lets a new document be.
-const TitleDelay = 30 * time.Second
-
-// mayLackTitle reports whether a document's title may be withheld at a snapshot. A retraction withholds it until it
-// has been checked, and for good if it repeats the retracted chunk. Only the second put in a row lifts that.
-func (v *view) mayLackTitle(d *document) bool {
-	puts := 0
-	for _, version := range slices.Backward(d.versions) {
-		switch {
-		case version.Revision > v.at.Versions:
-		case !version.Retracted && !version.WithoutLast:
-			puts++
-		case v.at.Time < version.RetractedAt+TitleDelay.Microseconds():
-			return true
-		case puts < 2 && version.WithoutLast && v.repeatsLastChunk(d, version):
-			return true
-		case puts < 2:
-			puts = 0
-		}
-	}
-	return false
-}
-
-func (v *view) repeatsLastChunk(d *document, version Version) bool {
-	chunks := v.World.Document(&d.Doc, version.Edition, version.Expires).GetChunks()
-	return repeats(d.Title(), chunks[len(chunks)-1].GetText())
-}
-
-// repeats reports whether a title has a sentence of a text, is wholly in it, or shares 20 letters or digits in a row
-// with it. A sentence of under 12 doesn't count.
-func repeats(title, text string) bool {
-	title = lettersOf(title)
-	for sentence := range strings.SplitSeq(text, ". ") {
-		if letters := lettersOf(sentence); len(letters) >= 12 && strings.Contains(title, letters) {
-			return true
-		}
-	}
-	text = lettersOf(text)
-	size := min(len(title), 20)
-	for start := 0; start+size <= len(title); start++ {
-		if strings.Contains(text, title[start:start+size]) {
-			return true
-		}
-	}
-	return false
-}
-
-func lettersOf(text string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsLetter(r) || unicode.IsDigit(r) {
-			return unicode.ToLower(r)
-		}
-		return -1
-	}, text)
 }
 
 // History holds every acknowledged write since the reset that starts a run.

@@ -1,10 +1,14 @@
 package model
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 )
@@ -25,4 +29,34 @@ func TestTheModelAndTheProductAgreeOnWhichTitlesRepeatAChunk(t *testing.T) {
 		}
 	}
 	require.Greater(t, repeating, 10)
+}
+
+func TestAValueMayBeMissingOnlyIfARetractedSentenceIsThatValue(t *testing.T) {
+	world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: 150_000_000, Claims: 1_000_000, Typed: true})
+	require.NoError(t, err)
+	h, withheld := NewHistory(world), 0
+	for place, doc := range world.Volatile[:2000] {
+		h.Versions[place] = []Version{{Revision: 1, Number: 2}, {Revision: 2, Number: 2, Retracted: true}, {Revision: 3, Number: 3, Edition: 1}}
+		d, v := h.document(doc), h.view(0, Fence(2*TitleDelay.Microseconds()))
+		old := world.Document(&d.Doc, 0, d.Expires).GetChunks()
+		if !slices.ContainsFunc(old, func(c *picketv1.Chunk) bool { return strings.Contains(strings.ToLower(c.GetText()), d.Line+".") }) && place > 20 {
+			continue
+		}
+		served := fingerprint.Values{Exact: string(fingerprint.Mark(old, nil).InMetadata(&picketv1.Document{Metadata: d.Metadata()}))}.OutOf(d.Metadata())
+		isAllowed := func(answer map[string]string) bool {
+			_, err := v.matchLabel(&d, func(title string, metadata map[string]string) bool {
+				return title != "" && maps.Equal(metadata, answer)
+			})
+			return err == nil
+		}
+		require.True(t, isAllowed(served), served)
+		if served["line"] == "" {
+			withheld++
+		} else {
+			delete(served, "line")
+			require.False(t, isAllowed(served), served)
+		}
+		require.False(t, isAllowed(nil))
+	}
+	require.Positive(t, withheld)
 }
