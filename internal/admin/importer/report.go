@@ -40,7 +40,7 @@ type HeldDocument struct {
 	Retracted  bool     `json:"retracted,omitempty"`
 	Chunks     []uint32 `json:"chunks,omitempty"`
 	ExpiryKept bool     `json:"expiry_kept,omitempty"`
-	// Doubted is those of Chunks that only might have text that an earlier release retracted.
+	// Doubted is those of Chunks that only might have retracted text. They are a question for picket review.
 	Doubted []uint32 `json:"doubted,omitempty"`
 }
 
@@ -65,8 +65,8 @@ func describeHeld(held []HeldDocument) string {
 		}
 	}
 	return listUnder("Held back, for retracted text. To serve it again, import the file with --reinstate:", retracted) +
-		listUnder("Held back: new text that can't be told from what an earlier release retracted. "+
-			"Check that the file has none of that, and import it once with --end-doubt:", doubted) +
+		listUnder("Held back: text that can't be told from what was retracted. Check it, run picket review --release doc:ID, and import "+
+			"again. If an earlier release retracted it, one import with --end-doubt also ends the doubt about later text:", doubted) +
 		listUnder("Held back: a later expiry, or none. To give it, use picket expire:", expiring)
 }
 

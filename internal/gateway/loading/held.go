@@ -35,8 +35,8 @@ func (l *load) heldChunks(ctx context.Context) ([]uint32, error) {
 		found, _ := marks.Find(chunks)
 		sure = union(sure, slices.DeleteFunc(union(found, reworded(marks, l.doc)), func(i uint32) bool { return !has(held, i) }))
 	}
-	l.outcome.DoubtedChunks = without(held, sure)
-	return union(sure, l.outcome.DoubtedChunks), nil
+	l.outcome.DoubtedChunks, err = l.holdInDoubt(ctx, without(held, sure))
+	return union(sure, l.outcome.DoubtedChunks), err
 }
 
 // has takes sorted positions.

@@ -8,6 +8,8 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/lab/permissionstest"
+	"larkmoor.example/picket/internal/lab/questionstest"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -23,10 +25,28 @@ func withTitle(title string, texts ...string) *picketv1.Document {
 	return doc
 }
 
-func TestTextThatMayBeRetractedIsHeldBackAndListed(t *testing.T) {
+// release answers the one open question, which must be about some chunks of a document.
+func (f feed) release(id string, chunks ...uint32) {
+	f.t.Helper()
+	queue := questionstest.New(permissionstest.New(f.t), f.Store)
+	listed, err := queue.ListQuestions(f.t.Context(), &picketv1.ListQuestionsRequest{})
+	require.NoError(f.t, err)
+	require.Len(f.t, listed.Questions, 1)
+	suspicion := listed.Questions[0].Held[0].Suspicion
+	require.Equal(f.t, picketv1.Suspicion_REASON_DOUBTED_TEXT, suspicion.Reason)
+	require.Equal(f.t, chunks, suspicion.Chunks)
+	_, err = queue.AnswerQuestion(f.t.Context(), &picketv1.AnswerQuestionRequest{Name: "doc:" + id, Verdict: picketv1.Verdict_VERDICT_RELEASE})
+	require.NoError(f.t, err)
+}
+
+func TestTextThatMayBeRetractedIsListedAndServedForGoodAfterOneRelease(t *testing.T) {
 	for _, form := range []string{
 		"Hollis, %d, suspected of staging the fire, 2500", "Note: suspected of staging the fire, status: %d", "Claim 17 | %d | 250,000",
 		"The insurer has agreed to pay Acme Ltd. the sum of %d pounds.", "The excess for all homes in zones A,B,C is %d pounds.",
+		"The insurer has agreed to pay Mr. Hollis the sum of %d pounds.", "The wording covers fire, flood … Acme pays %d pounds.",
+		"The excess under sections 4(a),4(b),4(c) is %d pounds.", "The trial found a clear effect (n=120, p=0.03, mean=%d).",
+		"The limit in the file Policy.PDF is %d pounds.", "Die Selbstbeteiligung beträgt max.\u00a0EUR %d.",
+		"The insurer pays for glass, tiles, equip., up to %d pounds.",
 	} {
 		f, before, after := newFeed(t), fmt.Sprintf(form, 4000), fmt.Sprintf(form, 7500)
 		f.load(document("page", theft, before))
@@ -34,7 +54,23 @@ func TestTextThatMayBeRetractedIsHeldBackAndListed(t *testing.T) {
 		outcome := f.load(document("page", theft, after, before, fire))
 		require.Equal(t, []uint32{1, 2}, outcome.HeldChunks, form)
 		require.Equal(t, []uint32{1}, outcome.DoubtedChunks, form)
+
+		f.release("page", 1)
+		require.Equal(t, []uint32{2}, f.load(document("page", theft, after, before, fire)).HeldChunks, "%s: what is retracted stays so", form)
+		require.Empty(t, f.load(document("page", after, flood)).HeldChunks, form)
+		require.Equal(t, []uint32{1}, f.load(document("page", after, fmt.Sprintf(form, 9000))).DoubtedChunks, "%s: other text is asked about", form)
 	}
+}
+
+func TestNewTextBesideAnEarlierReleasesMarkIsServedAfterOneRelease(t *testing.T) {
+	const row = "Claim 17 | Open | " + remark
+	f := newFeed(t)
+	retractAsEarlier(f, document("claim", intro, row), remark)
+	require.Equal(t, []uint32{1}, f.load(document("claim", intro, prose)).HeldChunks)
+	f.release("claim", 1)
+	require.Empty(t, f.load(document("claim", intro, prose)).HeldChunks)
+	f.putPlain(document("claim", prose, intro), false)
+	require.Equal(t, []uint32{2}, f.load(document("claim", intro, prose, remark)).HeldChunks)
 }
 
 func TestAReinstatedTitleStaysSo(t *testing.T) {
