@@ -121,6 +121,9 @@ func addHalfPortable(sums, more []Sums) {
 // regard returns the same memory as values of a larger type.
 func regard[To, From any](values []From) []To {
 	n := uintptr(len(values)) * unsafe.Sizeof(*new(From)) / unsafe.Sizeof(*new(To))
+	if n == 0 {
+		return nil // a *To would reach past the allocation, which Go's rules for pointers forbid
+	}
 	return unsafe.Slice((*To)(unsafe.Pointer(unsafe.SliceData(values))), n)
 }
 
