@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,14 +14,32 @@ import (
 )
 
 // A crashableFile tells what was written from what a power loss would leave.
-type crashableFile struct{ written, synced []byte }
+type crashableFile struct {
+	mu              sync.Mutex
+	written, synced []byte
+}
+
+func (f *crashableFile) contents() (written, synced []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.written, f.synced
+}
+
+func (f *crashableFile) afterPowerLoss() []byte {
+	_, synced := f.contents()
+	return synced
+}
 
 func (f *crashableFile) WriteAt(data []byte, _ int64) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	f.written = slices.Clone(data)
 	return len(data), nil
 }
 
 func (f *crashableFile) Sync() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	f.synced = f.written
 	return nil
 }
@@ -37,18 +56,19 @@ func TestAWitnessSyncsALoneChangeAtOnceAndItsLastOneAtTheStop(t *testing.T) {
 			return encodeWitness(w.Seen())
 		}
 		first := see(1)
-		require.Equal(t, first, file.synced)
+		require.Equal(t, first, file.afterPowerLoss())
 		second := see(2)
-		require.Equal(t, second, file.written)
-		require.Equal(t, first, file.synced)
+		written, _ := file.contents()
+		require.Equal(t, second, written)
+		require.Equal(t, first, file.afterPowerLoss())
 		time.Sleep(time.Second)
 		synctest.Wait()
-		require.Equal(t, second, file.synced)
+		require.Equal(t, second, file.afterPowerLoss())
 
 		last := see(3)
 		stop()
 		synctest.Wait()
-		require.Equal(t, last, file.synced)
+		require.Equal(t, last, file.afterPowerLoss())
 	})
 }
 

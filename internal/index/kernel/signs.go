@@ -16,6 +16,16 @@ func (t *Tile) Set(row uint32, signs uint64) {
 	t[4][r], t[5][r], t[6][r], t[7][r] = uint8(signs>>32), uint8(signs>>40), uint8(signs>>48), uint8(signs>>56)
 }
 
+// Blank clears a dead row's signs while searches may be reading the tile. It writes only that row's bytes.
+// The race is intended: see nearest.Segment.Erase.
+//
+//go:norace
+func (t *Tile) Blank(row uint32) {
+	for j := range t {
+		t[j][row%TileRows] = 0
+	}
+}
+
 // Get returns what Set stored. Both take the row modulo TileRows.
 func (t *Tile) Get(row uint32) uint64 {
 	r := row % TileRows

@@ -23,8 +23,11 @@ func (s *Segment) IsErased(row uint32) bool {
 }
 
 // Erase overwrites every copy of some rows, at every precision, in memory and, unless path is empty, in the file
-// that the segment was saved to. Searches may go on, provided that their filters refuse those rows: they only skim
-// past them, so it doesn't matter which bytes they see.
+// that the segment was saved to.
+//
+// Searches go on meanwhile, without a lock, provided that their filters already refuse those rows. A search asks its
+// filter after it has scored a row, so a score from half-erased bytes is never returned. Only the writes of a dead
+// row's own numbers are hidden from the race detector (journal/race-detector.md).
 func (s *Segment) Erase(runs []Run, path string) error {
 	if err := s.Warm(); err != nil {
 		return err
@@ -40,10 +43,9 @@ func (s *Segment) Erase(runs []Run, path string) error {
 	for _, r := range runs {
 		for row := r.Start; row < r.End; row++ {
 			erased.add(row)
-			st.codes[row] = erasedCode
-			s.signs.set(row, 0)
+			st.blank(row)
+			s.signs.blank(row)
 		}
-		clear(st.tails[r.Start:r.End])
 		codeChanges = append(codeChanges, changeOf(codesArray, st.codes, int(r.Start), int(r.End)))
 		changes = append(changes, changeOf(signsArray, s.signs.tiles, int(r.Start/tileRows), tilesFor(int(r.End))))
 		changes = append(changes, changeOf(tailsArray, st.tails, int(r.Start), int(r.End)))
@@ -77,6 +79,14 @@ func (s *Segment) Erase(runs []Run, path string) error {
 	return segfile.PatchFrom(path, mapped, s.arrays(st), codeChanges)
 }
 
+//go:norace
+func (st *store) blank(row uint32) {
+	st.codes[row] = erasedCode
+	clear(st.tails[row : row+1])
+}
+
+func (s *sheet) blank(position uint32) { s.tiles[position/tileRows].Blank(position) }
+
 // changeOf is the change that makes part of a file's array the same as it is in memory.
 func changeOf[T any](array int, values []T, start, end int) segfile.Change {
 	offset := len(segfile.Bytes(values[:start]))
@@ -93,7 +103,7 @@ func (b rowBits) has(row uint32) bool { return b[row/64]>>(row%64)&1 != 0 }
 func (s *sheet) erase(erased rowBits) (tiles []int) {
 	for position, row := range s.rows {
 		if erased.has(row) {
-			s.set(uint32(position), 0)
+			s.blank(uint32(position))
 			tiles = append(tiles, position/tileRows)
 		}
 		if position%(1<<16) == 0 {
