@@ -6,10 +6,12 @@ NODE_MODULES := e2e/typescript/node_modules
 TSC := npx --yes --package typescript@7.1.2 tsc
 PYTHON_TOOLS := $(CURDIR)/bin/python/bin
 RUFF_ARGS := --no-cache --config clients/python/pyproject.toml clients/python examples
+CONCURRENT := audit/... cluster/... consistency/... embed/endpoint fanout gateway gateway/admission gateway/credential gateway/search \
+	index index/blobstore index/names index/segcopy index/segfile node store store/feed store/raftlog store/replica transport/...
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build test python faults demo lint typecheck release docs proto
+.PHONY: build test race python faults demo lint typecheck release docs proto
 
 build:
 	go build -o bin/picket ./cmd/picket
@@ -18,6 +20,19 @@ build:
 test:
 	go test -count 1 -timeout 60m $$(go list ./... | grep -v /e2e)
 	go test -count 1 -timeout 60m -p 1 ./e2e/...
+
+# Runs the race detector, which needs a C compiler, on the packages with concurrency and then on a cluster under load and faults.
+# Of the shard's tests it runs those that search during changes, since the rest take it half an hour of CPU.
+# With more tests at once, it stalls a process for longer than a store's election takes.
+race: export CGO_ENABLED := 1
+race:
+	go test -race -count 1 -parallel 4 -timeout 30m ./client $(addprefix ./internal/,$(CONCURRENT))
+	go test -race -count 1 -timeout 30m ./internal/index/shard -run 'During|Eras|Adopted|MergeIsMadeOnce|^TestAgreesWithNaiveTwin/^[0-5]-2000$$'
+	go build -race -o bin/picket-race ./cmd/picket
+	rm -rf bin/race && mkdir bin/race
+	GORACE=log_path=$(CURDIR)/bin/race/report bin/picket-race chaos --dir bin/race/cluster --duration 1m --documents 400 --queries 40 --writes 20 \
+		--faults kill,restart,pause,pause-shard,partition,empty-disk,reshard,copies,load,holds
+	! cat bin/race/report.* 2>/dev/null
 
 # Lints the Python client, checks its types, and tests its built wheel against a real cluster. It needs micromamba.
 python: build $(PYTHON_TOOLS)

@@ -74,6 +74,13 @@ type script struct {
 	refusesSamples bool
 }
 
+// setDownShard takes the lock, since probes of the shards go on between searches.
+func (s *script) setDownShard(number int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.downShard = number
+}
+
 const scriptShards = 2
 
 func runScript(t *testing.T, play func(*script)) {

@@ -124,11 +124,11 @@ func TestWhatAPartialPageLacksComesLater(t *testing.T) {
 		for i := range 12 {
 			s.put(fmt.Sprint("d", i), "a", i, 0.5)
 		}
-		s.downShard = 1
+		s.setDownShard(1)
 		req := &request{Limit: 20}
 		first := s.find(req)
 		require.Contains(t, first, "partial")
-		s.downShard = -1
+		s.setDownShard(-1)
 		second := s.find(req)
 		require.NotEmpty(t, second)
 		require.Len(t, slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second)))), 12+1)
