@@ -13,10 +13,10 @@ import (
 // a sum, its second reading has the other spelling.
 
 // thousandsMarks are the marks that may stand between the groups of an amount's digits.
-var thousandsMarks = []string{",", ".", "'", "’", "\u00a0", "\u2009", "\u202f"}
+var thousandsMarks = []string{",", ".", "'", groupSpace}
 
 // spaces may stand between a number and its sign.
-const spaces = " \u00a0\u202f"
+const spaces = " " + groupSpace
 
 // These words announce a list of numbers. The short ones may end in a dot.
 var (
@@ -43,7 +43,11 @@ func extendAmount(text string, ws []word) {
 	if after, found := strings.CutPrefix(rest, point+"00"); found && endsNumber(after) {
 		rest = after
 	}
-	if end := int32(len(text) - len(rest)); end > w.end && !continuesCode(text, ws) {
+	switch end := int32(len(text) - len(rest)); {
+	case end == w.end:
+	case continuesCode(text, ws):
+		w.mayBeAmount = true
+	default:
 		w.meaning, w.end, w.amount = meaningOf(whole, false), end, true
 	}
 }
@@ -145,7 +149,7 @@ func (r row) givesSign() bool {
 }
 
 // figures is a number in a statement, where a loss has a minus or brackets. An item's number or a year in brackets is none.
-const figures = `(?:[-−–]?\.?\d(?:[\d.,` + spaces + `]*\d)?|\((?:\d{3}|\d{5,}|\d+(?:[.,` + spaces + `]\d+)+)\))`
+const figures = `(?:[-` + dash + `]?\.?\d(?:[\d.,` + spaces + `]*\d)?|\((?:\d{3}|\d{5,}|\d+(?:[.,` + spaces + `]\d+)+)\))`
 
 var firstFigures, lastFigures = regexp.MustCompile(`^` + figures), regexp.MustCompile(figures + `$`)
 
@@ -247,12 +251,12 @@ func isList(text string, w *word) bool {
 	return true
 }
 
-// appendItems appends the items of an amount that may be a list.
-func appendItems(ws []word, text string, list *word) []word {
-	for start, joiner := list.start, list.joiner; start < list.end; start, joiner = start+int32(len("101,")), 0 {
-		item := word{meaning: meaningOf(text[start:][:3], false), start: start, end: start + 3, joiner: joiner}
-		item.rejoined = true
-		ws = append(ws, item)
+// commasIn returns the places of the commas in an amount.
+func commasIn(text string, w *word) (places []int32) {
+	for at := w.start; at < w.end; at++ {
+		if text[at] == ',' {
+			places = append(places, at)
+		}
 	}
-	return ws
+	return places
 }

@@ -23,6 +23,12 @@ type word struct {
 	start, end int32 // in bytes
 	// joiner is the punctuation that alone stands between it and the word before, or 0.
 	joiner byte
+	// abbreviated is the mark by which it and the word before are letters of an abbreviation, or 0.
+	abbreviated byte
+	// dashed says that its joiner is a hyphen that was written as a dash.
+	dashed bool
+	// mayBeAmount says that it would begin an amount if it stood alone.
+	mayBeAmount bool
 	// inDump says that it and the word before are in a dump.
 	inDump bool
 }
@@ -44,10 +50,13 @@ type meaning struct {
 type occurrence struct {
 	term        Term
 	first, last int32
+	// partial says that it is only a part of a longer identifier.
+	partial bool
 }
 
-// An analyzed text aliases nothing, and its slices are reused.
+// An analyzed text has its words at their places in the normal form. Its slices are reused.
 type analyzed struct {
+	normalText
 	reading
 	// second is the other way to read the text, and is nearly always empty.
 	second reading
@@ -70,32 +79,41 @@ const maxUnusual = 1 << 14
 // maxStemmed is more bytes than any English word has.
 const maxStemmed = 40
 
-const softHyphen = '\u00ad'
-
 // analyze skims the text, unless skimmer is nil.
-func (a *analyzer) analyze(text string, skimmer *Skimmer, into *analyzed) {
-	a.ambiguous = false
-	into.words, into.skipped = a.appendWords(into.words[:0], text, skimmer)
-	into.findOccurrences()
+func (a *analyzer) analyze(written string, skimmer *Skimmer, into *analyzed) {
+	into.normalize(written)
+	if a.ambiguous = len(into.seams) > 0; a.ambiguous {
+		skimmer = nil // any word may be two
+	}
+	into.words, into.skipped = a.appendWords(into.words[:0], into.text, skimmer)
+	into.findOccurrences(into.text)
 	into.second = reading{into.second.words[:0], into.second.occurrences[:0]}
 	if a.ambiguous {
-		into.readAgain(text, true)
+		a.readAgain(into, true)
 	}
 }
 
-// findOccurrences lists one for each word, in order, and then those of identifiers and of pairs of characters.
-func (r *reading) findOccurrences() {
+// findOccurrences lists one for each word, in order, and then those of identifiers and of pairs.
+func (r *reading) findOccurrences(text string) {
 	ws := r.words
 	occurrences := slices.Grow(r.occurrences[:0], len(ws))[:len(ws)]
 	for i := range ws {
 		occurrences[i] = occurrence{term: ws[i].term, first: int32(i), last: int32(i)}
 	}
-	for i := 1; i < len(ws); i++ {
+	for i := range ws {
+		if ws[i].digits > 0 && isCode(ws[i:i+1]) {
+			occurrences[i].partial = i+1 < len(ws) && isSuffix(&ws[i+1])
+			occurrences = appendUnsuffixed(occurrences, text, ws, i, i)
+		}
+		if ws[i].abbreviated != 0 {
+			occurrences = append(occurrences, abbreviation(ws, i))
+		}
 		switch {
+		case i == 0:
 		case ws[i].joiner == adjoining:
 			occurrences = append(occurrences, compound(ws, i-1, i))
 		case ws[i].joiner != 0 && ws[i-1].joiner == 0:
-			occurrences = appendIdentifiers(occurrences, ws, i-1, chainEnd(ws, i))
+			occurrences = appendIdentifiers(occurrences, text, ws, i-1, chainEnd(ws, i))
 		}
 	}
 	r.occurrences = occurrences
@@ -117,7 +135,7 @@ func (a *analyzer) appendWords(ws []word, text string, skimmer *Skimmer) (_ []wo
 		spelling, length := readShort(text[at:])
 		ws = slices.Grow(ws, 1)[:len(ws)+1] // appending a word would copy it before it is written
 		w := &ws[len(ws)-1]
-		w.start, w.joiner = int32(at), 0
+		w.start, w.joiner, w.abbreviated, w.dashed, w.mayBeAmount = int32(at), 0, 0, false, false
 		if length == 0 {
 			w.meaning, length = a.readUnusual(text[at:])
 			w.end = int32(at + length)
@@ -125,11 +143,11 @@ func (a *analyzer) appendWords(ws []word, text string, skimmer *Skimmer) (_ []wo
 			continue
 		}
 		// Nearly every word has letters, and follows a space that follows a word or a stop.
-		standsAlone := at >= 2 && text[at-1] == ' ' && text[at-2] > ' '
+		standsAlone := at >= 2 && text[at-1] == ' ' && text[at-2] > ' ' && text[at-2] != '&'
 		w.meaning = *a.recall(spelling, text[at:at+length])
 		at += length
 		w.end = int32(at)
-		if !standsAlone || w.letters == 0 || w.digits > 0 {
+		if !standsAlone || w.letters <= 1 || w.digits > 0 {
 			ws, at = a.settleLast(text, ws)
 		} else {
 			at++ // what ends a short word starts none
@@ -146,7 +164,7 @@ func (a *analyzer) settleLast(text string, ws []word) (settled []word, end int) 
 		return ws[:last], int(w.end)
 	}
 	if last > 0 {
-		w.joiner = joinerOf(text, &ws[last-1], w)
+		w.join(text, &ws[last-1])
 		a.ambiguous = a.ambiguous || text[w.start-1] <= ' ' && isBroken(text, &ws[last-1], w)
 	}
 	if w.joiner == '@' {
@@ -154,7 +172,7 @@ func (a *analyzer) settleLast(text string, ws []word) (settled []word, end int) 
 	}
 	if w.letters == 0 {
 		extendAmount(text, ws)
-		a.ambiguous = a.ambiguous || otherFraction(text, ws) != "" || isList(text, w)
+		a.ambiguous = a.ambiguous || w.mayBeAmount || otherFraction(text, ws) != "" || isList(text, w)
 	} else {
 		a.ambiguous = a.ambiguous || isGlued(text, w)
 	}
@@ -177,7 +195,7 @@ func (a *analyzer) readUnusual(text string) (m meaning, length int) {
 	}
 	for !spaceless && length < len(text) {
 		r, size := utf8.DecodeRuneInString(text[length:])
-		if !words.InWord(r) && r != softHyphen || isSuperscript(r) {
+		if !words.InWord(r) || isSuperscript(r) {
 			break
 		}
 		length += size

@@ -9,17 +9,19 @@ import (
 // once by each shard, and only the terms that it keeps are sent. The encoding is never stored.
 //
 //	query  = mean length:1 terms:2 term... phrase...
-//	term   = hash:8 follower:2 weight:1 flags:1 its last stem:1 the next stem:1
+//	term   = hash:8 follower:2 weight:1 flags:1 its last stem:1 the next stem:1 typed
+//	typed  = stem:1 form:1 stop word before:1 stop word after:1
 //	phrase = words:4 size of its wording:4 exact:8... wording
 //
 // A follower is a place among the terms, counted from 1, or else 0.
-const encodedHead, encodedTerm, encodedPhraseHead = 3, 14, 8
+const encodedHead, encodedTerm, encodedPhraseHead = 3, 18, 8
 
 const (
 	flagRequired = 1 << iota
 	flagLoose
 	flagStop
 	flagCode
+	flagJoined
 )
 
 var le = binary.LittleEndian
@@ -30,13 +32,14 @@ func (q *Query) Encode(weights Weights) []byte {
 	b := le.AppendUint16(append(make([]byte, 0, encodedHead+encodedTerm*len(kept.Terms)), weights[0]), uint16(len(kept.Terms)))
 	for i, t := range kept.Terms {
 		var flags byte
-		for bit, set := range [...]bool{t.Required, t.loose, t.stop, t.code} {
+		for bit, set := range [...]bool{t.Required, t.loose, t.stop, t.code, t.joined} {
 			if set {
 				flags |= 1 << bit
 			}
 		}
 		b = le.AppendUint16(le.AppendUint64(b, uint64(t.Term)), uint16(1+kept.find(t.follower)))
 		b = append(b, keptWeights[i], flags, t.lastStem, t.nextStem)
+		b = append(b, t.typed.word.stem, t.typed.word.form, t.typed.before, t.typed.after)
 	}
 	for _, p := range q.phrases {
 		b = le.AppendUint32(le.AppendUint32(b, uint32(len(p.exact))), uint32(len(p.wording)))
@@ -64,7 +67,8 @@ func DecodeScorer(b []byte) *Scorer {
 		q.Terms[i] = QueryTerm{
 			Term: Term(le.Uint64(own)), lastStem: own[12], nextStem: own[13],
 			Required: flags&flagRequired != 0, loose: flags&flagLoose != 0,
-			stop: flags&flagStop != 0, code: flags&flagCode != 0,
+			stop: flags&flagStop != 0, code: flags&flagCode != 0, joined: flags&flagJoined != 0,
+			typed: typedForm{word: code{own[14], own[15]}, before: own[16], after: own[17]},
 		}
 		if 0 < follower && follower <= count {
 			q.Terms[i].follower = Term(le.Uint64(rest[(follower-1)*encodedTerm:]))

@@ -11,18 +11,15 @@ import (
 )
 
 // fold does what words.Fold does, and removes what else a person leaves out in typing a word: the strokes and
-// ligatures of Latin letters, as in Łódź and œuvre, and the vowel marks of Arabic and Hebrew. Arabic digits become ASCII.
+// ligatures of Latin letters, as in Łódź and œuvre, and the vowel marks of Arabic and Hebrew.
 func fold(word string) string {
 	folded := words.Fold(word)
 	if utf8.RuneCountInString(folded) == len(folded) {
 		return folded
 	}
 	bare := strings.Map(func(r rune) rune {
-		switch {
-		case isOptional(r):
+		if isOptional(r) {
 			return -1
-		case '\u0660' <= r && r <= '\u0669', '\u06f0' <= r && r <= '\u06f9':
-			return '0' + r%16
 		}
 		return r
 	}, norm.NFD.String(folded))
@@ -42,7 +39,7 @@ func isOptional(r rune) bool {
 	switch r {
 	case '\u3099', '\u309a': // the voicing marks of kana
 		return false
-	case '\u0640', 'ʻ', 'ʼ', 'ʾ', 'ʿ': // the stroke that stretches an Arabic word, and the likes of the one in Hawaiʻi
+	case '\u0640', 'ʻ', 'ʾ', 'ʿ': // the stroke that stretches an Arabic word, and the likes of the one in Hawaiʻi
 		return true
 	}
 	return unicode.Is(unicode.Mn, r) && unicode.In(r, unicode.Inherited, unicode.Arabic, unicode.Hebrew, unicode.Syriac)

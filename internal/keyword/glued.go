@@ -21,7 +21,7 @@ func startsWithSum(text string) bool {
 var (
 	endsInSum = regexp.MustCompile(`(` + strings.Join(currencyCodes, "|") + `)\d[\d.,']*[^\pL\pN]$`)
 	// codeGoesOn captures what is joined to a number. A unit, as in /month, is no part of a code.
-	codeGoesOn = regexp.MustCompile(`^(?:\.\d+)*(?:[-/_@\x{2010}-\x{2013}\x{2212}\x{ff0d}]([\pL\pN].*)|[.+](\S*@)|(\.\d+\.\d{1,2}\b))`)
+	codeGoesOn = regexp.MustCompile(`^(?:\.\d+)*(?:[-/_@` + dash + `]([\pL\pN].*)|[.+](\S*@)|(\.\d+\.\d{1,2}\b))`)
 	unit       = regexp.MustCompile(`^(\.\d+)?(/(\p{Ll}+2?|\p{Lu}\p{Ll}{2,})|(-a)?(-\p{Ll}{3,})+)[^\pL\pN]*(\s|$)`)
 )
 

@@ -9,9 +9,9 @@ import "math"
 // identifierLikeness discounts the similarity where a query is an identifier, since to a model all codes look alike.
 const identifierLikeness = 0.2
 
-// likenessOf returns a term's part of Scorer.likeness, given the most that it earns in the text.
-func likenessOf(t QueryTerm, most float32) float32 {
-	once := most / (1 + saturation) / fullPoints
+// likenessOf returns a term's part of Scorer.likeness, given its worth.
+func likenessOf(t QueryTerm, w *worth) float32 {
+	once := (w.whole + w.text/(1+saturation)) / fullPoints
 	if t.code {
 		return float32(once * identifierLikeness)
 	}

@@ -4,12 +4,19 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
-	"unicode"
+
+	"github.com/zeebo/xxh3"
 )
 
 // An identifier is a chain of words with only punctuation between them, and with a digit or an @ in it, such as
-// CLM-2026-004417, 512(f) or ana@larkmoor.example. A query's identifier matches only as a whole. A text's also matches
-// in the pieces that a reader would see in it: 512(f) in 512(f)(1), and CLM-2026-004417 in CLM-2026-004417.pdf.
+// CLM-2026-004417, 512(f) or ana@larkmoor.example. One rule, fitOf, says how a piece of a chain stands in it:
+//
+//   - It is whole if a reader would see it there: CLM-2026-004417 in Ref:CLM-2026-004417.pdf.
+//   - It is partial if the identifier goes on: CLM-2026-004417 in CLM-2026-004417-B. That ranks below every whole one.
+//   - It is absent if it would mean something else: 4.2 in 1.4.2, or ana@larkmoor.example in jo.ana@larkmoor.example.
+//
+// A text is indexed under each of its chains, and each piece that is not absent. A query asks for each of its chains, and
+// for the whole pieces that are left without a label or an ending. So whatever a query asks for, the same text has.
 
 const (
 	// adjoining is the joiner of two characters of a script without spaces.
@@ -27,11 +34,16 @@ const (
 	pathMarks = "/:"
 )
 
-func joinerOf(text string, before, w *word) byte {
+// join says how the word is joined to the one before it.
+func (w *word) join(text string, before *word) {
 	gap, wrapped := text[before.end:w.start], false
 	if len(gap) > 1 || gap == "\n" {
-		gap, wrapped = cutLineEnd(strings.TrimFunc(gap, isInvisible))
+		gap, wrapped = cutLineEnd(gap)
 	}
+	w.joiner, w.dashed, w.abbreviated = joinerOf(gap, wrapped, before, w), gap == dash, abbreviationMark(text, before, w)
+}
+
+func joinerOf(gap string, wrapped bool, before, w *word) byte {
 	if before.spaceless || w.spaceless {
 		// Whatever reflows a text turns a line's end into a space.
 		if before.spaceless && w.spaceless && (gap == "" || gap == " ") {
@@ -42,7 +54,7 @@ func joinerOf(text string, before, w *word) byte {
 	switch gap {
 	case "-", "/", "_":
 		return gap[0]
-	case "\u2010", "\u2011", "\u2012", "\u2013", "\u2212", "\uff0d": // hyphens, short dashes and the minus sign
+	case dash:
 		return '-'
 	}
 	switch {
@@ -63,7 +75,7 @@ func joinMailbox(text string, ws []word) {
 		switch text[ws[i-1].end:ws[i].start] {
 		case "+":
 			ws[i].joiner = '+'
-		case "'", "’":
+		case "'":
 			ws[i].joiner = '\''
 		}
 		if !ws[i].isJoinedBy(mailboxMarks) {
@@ -148,10 +160,6 @@ func markDumps(chain []word) {
 	}
 }
 
-func isInvisible(r rune) bool {
-	return r > unicode.MaxASCII && unicode.In(r, unicode.Cf, unicode.Variation_Selector)
-}
-
 // cutLineEnd returns the gap between two words without the line's end that it ends in, and whether there is one.
 // An empty line is more than a line's end.
 func cutLineEnd(gap string) (mark string, wrapped bool) {
@@ -174,7 +182,7 @@ func chainEnd(ws []word, i int) int {
 func (w *word) isPlain() bool { return w.digits == 0 && w.letters >= 3 }
 
 // runsOn reports whether the mark between two words makes a piece next to it part of something longer, as 4.2 is of
-// 1.4.2. Only a hyphen, a dot or a dump's mark does, and only if the piece has the same mark in it.
+// 1.4.2. Only a hyphen, a dash, a dot or a dump's mark does, and only if the piece has the same mark in it.
 func runsOn(piece []word, before, after *word) bool {
 	switch {
 	case after.inDump:
@@ -189,7 +197,7 @@ func runsOn(piece []word, before, after *word) bool {
 	default:
 		return false
 	}
-	return slices.ContainsFunc(piece[1:], func(w word) bool { return w.joiner == after.joiner })
+	return slices.ContainsFunc(piece[1:], func(w word) bool { return w.joiner == after.joiner && w.dashed == after.dashed })
 }
 
 func isIdentifier(chain []word) bool {
@@ -201,30 +209,72 @@ func isIdentifier(chain []word) bool {
 	return false
 }
 
-// appendIdentifiers appends the identifiers in the chain from first to last: the whole, and its pieces.
-func appendIdentifiers(occurrences []occurrence, ws []word, first, last int) []occurrence {
-	if !isIdentifier(ws[first : last+1]) {
+// isSuffix reports whether a word is a short code that varies the identifier before it, as -B, /2 and (a) do.
+func isSuffix(w *word) bool {
+	return w.isJoinedBy("-/_.(") && !w.dashed && int(w.letters)+int(w.digits) <= 2
+}
+
+// A fit is how a piece stands in its chain.
+type fit uint8
+
+const (
+	absent fit = iota
+	partial
+	whole
+)
+
+// fitOf returns how the piece from one word to another stands in a chain whose dumps are marked.
+func fitOf(chain []word, from, to int) fit {
+	piece := chain[from : to+1]
+	if !isIdentifier(piece) || cutsAddress(chain, from, to) {
+		return absent
+	}
+	hasMore, isAddress := to+1 < len(chain), hasJoiner(piece, '@')
+	cutBefore := from > 0 && runsOn(piece, &chain[from-1], &chain[from])
+	cutAfter := hasMore && runsOn(piece, &chain[to], &chain[to+1])
+	switch {
+	case cutBefore && (isAddress || chain[from].inDump || !isCode(piece)), cutAfter && (isAddress || chain[to+1].inDump):
+		return absent
+	case cutBefore, cutAfter, hasMore && !isAddress && isSuffix(&chain[to+1]):
+		return partial
+	}
+	return whole
+}
+
+func hasJoiner(piece []word, joiner byte) bool {
+	return slices.ContainsFunc(piece[1:], func(w word) bool { return w.joiner == joiner })
+}
+
+// appendIdentifiers appends the identifiers in the chain from first to last: all of it, and its pieces.
+func appendIdentifiers(occurrences []occurrence, text string, ws []word, first, last int) []occurrence {
+	chain := ws[first : last+1]
+	if !isIdentifier(chain) {
 		return occurrences
 	}
 	occurrences = append(occurrences, compound(ws, first, last))
-	markDumps(ws[first : last+1])
-	// add reports whether a longer piece could start at the same word.
-	add := func(from, to int) bool {
-		piece := ws[from : to+1]
-		if from > first && runsOn(piece, &ws[from-1], &ws[from]) {
-			return false
+	if markDumps(chain); !ws[last].inDump {
+		occurrences = appendUnsuffixed(occurrences, text, ws, first, last)
+	}
+	add := func(from, to int) {
+		if from == first && to == last {
+			return
 		}
-		whole, ends := from == first && to == last, to == last || !runsOn(piece, &ws[to], &ws[to+1])
-		if !whole && ends && isIdentifier(piece) && !cutsAddress(ws, from, to) {
-			occurrences = append(occurrences, compound(ws, from, to))
+		fit := fitOf(chain, from-first, to-first)
+		if fit == absent {
+			return
 		}
-		return true
+		piece := compound(ws, from, to)
+		piece.partial = fit == partial
+		if occurrences = append(occurrences, piece); fit == whole {
+			occurrences = appendUnsuffixed(occurrences, text, ws, from, to)
+		}
 	}
 	for from := first; from < last; from++ {
+		if ws[from].inDump && ws[from+1].inDump && ws[from].joiner == ws[from+1].joiner {
+			continue // every piece from here is absent
+		}
 		for to := from + 1; to <= min(last, from+maxPiece-1); to++ {
-			if !add(from, to) {
-				break
-			}
+			add(from, to)
 		}
 		if last-from >= maxPiece && (from == first || ws[from].isJoinedBy(pathMarks)) {
 			end := from
@@ -239,14 +289,94 @@ func appendIdentifiers(occurrences []occurrence, ws []word, first, last int) []o
 	return occurrences
 }
 
+// appendUnsuffixed appends a code without the one letter that follows its last digit, as in HP-778812A, if it has one.
+func appendUnsuffixed(occurrences []occurrence, text string, ws []word, first, last int) []occurrence {
+	w := ws[last]
+	if w.letters == 0 || w.digits == 0 || w.end-w.start < 2 || text[w.end-2]-'0' > 9 || text[w.end-1]|0x20-'a' > 'z'-'a' {
+		return occurrences
+	}
+	ws[last].exact, ws[last].letters = xxh3.HashString(fold(text[w.start:w.end-1])), w.letters-1
+	if isCode(ws[first:last+1]) && !hasJoiner(ws[first:last+1], '@') {
+		bare := compound(ws, first, last)
+		bare.partial = true
+		occurrences = append(occurrences, bare)
+	}
+	ws[last] = w
+	return occurrences
+}
+
+// coresOf returns what a query's identifier names, if that is less than all of it: the ends of a range, or what is left
+// without a label and an ending. Each is a first and a last word.
+func coresOf(chain []word) (cores [][2]int) {
+	markDumps(chain)
+	last, ends := len(chain)-1, [][2]int{{0, len(chain) - 1}}
+	if at := slices.IndexFunc(chain, func(w word) bool { return w.dashed }); at > 0 &&
+		fitOf(chain, 0, at-1) == whole && fitOf(chain, at, last) == whole {
+		ends = [][2]int{{0, at - 1}, {at, last}}
+	}
+	for _, end := range ends {
+		from, to := end[0], end[1]
+		for i := end[0]; i < to && chain[i].digits == 0; i++ {
+			if isLabel(&chain[i], chain[i+1:to+1]) && isCore(chain, i+1, to) {
+				from = i + 1
+			}
+		}
+		for i := end[1]; i > from && chain[i].digits == 0; i-- {
+			if isEnding(chain[from:i], &chain[i]) && isCore(chain, from, i-1) {
+				to = i - 1
+			}
+		}
+		if to-from < min(last, maxPiece) {
+			cores = append(cores, [2]int{from, to})
+		}
+	}
+	return cores
+}
+
+// isCore reports whether a piece is a whole identifier in its chain, or a lone number. An address's core is the address.
+func isCore(chain []word, from, to int) bool {
+	switch {
+	case hasJoiner(chain, '@') && !hasJoiner(chain[from:to+1], '@'):
+		return false
+	case from == to:
+		return chain[from].digits > 0
+	}
+	return fitOf(chain, from, to) == whole
+}
+
+// isLabel reports whether a word only says what follows it, as in Ref:7, No.7, claim-HP-7 or claims/7. The HP of HP-7 and
+// of HP/7, and the MOTOR of MOTOR/2026/7, are part of the identifier.
+func isLabel(w *word, rest []word) bool {
+	const longerThanACode = 5
+	switch mark := rest[0].joiner; {
+	case mark == ':', mark == '.' && w.letters > 1:
+		return true
+	case rest[0].letters > 0 && len(rest) > 1:
+		return w.letters >= longerThanACode || w.isPlain() && mark != '-'
+	default:
+		return w.letters >= longerThanACode && mark != '-' && !hasJoiner(rest, mark)
+	}
+}
+
+// isEnding reports whether a word after an identifier is no part of it, as in HP-7.pdf or HP-7_signed.
+func isEnding(before []word, w *word) bool {
+	if w.joiner == '.' && (extensions[w.exact] || hasJoiner(before, '@')) {
+		return extensions[w.exact]
+	}
+	return w.isPlain() && w.isJoinedBy("._/:") && !hasJoiner(before, w.joiner)
+}
+
 // compound makes the words from first to last one term.
 func compound(ws []word, first, last int) occurrence {
 	hash := ws[first].exact
 	for _, w := range ws[first+1 : last+1] {
-		hash = mix(hash+uint64(w.joiner)) ^ w.exact
+		hash = joined(hash, w.joiner, w.exact)
 	}
 	return occurrence{term: Term(hash), first: int32(first), last: int32(last)}
 }
+
+// joined returns the hash of two things with a mark between them.
+func joined(before uint64, mark byte, after uint64) uint64 { return mix(before+uint64(mark)) ^ after }
 
 // mix spreads every bit of x over the result.
 func mix(x uint64) uint64 {

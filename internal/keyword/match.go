@@ -84,19 +84,20 @@ func (q *Query) Matches(r *Reader) (inTitle, inText []Match) {
 	return q.matches(r.title, &r.ofTitle), q.matches(r.text, &r.ofText)
 }
 
-// places returns the matches in a text, counted in bytes.
-func (q *Query) places(text string, a *analyzed) (found []Match) {
+// places returns the matches in a text, counted in bytes as it was written.
+func (q *Query) places(a *analyzed) (found []Match) {
 	add := func(start int32, last *word) {
-		end := int(last.end)
-		if last.start > start && last.joiner == '(' && strings.HasPrefix(text[end:], ")") {
+		end := last.end
+		if last.start > start && last.joiner == '(' && strings.HasPrefix(a.text[end:], ")") {
 			end++
 		}
-		found = append(found, Match{int(start), end})
+		found = append(found, Match{a.writtenStart(start), a.writtenEnd(end)})
 	}
 	for _, r := range [...]*reading{&a.reading, &a.second} {
 		for _, o := range r.occurrences {
 			if i := q.find(o.term); i >= 0 && q.Terms[i].loose {
-				add(r.words[o.first].start, &r.words[o.last])
+				first, last := q.Terms[i].typed.widen(r.words, int(o.first), int(o.last))
+				add(r.words[first].start, &r.words[last])
 			}
 		}
 	}
@@ -109,7 +110,7 @@ func (q *Query) places(text string, a *analyzed) (found []Match) {
 }
 
 func (q *Query) matches(text string, a *analyzed) []Match {
-	found := joinOverlaps(q.places(text, a))
+	found := joinOverlaps(q.places(a))
 	found = found[:min(len(found), maxMatches)]
 	var bytes, points int
 	count := func(to int) int {

@@ -2,20 +2,21 @@ package keyword
 
 import "math/bits"
 
-// A Tally counts one term in one chunk. It is twice the times that the text has the term, plus one if the title has it.
+// A Tally counts one term in one chunk. It is twice the times that the text has the term, plus one if the title has it,
+// plus inPart if either has it as a part of a longer identifier.
 type Tally uint8
 
 const (
-	inTitle  = 1
-	inText   = 2
-	maxTally = 31*inText + inTitle
+	inTitle = 1
+	inText  = 2
+	inPart  = 32 * inText
 )
 
 // Add counts one more occurrence, as Reader.Terms gave it.
 func (t *Tally) Add(more Tally) {
-	if more == inTitle || *t+inText > maxTally {
-		*t |= more & inTitle
-	} else {
+	if more != inText {
+		*t |= more
+	} else if *t%inPart+inText < inPart {
 		*t += inText
 	}
 }
@@ -27,6 +28,10 @@ type Posting uint8
 // Postings is the number of different postings.
 const Postings = 16
 
+// onlyInPart is the posting of an identifier that a chunk has only as a part of longer ones. It takes the place of
+// a rare one, the title and about eight times in the text, which is rounded down to the next.
+const onlyInPart Posting = 6*inText | inTitle
+
 // These lead from the times in a text to the upper three bits of a posting, and back.
 var (
 	stepOfTimes = [32]Posting{0, 1, 2, 3, 4, 5, 5, 6, 6, 6, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7, 7}
@@ -34,7 +39,16 @@ var (
 )
 
 // Posting rounds the tally.
-func (t Tally) Posting() Posting { return stepOfTimes[t/inText%32]*inText | Posting(t&inTitle) }
+func (t Tally) Posting() Posting {
+	if t == inPart {
+		return onlyInPart
+	}
+	p := stepOfTimes[t/inText%32]*inText | Posting(t&inTitle)
+	if p == onlyInPart {
+		return p - inText
+	}
+	return p
+}
 
 // times counts the title as one more occurrence.
 func (p Posting) times() float32 { return timesOfStep[p%Postings/inText] + float32(p&inTitle) }

@@ -3,6 +3,7 @@ package keyword
 import (
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"larkmoor.example/picket/internal/words"
@@ -40,6 +41,9 @@ type QueryTerm struct {
 	stop  bool
 	// An identifier is never cut from a query. One that is a code also weighs more.
 	identifier, code bool
+	// joined says that it is a code or a chain, and so may be a part of a longer one.
+	joined bool
+	typed  typedForm
 	// A decimal, such as 12.25, may be a clause or a quantity. A price is one with a currency sign.
 	decimal, price bool
 	// follower is the term after it, if there is one. They stand together where a wording has these two stems in turn.
@@ -55,10 +59,11 @@ func Parse(text string) *Query {
 	defer r.Close()
 	q := &Query{}
 	var terms []QueryTerm
-	for part, quoted := range splitQuotes(text) {
-		r.Read("", part)
-		ws := queryWords(part, &r.ofText)
-		terms = appendQueryTerms(terms, part, ws, quoted)
+	var normal normalText
+	normal.normalize(text)
+	for part, quoted := range splitQuotes(normal.text) {
+		ws := r.readQuery(part)
+		terms = appendQueryTerms(terms, r.ofText.text, ws, quoted)
 		if quoted && len(ws) > 0 {
 			q.addPhrase(ws)
 		}
@@ -89,10 +94,12 @@ func demoteIfTooMany(terms []QueryTerm, isNumber func(*QueryTerm) bool) {
 	}
 }
 
-// queryWords returns the words of a stretch of a query. A space there is meant, whatever the script.
-func queryWords(text string, t *analyzed) []word {
+// readQuery returns the words of a stretch of a query. A space there is meant, whatever the script.
+func (r *Reader) readQuery(text string) []word {
+	r.Read("", text)
+	t := &r.ofText
 	ws := t.words
-	if t.readAgain(text, false); len(t.second.words) > 0 {
+	if r.readAgain(t, false); len(t.second.words) > 0 {
 		ws = t.second.words
 	}
 	for i := range ws {
@@ -134,6 +141,9 @@ func (q *Query) addTerms(terms []QueryTerm) {
 			known := &q.Terms[i]
 			known.Required, known.loose = known.Required || t.Required, known.loose || t.loose
 			known.stop = known.stop && t.stop
+			if known.typed.word != t.typed.word {
+				known.typed = typedForm{} // it was typed in two forms, and neither is the better
+			}
 		case t.Required && required == maxRequired, len(q.Terms) == MaxTerms:
 		case t.Required:
 			required++
@@ -167,17 +177,17 @@ func (q *Query) find(term Term) int {
 // HasPhrases reports whether postings alone can't tell a match.
 func (q *Query) HasPhrases() bool { return len(q.phrases) > 0 }
 
-// splitQuotes yields the stretches of a text in turn, and whether each is between quotation marks.
+// splitQuotes yields the stretches of a normal text in turn, and whether each is between quotation marks.
 func splitQuotes(text string) func(yield func(string, bool) bool) {
-	const marks = "\"“”„‟«»「」『』＂"
+	const marks = `"«»「」『』`
 	return func(yield func(string, bool) bool) {
 		start, open := 0, false
 		for at, r := range text {
 			if !strings.ContainsRune(marks, r) {
 				continue
 			}
-			if before, _ := utf8.DecodeLastRuneInString(text[:at]); !open && words.InWord(before) && r == '"' {
-				continue // inches, as in 6" pipe
+			if !open && r == '"' && !opensPhrase(text[:at], text[at+1:]) {
+				continue
 			}
 			if !yield(text[start:at], open) {
 				return
@@ -188,14 +198,26 @@ func splitQuotes(text string) func(yield func(string, bool) bool) {
 	}
 }
 
+// opensPhrase reports whether a quotation mark between two texts does. One that ends a word or a number is inches, as in
+// 6" pipe, or closes a quotation whose start was not copied.
+func opensPhrase(before, after string) bool {
+	last, _ := utf8.DecodeLastRuneInString(before)
+	if !unicode.IsSpace(firstRune(after)) {
+		return !words.InWord(last)
+	}
+	visible, _ := utf8.DecodeLastRuneInString(strings.TrimRight(before, spaces))
+	return before == "" || unicode.IsSpace(last) && !unicode.IsDigit(visible)
+}
+
 // appendQueryTerms appends the terms of one stretch of a query, in order.
 func appendQueryTerms(terms []QueryTerm, text string, all []word, quoted bool) []QueryTerm {
 	written := newSpelling(text, all)
 	previous := -1 // the last term that is not a stop word
-	for _, o := range queryOccurrences(all) {
+	for _, o := range queryOccurrences(all, quoted) {
 		ws := all[o.first : o.last+1]
 		t := QueryTerm{Term: o.term, Required: quoted, loose: !quoted, code: isCode(ws)}
-		t.identifier = t.code || isIdentifier(ws) && !isSum(ws)
+		t.joined = t.code || isIdentifier(ws)
+		t.identifier = !o.hasCores && (t.code || isIdentifier(ws) && !isSum(ws))
 		t.decimal = t.identifier && isDecimal(ws)
 		t.price = t.decimal && isBesideCurrency(text, ws[0].start, ws[1].end)
 		t.spelling = text[ws[0].start:ws[0].end]
@@ -204,7 +226,9 @@ func appendQueryTerms(terms []QueryTerm, text string, all []word, quoted bool) [
 			if previous >= 0 {
 				terms[previous].follower = t.Term
 			}
-			previous = len(terms)
+			if previous = len(terms); len(ws) == 1 && !quoted {
+				t.typed = written.typedForm(int(o.first))
+			}
 			t.lastStem, t.nextStem = stemsFrom(all[o.last:])
 		}
 		terms = append(terms, t)
@@ -222,21 +246,48 @@ func stemsFrom(ws []word) (first, next byte) {
 	return ws[0].code.stem, ws[1+at].code.stem
 }
 
-// queryOccurrences returns what to search for: identifiers whole, pairs of characters, and the other words.
-func queryOccurrences(ws []word) (list []occurrence) {
+// A queryOccurrence is a term that a query asks for.
+type queryOccurrence struct {
+	occurrence
+	// hasCores says that other terms find all that it does, so it only puts the very same spelling first.
+	hasCores bool
+}
+
+// queryOccurrences returns what to search for: identifiers and their cores, pairs of characters or of an abbreviation's
+// letters, and the other words.
+func queryOccurrences(ws []word, quoted bool) (list []queryOccurrence) {
+	add := func(o occurrence) { list = append(list, queryOccurrence{occurrence: o}) }
+	addWords := func(first, last int) {
+		for i := first; i <= last; i++ {
+			switch {
+			case ws[i].abbreviated != 0:
+				add(abbreviation(ws, i))
+			case i+1 == len(ws) || ws[i+1].abbreviated == 0:
+				add(occurrence{term: ws[i].term, first: int32(i), last: int32(i)})
+			}
+		}
+	}
 	for first := 0; first < len(ws); {
 		last := chainEnd(ws, first)
 		switch chain := ws[first : last+1]; {
 		case chain[0].spaceless && len(chain) > 1:
 			for i := first; i < last; i++ {
-				list = append(list, compound(ws, i, i+1))
+				add(compound(ws, i, i+1))
 			}
 		case isIdentifier(chain) && !isMeasure(chain):
-			list = append(list, compound(ws, first, last))
-		default:
-			for i := first; i <= last; i++ {
-				list = append(list, occurrence{term: ws[i].term, first: int32(i), last: int32(i)})
+			cores := coresOf(chain)
+			if len(cores) == 0 || !quoted { // a phrase has the label among its words
+				list = append(list, queryOccurrence{compound(ws, first, last), len(cores) > 0})
 			}
+			for _, core := range cores {
+				if from, to := first+core[0], first+core[1]; from == to && !isCode(ws[from:to+1]) {
+					addWords(first, last) // a small number says too little without its label
+				} else {
+					add(compound(ws, from, to))
+				}
+			}
+		default:
+			addWords(first, last)
 		}
 		first = last + 1
 	}

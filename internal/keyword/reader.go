@@ -34,7 +34,7 @@ func (r *Reader) read(title, text string, skimmer *Skimmer) {
 	if title != r.title {
 		r.analyze(title, nil, &r.ofTitle)
 		if len(r.ofTitle.words) > maxTitleWords {
-			r.analyze(title[:r.ofTitle.words[maxTitleWords-1].end], nil, &r.ofTitle)
+			r.analyze(title[:r.ofTitle.writtenEnd(r.ofTitle.words[maxTitleWords-1].end)], nil, &r.ofTitle)
 		}
 	}
 	r.title, r.text = title, text
@@ -51,7 +51,11 @@ func (r *Reader) Terms(yield func(Term, Tally) bool) {
 		one Tally
 	}{{&r.ofTitle.reading, inTitle}, {&r.ofTitle.second, inTitle}, {&r.ofText.reading, inText}, {&r.ofText.second, inText}} {
 		for _, o := range part.occurrences {
-			if !yield(o.term, part.one) {
+			one := part.one
+			if o.partial {
+				one = inPart
+			}
+			if !yield(o.term, one) {
 				return
 			}
 		}

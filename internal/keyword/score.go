@@ -5,20 +5,29 @@ import (
 	"slices"
 )
 
-// The formula is BM25 with the usual k1 for passages, in which the title is one more occurrence. It has three additions.
+// The formula is BM25 with the usual k1 for passages, in which the title is one more occurrence. It has these additions.
 const (
 	saturation = float32(0.9)  // BM25's k1
 	lengthPull = float32(0.75) // BM25's b
 	// titleShare is what a term earns besides by being in the title, where endless occurrences would earn 1.
 	titleShare = float32(0.2)
+	// titleAloneShare is the share of one occurrence that a term earns where only the title has it, for each term of a short
+	// query. A title says the same of all its document's chunks, so they would bury the one that has the word. In a long
+	// query the other words tell them apart, and the title counts in full.
+	titleAloneShare = float32(0.2)
+	// wholeShare is what an identifier earns besides by being whole. One that is only a part of another earns less than that.
+	wholeShare = float32(0.5)
+	// otherFormLoss is the share of its points that a lone term loses where a chunk lacks it as it was typed. The terms of a
+	// short query divide the loss. A long one is a question, whose answer is as likely to have another form.
+	otherFormLoss = float32(0.5)
 	// adjacentShare is what two terms earn by standing together as they do in the query, as a share of the lesser.
 	adjacentShare = float32(0.2)
 	// identifierBoost puts the chunk with a claim's number ahead of those with the query's other words.
 	identifierBoost = float32(3)
 )
 
-// mostAdjacent is the most terms, other than stop words, of a query whose words earn by standing together. That tells
-// a name from its parts. In longer queries it doesn't improve the ranking, and it is costly: see
+// mostAdjacent is the most terms, other than stop words, of a short query. Its words earn by standing together, which
+// tells a name from its parts. In longer queries that doesn't improve the ranking, and it is costly: see
 // journal/postings-without-decoding.md.
 const mostAdjacent = 4
 
@@ -40,7 +49,10 @@ type Scorer struct {
 	*Query
 	worth []worth // by term
 	pairs []pair
-	mean  Length
+	// typed has a bit for each term that has a typedForm, and keptByOtherForm is what it keeps in a chunk that lacks that.
+	typed           uint16
+	keptByOtherForm float32
+	mean            Length
 	// damping is BM25's k1 × (1 - b + b × length / mean length), by Length.
 	damping [256]float32
 	// likeness is what a similarity of 1 adds to a score.
@@ -49,8 +61,10 @@ type Scorer struct {
 
 // A worth is the most that a term earns in each way.
 type worth struct {
-	text  float32
-	title Points
+	text, whole float32
+	// titleAlone takes the place of all the others where only the title has the term, unless it is zero.
+	titleAlone float32
+	title      Points
 	// adjacent is its half of the pairs that it is in.
 	adjacent Points
 }
@@ -110,6 +124,16 @@ func (t *QueryTerm) titleShare() float32 {
 	return titleShare
 }
 
+func (t *QueryTerm) wholeShare() float32 {
+	switch {
+	case t.code:
+		return 2 * wholeShare // a claim with a suffix still goes before the query's other words
+	case t.joined:
+		return wholeShare
+	}
+	return 0
+}
+
 // shareOut divides the full points among the terms, by their weights.
 func (s *Scorer) shareOut(weights []float32) {
 	if len(s.Terms) == 0 {
@@ -119,18 +143,25 @@ func (s *Scorer) shareOut(weights []float32) {
 	var total float32
 	telling := 0
 	for i, t := range s.Terms {
-		total += float32(weights[i] * (1 + t.titleShare() + adjacentShare))
+		total += float32(weights[i] * (1 + t.titleShare() + t.wholeShare() + adjacentShare))
 		if !t.stop {
 			telling++
 		}
 	}
 	unit := fullPoints / total
-	s.worth = make([]worth, len(s.Terms))
+	s.worth, s.keptByOtherForm = make([]worth, len(s.Terms)), 1-otherFormLoss/float32(max(1, telling))
 	for i, t := range s.Terms {
 		w := &s.worth[i]
 		w.text = unit * weights[i]
 		w.title = Points(t.titleShare() * w.text)
-		s.likeness += likenessOf(t, w.text)
+		w.whole = t.wholeShare() * w.text
+		if telling <= mostAdjacent && !t.code {
+			w.titleAlone = titleAloneShare * float32(max(1, telling)) * w.text
+		}
+		if t.typed != (typedForm{}) && telling <= mostAdjacent && i < KeptTerms {
+			s.typed |= 1 << i
+		}
+		s.likeness += likenessOf(t, w)
 		if telling > mostAdjacent || t.nextStem == 0 {
 			continue
 		}
@@ -145,7 +176,13 @@ func (s *Scorer) shareOut(weights []float32) {
 
 func (s *Scorer) earned(term int, p Posting, length Length) Points {
 	w, times := &s.worth[term], p.times()
-	return Points(w.text*times/(times+s.damping[length])) + w.title*Points(p&inTitle)
+	switch {
+	case p == onlyInPart:
+		return Points(w.whole / (1 + s.damping[length]))
+	case p == inTitle && w.titleAlone > 0:
+		return Points(w.titleAlone / (1 + s.damping[length]))
+	}
+	return Points(w.whole) + Points(w.text*times/(times+s.damping[length])) + w.title*Points(p&inTitle)
 }
 
 // MeanLength is the length that the weights take for usual.
@@ -164,10 +201,12 @@ func (s *Scorer) Stretch(length, shorter Length) float32 {
 	return (1 + s.damping[length]) / (1 + s.damping[shorter])
 }
 
-// A Sum is what the postings say of a chunk. Its wording may add to that, or show that it lacks a phrase.
+// A Sum is what the postings say of a chunk. Its wording may add to that, take from it, or show that it lacks a phrase.
 type Sum struct {
 	points, more Points
-	pairs        uint8 // a bit for each pair of which it has both terms
+	typed        uint64 // the postings of the terms that have a typedForm, four bits each
+	pairs        uint8  // a bit for each pair of which it has both terms
+	length       Length
 }
 
 // AtMost returns the most points that the chunk may have.
@@ -175,9 +214,11 @@ func (u Sum) AtMost() Points { return u.points + u.more }
 
 // Add sums up a chunk that has the given posting for each term, and reports whether it may match.
 func (s *Scorer) Add(postings []Posting, length Length) (sum Sum, ok bool) {
+	sum.length = length
 	for i, p := range postings {
 		if p != 0 {
 			sum.points, ok = sum.points+s.earned(i, p, length), true
+			sum.typed |= uint64(p) * uint64(s.typed>>i&1) << (4 * i)
 		} else if s.Terms[i].Required {
 			return Sum{}, false
 		}
@@ -191,7 +232,9 @@ func (s *Scorer) Add(postings []Posting, length Length) (sum Sum, ok bool) {
 }
 
 // NeedsWording reports whether Finish will read the chunk's wording.
-func (s *Scorer) NeedsWording(sum Sum) bool { return sum.pairs != 0 || s.HasPhrases() }
+func (s *Scorer) NeedsWording(sum Sum) bool {
+	return sum.pairs != 0 || sum.typed != 0 || s.HasPhrases()
+}
 
 // Finish returns the points of a chunk, and whether it may match. It does match, unless the query has phrases.
 func (s *Scorer) Finish(sum Sum, w Wording) (points Points, ok bool) {
@@ -203,7 +246,21 @@ func (s *Scorer) Finish(sum Sum, w Wording) (points Points, ok bool) {
 			sum.points += p.points
 		}
 	}
+	for i, rest := 0, sum.typed; rest != 0; i, rest = i+1, rest/Postings {
+		if p := Posting(rest % Postings); p != 0 {
+			sum.points -= s.lostToOtherForms(i, s.earned(i, p, sum.length), w)
+		}
+	}
 	return sum.points, true
+}
+
+// lostToOtherForms returns how much of what a term has earned it loses in a chunk with a wording.
+func (s *Scorer) lostToOtherForms(term int, earned Points, w Wording) Points {
+	kept := earned
+	for range s.Terms[term].typed.lacksIn(w) {
+		kept = Points(s.keptByOtherForm * float32(kept))
+	}
+	return earned - kept
 }
 
 // Score scores the reader's chunk from its text, and reports whether it matches.

@@ -16,15 +16,23 @@ type Skimmer struct {
 func NewSkimmer(q *Query) *Skimmer {
 	s := &Skimmer{}
 	for _, t := range q.Terms {
-		// Stemming keeps the beginning of a word, up to the stem's last letter.
-		stem := stemOf(fold(t.spelling))
-		pair, third := initialsOf(spellingOf(stem))
-		if len(stem) <= 3 {
-			third = ^uint32(0)
+		s.want(stemOf(fold(t.spelling)))
+		for _, stop := range [...]byte{t.typed.before, t.typed.after} {
+			if stop != 0 {
+				s.want(stopList[stop-1])
+			}
 		}
-		s.thirds[pair] |= third
 	}
 	return s
+}
+
+// want makes the skimmer read the words with a stem. Stemming keeps the beginning of a word, up to the stem's last letter.
+func (s *Skimmer) want(stem string) {
+	pair, third := initialsOf(spellingOf(stem))
+	if len(stem) <= 3 {
+		third = ^uint32(0)
+	}
+	s.thirds[pair] |= third
 }
 
 // Read is Reader.Read for the skimmer's query.

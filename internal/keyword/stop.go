@@ -7,15 +7,18 @@ import (
 	"unicode/utf8"
 )
 
-// stopWords are left out of a query that has other words, except in its phrases. They are those that only make a
-// question a sentence. Words such as "before", "without" and "not" are kept, since clauses turn on them.
+// stopList has the words that are left out of a query that has other words, except in its phrases. They are those that only
+// make a question a sentence. Words such as "before", "without" and "not" are kept, since clauses turn on them.
 // Each has its byte in a Wording, so a change needs a new version of the postings' format.
-var stopWords = func() map[string]uint8 {
-	codes := map[string]uint8{}
-	for word := range strings.FieldsSeq(`a an the and or but if so than then that this these those there
+var stopList = strings.Fields(`a an the and or but if so than then that this these those there
 		am is are was were be been being do does did has have had can could may might must shall should will would
 		i me my we us our you your he him his she her it its they them their s t
-		what when where which who whom whose why how about as at by for from in into of on to with`) {
+		what when where which who whom whose why how about as at by for from in into of on to with`)
+
+// stopWords has the byte of each stop word.
+var stopWords = func() map[string]uint8 {
+	codes := map[string]uint8{}
+	for _, word := range stopList {
 		codes[word] = uint8(1 + len(codes))
 	}
 	return codes
@@ -34,11 +37,31 @@ type spelling struct {
 	words []word
 	// shouted says that all letters are capitals, and titled that all words start with one.
 	shouted, titled bool
+	// brief says that there are a few words, and one stop word among them at most, so the query is hardly a sentence.
+	brief bool
 }
 
 func newSpelling(text string, ws []word) spelling {
 	startsSmall := func(w word) bool { return unicode.IsLower(firstRune(text[w.start:])) }
-	return spelling{text: text, words: ws, shouted: text == strings.ToUpper(text), titled: !slices.ContainsFunc(ws, startsSmall)}
+	firstStop := slices.IndexFunc(ws, isStop)
+	return spelling{
+		text: text, words: ws, shouted: text == strings.ToUpper(text), titled: !slices.ContainsFunc(ws, startsSmall),
+		brief: len(ws) <= mostAdjacent && !slices.ContainsFunc(ws[firstStop+1:], isStop),
+	}
+}
+
+func isStop(w word) bool { return w.stop }
+
+// mayBeName reports whether there is a stop word at a position that may belong to a name all the same, as in "Wei He" or
+// "an nguyen". It matches nothing, but a chunk earns by having it in the same place.
+func (s spelling) mayBeName(i int) bool {
+	if i < 0 || i >= len(s.words) || !s.words[i].stop || strings.EqualFold(s.word(i), "the") {
+		return false
+	}
+	if strings.HasSuffix(s.text[:s.words[i].start], "'") && len(s.word(i)) == 1 {
+		return false // the end of "insurer's"
+	}
+	return s.brief || unicode.IsUpper(firstRune(s.word(i)))
 }
 
 // namesSomething reports whether the stop word at a position is a noun, as in "IT policy", "due in May" or "Schedule A".
@@ -48,6 +71,8 @@ func (s spelling) namesSomething(i int) bool {
 	switch folded := strings.ToLower(written); {
 	case written == "AND" || written == "OR" || written == "NOT":
 		return false
+	case stopWords[folded] == 0: // it has accents, as Đỗ does
+		return true
 	case len(written) > 1 && written == strings.ToUpper(written) && !s.shouted:
 		return true
 	case folded == "may" || folded == "will":

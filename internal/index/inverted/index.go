@@ -16,7 +16,7 @@ import (
 )
 
 // format also stands for the terms, lots, postings and wordings of package keyword.
-const format = "postings 5"
+const format = "postings 6"
 
 // The arrays of a file.
 const (

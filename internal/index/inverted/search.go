@@ -39,6 +39,9 @@ type Collect func(row uint32, points keyword.Points) (least keyword.Points)
 type Searcher struct {
 	// Prepare, if it is set, is told of some rows before they are offered, so that it can load what it will need.
 	Prepare func(rows []uint32)
+	// Sift, if it is set, is told of some rows before their wordings are read, with the most points that each may have. It
+	// spares that reading for those that it doesn't want at any rate, by setting their points below zero.
+	Sift func(rows []uint32, atMost []keyword.Points)
 
 	index   *Index
 	scorer  *keyword.Scorer
@@ -63,6 +66,7 @@ type Searcher struct {
 	promising []promisingRow
 	pending   []pendingRow
 	rows      []uint32
+	bounds    []keyword.Points
 	narrowed  []Run
 	sampled   []rowPosting
 	touched   uint32 // keeps alive the loads that only fill the cache
@@ -306,6 +310,7 @@ func (s *Searcher) score(row uint32) {
 
 // offerPending finishes the pending rows, the best first.
 func (s *Searcher) offerPending() {
+	s.sift()
 	s.touchWordings(s.pending)
 	s.prepare(s.pending)
 	slices.SortFunc(s.pending, func(a, b pendingRow) int { return int(b.sum.AtMost() - a.sum.AtMost()) })
@@ -318,6 +323,26 @@ func (s *Searcher) offerPending() {
 		}
 	}
 	s.pending = s.pending[:0]
+}
+
+// sift leaves out the rows of a phrase, since their wordings rule out more of them, and for less.
+func (s *Searcher) sift() {
+	needsWording := func(p pendingRow) bool { return s.scorer.NeedsWording(p.sum) }
+	if s.Sift == nil || s.scorer.HasPhrases() || !slices.ContainsFunc(s.pending, needsWording) {
+		return
+	}
+	s.rows, s.bounds = s.rows[:0], s.bounds[:0]
+	for _, p := range s.pending {
+		s.rows, s.bounds = append(s.rows, p.row), append(s.bounds, p.sum.AtMost())
+	}
+	s.Sift(s.rows, s.bounds)
+	kept := s.pending[:0]
+	for i, p := range s.pending {
+		if s.bounds[i] >= 0 {
+			kept = append(kept, p)
+		}
+	}
+	s.pending = kept
 }
 
 // finishRow returns a row's points, and whether it may match.

@@ -126,6 +126,12 @@ func (f *fusion) scoreNeighbours() {
 func (f *fusion) searchMatches(part uint32) {
 	f.part = &f.view.parts[part]
 	least := f.scorer.PointsToReach(f.toBeat(), f.reach)
+	f.postings.Sift = func(rows []uint32, atMost []keyword.Points) {
+		f.estimateWaiting(part)
+		least = f.scorer.PointsToReach(f.toBeat(), f.reach)
+		f.sift(rows, atMost)
+	}
+	defer func() { f.postings.Sift = nil }()
 	f.searchRuns(f.plan(), least, func(row uint32, points keyword.Points) keyword.Points {
 		if f.rows, f.points = append(f.rows, row), append(f.points, points); len(f.rows) == estimatedAtOnce {
 			f.estimateWaiting(part)
@@ -134,6 +140,17 @@ func (f *fusion) searchMatches(part uint32) {
 		return least
 	})
 	f.estimateWaiting(part)
+}
+
+// sift rules out the rows whose similarities are too low for their points, which is nearly all of them.
+func (f *fusion) sift(rows []uint32, atMost []keyword.Points) {
+	f.effort.Spend(estimatingEffort * len(rows))
+	f.similarities = f.engine.appendEstimates(f.similarities[:0], f.part.segment.vectors, rows)
+	for i := range rows {
+		if !f.mayWin(atMost[i], f.similarities[i]) {
+			atMost[i] = -1
+		}
+	}
 }
 
 func (f *fusion) estimateWaiting(part uint32) {

@@ -1,0 +1,57 @@
+package keyword
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheWordAsTypedRanksFirst(t *testing.T) {
+	const longer = " is reviewed by the broker at the start of each new financial year, or sooner if both agree"
+	for _, c := range [][3]string{
+		{"insurer", "insurer", "insurance"}, {"insurance", "insurance", "insured insurer"}, {"the insurer pays", "insurer pays", "insured pays"},
+		{"Wei He", "Wei He", "Wei Lin, he"}, {"wei he", "Wei He", "Wei Lin"}, {"WEI HE", "Wei He", "Wei Lin"},
+		{"He Wei", "He Wei", "Lin Wei"}, {"Minh Đỗ", "Minh Đỗ", "Minh Lê"}, {"nguyen van an", "Nguyen Van An", "Nguyen Van Ba"},
+		{"Claim Of Thuy An", "claim: Thuy An", "claim: Thuy Le"}, {"vitamin a", "vitamin A", "vitamin C"},
+	} {
+		require.Greater(t, scoreOf(c[0], c[1]+longer), scoreOf(c[0], c[2]+" is reviewed by the broker each year"), c[0])
+		require.Positive(t, scoreOf(c[0], c[2]), c[0])
+	}
+	require.Zero(t, scoreOf("Wei He", "He left"))
+}
+
+func TestAWholeIdentifierRanksAboveEveryPartOfOne(t *testing.T) {
+	long := strings.Repeat(" and more", 2000)
+	for _, id := range []string{"CLM-2026-004417", "778812", "HP778812", "AB/12/345"} {
+		for _, suffix := range []string{"-B", "-02", "/B", ".1", "(a)", "A", "_2"} {
+			part := scoreOf(id, strings.Repeat(id+suffix+" ", 9))
+			require.Positive(t, part, id+suffix)
+			require.Greater(t, scoreOf(id, id+long), part, id+suffix)
+			require.Greater(t, scoreOf("flood "+id, id+suffix), scoreOf("flood "+id, "flood flood"), id+suffix)
+		}
+	}
+	require.Greater(t, scoreOf("4.2", "4.2"+long), scoreOf("4.2", "4.2.1"))
+	for _, date := range []string{"2026-03-01", "2027-02-28"} {
+		require.Greater(t, scoreOf(date, "2026-03-01–2027-02-28"+long), scoreOf(date, date+"-B"), "an end of a range is whole")
+	}
+}
+
+func TestATitleAloneRanksBelowTheWordInAText(t *testing.T) {
+	r := NewReader()
+	defer r.Close()
+	score := func(query, title, text string) Points {
+		q := Parse(query)
+		r.Read(title, text)
+		points, _ := q.Scorer(q.Weigh(nil)).Score(r)
+		return points
+	}
+	const other = "Parking bays are kept for visitors, who must sign in. "
+	for query, times := range map[string]int{"subsidence": 30, "subsidence cover": 2} {
+		byTitle := score(query, "Subsidence handbook", other)
+		require.Positive(t, byTitle)
+		require.Greater(t, score(query, "Home", "Subsidence. "+strings.Repeat(other, times)), byTitle, query)
+	}
+	const claim = "CLM-2026-004417"
+	require.Greater(t, score(claim, claim, other), score(claim, "Note", claim), "a claim's own document goes first")
+}

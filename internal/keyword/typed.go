@@ -1,0 +1,64 @@
+package keyword
+
+import "bytes"
+
+// A term matches every form of its stem, and stop words match nothing. But a chunk that has the word as it was typed
+// should come first: "insurer" before "insurance", and "Wei He" before "Wei Lin". A Wording has both the forms and the
+// stop words, so this needs no postings. It only ever takes points away, so the bounds from the postings hold.
+
+// A typedForm is how a query has one of its words. It is zero for a term that has no other forms and no such neighbours.
+type typedForm struct {
+	word code
+	// These are the stop words beside it that may belong to a name, or 0.
+	before, after byte
+}
+
+// typedForm returns that of the word at a position.
+func (s spelling) typedForm(i int) (f typedForm) {
+	w := &s.words[i]
+	if w.stop || w.spaceless || w.digits > 0 {
+		return f
+	}
+	f.word = w.code
+	if s.mayBeName(i - 1) {
+		f.before = s.words[i-1].code.stem
+	}
+	if s.mayBeName(i + 1) {
+		f.after = s.words[i+1].code.stem
+	}
+	return f
+}
+
+// lacksIn counts what a wording lacks of the form at its best place: the word itself, and each neighbour.
+func (f typedForm) lacksIn(w Wording) int {
+	lacks := 1 + w.lacks(f.before, -1) + w.lacks(f.after, -1)
+	for at, word := 0, []byte{f.word.stem, f.word.form}; lacks > 0; at++ {
+		skipped := bytes.Index(w[at:], word)
+		if skipped < 0 {
+			break
+		}
+		if at += skipped; w.startsWord(at) {
+			lacks = min(lacks, w.lacks(f.before, at-1)+w.lacks(f.after, at+len(word)))
+		}
+	}
+	return lacks
+}
+
+// lacks returns 1 if a stop word is wanted at a byte of the wording, and is not there.
+func (w Wording) lacks(stop byte, at int) int {
+	if stop == 0 || 0 <= at && at < len(w) && w[at] == stop {
+		return 0
+	}
+	return 1
+}
+
+// widen returns the first and the last word of a match, with the form's neighbours where the text has them.
+func (f typedForm) widen(ws []word, first, last int) (wideFirst, wideLast int) {
+	if first > 0 && ws[first-1].code == (code{stem: f.before}) {
+		first--
+	}
+	if last+1 < len(ws) && ws[last+1].code == (code{stem: f.after}) {
+		last++
+	}
+	return first, last
+}
