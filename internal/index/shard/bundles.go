@@ -98,7 +98,7 @@ const manyPrincipals = 256
 // their bundles. It reports whether it got through them, and does nothing where they would not help.
 func (q *searcher) scanWithBundles(tag uint32, mostRefusals int) (complete bool) {
 	p := q.part
-	if p.bundles == nil || q.within.set || !q.resolveWhere() {
+	if p.bundles == nil || q.within.set || q.window.part != nil || !q.resolveWhere() {
 		return false
 	}
 	most := p.rows() - p.rows()/4

@@ -167,9 +167,9 @@ func (f *fusion) estimateWaiting(part uint32) {
 // toBeat returns the score that a row must reach. It never falls.
 func (f *fusion) toBeat() float32 {
 	if len(f.best) < f.limit {
-		return f.req.Floor
+		return f.floor
 	}
-	return max(f.req.Floor, f.best[f.limit-1])
+	return max(f.floor, f.best[f.limit-1])
 }
 
 func (f *fusion) mayWin(points keyword.Points, similarity float32) bool {

@@ -70,7 +70,7 @@ func (w wordSearch) bestExact(bounds []Hit, limit int) []Hit {
 			h.Similarity = dot(vector, w.req.Vector)
 		}
 		h.Score = w.scorer.Fuse(bound.points, h.Similarity)
-		if h.Score >= w.req.Floor && (bound.points > 0 || h.Similarity >= w.nearFrom()) {
+		if h.Score >= w.floor && (bound.points > 0 || h.Similarity >= w.nearFrom()) {
 			at, _ := slices.BinarySearchFunc(best, h, func(a, b Hit) int { return compareHits(&a, &b) })
 			best = slices.Insert(best, at, h)
 			best = best[:min(len(best), limit)]

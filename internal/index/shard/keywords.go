@@ -69,7 +69,7 @@ func (q *searcher) searchWords(keywords *wire.Keywords, yield func() bool) (hits
 	case len(q.req.Vector) > 0:
 		return w.searchFused()
 	}
-	return q.capPerDocument(func(limit int) []Hit { return w.best(limit, keyword.PointsFor(q.req.Floor)).hits() }), 0
+	return q.capPerDocument(func(limit int) []Hit { return w.best(limit, keyword.PointsFor(q.floor)).hits() }), 0
 }
 
 func (q *searcher) wordSearcher() *inverted.Searcher {
@@ -117,7 +117,7 @@ func (w wordSearch) planWords() []run {
 	x := w.part.segment.words().acquire()
 	defer x.Release()
 	switch postings := x.Postings(w.scorer.Terms); {
-	case postings > fewPostings, w.within.set:
+	case postings > fewPostings, w.within.set, w.window.part != nil:
 		return w.plan()
 	case postings > 0 && w.resolveWhere():
 		return w.wholePart()

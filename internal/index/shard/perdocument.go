@@ -5,8 +5,14 @@ import (
 	"slices"
 )
 
-// mostAsked bounds the hits of one pass of capPerDocument.
-const mostAsked = 8192
+// leastProgress is the share of the missing hits that a pass of the largest size must find, for another to be worth trying.
+const leastProgress = 4
+
+// A window is the rows of some documents that lie side by side in a part.
+type window struct {
+	part *part
+	rows run
+}
 
 // skipShown sets q.shown, and appends the keys of what earlier pages have used up to a skip list.
 func (q *searcher) skipShown(skips []uint64) []uint64 {
@@ -31,24 +37,24 @@ func (q *searcher) skipShown(skips []uint64) []uint64 {
 // the best hits that q.plan and q.allows let through, in order, or all if there are fewer.
 //
 // One document may hold any number of the best chunks, so no single pass is sure to be long enough. Each pass settles
-// the documents that it fills, and the next leaves their rows out.
+// the documents that it fills, and the next leaves their rows out. If that would take many passes, as it does where long
+// documents tie, it sweeps the rest instead.
 func (q *searcher) capPerDocument(best func(limit int) []Hit) []Hit {
 	limit, most := int(q.req.Limit), q.req.Selection.GetMaxPerDocument()
 	if most == 0 {
 		return best(limit)
 	}
 	var settled []Hit
-	for asked := 2 * limit; ; asked = max(limit, min(4*asked, mostAsked)) {
+	mostAsked := max(limit, q.shard.tuning.mostAsked)
+	for asked := 2 * limit; ; asked = min(4*asked, mostAsked) {
 		hits, counts := best(asked), maps.Clone(q.shown)
 		exhausted := len(hits) < asked
-		hits = slices.DeleteFunc(hits, func(h Hit) bool {
-			counts[h.Key.ID]++
-			return counts[h.Key.ID] > most
-		})
-		if exhausted || len(settled)+len(hits) >= limit {
-			settled = append(settled, hits...)
-			slices.SortFunc(settled, func(a, b Hit) int { return compareHits(&a, &b) })
-			return settled[:min(limit, len(settled))]
+		hits = withinCap(hits, counts, most)
+		switch {
+		case exhausted || len(settled)+len(hits) >= limit:
+			return bestOf(append(settled, hits...), limit)
+		case asked >= mostAsked && leastProgress*len(hits) < limit-len(settled):
+			return q.sweep(best, settled, mostAsked)
 		}
 		full := map[uint64]bool{}
 		for _, h := range hits {
@@ -61,6 +67,39 @@ func (q *searcher) capPerDocument(best func(limit int) []Hit) []Hit {
 		}
 		q.skipped.reset(slices.AppendSeq(q.skipped.members, maps.Keys(full)))
 	}
+}
+
+// withinCap drops the hits past their documents' cap, and adds all to the counts.
+func withinCap(hits []Hit, counts map[uint64]uint32, most uint32) []Hit {
+	return slices.DeleteFunc(hits, func(h Hit) bool {
+		counts[h.Key.ID]++
+		return counts[h.Key.ID] > most
+	})
+}
+
+func bestOf(hits []Hit, limit int) []Hit {
+	slices.SortFunc(hits, func(a, b Hit) int { return compareHits(&a, &b) })
+	return hits[:min(limit, len(hits))]
+}
+
+// sweep is capPerDocument in a time that grows only with the rows. It searches a window at a time. A window has no more
+// rows than one pass returns, or else one document, so one pass settles it. The hits so far set a floor for the rest.
+func (q *searcher) sweep(best func(limit int) []Hit, settled []Hit, mostAsked int) []Hit {
+	limit, counts := int(q.req.Limit), maps.Clone(q.shown)
+	for i := range q.view.parts {
+		p := &q.view.parts[i]
+		for slot := uint32(0); slot < p.size() && q.goOn(); {
+			q.window = window{p, p.rowsOf(slot)}
+			for slot++; slot < p.size() && int(p.rowsOf(slot).End-q.window.rows.Start) <= mostAsked; slot++ {
+				q.window.rows.End = p.rowsOf(slot).End
+			}
+			hits := withinCap(best(mostAsked), counts, q.req.Selection.MaxPerDocument)
+			if settled = bestOf(append(settled, hits...), limit); len(settled) == limit {
+				q.floor = max(q.floor, settled[limit-1].Score)
+			}
+		}
+	}
+	return settled
 }
 
 // dropFull takes the documents that capPerDocument has settled out of some runs, to spare the engine refusing each row.

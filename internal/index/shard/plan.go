@@ -9,7 +9,7 @@ const manyRuns = 1024
 // return. They are valid until the next call, and must not be changed.
 // It also readies allows for the part.
 func (q *searcher) plan() []run {
-	if !q.resolveWhere() {
+	if q.window.part != nil && q.window.part != q.part || !q.resolveWhere() {
 		return nil
 	}
 	return q.selected(q.reachable(q.part.byViewer))
@@ -19,6 +19,9 @@ func (q *searcher) plan() []run {
 func (q *searcher) selected(runs []run) []run {
 	if q.within.set {
 		runs = q.keep(runs, q.rowsWithin())
+	}
+	if q.window.part != nil {
+		runs = q.keep(runs, []run{q.window.rows})
 	}
 	if len(q.full) > 0 {
 		runs = q.dropFull(runs)

@@ -58,13 +58,18 @@ func (s *Shard) SearchYielding(req *wire.ShardSearchRequest, yield func() bool) 
 // nearest returns so many of the nearest chunks that the search may return.
 func (q *searcher) nearest(limit int) []Hit {
 	v := q.view
-	q.engine.start(q.req.Vector, limit, q.req.Floor)
+	q.engine.start(q.req.Vector, limit, q.floor)
 	for i := range v.parts {
 		q.part = &v.parts[i]
 		q.searchPart(uint32(i))
 	}
 	if q.abandoned {
 		return nil
+	}
+	if q.window.part != nil {
+		// A window returns all its rows, and few are kept. Reading each one's vector to order its near-duplicates would take
+		// most of the time.
+		return q.hitsOf(q.engine.Estimates())
 	}
 	return q.hitsOf(q.engine.Hits())
 }
@@ -111,6 +116,8 @@ type searcher struct {
 	within     within
 	shown      map[uint64]uint32 // the chunks of each content on earlier pages, if there is a cap
 	full       []content.Key     // documents that have reached the cap in an earlier pass
+	window     window            // all that this pass searches, if it has a part
+	floor      float32           // the request's, or what earlier passes have raised it to
 
 	lists      [][]run
 	bundled    []run // positions in the part's bundles
@@ -142,7 +149,7 @@ func (q *searcher) readOriginal(tag, row uint32, into []float32) bool {
 }
 
 func (q *searcher) start(v *view, req *wire.ShardSearchRequest) {
-	q.view, q.req = v, req
+	q.view, q.req, q.floor = v, req, req.Floor
 	q.shard.searched.Store(time.Now().UnixNano())
 	q.principals.reset(q.shard.principalNames.AppendKeys(q.principals.members[:0], req.Principals))
 	q.wallsOnly.reset(q.shard.principalNames.AppendKeys(q.wallsOnly.members[:0], wallsOnlyAmong(req.Principals)))
@@ -175,7 +182,7 @@ func (q *searcher) finish() {
 	q.view, q.req, q.part, q.filter.Runs, q.tooHigh = nil, nil, nil, nil, nil
 	clear(q.lists[:cap(q.lists)])
 	clear(q.conditions[:cap(q.conditions)])
-	q.full, q.yield, q.abandoned = nil, nil, false
+	q.full, q.window, q.yield, q.abandoned = nil, window{}, nil, false
 	q.shard.searchers.Put(q)
 }
 
