@@ -137,7 +137,9 @@ func (b *builder) endParagraph() {
 	}
 	text := b.tidy(string(d.text))
 	if !b.asPrevious && strings.Contains(text, unsure) {
-		b.doubt(maybeHidden)
+		if !slices.Contains(b.doubted, spacedLetters) { // that says why already
+			b.doubt(maybeHidden)
+		}
 		text = WithoutUnsure(text)
 	}
 	switch {

@@ -50,6 +50,8 @@ type cascade struct {
 	ignoresCase bool
 	// knowsAllColours is false for the older readings, which took any that they didn't know to be shown.
 	knowsAllColours bool
+	// scheme is the colour scheme that the page names in a meta tag. The older readings have none.
+	scheme []string
 
 	linked func(href string) []byte
 	// unread has the sheets that could not be had.

@@ -45,6 +45,9 @@ type word struct {
 	startsLine, invisible bool
 	// followsSpace says that the file has a space character before it, and joinsNext that it is a letter of a spaced word.
 	followsSpace, joinsNext bool
+	// tracking is the gap, in ems, between the room that its first letter takes and that of a lone letter before it.
+	// Unlike the gap between their inks, it doesn't depend on their shapes.
+	tracking float64
 }
 
 func (w word) text() string { return strings.Join(w.reading, "") }

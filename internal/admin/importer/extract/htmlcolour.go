@@ -1,19 +1,44 @@
 package extract
 
-import "github.com/mazznoer/csscolorparser"
+import (
+	"strings"
 
-// pickScheme follows color-scheme, for a reader who prefers light.
+	"github.com/mazznoer/csscolorparser"
+	"golang.org/x/net/html"
+)
+
+// These are the default ink and ground of the dark scheme.
+var paleInk, darkGround = white, colour{R: 0.07, G: 0.07, B: 0.07, A: 1}
+
+// schemeOf returns the words of the meta tag that names a page's colour scheme.
+func schemeOf(root *html.Node) []string {
+	for n := range root.Descendants() {
+		if n.Type == html.ElementNode && n.Data == "meta" && strings.EqualFold(attribute(n, "name"), "color-scheme") && !isInert(n) {
+			return lex(attribute(n, "content")).words()
+		}
+	}
+	return nil
+}
+
+// pickScheme follows color-scheme, for a reader who prefers light. The colours that nothing has set go with the scheme.
 func (s *style) pickScheme(words []string) {
-	if hasAny(words, "light", "dark", "normal", "initial") {
-		s.picksDark = hasAny(words, "dark") && !hasAny(words, "light")
+	if !hasAny(words, "light", "dark", "normal", "initial") {
+		return
+	}
+	ink, ground := &black, &white
+	if s.picksDark = hasAny(words, "dark") && !hasAny(words, "light"); s.picksDark {
+		ink, ground = &paleInk, &darkGround
+	}
+	if s.ink == &black || s.ink == &paleInk {
+		s.ink = ink
+	}
+	if s.paper == &white || s.paper == &darkGround {
+		s.paper = ground
 	}
 }
 
 // workOutColours puts plain colours for color-mix() and light-dark() among the words of a value.
 func (s *style) workOutColours(property string, value tokens, words []string) {
-	if s.picksDark { // they would be compared with the light scheme's default ink and ground
-		return
-	}
 	i := 0
 	for _, t := range value {
 		if t.isSpace() {
@@ -33,12 +58,14 @@ func (s *style) workOut(property string, value tokens) *colour {
 		return nil
 	}
 	switch name, args := value[0].name(), value[0].inner.list(); {
+	case name == "light-dark(" && len(args) == 2 && s.picksDark:
+		return s.workOut(property, args[1])
 	case name == "light-dark(" && len(args) == 2:
 		return s.workOut(property, args[0])
 	case name == "color-mix(" && len(args) == 3:
 		return s.mix(property, args[1], args[2])
 	case name == "currentcolor" && property == "color":
-		return s.parent.ink
+		return s.ink // still the inherited one
 	}
 	return colourOf(withPlainColours(property, value.words())[0])
 }

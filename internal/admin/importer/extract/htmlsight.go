@@ -32,7 +32,7 @@ func restyled(root *html.Node, styleSheet func(href string) []byte) *parsedPage 
 		}
 		return sheet
 	})
-	c.knowsAllColours = true
+	c.knowsAllColours, c.scheme = true, schemeOf(root)
 	return &parsedPage{root: root, cascade: c, styles: map[*html.Node]*style{}}
 }
 

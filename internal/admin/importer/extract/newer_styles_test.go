@@ -37,3 +37,17 @@ func TestHTMLKeepsWhatNewerStylesShow(t *testing.T) {
 		checkReadings(t, readHTML, reading{file: `<p style="` + style + `"><b>Fire</b>`, want: "Fire"})
 	}
 }
+
+func TestHTMLIsJudgedInTheSchemeThatItNames(t *testing.T) {
+	for _, scheme := range []string{`<meta name="Color-Scheme" content="only dark">`, `<style>:root{color-scheme:dark}</style>`} {
+		for _, style := range []string{
+			"background:#000;color:light-dark(#fff,#000)", "background:light-dark(#fff,#000);color:#000", "color:#000",
+			"background:#fff", "background:#000;color:color-mix(in srgb, black, navy)",
+		} {
+			checkReadings(t, readHTML, reading{file: scheme + `<p>Fire<p style="` + style + `">SECRET`, want: "Fire", doubt: "may not see"})
+		}
+		for _, style := range []string{"background:#000;color:light-dark(#000,#fff)", "color:#fff", "background:#fff;color-scheme:light"} {
+			checkReadings(t, readHTML, reading{file: scheme + `<p style="` + style + `">Fire`, want: "Fire"})
+		}
+	}
+}

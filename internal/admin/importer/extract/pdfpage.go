@@ -151,6 +151,7 @@ func (p *pdfPage) words() (words []word) {
 			startsWord, startsLine = true, true
 		}
 	}
+	p.measureTracking(text, words)
 	ask(p, p.reader.FPDFText_ClosePage, requests.FPDFText_ClosePage{TextPage: text})
 	return words
 }

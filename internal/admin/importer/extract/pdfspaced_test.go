@@ -24,6 +24,8 @@ func TestPDFJoinsAWordsSpacedLetters(t *testing.T) {
 		spacedOut("ABCD", "-900 (are plans.)") + prose:    "A B C D are plans.",
 		spacedOut("EXCLUDED", "(:)") + prose:              "EXCLUDED:",
 		spacedOut("WORTH", "-300 (LE) -300 (SS)") + prose: "W O R T H LE SS",
+		spacedOut("NOT", "-900 (covered are floods.)"):    "NOT covered are floods.",
+		spacedOut("ABC", "-900 (are the plans.)"):         "A B C are the plans.",
 		spacedOut("YNNY", "") + prose:                     "Y N N Y",
 		spacedOut("MTWTF", "") + prose:                    "M T W T F",
 		spacedOut("FACE", "-300 (are) -300 (notes.)"):     "F A C E are notes.",
@@ -40,4 +42,17 @@ func TestJoinedLettersAreTracedToWhatOlderReleasesRead(t *testing.T) {
 	require.Equal(t, "EXCLUDED are floods.", joined.Text)
 	require.Equal(t, "E X C L U D E D are floods.", text.Previous.Paragraphs[joined.Previous[0]].Text)
 	require.Equal(t, "E X C L U D E D are floods.", text.Earlier.Paragraphs[joined.Earlier[0]].Text)
+}
+
+func TestPDFLeavesOutASentenceWhoseSpacedLettersAreInDoubt(t *testing.T) {
+	prose := at(600, "", "We do not pay for any loss that comes of a flood or of a storm.")
+	for _, page := range []string{
+		strings.Replace(spacedOut("THERAPID", ""), "(E) -300", "(E) -400", 1),
+		strings.Replace(spacedOut("NOWHERE", "-900 (is it covered.)"), "(W) -300", "(W) -550", 1),
+		spacedOut("NOT", ""),
+	} {
+		text, err := PDF(pdfOf("", "", page+prose))
+		require.Equal(t, []string{"1 We do not pay for any loss that comes of a flood or of a storm."}, shown(text, err), page)
+		require.Equal(t, []string{spacedLetters + " is left out, first on page 1"}, text.Doubts)
+	}
 }

@@ -135,6 +135,9 @@ func (l *layout) follows(above, below group) bool {
 // writeSegments writes running text as it is drawn, and whatever stands side by side as a table or as columns.
 func (l *layout) writeSegments(segments []segment) {
 	bands := l.bandsOf(segments)
+	if !l.asPrevious {
+		l.joinJustifiedLines(bands)
+	}
 	written := 0
 	addLinesUpTo := func(end int) {
 		for ; written < end; written++ {

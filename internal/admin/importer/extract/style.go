@@ -24,9 +24,7 @@ type style struct {
 	ink, paper             *colour
 	// isInkUnsure says that a colour which isn't known stands on a ground that isn't pale, or a dark one on a dark one.
 	isInkUnsure bool
-	// hasDarkScheme says that text which is given no colour is pale.
-	hasDarkScheme bool
-	// picksDark is hasDarkScheme for the nearest element that names a scheme.
+	// picksDark says that the nearest element that names a colour scheme names only the dark one.
 	picksDark bool
 	// isMasked says that a shape is drawn for each letter.
 	isMasked bool
@@ -137,6 +135,9 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 			s.set(d.name, words)
 		}
 	}
+	if parent.parent == nil {
+		s.pickScheme(c.scheme)
+	}
 	for _, d := range properties {
 		if c.knowsAllColours && d.name == "color-scheme" {
 			s.pickScheme(c.substitute(d.value, &s, 0).words())
@@ -157,9 +158,7 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 		if mask := s.values["text-security"]; hasAny(mask, "none", "disc", "circle", "square") {
 			s.isMasked = !hasAny(mask, "none")
 		}
-		s.hasDarkScheme = s.hasDarkScheme || hasAny(s.values["color-scheme"], "dark") && !hasAny(s.values["color-scheme"], "light")
-		isInkPale := s.hasDarkScheme && s.ink == &black
-		s.isInkUnsure = s.ink == nil && s.paper != nil && !s.paper.isPale() || areDark(s.ink, s.paper) && !isInkPale
+		s.isInkUnsure = s.ink == nil && s.paper != nil && !s.paper.isPale() || areDark(s.ink, s.paper)
 		if s.isBlurred() {
 			s.boxShown = min(s.boxShown, maybe)
 		}
