@@ -2505,6 +2505,9 @@ type SearchResponse struct {
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The mode that was used.
 	Mode SearchMode `protobuf:"varint,20,opt,name=mode,proto3,enum=picket.v1.SearchMode" json:"mode,omitempty"`
+	// How the text was run, for a person to read. It is set only if that may not be what was meant: words such as NOT or
+	// -cargo, which look like operators, are searched as plain words.
+	Interpreted string `protobuf:"bytes,21,opt,name=interpreted,proto3" json:"interpreted,omitempty"`
 	// Set unless there are known to be no more results. It is encrypted, and grows by about 12 bytes for each result so far.
 	NextPageToken string `protobuf:"bytes,30,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2567,6 +2570,13 @@ func (x *SearchResponse) GetMode() SearchMode {
 		return x.Mode
 	}
 	return SearchMode_SEARCH_MODE_UNSPECIFIED
+}
+
+func (x *SearchResponse) GetInterpreted() string {
+	if x != nil {
+		return x.Interpreted
+	}
+	return ""
 }
 
 func (x *SearchResponse) GetNextPageToken() string {
@@ -3503,12 +3513,13 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\tdocuments\x18\x02 \x03(\tR\tdocuments\"/\n" +
 	"\x05Match\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xc6\x01\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xe8\x01\n" +
 	"\x0eSearchResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.picket.v1.ResultR\aresults\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x18\n" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12)\n" +
-	"\x04mode\x18\x14 \x01(\x0e2\x15.picket.v1.SearchModeR\x04mode\x12&\n" +
+	"\x04mode\x18\x14 \x01(\x0e2\x15.picket.v1.SearchModeR\x04mode\x12 \n" +
+	"\vinterpreted\x18\x15 \x01(\tR\vinterpreted\x12&\n" +
 	"\x0fnext_page_token\x18\x1e \x01(\tR\rnextPageToken\"\xff\x05\n" +
 	"\x06Result\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +

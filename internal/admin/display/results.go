@@ -12,6 +12,9 @@ func Results(out io.Writer, found *picketv1.SearchResponse) error {
 	if found.GetPartial() {
 		fmt.Fprintln(out, "Partial answer: part of the index could not be searched, so better chunks may be missing.")
 	}
+	if told := found.GetInterpreted(); told != "" {
+		fmt.Fprintln(out, Safe(told))
+	}
 	if len(found.GetResults()) == 0 {
 		_, err := fmt.Fprintln(out, "No results.")
 		return err

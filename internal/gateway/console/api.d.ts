@@ -11,7 +11,7 @@ type Result = {
 };
 type Condition = { eq?: string; oneOf?: string[]; gte?: string; lte?: string; not?: Condition };
 type Query = { user: string; text: string; limit: number; where: Record<string, Condition>; within?: { folders: string[] } };
-type Found = { results?: Result[]; snapshot: string; partial?: boolean; nextPageToken?: string };
+type Found = { results?: Result[]; snapshot: string; partial?: boolean; interpreted?: string; nextPageToken?: string };
 type Whole = { document: { id: string; title?: string; chunks?: { text?: string }[] }; version: string };
 type Paged = { nextPageToken?: string };
 type Listing = Paged & { total?: string; snapshot: string };

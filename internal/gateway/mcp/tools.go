@@ -111,6 +111,7 @@ type searchInput struct {
 type searchOutput struct {
 	Results       []passage `json:"results"`
 	Partial       bool      `json:"partial,omitempty" jsonschema:"part of the index was not searched"`
+	Interpreted   string    `json:"interpreted,omitempty" jsonschema:"how the query was run, if that may not be what was meant"`
 	NextPageToken string    `json:"next_page_token,omitempty"`
 	Snapshot      string    `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
 }
@@ -136,7 +137,7 @@ func (t tools) search(ctx context.Context, in searchInput) (out searchOutput, er
 	}
 	found, err := t.api.Search(ctx, req)
 	out = searchOutput{Results: []passage{}, Partial: found.GetPartial(), NextPageToken: found.GetNextPageToken()}
-	out.Snapshot = found.GetSnapshot()
+	out.Snapshot, out.Interpreted = found.GetSnapshot(), found.GetInterpreted()
 	// Passages past the cap are only cited. Cutting one could drop its exception, and leaving it out would make pages skip it.
 	size := 0
 	for _, r := range found.GetResults() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/access"
@@ -22,6 +23,8 @@ import (
 // keywords is the part of a query that keyword and hybrid search add.
 type keywords struct {
 	terms *keyword.Query
+	// operators are the words of the text that look like some.
+	operators []string
 	// request has the query, and weights and skimmer are set, once scorer is.
 	request  *wire.Keywords
 	weights  keyword.Weights
@@ -54,6 +57,18 @@ func (k *keywords) lacksSamples() bool {
 	return k != nil && (k.unweighed || k.sampling != nil && !k.sampling.Complete())
 }
 
+// interpreted tells a caller who may have meant operators that none was obeyed.
+func (k *keywords) interpreted() string {
+	if k == nil || len(k.operators) == 0 {
+		return ""
+	}
+	told := "Searched as plain words, since operators are not supported: " + strings.Join(k.operators, " ") + "."
+	if k.terms.HasPhrases() {
+		told += " Every phrase is required."
+	}
+	return told
+}
+
 // parseMode sets the query's mode, and what the mode needs of the text and the vector.
 func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q *query) (err error) {
 	q.mode = s.modeOf(req)
@@ -66,7 +81,8 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 	}
 	minSimilarity := cmp.Or(req.MinSimilarity, keyword.MinSimilarity(s.Space.Dimensions))
 	q.keywords = &keywords{
-		terms: keyword.Parse(req.Text), request: &wire.Keywords{MinSimilarity: minSimilarity},
+		terms: keyword.Parse(req.Text), operators: keyword.Operators(req.Text),
+		request:   &wire.Keywords{MinSimilarity: minSimilarity},
 		confirmed: make(map[*fanout.Candidate]places, q.limit),
 	}
 	if q.keywords.terms.Identifiers() > keyword.MaxIdentifiers {

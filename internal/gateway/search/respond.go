@@ -53,10 +53,11 @@ func errIncomplete() error {
 func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 	lost := s.lostText || s.keywords.lacksSamples() || s.droppedStaleTitles() || s.mayLackChunks(v)
 	resp := &picketv1.SearchResponse{
-		Snapshot: s.Tokens.Encode(v.snapshot),
-		Partial:  lost || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints),
-		Mode:     s.mode,
-		Results:  make([]*picketv1.Result, len(v.winners)),
+		Snapshot:    s.Tokens.Encode(v.snapshot),
+		Partial:     lost || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints),
+		Mode:        s.mode,
+		Interpreted: s.keywords.interpreted(),
+		Results:     make([]*picketv1.Result, len(v.winners)),
 	}
 	if resp.Partial {
 		if err := s.found.Overloaded(); err != nil {

@@ -167,6 +167,8 @@ class Results:
     snapshot: str
     partial: bool
     next_page_token: str
+    interpreted: str = ""
+    """How the text was run, if that may not be what was meant."""
 
     def __iter__(self) -> Iterator[Result]:
         return iter(self.results)
@@ -177,7 +179,8 @@ class Results:
     @classmethod
     def from_json(cls, answer: Json) -> Self:
         results = [Result.from_json(result) for result in answer.get("results", [])]
-        return cls(results, answer["snapshot"], answer.get("partial", False), answer.get("nextPageToken", ""))
+        partial, interpreted = answer.get("partial", False), answer.get("interpreted", "")
+        return cls(results, answer["snapshot"], partial, answer.get("nextPageToken", ""), interpreted)
 
 
 @dataclass(frozen=True)

@@ -77,7 +77,7 @@ function turnTo(query, tokens) {
  * @param {Snapshot} snapshot
  * @param {number} took
  */
-function show({ query, tokens, seen }, { results = [], partial, nextPageToken }, snapshot, took) {
+function show({ query, tokens, seen }, { results = [], partial, interpreted, nextPageToken }, snapshot, took) {
   const { user } = query;
   for (const result of results) seen.set(result.documentId, result.snapshot);
   const shown = new Set(results.map((result) => result.documentId));
@@ -92,6 +92,7 @@ function show({ query, tokens, seen }, { results = [], partial, nextPageToken },
     el("ul", ...gone.map(([id, before]) => goneItem(user, id, before)))));
   fill("results",
     el("div", partial && el("p.notice.warn", "Part of the index could not be searched, so better results may be missing. These were checked all the same.")),
+    !!interpreted && el("p.notice.warn", interpreted),
     results.length === 0 && el("p.empty", "Nothing ", tokens.length > 0 && "more ", "that ", name(user), " may see matches."),
     results.length > 0 && el("ol.card", ...results.map((result) => resultItem(user, result, snapshot))),
     el("div.pair.pages",
