@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 )
 
@@ -56,6 +57,27 @@ func TestABareWriteThatLayUnreadBrieflyReopensNothing(t *testing.T) {
 		assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), name)
 		assert.Nil(t, s.get(name, name), name)
 	}
+}
+
+func TestABarePutThatLayUnreadBrieflyReplacesNoLaterPut(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux says how long a request lay unread")
+	}
+	c, _ := start(t, twoGateways)
+	s := open(t, c, 1)
+	key, err := c.AdminKey()
+	require.NoError(t, err)
+	s.share("ana", doc("claim", "first"))
+	proxy := keptConnection{t, key, func() {
+		time.Sleep(75 * time.Millisecond)
+		s.put(doc("claim", "final"))
+		c.Resume("gateway-0")
+	}}
+	c.Pause("gateway-0")
+	draft := &pb.PutDocumentsRequest{Documents: []*pb.Document{doc("claim", "draft")}}
+	_, err = picketv1connect.NewDocumentServiceClient(proxy, c.URL(0)).PutDocuments(s.ctx(), draft)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	require.Equal(t, "final", s.get("ana", "claim").GetDocument().GetChunks()[0].GetText())
 }
 
 func TestSourcesThatAskForTheSameMembershipAreNotLateForEachOther(t *testing.T) {

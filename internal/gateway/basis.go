@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,7 @@ import (
 //
 // A proxy may keep the connection of a caller that has gone. So a bare write gets no newer basis than the store's point
 // when the request reached this host. Only writes that replace whole records may, or of concurrent ones all but one would fail.
+// Even those may not if they arrived during a stall, however short.
 // If such a write has been held up for longer than a caller would surely wait, it gets what the gateway knew as it read the request.
 // However quick it is, it gets none that would let it lift an expiry or a retraction made since (basis_documents.go).
 //
@@ -90,6 +92,20 @@ func (p *recentPast) stalledSince(s sample, now time.Time) bool {
 	return p.stallEnded.After(s.at) || p.stalledUntil(now)
 }
 
+// missedTickAt reports whether the gateway was not running at some time in the recent past: a whole tick is missing there.
+func (p *recentPast) missedTickAt(t, now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	next := now
+	for _, s := range slices.Backward(p.samples) {
+		if !s.at.After(t) {
+			return next.Sub(s.at) > 2*basisTick
+		}
+		next = s.at
+	}
+	return len(p.samples) == basisTicks // the request has lain unread for longer than all of them
+}
+
 // noteTurn takes the start and the end of an attempt that a write has made in its turn.
 func (p *recentPast) noteTurn(began, ended time.Time) {
 	p.mu.Lock()
@@ -125,6 +141,8 @@ type arrival struct {
 	known *atomic.Pointer[token.Pair]
 	// landed is a time by which a bare request had reached this host.
 	landed time.Time
+	// inStall says that the gateway was not running then, so that the request lay unread while other gateways went on.
+	inStall bool
 	// onlyRecords says that the write replaces the directory's records, and otherwise only suspends.
 	onlyRecords bool
 	// steps has the revisions of the request's writes so far, if it makes several. It is not late for those.
@@ -140,6 +158,7 @@ func (g *gateway) noteArrival(next http.Handler) http.Handler {
 			arrived := arrival{before: g.past.oldest(), header: r.Header.Get(header.Basis), read: time.Now()}
 			if arrived.header == "" {
 				arrived.land(layUnread(r.Context()))
+				arrived.inStall = g.past.missedTickAt(arrived.landed, arrived.read)
 				defer g.listen(&arrived).Stop()
 			}
 			r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrived))
@@ -224,7 +243,7 @@ func (w *write) renewBasis(ctx context.Context, stale error) error {
 	case hungUp(ctx) || w.past.stalledSince(w.arrival.before, time.Now()):
 		return refusal.Unavailable(refusal.CatchingUp, "this gateway has stalled, and %s: send it again", refusal.Message(stale))
 	}
-	if !w.takesTurns() {
+	if !w.takesTurns() || w.arrival.inStall {
 		return w.baseOnLanding(ctx, stale)
 	}
 	if w.past.noteTurn(began, time.Now()); w.slow || w.past.turnHeldUpSince(w.arrival.read) {
