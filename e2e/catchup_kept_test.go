@@ -24,7 +24,7 @@ func TestACatchUpKeepsAsMuchOfAVersionAsTheOldClusterDid(t *testing.T) {
 	// Each id says what is retracted after the backup, and which clusters then correct the document.
 	ids := []string{
 		"none/there", "chunk/there", "title/there", "chunk/there/held-first", "chunk/there/held-last",
-		"none/here", "chunk/here", "title/here", "all/here", "chunk/there/here",
+		"none/here", "chunk/here", "title/here", "all/here", "chunk/there/here", "all/there/here",
 	}
 	kept := func(s session) map[string]string {
 		texts := map[string]string{}
@@ -56,7 +56,7 @@ func TestACatchUpKeepsAsMuchOfAVersionAsTheOldClusterDid(t *testing.T) {
 		}
 		mustRun(t, "backup", "--dir", c.Dir, backup)
 		s.hold("chunk/there/held-first", "matter")
-		s.retract("all/here", heldHere)
+		s.retract("all/here", "all/there/here", heldHere)
 		for _, id := range ids {
 			if strings.HasPrefix(id, "chunk") || strings.HasPrefix(id, "title") {
 				mustRun(t, "retract", "--dir", c.Dir, id, "--version", "1", "--chunks", "0")

@@ -8,6 +8,5 @@
 - **Fix.** A copy lacks the chunks that the old cluster's lacks, and the title and values that repeat them. One that a put
   made here is replaced likewise, or dropped if that version is retracted whole, unless the document is or has been held here.
 - **Test.** `TestACatchUpKeepsAsMuchOfAVersionAsTheOldClusterDid`.
-- **Left.** A copy made here stays whole, until it lapses, if this cluster's history no longer tells that nobody held it, or
-  if the old cluster retracted that version whole and then replaced it: its record no longer says which version that was.
-- **Script.** `late-catch-up-keeps-version-retracted-and-replaced` shows what is left.
+- **Left.** A copy made here stays whole, until it lapses, if this cluster's history no longer tells that nobody held it.
+  A version that the old cluster retracted whole and then replaced was [mended later](late-catch-up-keeps-version-retracted-and-replaced.md).

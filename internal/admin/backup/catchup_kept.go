@@ -66,34 +66,23 @@ func (h *legalHolds) keepVersions(ctx context.Context) error {
 
 // trimCopies takes what the old cluster had retracted out of the copies that puts have made here. A hold keeps all.
 func (h *legalHolds) trimCopies(ctx context.Context) error {
-	trimmed := map[*wantedCopy]*wire.Version{}
+	var copies []pair
 	err := compare(ctx, h.Session, h.old, keys.NewSet(keys.Retention), func(p pair) error {
-		if p.ours == nil || !bytes.HasPrefix(p.key, keys.AllKeptPrefix) || !h.isKeptOnlyForAPutHere(p.key) {
-			return nil
-		}
-		kept, theirKept, err := parsePair[wire.KeptVersion](p)
-		of := &wire.VersionCommand_CopyOf{Id: keys.KeptDocument(p.key), Number: keys.KeptNumber(p.key), Since: kept.Since}
-		theirs, theirErr := h.old.version(cmp.Or(theirKept.Copy, of.Id))
-		isThatVersion := p.theirs == nil && theirs.Number == of.Number || p.theirs != nil && !theirs.Retracted // or else their copy is lost
-		if err = cmp.Or(err, theirErr); err != nil || !isThatVersion || keys.RetractedExtent(theirs) == 0 {
-			return err
-		}
-		ours, err := h.readVersion(ctx, kept.Copy)
-		if err != nil || ours.Retracted {
-			return err
-		}
-		drop := slices.Concat(h.unchanged(of.Id), swap(bytes.Clone(p.key), string(p.ours.Value), ""),
-			[]*wire.RawWrite_Entry{{Key: keys.VersionKey(kept.Copy), Delete: true}})
-		if keys.WhollyRetracted(theirs) {
-			drop = append(drop, &wire.RawWrite_Entry{Key: slices.Concat(keys.ProvisionalPrefix, p.key), Delete: true})
-			_, err = write(ctx, h.Session, token.Versions, operator.Write{Entries: drop, Bulk: true})
-			return err
-		}
-		if !keys.RetractsAll(ours, theirs.RetractedChunks) {
-			trimmed[&wantedCopy{of: of, theirs: content.Key{Doc: kept.Copy}, retracted: theirs.RetractedChunks, replaces: drop}] = ours
+		if p.ours != nil && bytes.HasPrefix(p.key, keys.AllKeptPrefix) && h.isKeptOnlyForAPutHere(p.key) {
+			copies = append(copies, p.clone())
 		}
 		return nil
 	})
+	if err != nil || len(copies) == 0 {
+		return err
+	}
+	retracted, err := h.old.retractedVersions(h.origin.Backup.Versions)
+	trimmed := map[*wantedCopy]*wire.Version{}
+	for _, p := range copies {
+		if err == nil {
+			err = h.trimCopy(ctx, p, retracted[string(p.key)], trimmed)
+		}
+	}
 	if err != nil || len(trimmed) == 0 {
 		return err
 	}
@@ -111,6 +100,66 @@ func (h *legalHolds) trimCopies(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// trimCopy drops one such copy, or adds it to those that are to lose chunks. inHistory is the last record that the
+// survivor's history has of the version, if that shows a retraction.
+func (h *legalHolds) trimCopy(ctx context.Context, p pair, inHistory *wire.Version, trimmed map[*wantedCopy]*wire.Version) error {
+	kept, theirKept, err := parsePair[wire.KeptVersion](p)
+	of := &wire.VersionCommand_CopyOf{Id: keys.KeptDocument(p.key), Number: keys.KeptNumber(p.key), Since: kept.Since}
+	theirs, theirErr := h.old.version(cmp.Or(theirKept.Copy, of.Id))
+	if p.theirs == nil && theirs.Number != of.Number {
+		theirs = inHistory
+	} else if p.theirs != nil && theirs.Retracted { // their copy is lost
+		theirs = nil
+	}
+	if err = cmp.Or(err, theirErr); err != nil || theirs == nil || keys.RetractedExtent(theirs) == 0 {
+		return err
+	}
+	ours, err := h.readVersion(ctx, kept.Copy)
+	if err != nil || ours.Retracted {
+		return err
+	}
+	drop := slices.Concat(h.unchanged(of.Id), swap(p.key, string(p.ours.Value), ""),
+		[]*wire.RawWrite_Entry{{Key: keys.VersionKey(kept.Copy), Delete: true}})
+	if keys.WhollyRetracted(theirs) {
+		drop = append(drop, &wire.RawWrite_Entry{Key: slices.Concat(keys.ProvisionalPrefix, p.key), Delete: true})
+		_, err = write(ctx, h.Session, token.Versions, operator.Write{Entries: drop, Bulk: true})
+		return err
+	}
+	if !keys.RetractsAll(ours, theirs.RetractedChunks) {
+		trimmed[&wantedCopy{of: of, theirs: content.Key{Doc: kept.Copy}, retracted: theirs.RetractedChunks, replaces: drop}] = ours
+	}
+	return nil
+}
+
+// retractedVersions returns, by keys.KeptKey, what a survivor's history shows to have been retracted from each version
+// since a backup. A record tells that only of the latest version. Where history is missing, nothing is guessed.
+func (s *survivor) retractedVersions(since Part) (map[string]*wire.Version, error) {
+	retracted, after := map[string]*wire.Version{}, s.Position.KeptAfter
+	if since.History == s.history() {
+		after = max(after, since.Revision)
+	}
+	for gaps := s.state.Gaps(); after < s.Position.Point.Revision; {
+		if i := slices.IndexFunc(gaps, func(gap *wire.Revisions) bool { return gap.After <= after && after < gap.Through }); i >= 0 {
+			after = gaps[i].Through
+			continue
+		}
+		batch, err := s.Changes(&wire.Point{History: s.history(), Revision: after}, bufferSize)
+		if err != nil {
+			return nil, err
+		}
+		for _, change := range batch.Changes {
+			for _, op := range change.Ops {
+				if v := recordOf(entry{key: op.Key, value: op.Value}); keys.WhollyRetracted(v) || len(v.GetRetractedChunks()) > 0 {
+					key := keys.KeptKey(string(keys.Name(op.Key)), v.Number)
+					retracted[string(key)] = &wire.Version{Chunks: v.Chunks, Retracted: keys.WhollyRetracted(v), RetractedChunks: v.RetractedChunks}
+				}
+			}
+		}
+		after = batch.Through
+	}
+	return retracted, nil
 }
 
 // isKeptOnlyForAPutHere reports whether a client is known to have superseded one of the old cluster's versions, and not held it.
