@@ -5,6 +5,9 @@
   absent from `staff.csv` for two nights, and came back. The pin held. With another name for the empty file, it ended.
 - **Cause.** `latestEnds` (internal/admin/importer/rules/tail_imports.go) takes the empty file for a cut. Its end goes into `Lost`, so for
   `age.Memory` no sync ends a pin, even on another file's row. It is the cost of keeping the pins of a file that is cut to its header.
-- **Open.** An emptied file might keep only the pins of rows that the other files never had. That was considered, but not written:
-  `MayBeCut` judges a whole sync, and a note has only an import's ends and a sample, so it can't tell which file had a row.
-  A wrong guess would lift a revocation, while the bug errs on the closed side.
+- **Tried.** Forgetting an emptied file's end unless that night's sync lacked a pinned row. The script passed, and so did the test of a file that is cut to its header.
+  But it lifted a revocation in `TestARowThatMovedToAFileThatIsCutToItsHeaderKeepsItsPin`, so it was taken out.
+- **Why no fix is possible.** In that test, the user's row moves to `temps.csv` for two nights, while that file is cut to its header, and then moves back.
+  The source never agreed to the revocation, so promise 9 says that it stays. Picket gets the same files as in the script, where the user left and was rehired.
+  It must treat both alike, and so it closes.
+- **Open,** on the closed side. The load lists the row, and `picket lift` applies it. One `sync --complete` ends the doubt.

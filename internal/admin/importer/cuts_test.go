@@ -95,6 +95,21 @@ func TestACutOfAnExportInAnotherOrderEndsNoPin(t *testing.T) {
 	}
 }
 
+func TestCutsOfAnExportInItsNewOrderEndNoPinHoweverManyThereAre(t *testing.T) {
+	for seed := range uint64(40) {
+		r, w, rows := rand.New(rand.NewPCG(seed, 7)), newWorld(t), members(30)
+		old := slices.Clone(rows)
+		slices.Reverse(old)
+		require.NoError(t, w.loadExport("sync", "a", [][]string{old}))
+		w.byHand("-" + rows[28])
+		for night := range 2 + r.IntN(4) {
+			require.NoError(t, w.loadExport("sync", fmt.Sprint("b", night), [][]string{rows[:22+r.IntN(7)]}))
+		}
+		require.NoError(t, w.loadExport("sync", "c", [][]string{rows}))
+		require.False(t, w.has(rows[28]), "seed %d", seed)
+	}
+}
+
 func TestACutOfWhatWasImportedBetweenSyncsEndsNoPin(t *testing.T) {
 	rows := members(12)
 	for _, imports := range [][][]string{{rows}, {rows[6:]}, {rows, rows[:8]}} {
@@ -145,4 +160,23 @@ func TestAnImportedFileThatIsCutToItsHeaderEndsNoPin(t *testing.T) {
 		require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff...), whole))
 		require.Equal(t, !isCut, w.has(board[3]), empty)
 	}
+}
+
+// These nights have the same bytes as those of an honest leaver and rehire beside a file that is honestly empty.
+func TestARowThatMovedToAFileThatIsCutToItsHeaderKeepsItsPin(t *testing.T) {
+	w, staff := newWorld(t), numbered(200, "group:staff,member,user:s%d")
+	moved, header := staff[48], w.named("temps.csv", 0)
+	night := func(joiners int, rows []string) {
+		require.NoError(t, os.WriteFile(header, []byte("object,relation,subject\n"), 0o600))
+		rows = append(numbered(joiners, "group:staff,member,user:j%d"), rows...)
+		require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, rows...), header))
+	}
+	w.accepts("sync", w.named("staff.csv", 0, staff...))
+	w.accepts("import", w.named("temps.csv", 0, numbered(3, "group:staff,member,user:t%d")...))
+	night(1, staff)
+	w.byHand("-" + moved)
+	night(2, slices.Delete(slices.Clone(staff), 48, 49)) // the whole temps.csv has the row now
+	night(3, slices.Delete(slices.Clone(staff), 48, 49))
+	night(4, staff)
+	require.False(t, w.has(moved))
 }

@@ -70,21 +70,25 @@ func withoutRepeats(stale []age.Stale, diff *rules.Diff, mayRepeat func(age.Stal
 // closeOnly applies what stale files close, and then fails. They replace no file in the source's note.
 func (s *session) closeOnly(ctx context.Context, files *rules.Set, diff *rules.Diff, stale []age.Stale) error {
 	s.endsPins = false
-	closings := diff.Closings()
-	if len(closings) > 0 {
-		if _, err := untilNoteHolds(func() (struct{}, error) { return struct{}{}, s.noteStale(ctx, files) }); err != nil {
-			return err
-		}
-	}
-	if err := s.apply(ctx, "restrictions", closings); err != nil {
+	if err := s.applyClosings(ctx, files, diff.Closings()); err != nil {
 		return err
 	}
 	return &age.Error{Stale: stale, Outcome: fmt.Sprintf(
 		"Nothing was granted, and no document loaded. Changes that close access: %d applied.", s.changed)}
 }
 
-// noteStale records the date of stale files, so that an older file can't open what they are about to close.
-func (s *session) noteStale(ctx context.Context, files *rules.Set) error {
+// applyClosings is for files that aren't loaded in full, or not yet.
+func (s *session) applyClosings(ctx context.Context, files *rules.Set, closings []rules.Step) error {
+	if len(closings) > 0 {
+		if _, err := untilNoteHolds(func() (struct{}, error) { return struct{}{}, s.notePartial(ctx, files) }); err != nil {
+			return err
+		}
+	}
+	return s.apply(ctx, "restrictions", closings)
+}
+
+// notePartial records the date of such files, so that an older file can't open what they are about to close.
+func (s *session) notePartial(ctx context.Context, files *rules.Set) error {
 	current, err := s.readPermissions(ctx, onlyNotes)
 	if err != nil {
 		return err
@@ -94,8 +98,8 @@ func (s *session) noteStale(ctx context.Context, files *rules.Set) error {
 		return err
 	}
 	now, changed := time.Now(), false
-	note = note.Upgraded(true, now)
-	if note.History, changed = note.AfterStale(files.Load(note, s.asOf, rules.Drop), now); !changed {
+	note = note.Upgraded(true, now) // without a note, the source may have an earlier release's rules
+	if note.History, changed = note.AfterPartial(files.Load(note, s.asOf, rules.Drop), now); !changed {
 		return nil
 	}
 	return s.saveNote(ctx, current, note, "")

@@ -36,6 +36,36 @@ func restrictingFirst[T any](s *session, load func() (T, error)) (T, error) {
 	return load()
 }
 
+// restrictAheadOfDocuments writes the walls, levels and suspensions among an import's rows if the version store is silent,
+// since all the rest of an import with documents needs that store. Moves wait, for the documents may be moving too.
+func (s *session) restrictAheadOfDocuments(ctx context.Context, files *rules.Set) error {
+	if files.IsEmpty() || !s.isVersionStoreSilent(ctx) {
+		return nil
+	}
+	s.nameChecks = nameChecks{mayPostpone: true, hasPostponed: true}
+	defer func() { s.nameChecks = nameChecks{} }()
+	current, err := s.readPermissions(ctx, withSources)
+	if err != nil {
+		return err
+	}
+	_, wanted, err := s.checkNames(ctx, files.WithMended(current, s.sourceName()), current, nil, rules.Keep)
+	if err != nil {
+		return err
+	}
+	diff, _, err := s.compareRows(current, wanted, rules.Keep)
+	if err != nil {
+		return err
+	}
+	steps := slices.DeleteFunc(diff.Early(), func(step rules.Step) bool {
+		return step.Remove || step.Relation == rules.Parent || step.Relation == rules.Member
+	})
+	if err := s.applyClosings(ctx, files, steps); err != nil {
+		return err
+	}
+	s.progress.begin("restrictions are saved; waiting for the version store", -1)
+	return nil
+}
+
 // checkable returns the names to ask about. If the version store is silent, and the load may postpone them, it leaves
 // out those of documents. Any that current lacks counts as misspelt: once its row was stored, nothing would check it.
 func (s *session) checkable(ctx context.Context, names []string, current *rules.State, unknown map[string]string) []string {

@@ -79,6 +79,37 @@ func TestASyncRestrictsWhileTheVersionStoreIsDown(t *testing.T) {
 	}
 }
 
+func (w withoutVersions) ListRoots(ctx context.Context, req *picketv1.ListRootsRequest) (*picketv1.ListRootsResponse, error) {
+	if err := w.wait(ctx); err != nil {
+		return nil, err
+	}
+	return w.site.ListRoots(ctx, req)
+}
+
+func TestAnImportWithDocumentsRestrictsWhileTheVersionStoreIsDown(t *testing.T) {
+	early := list("user:cy,suspended,true", "doc:x,blocked,user:ana", "doc:x,level,2", "user:ana,level,1")
+	late := list("doc:x,viewer,user:new", "doc:news,blocked,user:ana", "doc:x,parent,folder:open")
+	for documents, content := range map[string]string{"news.jsonl": `{"id": "news", "chunks": [{"text": "Lunch is at noon."}]}`, "news.md": "Lunch."} {
+		synctest.Test(t, func(t *testing.T) {
+			s := withoutVersions{newSite(t), make(chan struct{})}
+			s.syncRows("doc:x,viewer,user:cy\ndoc:x,viewer,user:ana\nuser:ana,level,3\n")
+			s.writeText("more.csv", strings.Join(slices.Concat(early, late), "\n")+"\n")
+			s.writeText(documents, content)
+			done := make(chan error, 1)
+			go func() {
+				_, err := importer.Import(t.Context(), s, list(s.path("more.csv"), s.path(documents)), importer.Options{Source: "acl"})
+				done <- err
+			}()
+			time.Sleep(time.Minute) // of the bubble's clock
+			require.Subset(t, s.rows(), early)
+			require.False(t, slices.ContainsFunc(s.rows(), func(row string) bool { return slices.Contains(late, row) }))
+			close(s.back)
+			require.NoError(t, <-done)
+			require.Subset(t, s.rows(), slices.Concat(early, late))
+		})
+	}
+}
+
 // reorganised returns a night's rows, in which anything may have moved, and the last people may have left.
 func reorganised(r *rand.Rand, night int) string {
 	rows := list(fmt.Sprintf("doc:new%d,blocked,user:u0", night), "folder:f0,level,2", "folder:f0,blocked,group:g0")

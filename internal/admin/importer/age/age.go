@@ -136,11 +136,11 @@ type History struct {
 	OutlinesForgotten int64 `json:"outlines_forgotten,omitempty"`
 	// Awaited has, in order, the files of a folder that were current when its cluster was lost, and whose text is lost too.
 	Awaited []Digest `json:"awaited,omitempty"`
-	// Partial is the latest stale load that closed access, for as long as it is dated after Newest.
+	// Partial is the latest partial load, for as long as it is dated after Newest.
 	Partial Partial `json:"partial,omitzero"`
 }
 
-// A Partial is a load that was stale for its content alone, and of which only what closes access was applied. It may
+// A Partial is a load of which only what closes access was applied, as when it is stale for its content alone. It may
 // well have been the source's latest word, so no file of an earlier date may open that again.
 type Partial struct {
 	Date  time.Time `json:"date"`
@@ -263,8 +263,8 @@ func (h History) After(load Load, now time.Time) History {
 	return next
 }
 
-// AfterStale returns the history once a stale load has begun to close access, and reports whether that has changed it.
-func (h History) AfterStale(load Load, now time.Time) (next History, changed bool) {
+// AfterPartial returns the history once a partial load has begun to close access, and reports whether that has changed it.
+func (h History) AfterPartial(load Load, now time.Time) (next History, changed bool) {
 	for _, file := range load.Files {
 		if date := load.dateOf(file, now); date.After(h.Newest) && date.After(h.Partial.Date) {
 			h.Partial, changed = Partial{Date: date, Files: load.digests()}, true

@@ -70,7 +70,7 @@ func (d *Diff) hasLost(t Tail) bool {
 func (d *Diff) MayBeCut(note Note, now time.Time) bool {
 	ends := note.latestEnds(d.wanted, now)
 	return now.Before(note.BlindUntil) || slices.ContainsFunc(slices.Concat(ends, note.Lost), d.hasLost) ||
-		d.omission(note, ends) != Omission{}
+		d.omission(note, ends, now).Rows != ""
 }
 
 // WithTails returns the note with the ends of a sync's files. whole is the operator's word that no end is lost.
@@ -81,7 +81,7 @@ func (n Note) WithTails(d *Diff, whole bool, now time.Time) Note {
 		t.Written = now
 		earlier = append(earlier, t)
 	}
-	n.Imported, n.Omitted = nil, d.omission(n, ends)
+	n.Imported, n.Omitted = nil, d.omission(n, ends, now)
 	n.Lost = slices.DeleteFunc(earlier, func(t Tail) bool { return whole || !d.hasLost(t) || now.Sub(t.Written) >= age.Memory })
 	if whole {
 		n.BlindUntil, n.Omitted = time.Time{}, Omission{}

@@ -1,19 +1,27 @@
 package rules
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"larkmoor.example/picket/internal/admin/importer/age"
+)
 
 // An export whose order has changed keeps its old end elsewhere, so a cut takes other rows, and nothing shows it.
-// It agrees to a revocation only with the second file that lacks the row.
+// A second file in the same new order may be cut in the same way, so it shows no more than the first. Only one in yet another
+// order bears the first out. Otherwise the doubt lasts as that of a lost end does.
 
-// An Omission is the pinned rows that such an export was the first to lack.
+// An Omission is the pinned rows that such an export lacks.
 type Omission struct {
 	// Rows is their digest, and Files that of the files' rows and ends.
 	Rows  string `json:"rows"`
 	Files string `json:"files"`
+	// Since is when the export took its present order. Release 0.2.0 didn't record it.
+	Since time.Time `json:"since,omitzero"`
 }
 
-// omission is zero unless the wanted files lack pinned rows, and need another sync to bear them out.
-func (d *Diff) omission(note Note, ends []Tail) Omission {
+// omission is zero unless the wanted files lack pinned rows, and may have lost them to a cut that doesn't show.
+func (d *Diff) omission(note Note, ends []Tail, now time.Time) Omission {
 	var rows digest
 	for _, wish := range d.current.Wishes {
 		if _, wanted := d.wanted.Get(wish.Rule); wish.Source == d.source && !wanted && d.isRevoked(wish) {
@@ -24,11 +32,21 @@ func (d *Diff) omission(note Note, ends []Tail) Omission {
 	for _, end := range d.wanted.ends {
 		files.add(end.last)
 	}
-	now := Omission{Rows: rows.String(), Files: files.String()}
-	if rows == 0 || now.Files != note.Omitted.Files && (now.Rows == note.Omitted.Rows || d.endsAsBefore(ends)) {
-		return Omission{}
+	last, next := note.Omitted, Omission{Rows: rows.String(), Files: files.String(), Since: now}
+	isCutEarlier := last.Rows != "" && slices.ContainsFunc(ends, d.hasLost)
+	switch {
+	case rows == 0:
+	case next.Files == last.Files || isCutEarlier || d.endsAsBefore(ends):
+		if !last.Since.IsZero() {
+			next.Since = last.Since
+		}
+		if last.Rows != "" && now.Sub(next.Since) < age.Memory {
+			return next
+		}
+	case next.Rows != last.Rows:
+		return next
 	}
-	return now
+	return Omission{}
 }
 
 // isRevoked leaves out a parent that is only reserved, since each sync in doubt reserves those that it lacks.

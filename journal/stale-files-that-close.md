@@ -1,0 +1,27 @@
+# What a stale file closes stays closed to older files
+
+**The problem.** Monday's export lacks a deputy, Tuesday's has him, and Wednesday's lacks him again. Wednesday's has the rows of a replaced file, so it is stale:
+its removal is applied, and it replaces nothing. Tuesday's stayed current, and a rerun of it granted the deputy again, with exit 0. A model's check found that.
+Any temporary grant in a quiet feed is enough.
+
+The same bytes and dates come from an old file that was copied on Wednesday, after which Tuesday's *should* put back what that removed. Picket can't tell, so it closes.
+
+| option | why not |
+| --- | --- |
+| Let the stale load raise the source's newest date, and end the current files | `--as-of` with Wednesday's true date, which lies before its modification time, would no longer count as later. And after one replayed file, every honest unchanged export would be stale for 30 days |
+| Pin what a stale load removes | Thursday's honest export would be held back, for a person to lift |
+| Store the rows that it closed, and refuse only those | Unbounded in a note, for a finer answer that nobody needs: a file that brings nothing new passes already |
+| **Keep the date and digests of a partial load that closed something** | Chosen |
+
+These were compared on paper. A file dated before that load is stale, unless it was part of it or brings nothing new. A later export with Tuesday's rows is the source's word, as before.
+The mark ends with the first full load of a later date. It is an optional field of the note, which 0.2.0 would only drop.
+
+**Cost.** After a replayed old file with a new date, the current file needs `--as-of now`, or the next night's export.
+Feeds of documents don't have the fault: they are stale only by date.
+
+## A column that ends a grant
+
+An `expires_at` column was refused with the advice to ignore it, and ignoring it made a grant of 2020 permanent.
+Dropping the rows that have ended would still leave future ends unkept, unless a sync happened to follow each. A warning fixes no leak.
+So a row that opens access and has such a cell is a bad row, whatever is ignored. The heading decides, since `created_at` holds the same dates and is rightly ignored.
+A heading in another language isn't known, so the advice for any unknown column now says what ignoring it does. Once grants have an `until`, the column should be loaded as that.
