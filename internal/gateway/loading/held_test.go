@@ -121,3 +121,24 @@ func TestATitleThatAnEarlierReleaseClearedIsDoubtedOnceNoChunkHasIt(t *testing.T
 		require.False(t, f.record("page").TitleCheck.GetRetracted(), "a title in doubt isn't erased")
 	}
 }
+
+// With the old sketch, every import would find that the file has just lost its text, and pass the retraction on again.
+func TestMarksThatComeLateLeaveTheSketchOfTheFileAsItIsNow(t *testing.T) {
+	f := newFeed(t)
+	loadFile := func(texts ...string) {
+		req := loadOf("", document("a.md", texts...))
+		req.Load.Files = true
+		f.send(req)
+	}
+	loadFile(flood, fire, theft)
+	f.IndexDown = true
+	require.NoError(t, f.Retract("a.md"))
+	f.IndexDown = false
+	late := f.MarkRetracted(t.Context(), []string{"a.md"}, nil)
+	loadFile(flood)
+	present := f.record("a.md").Sketch
+	require.NotEqual(t, present, late[0].Learned.Sketch)
+	_, _, err := f.Commit(&wire.VersionCommand{Notes: late})
+	require.NoError(t, err)
+	require.Equal(t, present, f.record("a.md").Sketch)
+}

@@ -119,7 +119,9 @@ func (w *writer) learn(v, learned *wire.Version) {
 	if len(learned.TextDigest) > 0 {
 		v.TextDigest, v.Wording = learned.TextDigest, learned.Wording
 	}
-	if len(learned.Sketch) > 0 {
+	// Marks come with the sketch of the retracted text. If they come twice, a load may have noted its file's meanwhile.
+	isLate := w.tx.Protocol() >= 5 && learned.Marked > 0 && learned.Marked <= v.Marked
+	if len(learned.Sketch) > 0 && !isLate {
 		v.Sketch = learned.Sketch
 	}
 	if retracted(v) && (len(v.RetractedSketch) == 0 || learned.Marked > v.Marked && len(learned.Digest) == 0) {
