@@ -22,7 +22,8 @@ because a file seems to be, or to have text of, another.
 
 With no arguments it lists them. Given a row, a name or --all, it applies that row, the rows
 with that name, or all of them. That needs the scope lift. --all leaves what such a guess
-closed, since that may be all that protects a renamed file.`,
+closed, since that may be all that protects a renamed file. picket review
+says why, and undoes all that one guess added.`,
 		Example: `  picket lift --dir DIR
   picket lift --dir DIR doc:claim-17 blocked user:ben
   picket lift --dir DIR --all --source legal`,

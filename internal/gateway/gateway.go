@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/audit"
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
@@ -87,6 +88,8 @@ type gateway struct {
 	keptWarnings atomic.Pointer[[]string]
 	// sweepRefusal points to the error, perhaps nil, with which the store answered the last sweep of kept versions.
 	sweepRefusal atomic.Pointer[error]
+	// queue has the totals of the review queue, once they have been read.
+	queue atomic.Pointer[picketv1.ListQuestionsResponse]
 	// hurryEpoch asks for the staging epoch to be closed early.
 	hurryEpoch atomic.Bool
 	// uncheckedLog paces a message that anyone can cause.
@@ -133,7 +136,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stop()
-	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.markRetracted, g.writeTraces, g.watchRemovals, g.seekForgotten, g.dropKept, g.checkKept, g.sampleRevisions, g.lanes.regulate} {
+	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.markRetracted, g.writeTraces, g.watchRemovals, g.seekForgotten, g.dropKept, g.checkKept, g.watchQuestions, g.sampleRevisions, g.lanes.regulate} {
 		workers.Go(func() { work(background) })
 	}
 	return g.serve(ctx)

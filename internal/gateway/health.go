@@ -67,6 +67,7 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	g.reportKept(status)
 	g.reportMarking(status)
 	g.reportSweep(status)
+	reportQuestions(g.queue.Load(), g.Clock.Now(), status)
 	g.reportLoss(ctx, status)
 	if m, err := g.follower.Mirror(); err == nil {
 		at := m.Progress().Closed

@@ -39,6 +39,10 @@ func newMetrics(g *gateway) *metrics {
 		func() float64 { return float64(g.health.Load().UncertaintyMicros) / 1e6 })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("ready", "1 if a search would be served.")),
 		func() float64 { return map[bool]float64{true: 1}[g.health.Load().Ready] })
+	with.NewGaugeFunc(prometheus.GaugeOpts(opts("open_questions", "The questions that picket review lists.")),
+		func() float64 { return float64(g.queue.Load().GetTotal()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts(opts("oldest_question_seconds", "The age of the oldest open question, or 0.")),
+		func() float64 { return ageOfOldest(g.queue.Load(), g.Clock.Now()).Seconds() })
 	for s, name := range map[token.Store]string{token.Permissions: "permission", token.Versions: "version"} {
 		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name+"_revision", "The "+name+" revision in the mirror.")), func() float64 {
 			m, err := g.follower.Mirror()

@@ -629,7 +629,9 @@ type HeldItem struct {
 	// Its chunks with the giver's retracted text are held back.
 	TextHeldBack bool `protobuf:"varint,8,opt,name=text_held_back,json=textHeldBack,proto3" json:"text_held_back,omitempty"`
 	// It isn't loaded.
-	Waits         bool `protobuf:"varint,9,opt,name=waits,proto3" json:"waits,omitempty"`
+	Waits bool `protobuf:"varint,9,opt,name=waits,proto3" json:"waits,omitempty"`
+	// The suspicion's traces are listed rarest first. A listing without a name has 20 at most, and this counts the rest.
+	MoreTraces    uint32 `protobuf:"varint,10,opt,name=more_traces,json=moreTraces,proto3" json:"more_traces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +727,13 @@ func (x *HeldItem) GetWaits() bool {
 		return x.Waits
 	}
 	return false
+}
+
+func (x *HeldItem) GetMoreTraces() uint32 {
+	if x != nil {
+		return x.MoreTraces
+	}
+	return 0
 }
 
 type QuoteTracesRequest struct {
@@ -1247,7 +1256,7 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05giver\x18\x02 \x01(\tR\x05giver\x122\n" +
 	"\x06opened\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\x12'\n" +
-	"\x04held\x18\x04 \x03(\v2\x13.picket.v1.HeldItemR\x04held\"\xb8\x02\n" +
+	"\x04held\x18\x04 \x03(\v2\x13.picket.v1.HeldItemR\x04held\"\xd9\x02\n" +
 	"\bHeldItem\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x122\n" +
 	"\tsuspicion\x18\x02 \x01(\v2\x14.picket.v1.SuspicionR\tsuspicion\x12\x19\n" +
@@ -1258,7 +1267,10 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1c\n" +
 	"\tretracted\x18\a \x01(\bR\tretracted\x12$\n" +
 	"\x0etext_held_back\x18\b \x01(\bR\ftextHeldBack\x12\x14\n" +
-	"\x05waits\x18\t \x01(\bR\x05waits\"M\n" +
+	"\x05waits\x18\t \x01(\bR\x05waits\x12\x1f\n" +
+	"\vmore_traces\x18\n" +
+	" \x01(\rR\n" +
+	"moreTraces\"M\n" +
 	"\x12QuoteTracesRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x16\n" +

@@ -495,6 +495,11 @@ func (m *HeldItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MoreTraces != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoreTraces))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Waits {
 		i--
 		if m.Waits {
@@ -1250,6 +1255,9 @@ func (m *HeldItem) SizeVT() (n int) {
 	}
 	if m.Waits {
 		n += 2
+	}
+	if m.MoreTraces != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoreTraces))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2805,6 +2813,25 @@ func (m *HeldItem) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Waits = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoreTraces", wireType)
+			}
+			m.MoreTraces = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoreTraces |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,11 +36,20 @@ func otherBuckets() keys.Set {
 
 // carryOthers brings in every record that has no step of its own, so that a new kind of record can't be missed.
 // It adds those that we lack, and replaces those that only the old cluster has changed.
-// It deletes only the expectations of an id that the old cluster has since put, and made links of.
+// It deletes only the expectations of an id that the old cluster has since put, and made links of, and the records
+// of provisional restrictions that no longer hold.
 func (c *catchUp) carryOthers(ctx context.Context, old *survivor, ours *edits) error {
 	out := c.writer(ctx, old.of)
 	err := compare(ctx, c.Session, old, otherBuckets(), func(p pair) error {
 		switch {
+		case keys.BucketOf(p.key) == keys.Provisional && p.differs():
+			// A record that calls a restriction provisional holds only for the history that made it. The other side may have
+			// made the same one for good, so it stays permanent unless our documents are just the survivor's earlier state.
+			if p.theirs != nil && old.of == token.Versions && c.followsOurs(old) && !ours.some {
+				return out.add(p.set(p.theirs.Value))
+			} else if p.ours != nil {
+				return out.add(&wire.RawWrite_Entry{Key: bytes.Clone(p.key), Delete: true})
+			}
 		case p.theirs == nil && bytes.HasPrefix(p.key, keys.AllExpectedPrefix) && c.mayReplace(old, ours, p):
 			return out.add(&wire.RawWrite_Entry{Key: bytes.Clone(p.key), Delete: true})
 		case p.theirs == nil || !p.differs() || ours.areOursAlone(p):

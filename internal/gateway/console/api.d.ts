@@ -42,6 +42,13 @@ type ClusterStatus = {
   time: string; nodes: NodeStatus[]; problems?: string[]; warnings?: string[];
   permissionRevision?: string; versionRevision?: string; bucketSeconds: number[];
 };
+type Suspicion = { taker: string; reason?: string; traces?: { hash: string; files?: number }[]; name?: string; folder?: string; chunks?: number[] };
+type HeldItem = {
+  object: string; suspicion: Suspicion; keptOut?: string[]; level?: number; withheld?: boolean; expiresAt?: string;
+  retracted?: boolean; textHeldBack?: boolean; waits?: boolean; moreTraces?: number;
+};
+type Question = { name: string; giver: string; opened?: string; held: HeldItem[] };
+type Answer = { name: string; verdict: "VERDICT_KEEP" | "VERDICT_RELEASE"; stock?: boolean };
 
 // Each procedure's request and response.
 type Procedures = {
@@ -61,5 +68,8 @@ type Procedures = {
   "TokenService/DecodeToken": [{ token: string }, Decoded];
   "AuditService/Explain": [{ user: string; documentId: string; snapshot: string }, Explanation];
   "PermissionService/WritePermissions": [Write, { token: string; changed: boolean[] }];
+  "ReviewService/ListQuestions": [{}, { questions?: Question[] }];
+  "ReviewService/QuoteTraces": [{ documentId: string; traces: string[] }, { quotes?: { trace: string; text: string }[] }];
+  "ReviewService/AnswerQuestion": [Answer, { answered?: Question[] }];
   "ClusterService/Status": [{}, ClusterStatus];
 };

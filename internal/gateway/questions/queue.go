@@ -293,6 +293,7 @@ func (s Service) addSuspicions(ctx context.Context, questions []*picketv1.Questi
 		for _, op := range found {
 			record, suspicion := &wire.PairRecord{}, &picketv1.Suspicion{}
 			err = cmp.Or(err, record.UnmarshalVT(op.Value), suspicion.UnmarshalVT(record.Suspicion))
+			slices.SortStableFunc(suspicion.Traces, func(a, b *picketv1.SharedTrace) int { return cmp.Compare(a.Files, b.Files) })
 			for _, held := range asked[string(op.Key)] {
 				held.Suspicion = suspicion
 			}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -95,7 +96,24 @@ func (s Service) ListQuestions(ctx context.Context, req *picketv1.ListQuestionsR
 		resp.Questions = nil
 		return resp, nil
 	}
-	return resp, s.addSuspicions(ctx, resp.Questions)
+	err = s.addSuspicions(ctx, resp.Questions)
+	if req.Name == "" {
+		cutTraces(resp.Questions)
+	}
+	return resp, err
+}
+
+// cutTraces keeps a listing of all questions small. A renamed file may share thousands of traces.
+func cutTraces(questions []*picketv1.Question) {
+	const mostTraces = 20
+	for _, question := range questions {
+		for _, held := range question.Held {
+			if more := len(held.Suspicion.Traces) - mostTraces; more > 0 {
+				held.Suspicion = proto.CloneOf(held.Suspicion) // other holders may have the same
+				held.Suspicion.Traces, held.MoreTraces = held.Suspicion.Traces[:mostTraces], uint32(more)
+			}
+		}
+	}
 }
 
 // AnswerQuestion answers what is listed under a name when the call arrives.

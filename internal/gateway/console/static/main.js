@@ -6,6 +6,7 @@ import { startAudit } from "./audit.js";
 import { startChanges } from "./changes.js";
 import { startCluster } from "./cluster.js";
 import { byId, el, failure, field, fill, onSubmit } from "./dom.js";
+import { startReview } from "./review.js";
 import { startSearch } from "./search.js";
 
 const retryMs = 1000;
@@ -36,9 +37,12 @@ function askForKey(why) {
 
 /** @param {Caller} caller */
 function showView(caller) {
-  const views = ["search", "audit", "cluster"];
-  const current = (may(caller, "audit") && views.find((view) => location.hash === `#${view}`)) || "search";
-  for (const view of views) {
+  const audits = may(caller, "audit");
+  const views = { search: true, audit: audits, review: audits || may(caller, "permissions"), cluster: audits };
+  const current = Object.entries(views).find(([view, allowed]) => allowed && location.hash === `#${view}`)?.[0] ?? "search";
+  byId("tabs").hidden = !views.review;
+  for (const [view, allowed] of Object.entries(views)) {
+    byId(`tab-${view}`).hidden = !allowed;
     byId(`view-${view}`).hidden = view !== current;
     byId(`tab-${view}`).ariaCurrent = view === current ? "page" : null;
   }
@@ -51,7 +55,7 @@ function showView(caller) {
 function start(caller, link) {
   fill("caller", caller.caller);
   byId("session").hidden = false;
-  for (const [id, scope] of Object.entries({ searching: "search", access: "audit", tabs: "audit", changes: "permissions" })) {
+  for (const [id, scope] of Object.entries({ searching: "search", access: "audit", changes: "permissions" })) {
     byId(id).hidden = !may(caller, scope);
   }
   if (!["search", "audit", "permissions"].some((scope) => may(caller, scope))) {
@@ -64,6 +68,7 @@ function start(caller, link) {
   startSearch(caller, link);
   startAccess(caller);
   startChanges(caller);
+  if (!byId("tabs").hidden) startReview(caller);
   if (!may(caller, "audit")) return;
   startAudit();
   startCluster();

@@ -1,0 +1,140 @@
+// Lists the open questions, and answers them.
+
+import { call, may } from "./api.js";
+import { button, byId, count, el, failure, fill, name, plural, utc, waiting } from "./dom.js";
+
+const mostQuestions = 100;
+const mostHeld = 20;
+
+/** @type {Record<string, string>} */
+const reasons = {
+  REASON_MOVED_TEXT: "has a sentence that the giver has lost",
+  REASON_COPIED_TEXT: "has a copy of the giver's text",
+  REASON_MISSING_FILE: "is new, and may be the giver, which has vanished",
+  REASON_OLD_EDITION: "may be an old edition, with text that has moved to the giver",
+  REASON_NEW_FOLDER: "is a new folder with a file of the giver",
+  REASON_REVOKED_FOLDER: "has left the giver, which has a standing revocation",
+  REASON_UNCHECKED_FILE: "has text of the giver, whose file can't be checked",
+  REASON_OLD_ID: "is a new id of the giver, which was closed after the move",
+  REASON_DOUBTED_TEXT: "has text that may have been retracted from it",
+  REASON_EARLIER_GUESS: "was closed by a guess of an earlier release",
+};
+
+/** @type {Caller} */
+let caller;
+
+/** @param {Caller} signedIn */
+export function startReview(signedIn) {
+  caller = signedIn;
+  const showIfCurrent = () => location.hash === "#review" && list();
+  addEventListener("hashchange", showIfCurrent);
+  byId("review-refresh").addEventListener("click", list);
+  showIfCurrent();
+}
+
+/** Draws the queue anew, so that no sentence that was shown outlasts a retraction by more than one look. */
+async function list() {
+  byId("questions").replaceChildren(waiting("Reading the queue…"));
+  try {
+    const { questions = [] } = await call("ReviewService/ListQuestions", {});
+    fill("review-total", questions.length > 0 ? plural(questions.length, "open question") : "No question is open");
+    byId("questions").replaceChildren(...questions.slice(0, mostQuestions).map(drawQuestion));
+    if (questions.length > mostQuestions) byId("questions").append(el("p.faint", `These are the oldest ${mostQuestions}.`));
+  } catch (error) {
+    byId("questions").replaceChildren(failure(error));
+  }
+}
+
+/** @param {Question} question */
+function drawQuestion({ name: id, giver, opened, held }) {
+  const more = held.length - mostHeld;
+  return el("section.card.question",
+    el("div.bar", el("h2", "From ", name(giver)), el("span.faint", el("code", id), !!opened && ` · since ${utc(opened)}`)),
+    el("ul", ...held.slice(0, mostHeld).map((item) => drawHeld(item, held.length > 1))),
+    more > 0 && el("p.faint", `and ${count(more)} more, which picket review ${id} lists`),
+    drawAnswers(id, held.length > 1 ? `all ${count(held.length)}` : ""));
+}
+
+/**
+ * @param {HeldItem} item
+ * @param {boolean} hasOthers
+ */
+function drawHeld(item, hasOthers) {
+  const { object, suspicion: { taker, reason = "", name: file, folder } } = item;
+  return el("li",
+    el("p", name(object), ...(taker === object ? [] : [" got it through ", name(taker), ", which"]), ` ${reasons[reason] ?? "may come from the giver"}`),
+    el("p.effects", ...effects(item).map((effect) => el("span.tag", effect))),
+    !!file && el("p.faint", "shares the name ", name(file)),
+    !!folder && el("p.faint", "shares the folder ", name(folder)),
+    reason !== "REASON_DOUBTED_TEXT" && drawTraces(item),
+    hasOthers && drawAnswers(object, "this one"));
+}
+
+/** @param {HeldItem} item */
+function effects({ keptOut = [], level, withheld, expiresAt, retracted, textHeldBack, waits, suspicion: { chunks } }) {
+  return [
+    ...keptOut.map((principal) => `keeps out ${principal}`),
+    level && `needs level ${level}`,
+    withheld && "withheld from its folder's readers",
+    expiresAt && `expires ${utc(expiresAt)}`,
+    retracted ? "retracted" : textHeldBack && (chunks ? `holds back the chunks ${chunks.join(", ")}` : "holds back the giver's retracted text"),
+    waits && "not loaded",
+  ].filter((effect) => typeof effect === "string");
+}
+
+/**
+ * The sentences are read only on request, since the audit trail records each reading.
+ * @param {HeldItem} item
+ */
+function drawTraces({ object, moreTraces = 0, suspicion: { traces = [] } }) {
+  if (traces.length === 0) return false;
+  const shown = el("div.traces");
+  const quote = () => call("ReviewService/QuoteTraces", { documentId: object.slice("doc:".length), traces: traces.map(({ hash }) => hash) })
+    .then(({ quotes = [] }) => shown.replaceChildren(...traces.map(({ hash, files }) =>
+      el("p", el("q", quotes.find(({ trace }) => trace === hash)?.text ?? "not served"), el("span.faint", ` in ${plural(files ?? 0, "file")}`)))))
+    .catch((error) => shown.replaceChildren(failure(error)));
+  shown.append(el("p.faint", `${plural(traces.length + moreTraces, "shared trace")}, the rarest in ${plural(traces[0].files ?? 0, "file")} `,
+    may(caller, "admin") && object.startsWith("doc:") && button("link.quote", "Show the text", quote)));
+  return shown;
+}
+
+/**
+ * An answer takes two presses, since it can't be taken back.
+ * @param {string} id of a question or a holder
+ * @param {string} what
+ */
+function drawAnswers(id, what) {
+  if (!may(caller, "permissions")) return false;
+  const row = el("div.pair");
+  /**
+   * @param {string} classes
+   * @param {string} label
+   * @param {string} effect
+   * @param {Omit<Answer, "name">} answer
+   */
+  const choice = (classes, label, effect, answer) => button(classes, `${label} ${what}`.trim(), () => row.replaceChildren(
+    el("span.faint", effect), button("quiet", "Cancel", offer), button("primary.confirm", "Confirm", () => send({ name: id, ...answer }))));
+  function offer() {
+    row.replaceChildren(choice("keep", "Keep", "The restrictions become permanent.", { verdict: "VERDICT_KEEP" }));
+    if (!may(caller, "lift")) return;
+    row.append(
+      choice("danger.release", "Release", "Those who are kept out can read it again.", { verdict: "VERDICT_RELEASE" }),
+      choice("danger.stock", "Release as stock", "It opens, and what is shared links no files from now on.", { verdict: "VERDICT_RELEASE", stock: true }));
+  }
+  offer();
+  return row;
+}
+
+/** @param {Answer} answer */
+async function send(answer) {
+  try {
+    const { answered = [] } = await call("ReviewService/AnswerQuestion", answer);
+    const released = answer.verdict === "VERDICT_RELEASE";
+    const needsImport = released && answered.some(({ held }) => held.some((item) => item.retracted || item.textHeldBack || item.waits));
+    fill("review-outcome", el("p.notice.good", released ? "Released " : "Kept ", name(answer.name), ".",
+      needsImport && " Text that was retracted, held back or not loaded is served after the next import."));
+  } catch (error) {
+    fill("review-outcome", failure(error));
+  }
+  await list();
+}
