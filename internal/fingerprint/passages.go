@@ -112,8 +112,12 @@ func WholeRecord(chunks []*picketv1.Chunk) []byte {
 // RecordWith returns what is stored of a file with retracted text. The retracted passages follow a
 // separator, since another file is no relative just for having those. earlier is the file's last record.
 func (s Sketch) RecordWith(kept, retracted []*picketv1.Chunk, earlier []byte) []byte {
-	record := foldChunks(kept).passages(kept).appendTo(s.Bytes(), math.MaxInt)
-	others := append(foldChunks(retracted).passages(retracted), RetractedPassages(earlier)...)
+	own := foldChunks(kept).passages(kept)
+	if len(retracted) == 0 { // all of it is retracted, and about to be erased
+		own = passagesWithCells(kept)
+	}
+	record := own.appendTo(s.Bytes(), math.MaxInt)
+	others := append(passagesWithCells(retracted), RetractedPassages(earlier)...)
 	others = append(others, separator)
 	slices.Sort(others)
 	return slices.Compact(others).appendTo(record, math.MaxInt)

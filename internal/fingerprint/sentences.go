@@ -36,6 +36,14 @@ func Sentences(chunks []*picketv1.Chunk) iter.Seq[Sentence] {
 	}
 }
 
+// passagesWithCells returns the low half of every trace of a text.
+func passagesWithCells(chunks []*picketv1.Chunk) (all Passages) {
+	for s := range Sentences(chunks) {
+		all = all.with(s.Folded)
+	}
+	return all.Union(nil)
+}
+
 func sentenceOf(written string) Sentence {
 	text := fold(written)
 	return Sentence{Folded: text, Written: written, IsShort: len(text) < phraseSize}

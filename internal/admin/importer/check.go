@@ -8,12 +8,14 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/admin/importer/source"
 	"larkmoor.example/picket/internal/admin/importer/textfile"
+	"larkmoor.example/picket/internal/admin/importer/tracecache"
 	"larkmoor.example/picket/internal/admin/importer/tree"
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/validate"
@@ -37,6 +39,8 @@ type input struct {
 	// texts is the paths of text files and folders, and tree what is in them.
 	texts []string
 	tree  *tree.Tree
+	// readings is nil if there are no such files.
+	readings *readings
 	// began is a token of the version store from before the files were read.
 	began    string
 	warnings []string
@@ -66,15 +70,21 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 			return nil, err
 		}
 	}
-	if err := s.openTexts(ctx, in, options); err != nil {
+	began := time.Now()
+	err := s.openTexts(ctx, in, options)
+	if err == nil {
+		in.readings, err = s.openReadings(ctx, in, options, began)
+	}
+	if err != nil {
 		return nil, err
 	}
 	c := &census{
 		places: map[string]place{}, textless: map[string]error{},
 		movedFrom: map[string][]string{}, textFrom: map[string][]string{}, digests: map[string][]byte{},
 	}
-	err := eachBatch(ctx, in.sources, runtime.GOMAXPROCS(0), func(b batch) error {
+	err = eachBatch(ctx, in.sources, runtime.GOMAXPROCS(0), func(b batch) error {
 		defer advance(len(b.items))
+		var offers []tracecache.Offer
 		for i, item := range b.items {
 			doc, err := s.decode(ctx, item)
 			if item.IsFile && errors.As(err, new(badItem)) {
@@ -83,6 +93,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 			}
 			if err == nil {
 				in.tree.Note(doc)
+				offers = append(offers, in.readings.note(item, doc)...)
 				c.addDoubts(item)
 				err = c.add(doc, place{b.first + i, item.At})
 			}
@@ -90,7 +101,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 				return err
 			}
 		}
-		return nil
+		return in.readings.offer(offers)
 	})
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ func (c catalog) Confirm(ctx context.Context, root *picketv1.Root) error {
 	_, err := patiently(ctx, c.cluster.SaveRoots, &picketv1.SaveRootsRequest{
 		Changes: []*picketv1.SaveRootsRequest_Change{{Root: root, Expected: root}}, RequestId: rand.Text(),
 	})
-	if isConflict(err) {
+	if c.confirmedRoots[root.GetName()] = err == nil; isConflict(err) {
 		return nil // another import has saved it since this one began, which closes as much
 	}
 	return err

@@ -90,6 +90,9 @@ func (l *loader) putDocuments(ctx context.Context, stage string, which selection
 	}
 	if l.done == nil {
 		l.done = make([]bool, len(l.input.ids))
+		if err := l.skipUnchanged(ctx); err != nil {
+			return err
+		}
 	}
 	advance := l.progress.begin(stage, len(l.input.ids))
 	var seen atomic.Int64
@@ -153,7 +156,9 @@ func (l *loader) entriesOf(ctx context.Context, b batch, which selection) (entri
 		return nil, b.items[len(b.items)-1].At.Wrap(errFileChanged)
 	}
 	var served map[string]bool
-	if which == onlyStored {
+	if !slices.Contains(l.done[b.first:][:len(b.items)], false) {
+		return nil, nil
+	} else if which == onlyStored {
 		if served, err = l.served(ctx, l.input.ids[b.first:][:len(b.items)]); err != nil {
 			return nil, err
 		}
@@ -226,6 +231,7 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 	for _, e := range entries {
 		if kind.files {
 			e.doc.MovedFrom, e.doc.TextFrom = l.plannedMoves.Inherits[e.doc.GetId()], l.plannedMoves.TextFrom[e.doc.GetId()]
+			e.doc.FileIdentity = l.input.tree.FileIdentity(e.doc.GetId())
 		}
 		for _, id := range l.unnamed[e.doc.GetId()] {
 			if !slices.Contains(e.doc.TextFrom, id) {

@@ -98,6 +98,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	if err := l.load(ctx); err != nil {
 		return nil, l.explain(err)
 	}
+	l.settleCache(ctx)
 	l.report.PermissionsChanged = l.changed
 	l.listGuesses()
 	if l.report.Held, err = l.heldByImport(ctx); err != nil {

@@ -59,10 +59,12 @@ type session struct {
 	traceCache *tracecache.Cache
 	cacheDir   string
 	openCache  sync.Once
+	// confirmedRoots has the names of the roots that this run has closed to late puts.
+	confirmedRoots map[string]bool
 }
 
 func newSession(cluster Cluster, progress Progress) *session {
-	return &session{cluster: cluster, progress: progress}
+	return &session{cluster: cluster, progress: progress, confirmedRoots: map[string]bool{}}
 }
 
 // patiently repeats a call for as long as the cluster is overloaded. The client paces the repeats.

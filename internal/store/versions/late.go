@@ -15,7 +15,7 @@ import (
 // guardPut refuses a put whose writer, or whose sender, has not seen the document's
 // last put or retraction. Any put could bring back text that either of them closed.
 func (w *writer) guardPut(p *wire.VersionCommand_Put, latest *wire.Version) {
-	w.guardRoot(p)
+	w.guardRoot(p, latest)
 	if latest.Number == 0 {
 		w.guardFirst(p)
 		return
@@ -50,10 +50,11 @@ func (w *writer) guardFirst(p *wire.VersionCommand_Put) {
 }
 
 // guardRoot refuses a file whose sender has not seen the start of the last import of its root, which saves that.
-// That import can't confirm the absence of a file by its id.
-func (w *writer) guardRoot(p *wire.VersionCommand_Put) {
+// That import can't confirm the absence of a file by its id, and sends nothing of a file that is unchanged.
+func (w *writer) guardRoot(p *wire.VersionCommand_Put, latest *wire.Version) {
 	root, _, _ := strings.Cut(p.Id, "/")
-	if p.WholeRecord && p.Version.Origin == wire.Version_ORIGIN_FILE && !w.protocol3 {
+	replacesFile := latest.Origin == wire.Version_ORIGIN_FILE && !latest.Retracted && w.tx.Protocol() >= 5
+	if p.WholeRecord && p.Version.Origin == wire.Version_ORIGIN_FILE && !w.protocol3 || replacesFile {
 		w.tx.Opens(keys.Roots.Key(root), root)
 	}
 }

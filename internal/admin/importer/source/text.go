@@ -24,6 +24,28 @@ type TextFile struct {
 	Path, ID string
 	Size     int64
 	Modified time.Time
+	// Status is zero unless a walk has found the file, on a system that tells it.
+	Status Status
+}
+
+// A Status tells a file from one that has been put in its place, or rewritten and given its old date.
+type Status struct {
+	Device, Inode uint64
+	Changed       time.Time
+}
+
+// IsSelfContained reports whether a file's bytes alone decide its text. A page's style sheets may hide some.
+func IsSelfContained(name string) bool {
+	if !IsRich(name) {
+		return true
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	head, err := io.ReadAll(io.LimitReader(file, HeadSize))
+	return err == nil && kindOf(name, head) != html
 }
 
 func (f TextFile) stem() string { return strings.TrimSuffix(path.Base(f.ID), path.Ext(f.ID)) }
@@ -60,7 +82,7 @@ func Walk(folder string) (files []TextFile, others []string, err error) {
 		}
 		info, err := entry.Info()
 		if err == nil {
-			files = append(files, TextFile{filepath.Join(folder, name), path.Join(filepath.Base(absolute), name), info.Size(), info.ModTime()})
+			files = append(files, TextFile{filepath.Join(folder, name), path.Join(filepath.Base(absolute), name), info.Size(), info.ModTime(), statusOf(info)})
 		}
 		return err
 	})

@@ -34,6 +34,10 @@ type Cache struct {
 	isRefreshed bool
 	// unread has the files whose text the cluster couldn't give since then.
 	unread map[string]bool
+	// changed is nil until the cache has first caught up. It then gets the ids whose records change, unless
+	// hasStartedOver says that any may have.
+	changed        map[string]bool
+	hasStartedOver bool
 }
 
 // A Holder is a file that has or had a trace.
@@ -66,6 +70,7 @@ func (c *Cache) use(work func() error) error {
 			return err
 		}
 		c.db, c.isRefreshed, c.unread = c.db.replace(), false, map[string]bool{}
+		c.hasStartedOver = c.changed != nil
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 	postingKey = 'p' // and a trace's rank, and a file's number: its traces.Role
 	lackKey    = 'l' // and an id: the file lacks the traces of its text
 	offerKey   = 'o' // and an id: a digest, and the traces that go with it
-	fileKey    = 'f' // and an id: what the file on disk was like when it was last read
+	fileKey    = 'f' // and an id: its Reading
 )
 
 // errDatabase marks the failures of the cache itself, and not of the cluster.
@@ -240,6 +240,10 @@ func (d *database) scan(prefix []byte, visit func(name, value []byte) error) err
 		}
 		return nil
 	})
+}
+
+func (d *database) dropAll(kind byte) error {
+	return d.write(func(b *pebble.Batch) error { return b.DeleteRange([]byte{kind}, []byte{kind + 1}, nil) })
 }
 
 func keyOf(kind byte, id string) []byte { return append([]byte{kind}, id...) }

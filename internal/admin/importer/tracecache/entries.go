@@ -179,7 +179,7 @@ func (d *database) put(b *pebble.Batch, id string, old, e entry, postings []post
 	if e.lacksText() != old.lacksText() {
 		set(keyOf(lackKey, id), nil, e.lacksText())
 	}
-	if e.record == nil {
+	if old.record != nil && e.record != old.record {
 		set(keyOf(fileKey, id), nil, false)
 	}
 	before, after := old.postings(), e.postings()
@@ -240,7 +240,9 @@ func (d *database) putTexts(docs []*picketv1.StoredDocument) error {
 		}
 		text := &picketv1.StoredDocument{Traces: doc.GetTraces(), RetractedTraces: doc.GetRetractedTraces()}
 		doc.Traces, doc.RetractedTraces = nil, nil
-		return entry{record: doc, text: text, stamp: d.stampOf(doc)}, nil
+		e := d.withRecord(old, doc)
+		e.text, e.stamp = text, d.stampOf(doc)
+		return e, nil
 	})
 }
 

@@ -47,7 +47,3 @@ func (d *database) takeOffers(ids []string) (lacking []string, err error) {
 	})
 	return lacking, err
 }
-
-func (d *database) dropOffers() error {
-	return d.write(func(b *pebble.Batch) error { return b.DeleteRange([]byte{offerKey}, []byte{offerKey + 1}, nil) })
-}

@@ -40,7 +40,9 @@ func (c *Cache) refresh(ctx context.Context) error {
 			return err
 		}
 	}
-	c.isRefreshed = true
+	if c.isRefreshed = true; c.changed == nil {
+		c.changed = map[string]bool{}
+	}
 	return nil
 }
 
@@ -51,8 +53,19 @@ func (c *Cache) followChanges(ctx context.Context) error {
 			return err
 		}
 		if resp.GetStartOver() {
-			c.db.state.Roots = nil
+			c.db.state.Roots, c.hasStartedOver = nil, c.changed != nil
 			c.db.state.Listing++
+			if err := c.db.dropAll(fileKey); err != nil {
+				return err
+			}
+		}
+		if c.changed != nil {
+			for _, doc := range resp.GetDocuments() {
+				c.changed[doc.GetId()] = true
+			}
+			for _, id := range resp.GetRemovedIds() {
+				c.changed[id] = true
+			}
 		}
 		if err := c.db.putRecords(resp.GetDocuments()); err != nil {
 			return err
@@ -168,24 +181,4 @@ func (c *Cache) Wants(id string, digest []byte) (wants bool) {
 		return err
 	})
 	return wants && err == nil
-}
-
-// Settle takes in what an import has written, and the offers that go with that, so that the next one needn't.
-func (c *Cache) Settle(ctx context.Context) error {
-	return c.use(func() error {
-		if c.db.dir == "" {
-			return nil
-		}
-		if err := c.refresh(ctx); err != nil {
-			return err
-		}
-		lacking, err := c.db.lackingText()
-		if err == nil {
-			_, err = c.db.takeOffers(lacking)
-		}
-		if err != nil {
-			return err
-		}
-		return c.db.dropOffers()
-	})
 }

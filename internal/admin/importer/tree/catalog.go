@@ -39,3 +39,6 @@ type Access struct {
 	// Hidden says that the key may not read permissions. Only Held is then known.
 	Hidden bool
 }
+
+// FileIdentity returns what the record of one of the import's files keeps of its inode and birth, or 0.
+func (t *Tree) FileIdentity(id string) uint64 { return traces.Identity(t.identityOf(id)) }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package source
+
+import "io/fs"
+
+func statusOf(fs.FileInfo) Status { return Status{} }
