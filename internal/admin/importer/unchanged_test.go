@@ -26,6 +26,9 @@ type cachingSite struct {
 
 func newCachingSite(t *testing.T) *cachingSite {
 	s := &cachingSite{site: newSite(t), cacheDir: t.TempDir()}
+	// A running cluster always has a change for a cursor to name.
+	_, err := s.SaveRoots(t.Context(), &picketv1.SaveRootsRequest{History: &picketv1.SourceHistory{Source: "feed", History: []byte("{}")}})
+	require.NoError(t, err)
 	for _, name := range []string{"a", "b", "c"} {
 		s.save(name, "The first wording of the file "+name+", which is long enough.\n\n# More\n\nIts second chunk says "+name+" again.")
 	}
@@ -112,7 +115,7 @@ func TestTheCacheOfAnotherClusterSparesNoFile(t *testing.T) {
 	t.Parallel()
 	s := newCachingSite(t)
 	s.requirePuts("a.md", "b.md", "c.md")
-	other := &cachingSite{site: newSite(t), cacheDir: t.TempDir()}
+	other := newCachingSite(t)
 	other.dir = s.dir
 	other.requirePuts("a.md", "b.md", "c.md")
 
