@@ -151,7 +151,7 @@ func (g *gathering) finish() {
 }
 
 // errShort is what accept returns for a reply that it has kept, and that stands if no other replica does better.
-var errShort = errors.New("another replica searches more partitions")
+var errShort = errors.New("another replica searches more partitions, or is not as far behind")
 
 var errSilent = refusal.Unavailable(refusal.Unreachable, "no replica answered")
 

@@ -40,7 +40,9 @@ type fakeNode struct {
 
 	mu     sync.Mutex
 	scores []float32
-	blob   content.Blob
+	// revision is how far it has followed both stores, whose history is 1.
+	revision uint64
+	blob     content.Blob
 	// delay is how long a call takes.
 	delay func(m wire.Method, caller string) time.Duration
 	// resumed is set while it is paused, and failNext fails one call.
@@ -161,7 +163,7 @@ func (p *fakePeer) Queue(m wire.Method, body []byte, _ time.Duration, done func(
 	large := 0
 	switch m {
 	case wire.MethodProgress:
-		reply = &wire.Progress{Covers: p.covers}
+		reply = p.progress()
 	case wire.MethodHolds:
 		reply = &wire.HoldsResponse{Held: []bool{true}}
 	case wire.MethodSearch:
@@ -200,8 +202,12 @@ func (fakeCall) Flush() {}
 
 func (c fakeCall) Cancel() { c.to.cancelled.Add(1) }
 
+func (n *fakeNode) progress() *wire.Progress {
+	return &wire.Progress{Covers: n.covers, PermissionsHistory: 1, Permissions: n.revision, VersionsHistory: 1, Versions: n.revision}
+}
+
 func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchResponse {
-	resp := &wire.ShardSearchResponse{Progress: &wire.Progress{Covers: n.covers}}
+	resp := &wire.ShardSearchResponse{Progress: n.progress()}
 	for i, score := range n.scores {
 		id := uint64(n.shard<<16 + i + 1)
 		if score >= req.Floor && !slices.Contains(req.Skip, id) && len(resp.Candidates) < int(req.Limit) {

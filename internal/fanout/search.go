@@ -62,17 +62,19 @@ func (s *skip) addTo(req *wire.ShardSearchRequest) {
 //  3. TopUp goes back to each shard whose list was cut off above minScore, and tells it what was
 //     dropped. If it asked any, the gateway returns to step 2.
 //  4. Open checks the seals of the winners' text, and fetches the text that didn't come.
-//  5. Complete says whether every partition was searched down to minScore. If not, the answer is partial.
+//  5. Complete says whether every partition was searched down to minScore, by a replica that is not far behind
+//     the stores (lag.go). If not, the answer is partial.
 //
 // One goroutine uses it at a time.
 type Search struct {
-	caller   Caller
-	via      routeID
-	index    *Index
-	query    *wire.ShardSearchRequest
-	need     token.Pair
-	sources  []source
-	toppedUp bool
+	caller Caller
+	via    routeID
+	index  *Index
+	query  *wire.ShardSearchRequest
+	// A replica that lacks need is not heard. One that lacks due is, but its partitions don't count as searched.
+	need, due token.Pair
+	sources   []source
+	toppedUp  bool
 	// lastTaken is the candidate that a ranking gave last.
 	lastTaken *Candidate
 
@@ -107,7 +109,7 @@ func passagesFor(mean float64) int {
 }
 
 func (x *Index) newSearch(ctx context.Context, of []*shard, query *wire.ShardSearchRequest, need token.Pair) *Search {
-	s := &Search{index: x, query: query, need: need, sources: make([]source, len(of))}
+	s := &Search{index: x, query: query, need: need, due: x.overdue(), sources: make([]source, len(of))}
 	s.caller, s.via = callerOf(ctx), heavyRoute
 	if query.Limit <= longReply {
 		s.via = x.usage.route(s.caller.Name)
@@ -158,7 +160,8 @@ func (s *Search) call(from *source, body []byte, ask int, minScore float32) call
 		case r.count >= ask:
 			from.ceiling = r.last
 		}
-		if from.shard.countOwned(r.progress.Covers) < from.shard.mostCovered() {
+		if from.shard.countOwned(r.progress.Covers) < from.shard.mostCovered() ||
+			!pairOf(r.progress).Covers(s.due) && from.shard.hasCurrent(s.due) {
 			return errShort
 		}
 		return nil
@@ -210,7 +213,7 @@ func (s *Search) Complete(minScore float32) bool {
 
 func (s *Search) covered(minScore float32) (all coverage) {
 	for i := range s.sources {
-		if from := &s.sources[i]; from.progress != nil && !s.mayHoldMore(from, minScore) {
+		if from := &s.sources[i]; from.progress != nil && pairOf(from.progress).Covers(s.due) && !s.mayHoldMore(from, minScore) {
 			all.add(from.progress.Covers)
 		}
 	}

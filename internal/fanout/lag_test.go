@@ -1,0 +1,100 @@
+package fanout
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A fakeStore remembers when each of its revisions was applied.
+type fakeStore struct {
+	mu      sync.Mutex
+	history uint64
+	applied []time.Time
+}
+
+func (f *fakeStore) write() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.applied = append(f.applied, time.Now())
+}
+
+func (f *fakeStore) Newest() *wire.Point {
+	point, _ := f.PointAt(context.Background(), time.Now(), 0)
+	return point
+}
+
+func (f *fakeStore) PointAt(_ context.Context, at time.Time, _ uint64) (*wire.Point, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	point := &wire.Point{History: f.history}
+	for _, applied := range f.applied {
+		if !applied.After(at) {
+			point.Revision++
+		}
+	}
+	return point, nil
+}
+
+func TestAnAnswerIsCompleteOnlyFromAReplicaThatIsNotFarBehind(t *testing.T) {
+	for _, watchAfter := range []int{0, 45} { // the second gateway starts while a shard is behind
+		runScript(t, 2, 2, func(s *script) {
+			ctx, stop := context.WithCancel(s.t.Context())
+			var watching sync.WaitGroup
+			defer watching.Wait()
+			defer stop()
+			store, random := &fakeStore{history: 1}, rand.New(rand.NewPCG(1, 2))
+			cut := map[*fakeNode]bool{s.nodes[0][0]: true, s.nodes[0][1]: true}
+			outcomes := map[bool]int{}
+			for second := range 600 {
+				if second == watchAfter {
+					watching.Go(func() { s.WatchLag(ctx, [2]Store{store, store}) })
+				}
+				if node := s.nodes[0][random.IntN(2)]; second > 60 && random.IntN(40) == 0 {
+					cut[node] = !cut[node]
+				}
+				if random.IntN(5) == 0 {
+					store.write()
+				}
+				for _, nodes := range s.nodes {
+					change(nodes, func(n *fakeNode) {
+						if !cut[n] {
+							n.revision = store.Newest().Revision
+						}
+					})
+				}
+				time.Sleep(time.Second)
+				found, _ := s.search(Caller{}, 10)
+				if second < watchAfter {
+					continue
+				}
+				best, complete := max(s.nodes[0][0].revision, s.nodes[0][1].revision), found.Complete(NoMinScore)
+				if due, _ := store.PointAt(ctx, time.Now().Add(-MaxLag-lagStep), 0); best < due.Revision {
+					require.False(s.t, complete, "second %d", second)
+				}
+				if due, _ := store.PointAt(ctx, time.Now().Add(lagStep-MaxLag), 0); best >= due.Revision {
+					require.True(s.t, complete, "second %d", second)
+				}
+				require.Len(s.t, found.Rank().Take(10), 2, "what it does have is still found")
+				outcomes[complete]++
+			}
+			require.Greater(s.t, min(outcomes[true], outcomes[false]), 20)
+		})
+	}
+}
+
+func TestReplicasGetTimeToFollowAStoreThatHasGoneBack(t *testing.T) {
+	var line timeline
+	store, now := &fakeStore{history: 1, applied: make([]time.Time, 9)}, time.Now()
+	line.step(t.Context(), store, now)
+	require.Equal(t, token.Point{History: 1, Revision: 9}, line.step(t.Context(), store, now.Add(MaxLag)))
+	store = &fakeStore{history: 2}
+	require.Zero(t, line.step(t.Context(), store, now.Add(MaxLag+lagStep)).Revision)
+}
