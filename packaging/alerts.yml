@@ -49,6 +49,15 @@ groups:
       - alert: PicketCertificateExpiring
         expr: picket_node_certificate_seconds_left < 30 * 86400
         labels: {severity: ticket}
+      - alert: PicketDiskFilling
+        expr: >-
+          picket_node_disk_free_bytes < picket_node_disk_size_bytes / 5
+          or predict_linear(picket_node_disk_free_bytes[1d], 7 * 86400) < 0
+        for: 10m
+        labels: {severity: ticket}
+      - alert: PicketDiskNearlyFull
+        expr: picket_node_disk_free_bytes < picket_node_disk_size_bytes / 20
+        labels: {severity: page}
       - alert: PicketStoreNotScrubbed
         expr: increase(picket_store_scrubs_total[3d]) == 0 and picket_store_scrubs_total offset 3d
         labels: {severity: ticket}

@@ -175,14 +175,15 @@ func (p *pass) report(open *chain, err error) *tidyReport {
 func (p *pass) pruneAll(ctx context.Context) (err error) {
 	keptAfter := p.anchors.Position.KeptAfter
 	// An anchor outlasts its chain's files, so that an audit can tell exactly which responses have aged out.
-	forgetBefore := p.Clock.Now().Add(-2 * p.Cluster.Config().Settings.HistoryKeep).UnixMicro()
+	historyKeep := time.Duration(p.anchors.Position.HistoryKeepMs) * time.Millisecond
+	forgetBefore := p.Clock.Now().Add(-historyKeep).Add(-historyKeep).UnixMicro()
 	for _, c := range p.survey.Chains(p.anchors) {
 		aged, _ := c.SplitAged(keptAfter)
 		for _, s := range aged {
 			delete(p.checked, s)
 		}
 		err = errors.Join(err, p.survey.Prune(ctx, aged))
-		if c.Latest != nil && c.Expired(keptAfter) && c.Latest.Newest < forgetBefore {
+		if c.Latest != nil && c.Expired(keptAfter) && historyKeep > 0 && c.Latest.Newest < forgetBefore {
 			err = errors.Join(err, p.writeAnchor(ctx, c.Gateway, c.ID, c.Latest, nil))
 		}
 	}

@@ -27,7 +27,7 @@ const (
 	configFile = "cluster.json"
 	dataDir    = "data"
 	// Format 2 added generation and revoked, format 3 serving copies and ports_used, format 4 vacated,
-	// and format 5 zones and accepted_risks.
+	// and format 5 zones, accepted_risks and the settings' revision.
 	configFormat = 5
 )
 

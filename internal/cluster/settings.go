@@ -16,6 +16,8 @@ type Settings struct {
 	HistoryKeep time.Duration
 	// KeepSuperseded is how long auditors can read a version after a put has replaced it.
 	KeepSuperseded time.Duration
+	// Revision counts the times that picket settings has set those two. See Retention.
+	Revision uint64
 	// StagingEpoch is how often gateways close a staging epoch.
 	StagingEpoch time.Duration
 	// LogKeep is how many Raft entries a store keeps; 0 leaves it to the store.
@@ -45,6 +47,7 @@ type storedSettings struct {
 	LogKeep        uint64    `json:"log_keep"`
 	Embedding      Embedding `json:"embedding"`
 	KeepSuperseded duration  `json:"keep_superseded,omitzero"`
+	Revision       uint64    `json:"revision,omitzero"`
 	// TrailSync is in the files of release 0.1.0, and is ignored: the trail is always synced before the response.
 	TrailSync string `json:"trail_sync,omitempty"`
 }
@@ -53,7 +56,7 @@ type storedSettings struct {
 func (s Settings) MarshalJSON() ([]byte, error) {
 	return json.Marshal(storedSettings{
 		HistoryKeep: duration(s.HistoryKeep), StagingEpoch: duration(s.StagingEpoch), LogKeep: s.LogKeep,
-		Embedding: s.Embedding, KeepSuperseded: duration(s.KeepSuperseded),
+		Embedding: s.Embedding, KeepSuperseded: duration(s.KeepSuperseded), Revision: s.Revision,
 	})
 }
 
@@ -64,6 +67,7 @@ func (s *Settings) UnmarshalJSON(data []byte) error {
 	*s = Settings{
 		HistoryKeep: time.Duration(file.HistoryKeep), StagingEpoch: time.Duration(file.StagingEpoch),
 		LogKeep: file.LogKeep, Embedding: file.Embedding, KeepSuperseded: time.Duration(file.KeepSuperseded),
+		Revision: file.Revision,
 	}
 	return err
 }

@@ -105,7 +105,12 @@
 // of each store's, so content expires early and never late. Past 500 ms, the query is refused,
 // once every replica has been asked for its clock.
 //
+// Clocks that all go back would still agree. So each write carries the lower end of its gateway's latest
+// interval, each store keeps the latest as its time floor, and the interval must reach both floors.
+//
 //	consistency/fence/interval.go   the interval
+//	consistency/fence/past.go       the time that a write carries
+//	store/state/time_floor.go       the time floor
 //	clock/clock.go                  the wall clock
 //
 // # The mirror and the recheck

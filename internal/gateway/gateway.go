@@ -136,7 +136,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stop()
-	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.markRetracted, g.writeTraces, g.watchRemovals, g.seekForgotten, g.dropKept, g.checkKept, g.watchQuestions, g.sampleRevisions, g.lanes.regulate} {
+	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.recordRetention, g.watchIndexLag, g.markRetracted, g.writeTraces, g.watchRemovals, g.seekForgotten, g.dropKept, g.checkKept, g.watchQuestions, g.sampleRevisions, g.lanes.regulate} {
 		workers.Go(func() { work(background) })
 	}
 	return g.serve(ctx)

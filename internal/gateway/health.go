@@ -68,6 +68,7 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	g.reportMarking(status)
 	g.reportSweep(status)
 	reportQuestions(g.queue.Load(), g.Clock.Now(), status)
+	g.reportRetention(status)
 	g.reportLoss(ctx, status)
 	if m, err := g.follower.Mirror(); err == nil {
 		at := m.Progress().Closed

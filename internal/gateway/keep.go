@@ -66,7 +66,11 @@ func (g *gateway) readVersions(ctx context.Context, ids ...string) (map[string]*
 func (g *gateway) addCopies(
 	ctx context.Context, cmd *wire.VersionCommand, docs []*picketv1.Document, replanned bool,
 ) ([]*picketv1.Document, error) {
-	keepsSuperseded := g.Cluster.Config().Settings.KeepSuperseded > 0
+	retention, err := g.retention(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keepsSuperseded := retention.KeepSuperseded > 0
 	if !replanned && !keepsSuperseded {
 		return docs, nil
 	}
@@ -197,7 +201,11 @@ func (g *gateway) sweepKept(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
-	before := keys.Minute(time.UnixMicro(now.Time).Add(-g.Cluster.Config().Settings.KeepSuperseded))
+	retention, err := g.retention(ctx)
+	if err != nil {
+		return false
+	}
+	before := keys.Minute(time.UnixMicro(now.Time).Add(-retention.KeepSuperseded))
 	next, err := g.getLatest(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{keys.NextMinuteKey}})
 	if err != nil {
 		return false

@@ -190,7 +190,7 @@ func (g *gateway) writeFirstList(ctx context.Context) ([]byte, error) {
 	if err := g.opensOldContent(ctx); err != nil {
 		return nil, err
 	}
-	g.swapControl(ctx, keyring.ListKey, nil, keyring.EncodeList(held))
+	g.swapControl(ctx, token.Versions, keyring.ListKey, nil, keyring.EncodeList(held))
 	list, err := g.latestList(ctx) // another gateway's may have won
 	if err == nil && list == nil {
 		err = refusal.Unavailable(refusal.CatchingUp, "the version store has yet to record the gateways' secret")

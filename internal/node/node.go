@@ -95,7 +95,7 @@ func Run(ctx context.Context, dir, name string, listen Listen, wall clock.Clock,
 	}
 	p.server.Cancellable = wire.MethodSearch
 	p.server.Amend = map[wire.Method]func([]byte) []byte{
-		wire.MethodStatus: func(status []byte) []byte { return p.appendKeys(appendUsage(status)) },
+		wire.MethodStatus: func(status []byte) []byte { return p.appendDisk(p.appendRetention(p.appendKeys(appendUsage(status)))) },
 	}
 	p.serveKeys()
 	defer p.server.Close()
@@ -199,7 +199,7 @@ func (p *process) runStore(ctx context.Context, machine store.Machine) error {
 	return store.Run(ctx, store.Config{
 		Name: p.self.Name, Voters: p.voters(p.self.Role), Dir: p.self.DataDir, Machine: machine,
 		Server: p.server, Dial: p.dial, Clock: p.clock, Log: p.log, Metrics: p.metrics,
-		HistoryKeep: settings.HistoryKeep, LogKeep: settings.LogKeep, Witnesses: witnesses{p},
+		LogKeep: settings.LogKeep, Witnesses: witnesses{p},
 	})
 }
 

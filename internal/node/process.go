@@ -32,6 +32,7 @@ func (p *process) serveMetrics(ctx context.Context, address string) error {
 	}
 	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registerUsage(p.metrics)
+	p.registerDisk()
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(p.metrics, promhttp.HandlerOpts{}))
 	mux.Handle("GET /debug/pprof/", localOnly(pprof.Index))
@@ -62,6 +63,12 @@ func appendUsage(status []byte) []byte {
 	memory, _ := self.NewStatus()
 	usage, _ := (&wire.NodeStatus{ResidentBytes: memory.VmRSS, AnonymousBytes: memory.RssAnon}).MarshalVT()
 	return slices.Concat(status, usage)
+}
+
+// appendRetention adds what this host's file asks for to an encoded wire.NodeStatus.
+func (p *process) appendRetention(status []byte) []byte {
+	asked, _ := (&wire.NodeStatus{Retention: p.live.Config().Settings.Retention().Wire()}).MarshalVT()
+	return slices.Concat(status, asked)
 }
 
 // leastGarbage returns how much a node may allocate between collections, however small its heap is. A gateway's

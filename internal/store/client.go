@@ -20,9 +20,10 @@ type Client struct {
 	// that a fence must not wait behind.
 	quick []*quickLink
 	bulk  []*transport.Peer
-	// probes are connections that may stick without holding up anything: see deaf.go.
-	probes    []*transport.Peer
-	isProbing atomic.Bool
+	// relayFirst is the replica that a write tries first if it can't reach the leader.
+	relayFirst atomic.Int32
+	// pastTime gives each command its past_time: see VouchForTime.
+	pastTime atomic.Pointer[func() int64]
 	// reader is the replica that the next read asks first.
 	reader  atomic.Int32
 	witness Witness
@@ -41,12 +42,11 @@ type Client struct {
 	doubted bool // the leader has failed a write
 }
 
-// NewClient returns a client of the named replicas. dial is called three times for each, and may return one connection.
+// NewClient returns a client of the named replicas. dial is called twice for each, and may return one connection.
 func NewClient(voters []string, dial func(name string) *transport.Peer) *Client {
 	c := &Client{moved: make(chan struct{}), witness: Witness{changed: make(chan struct{}, 1)}}
 	for _, name := range voters {
 		c.quick, c.bulk = append(c.quick, &quickLink{Peer: dial(name)}), append(c.bulk, dial(name))
-		c.probes = append(c.probes, dial(name))
 	}
 	c.beginRound = c.sendRiders
 	c.reader.Store(rand.Int32N(int32(len(voters))))
@@ -58,7 +58,6 @@ func (c *Client) Close() {
 	for i := range c.quick {
 		c.quick[i].Close()
 		c.bulk[i].Close()
-		c.probes[i].Close()
 	}
 }
 
@@ -91,6 +90,7 @@ func (c *Client) queueOnePoll(
 	attested, witness := c.witness.Attest(req)
 	encoded, _ := attested.MarshalVT() // only a short buffer fails
 	return c.quick[replica].Queue(wire.MethodPoll, encoded, timeout, func(reply []byte, err error) {
+		c.quick[replica].notePoll(req, err)
 		resp := new(wire.PollResponse)
 		if err == nil {
 			err = resp.UnmarshalVT(reply)

@@ -13,6 +13,8 @@ import (
 // than its bytes, so a write's questions ride in the same packet as the next poll of a fence.
 type quickLink struct {
 	*transport.Peer
+	// silent says that the latest poll got no answer.
+	silent atomic.Bool
 
 	mu     sync.Mutex
 	riders []rider

@@ -33,6 +33,11 @@ const (
 
 var errLeaderLost = refusal.Unavailable(refusal.NoMajority, "the leader has changed")
 
+var errCarrierSilent = refusal.Unavailable(refusal.Unreachable, "the replica that was sent the write has stopped answering")
+
+// VouchForTime has every command carry what pastTime returns, for the store's time floor.
+func (c *Client) VouchForTime(pastTime func() int64) { c.pastTime.Store(&pastTime) }
+
 // Write returns once a majority of the replicas have applied the command. A
 // rejection is an error, and so is overload: nothing was done. After an
 // unavailable, the command may or may not take effect.
@@ -41,22 +46,27 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 	if err != nil {
 		return nil, err
 	}
-	requestID := command.RequestId
-	if requestID == "" { // retries need one, and encodings merge when joined
+	requestID, added := command.RequestId, &wire.Command{}
+	if requestID == "" { // retries need one
 		requestID = rand.Text()
-		id, _ := (&wire.Command{RequestId: requestID}).MarshalVT()
-		encoded = append(encoded, id...)
+		added.RequestId = requestID
 	}
+	if pastTime := c.pastTime.Load(); pastTime != nil {
+		added.PastTime = (*pastTime)()
+	}
+	tail, _ := added.MarshalVT()
+	encoded = append(encoded, tail...) // encodings merge when joined
 	c.writing.Add(1)
 	defer c.writing.Add(-1)
 	riders := &riding{Client: c}
 	defer riders.settled.Store(true)
 	replicas := PollAhead(riders, requestID, pollTimeout)
+	way := &route{Client: c}
 	var outcome *wire.Outcome
 	var giveUp <-chan time.Time
 	for attempts := 0; ; {
 		if err = c.findLeader(ctx); err == nil && outcome == nil {
-			outcome, err = c.offer(ctx, encoded, replicas)
+			outcome, err = c.offer(ctx, way, encoded, replicas)
 			attempts++
 		}
 		if outcome != nil {
@@ -132,25 +142,31 @@ func (c *Client) doubt(term uint64) {
 }
 
 // offer sends a command to the leader once, and waits for as long as it leads.
-func (c *Client) offer(ctx context.Context, command []byte, ahead *Ahead) (*wire.Outcome, error) {
+func (c *Client) offer(ctx context.Context, way *route, command []byte, ahead *Ahead) (*wire.Outcome, error) {
 	leader, term, moved := c.knownLeader()
 	poll, witness := c.witness.Attest(&wire.PollRequest{})
-	encoded, _ := (&wire.WriteRequest{Command: command, Poll: poll}).MarshalVT() // only a short buffer fails
+	req, carrier := &wire.WriteRequest{Command: command, Poll: poll}, way.carrier(leader)
+	if carrier != leader {
+		req.RelayTo = uint32(leader + 1)
+	}
+	encoded, _ := req.MarshalVT() // only a short buffer fails
 	answered := make(chan answer[[]byte], 1)
 	hear := func(reply []byte, err error) { answered <- answer[[]byte]{reply, err} }
-	if len(encoded) > quickBytes {
-		c.bulk[leader].Go(wire.MethodWrite, encoded, attemptLimit, hear)
+	large := len(encoded) > quickBytes
+	if large {
+		c.bulk[carrier].Go(wire.MethodWrite, encoded, attemptLimit, hear)
 		c.sendRiders()
 	} else {
-		c.sendCommand(c.quick[leader].Queue(wire.MethodWrite, encoded, attemptLimit, hear))
+		c.sendCommand(c.quick[carrier].Queue(wire.MethodWrite, encoded, attemptLimit, hear))
 		c.beginRound()
 	}
 	watch := time.NewTicker(watchEvery)
 	defer watch.Stop()
-	for sent := time.Now(); ; {
+	for {
 		select {
 		case a := <-answered:
 			if transient(a.err) {
+				way.failed(carrier, leader, a.err)
 				c.doubt(term)
 			}
 			resp, err := decodeWriteResponse(a)
@@ -165,12 +181,15 @@ func (c *Client) offer(ctx context.Context, command []byte, ahead *Ahead) (*wire
 			ahead.Hear(leader, resp.Applied)
 			return resp.Outcome, nil
 		case <-moved:
+			way.misses = 0
 			return nil, errLeaderLost
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-watch.C:
-			if c.askWhoLeads(); time.Since(sent) >= probeAfter {
-				c.suspect(leader, term)
+			c.askWhoLeads()
+			// A large write may itself be what keeps polls from a slow link. If it sticks, its connection says so.
+			if !large && way.isBlocked(carrier, leader) {
+				return nil, errCarrierSilent
 			}
 		}
 	}

@@ -33,8 +33,6 @@ type Config struct {
 	Clock clock.Clock
 	// Witnesses is nil only for a store that runs without a cluster.
 	Witnesses Witnesses
-	// HistoryKeep is how long changes are kept, at least. 0 is for ever.
-	HistoryKeep time.Duration
 	// LogKeep is how many Raft entries are kept, at least, if they are small. 0 is a default.
 	LogKeep uint64
 	// ScrubPause is the least time between two scrubs of the files. 0 is a default.
@@ -52,8 +50,9 @@ type server struct {
 	peers       []*transport.Peer
 	heartbeats  []*transport.Peer // a second connection to each peer, for signs of life
 	witnesses   *transport.Peers
+	relays      relays
 	incarnation atomic.Pointer[incarnation] // nil while the files are being opened
-	budgets     struct{ small, bulk, envelopes budget }
+	budgets     struct{ small, bulk, envelopes, relayed budget }
 	cursors     cursors
 	pacer       pacer
 	metrics     *metrics
@@ -67,8 +66,9 @@ type server struct {
 	refilling atomic.Bool
 	// superseded is set from when another process took this one's place until this one joins again.
 	superseded atomic.Bool
-	// isGivingWay is set while Raft's messages are withheld, and hasGivenWay for longer: see deaf.go.
-	isGivingWay, hasGivenWay atomic.Bool
+	// isGivingWay is set while Raft's messages are withheld: see relay.go.
+	isGivingWay atomic.Bool
+	undelivered undelivered
 }
 
 // Run serves as one replica until ctx ends, and then stops cleanly. A replica
@@ -113,6 +113,7 @@ func newServer(cfg Config) (*server, error) {
 		return nil, fmt.Errorf("%s is not one of the store's replicas %v", cfg.Name, cfg.Voters)
 	}
 	s.budgets.small.limit, s.budgets.bulk.limit, s.budgets.envelopes.limit = 128<<20, 128<<20, 128<<20
+	s.budgets.relayed.limit = 128 << 20
 	s.metrics = newMetrics(s)
 	return s, nil
 }
@@ -134,6 +135,9 @@ func (s *server) run(ctx context.Context) error {
 	}
 	s.witnesses = transport.NewPeers(s.cfg.Dial)
 	defer s.witnesses.Close()
+	s.relays = relays{small: transport.NewPeers(s.cfg.Dial), large: transport.NewPeers(s.cfg.Dial)}
+	defer s.relays.small.Close()
+	defer s.relays.large.Close()
 	listening, stop := context.WithCancel(ctx)
 	defer stop()
 	go s.overhear(listening)

@@ -33,8 +33,7 @@ func (s *server) register() {
 	s.cfg.Server.Handle(wire.MethodScan, transport.Handler(s.scan))
 	s.cfg.Server.HandleInline(wire.MethodCheckID, s.checkID)
 	s.cfg.Server.Handle(wire.MethodGet, transport.Handler(s.get))
-	s.cfg.Server.HandleInline(wire.MethodProbe, s.answerProbe)
-	s.cfg.Server.Handle(wire.MethodGiveWay, transport.Handler(s.giveWay))
+	s.cfg.Server.Handle(wire.MethodUndelivered, transport.Handler(s.hearUndelivered))
 	s.cfg.Server.Handle(wire.MethodAcceptLoss, transport.Handler(s.acceptLoss))
 	s.cfg.Server.Handle(wire.MethodStatus, transport.Handler(s.status))
 }
@@ -51,6 +50,10 @@ func (s *server) write(_ context.Context, encoded []byte, reply transport.Reply)
 	req := new(wire.WriteRequest)
 	if err := req.UnmarshalVT(encoded); err != nil {
 		reply(nil, refusal.Invalid("malformed write: %v", err))
+		return
+	}
+	if req.RelayTo != 0 {
+		s.relay(req, reply)
 		return
 	}
 	began, release, l := time.Now(), func() {}, s.incarnation.Load()

@@ -6,15 +6,14 @@ type Method uint8
 
 // Calls to a store. Numbers up to 39 are the store's own.
 const (
-	MethodWrite    Method = 1 // WriteRequest, WriteResponse
-	MethodPoll     Method = 2 // PollRequest, PollResponse
-	MethodFollow   Method = 3 // FollowRequest, Batch
-	MethodScan     Method = 4 // ScanRequest, ScanResponse
-	MethodGet      Method = 5 // GetRequest, GetResponse
-	MethodEnvelope Method = 6 // Envelope, one-way between replicas
-	MethodCheckID  Method = 7 // GetRequest with only a request id and its author, GetResponse
-	MethodProbe    Method = 8 // any bytes, Empty
-	MethodGiveWay  Method = 9 // Point with only the term whose leader is to go, Empty
+	MethodWrite       Method = 1 // WriteRequest, WriteResponse
+	MethodPoll        Method = 2 // PollRequest, PollResponse
+	MethodFollow      Method = 3 // FollowRequest, Batch
+	MethodScan        Method = 4 // ScanRequest, ScanResponse
+	MethodGet         Method = 5 // GetRequest, GetResponse
+	MethodEnvelope    Method = 6 // Envelope, one-way between replicas
+	MethodCheckID     Method = 7 // GetRequest with only a request id and its author, GetResponse
+	MethodUndelivered Method = 9 // Point with only the term whose leader a relayed write did not reach, Empty
 	// MethodAcceptLoss lets a majority of empty disks go on from what the others hold: Empty, Empty.
 	MethodAcceptLoss Method = 20
 	// MethodTestify is a store's call to a witness, which is any node outside it: Empty, Testimony.

@@ -106,8 +106,12 @@ func (r *restore) check(ctx context.Context, allowMissingVectors bool) error {
 
 // checkKept refuses a cluster that would drop replaced versions sooner than the backup's did.
 func (r *restore) checkKept(ctx context.Context) error {
-	ours, theirs := r.Cluster.Config().Settings.KeepSuperseded, r.manifest.KeepSuperseded
-	const advice = "make the new cluster with --keep-superseded, and to keep less, lower keep_superseded in its cluster.json afterwards"
+	retention, err := r.Retention(ctx)
+	if err != nil {
+		return err
+	}
+	ours, theirs := retention.KeepSuperseded, r.manifest.KeepSuperseded
+	const advice = "make the new cluster with --keep-superseded, and to keep less, shorten that with picket settings afterwards"
 	if theirs != nil {
 		if ours < *theirs {
 			return fmt.Errorf("the backup's cluster kept replaced versions for %s, and this one would for %s: %s", *theirs, ours, advice)
@@ -116,7 +120,7 @@ func (r *restore) checkKept(ctx context.Context) error {
 	}
 	// An earlier release didn't record the setting, but what it had kept shows the least that it can have been.
 	since, held := map[string]uint64{}, map[string]bool{}
-	err := readRecords(ctx, filepath.Join(r.dir, fileNames[token.Versions]), r.manifest.Versions, func(e entry) error {
+	err = readRecords(ctx, filepath.Join(r.dir, fileNames[token.Versions]), r.manifest.Versions, func(e entry) error {
 		var kept wire.KeptVersion
 		if doc, ok := bytes.CutPrefix(e.key, keys.HoldsPrefix); ok {
 			held[string(doc)] = true

@@ -80,7 +80,11 @@ func Take(ctx context.Context, s *operator.Session, dir string) error {
 func take(ctx context.Context, s *operator.Session, dir string) (*Manifest, error) {
 	m := &Manifest{Format: format, Taken: time.Now().UTC().Truncate(time.Second)}
 	m.Embedding = s.Cluster.Config().Settings.Embedding.Space
-	m.KeepSuperseded = new(s.Cluster.Config().Settings.KeepSuperseded)
+	retention, err := s.Retention(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m.KeepSuperseded = &retention.KeepSuperseded
 	unpin, err := pin(ctx, s)
 	if err != nil {
 		return nil, err

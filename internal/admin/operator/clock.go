@@ -23,12 +23,14 @@ func (s *Session) Minute(ctx context.Context) (uint64, error) {
 	return keys.Minute(now), err
 }
 
-// medianClock needs a majority's clocks. This machine's only breaks a tie.
+// medianClock needs a majority's clocks, of which none counts as before the time floor. This machine's only breaks a tie.
 func (s *Session) medianClock() (time.Time, error) {
 	versions := s.Stores[token.Versions]
 	heard := make(chan int64, versions.Replicas())
 	for i := range versions.Replicas() {
-		versions.Poll(i, &wire.PollRequest{}, clockPatience, func(resp *wire.PollResponse, _ error) { heard <- resp.GetClock() })
+		versions.Poll(i, &wire.PollRequest{}, clockPatience, func(resp *wire.PollResponse, _ error) {
+			heard <- max(resp.GetClock(), resp.GetTimeFloor())
+		})
 	}
 	var clocks []int64
 	for range versions.Replicas() {
@@ -44,4 +46,30 @@ func (s *Session) medianClock() (time.Time, error) {
 	}
 	slices.Sort(clocks)
 	return time.UnixMicro(clocks[len(clocks)/2]), nil
+}
+
+// ResetTimeFloor makes both stores forget the latest time that they have recorded. Gateways record the next once
+// their clocks and the stores' agree.
+func (s *Session) ResetTimeFloor(ctx context.Context) error {
+	for _, of := range token.Stores {
+		found, err := s.Fence(ctx, of)
+		if err != nil {
+			return err
+		}
+		var at *wire.GetResponse
+		if err := Retry(ctx, func() (err error) {
+			at, err = s.Stores[of].Get(ctx, &wire.GetRequest{AtLeast: found.Revision})
+			return err
+		}); err != nil {
+			return err
+		}
+		if _, err := s.Write(ctx, of, Write{resetsTimeFloor: true}); err != nil {
+			return err
+		}
+		if floor := at.Position.TimeFloor; floor != 0 {
+			s.Say("The %s had recorded %s, and has forgotten it.", of, time.UnixMicro(floor).UTC().Format(time.RFC3339))
+		}
+	}
+	s.Say("The clocks are now taken to be right.")
+	return nil
 }

@@ -24,6 +24,8 @@ type Write struct {
 	IfEmpty bool
 	// Author is the name in the store's history, if not cluster.Admin.
 	Author string
+	// resetsTimeFloor is for ResetTimeFloor.
+	resetsTimeFloor bool
 }
 
 // Swap returns a write that fails unless the key holds old. Empty means absent, for both values.
@@ -50,7 +52,7 @@ func (s *Session) Send(ctx context.Context, to token.Store, w Write, body transp
 	}
 	command := &wire.Command{
 		RequestId: rand.Text(), Author: cmp.Or(w.Author, cluster.Admin),
-		Stamp: cmp.Or(w.After, &wire.Point{}), Body: encoded, Bulk: w.Bulk,
+		Stamp: cmp.Or(w.After, &wire.Point{}), Body: encoded, Bulk: w.Bulk, ResetTimeFloor: w.resetsTimeFloor,
 	}
 	var outcome *wire.Outcome
 	var final error

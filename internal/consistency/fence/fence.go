@@ -57,6 +57,8 @@ type Fencer struct {
 	rounds [2]rounds
 	// lead is the latest fence's time less the Elapsed of that instant, in microseconds. It is 0 until there is one.
 	lead atomic.Int64
+	// lowerLead is the same for the interval's lower end. It is 0 while the clocks are in doubt.
+	lowerLead atomic.Int64
 }
 
 // New returns a Fencer.
@@ -90,7 +92,7 @@ func (f *Fencer) StampTimeout(s token.Store) time.Duration {
 // refusal. The first attempt is 0. If again is set, another round may
 // succeed, and the caller should call Query with the next attempt.
 func (f *Fencer) Query(attempt int, done func(fence Fence, again bool, err error)) {
-	q := &query{cfg: &f.cfg, lead: &f.lead, mayRepeat: attempt < repeats, done: done}
+	q := &query{cfg: &f.cfg, lead: &f.lead, lowerLead: &f.lowerLead, mayRepeat: attempt < repeats, done: done}
 	needs := patient
 	if attempt > 0 {
 		needs = everyClock
@@ -112,9 +114,9 @@ func (f *Fencer) Hurry() {
 }
 
 type query struct {
-	cfg       *Config
-	lead      *atomic.Int64
-	mayRepeat bool
+	cfg             *Config
+	lead, lowerLead *atomic.Int64
+	mayRepeat       bool
 
 	mu      sync.Mutex
 	tallies [2]tally
@@ -136,6 +138,9 @@ func (q *query) hear(s token.Store, t tally) (satisfied bool) {
 	}
 	now := q.cfg.Now()
 	span := q.narrowest(now, reading.widened)
+	// The interval must reach any time that is known to be past, or clocks that went back together would go unseen.
+	live, floor := span.width(), max(q.tallies[0].timeFloor, q.tallies[1].timeFloor)
+	span.upper = max(span.upper, floor)
 	pair := token.Pair{q.tallies[0].point, q.tallies[1].point}
 	fence := Fence{Pair: pair, Time: span.upper, Uncertainty: span.width()}
 	if planted.On(planted.LowerExpiry) {
@@ -144,16 +149,25 @@ func (q *query) hear(s token.Store, t tally) (satisfied bool) {
 	switch {
 	case fence.Uncertainty <= MaxUncertainty:
 		q.lead.Store(fence.Time - now.Elapsed.Microseconds())
+		q.lowerLead.Store(span.lower - now.Elapsed.Microseconds())
 		return q.finish(fence, false, nil)
 	case !q.tallies[0].final || !q.tallies[1].final:
 		return false // the clocks yet to be heard may outvote a bad one
 	}
 	unasked := q.tallies[0].partial || q.tallies[1].partial
-	mayAgree := q.narrowest(now, reading.shrunk).width() <= MaxUncertainty
+	best := q.narrowest(now, reading.shrunk)
+	best.upper = max(best.upper, floor)
+	mayAgree := best.width() <= MaxUncertainty
+	if !mayAgree {
+		q.lowerLead.Store(0)
+	}
 	cause := "the clocks of this gateway and the stores are up to %v apart, over the limit of %v"
 	if mayAgree {
 		cause = "the stores' replies took so long that the time is known only to within %v, over the limit of %v: " +
 			"the clocks may be right, so look for a slow link, or for too much load on this gateway or the stores"
+	} else if live <= MaxUncertainty {
+		cause = "the clocks have gone back by %v from a time that the stores have recorded, over the limit of %v: " +
+			"set them right, or run picket reset-clock if they are right now and were ahead before"
 	}
 	return q.finish(Fence{Uncertainty: fence.Uncertainty}, q.mayRepeat && (unasked || mayAgree),
 		refusal.Unavailable(refusal.ClockUncertainty, cause, fence.Uncertainty.Round(time.Millisecond), MaxUncertainty))

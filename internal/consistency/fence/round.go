@@ -13,9 +13,11 @@ import (
 // A tally is what one round has heard from one store.
 type tally struct {
 	// point is the highest that the first majority reported.
-	point    token.Point
-	readings []reading
-	err      error
+	point token.Point
+	// timeFloor is the store's, at that point.
+	timeFloor int64
+	readings  []reading
+	err       error
 	// final says that no more readings will come, and partial that some replicas were never asked.
 	final, partial bool
 }
@@ -70,6 +72,11 @@ func (r *round) count(p poll, reply *wire.PollResponse, err error, now time.Dura
 			return
 		}
 		r.point = token.PointOf(r.replies.Highest(r.members))
+		for _, member := range r.members { // one that is behind may have a floor that has since been reset
+			if reply := r.replies[member]; token.PointOf(reply.Point) == r.point {
+				r.timeFloor = max(r.timeFloor, reply.TimeFloor)
+			}
+		}
 	}
 	for _, reading := range r.heard[fresh:] {
 		if r.replies.Agrees(reading.replica, r.members) {

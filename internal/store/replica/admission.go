@@ -196,7 +196,7 @@ func (r *Replica) hasRoomFor(next *Write) bool {
 func (r *Replica) propose(entries ...*wire.LogEntry) bool {
 	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(raftID(r.cfg.Self))}
 	for _, entry := range entries {
-		entry.Time, entry.HistoryKeepMs = r.cfg.Host.Now().UnixMicro(), uint64(r.cfg.HistoryKeep.Milliseconds())
+		entry.Time = r.cfg.Host.Now().UnixMicro()
 		entry.ElapsedMs, r.elapsed = uint64(r.elapsed.Milliseconds()), 0
 		entry.Protocol = wire.Protocol
 		data, err := entry.MarshalVT()

@@ -112,7 +112,7 @@ func (r *Replica) historyProblem() string {
 	}
 	if len(gaps) > 0 && r.historyLost.Load() {
 		return fmt.Sprintf("no replica has the history through revision %d: "+
-			"put back a disk that has it, or give it up by shortening history_keep", gaps.Newest().Through)
+			"put back a disk that has it, or give it up by shortening history_keep with picket settings", gaps.Newest().Through)
 	}
 	var missing uint64
 	for _, gap := range gaps {

@@ -26,6 +26,9 @@ func (r *Replica) Poll(req *wire.PollRequest, reply func(*wire.PollResponse, err
 			if (err != nil || resp.Unsure) && r.feed.Disputes(req.Witnessed) {
 				r.disputed.Store(&req.Witnessed)
 			}
+			if err == nil {
+				resp.TimeFloor = r.state.Load().TimeFloor()
+			}
 			reply(resp, err)
 		})
 	})

@@ -39,16 +39,15 @@ type Host interface {
 
 // Config describes a replica.
 type Config struct {
-	Voters      []string // an odd number of names, in the same order everywhere
-	Self        int
-	Machine     state.Machine
-	Disk        disk.Disk
-	Host        Host
-	Witnesses   Witnesses     // nil: there are none to wait for
-	Rand        *rand.Rand    // must not repeat an earlier incarnation's numbers
-	HistoryKeep time.Duration // 0: for ever
-	LogKeep     uint64        // entries; 0: a default
-	PageBytes   int           // of transfers, scans and batches; 0: a default
+	Voters    []string // an odd number of names, in the same order everywhere
+	Self      int
+	Machine   state.Machine
+	Disk      disk.Disk
+	Host      Host
+	Witnesses Witnesses  // nil: there are none to wait for
+	Rand      *rand.Rand // must not repeat an earlier incarnation's numbers
+	LogKeep   uint64     // entries; 0: a default
+	PageBytes int        // of transfers, scans and batches; 0: a default
 	// Together runs a function that answers several callers, so that their replies can share packets. nil: it is just run.
 	Together func(answer func())
 }

@@ -71,7 +71,7 @@ func (s *State) age(batch *pebble.Batch, entry *wire.LogEntry) (err error) {
 		err = batch.DeleteRange(receiptKey(0, ""), receiptKey(period-1, ""), nil)
 		s.ids.dropBefore(period - 1)
 	}
-	keep := entry.HistoryKeepMs
+	keep := s.historyKeep(entry)
 	if keep == 0 {
 		return err
 	}
@@ -102,6 +102,7 @@ func (s *State) command(machine Machine, batch *pebble.Batch, entry *wire.LogEnt
 	}
 	effect, found, err := s.repeat(entry, &command)
 	if !found && err == nil {
+		s.noteTime(&command)
 		if effect, err = s.execute(machine, batch, entry, &command); err == nil {
 			err = s.remember(batch, entry, &command, effect)
 		}
@@ -130,6 +131,7 @@ func (s *State) execute(machine Machine, batch *pebble.Batch, entry *wire.LogEnt
 
 	revision := position.Point.Revision
 	noteStamp(position, command.Stamp)
+	noteRetention(position, tx.ops)
 	change := &wire.Change{
 		Revision: revision, Stamp: command.Stamp, Ops: tx.ops,
 		Time: entry.Time, Author: command.Author, Source: command.Source,

@@ -23,7 +23,7 @@ func TestKeptSinceClaimsWhatIsKeptAndNoMore(t *testing.T) {
 		now += pause
 		times, promised = append(times, now), max(promised, now-keep)
 		entry := &wire.LogEntry{
-			Protocol: wire.Protocol, Time: now.Microseconds(), ElapsedMs: ms(pause), HistoryKeepMs: ms(keep),
+			Protocol: retentionProtocol - 1, Time: now.Microseconds(), ElapsedMs: ms(pause), HistoryKeepMs: ms(keep),
 		}
 		f.apply(setKey, entry, &wire.Command{Body: []byte("key")})
 		at := f.header.Position

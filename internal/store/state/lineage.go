@@ -34,6 +34,7 @@ func (s *State) readSummary() (err error) {
 	}
 	s.recent = recentClosings{after: s.header.Position.Point.Revision}
 	s.ageMs.Store(s.header.AgeMs)
+	s.timeFloor.Store(s.header.Position.TimeFloor)
 	s.lineage = &wire.Lineage{History: s.header.Position.Point.History}
 	if _, err = decode(s.db, lineageKey, s.lineage); err != nil {
 		return err

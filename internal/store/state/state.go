@@ -59,10 +59,11 @@ type State struct {
 	header     *wire.StateHeader // the writer's
 	lineage    *wire.Lineage     // likewise
 	recent     recentClosings    // likewise
-	// ageMs repeats the header's, for readers.
-	ageMs atomic.Uint64
-	ids   idFilter
-	gaps  atomic.Pointer[Gaps]
+	// These repeat the header's, for readers.
+	ageMs     atomic.Uint64
+	timeFloor atomic.Int64
+	ids       idFilter
+	gaps      atomic.Pointer[Gaps]
 	// common and stored spare commands some of their reads.
 	common commonKeys
 	stored keyFilter

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/keys"
+)
+
+func settingsCommand() *cobra.Command {
+	var given cluster.Retention
+	var shorten bool
+	cmd := &cobra.Command{
+		Use:   "settings --dir DIR [--history-keep TIME] [--keep-superseded TIME] [--shorten]",
+		Short: "Show or set how long history, audit trails and replaced versions are kept",
+		Args:  cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.DurationVar(&given.HistoryKeep, "history-keep", 0, "how long the stores' history and the audit trails are kept")
+	flags.DurationVar(&given.KeepSuperseded, "keep-superseded", 0, "how long auditors can read a replaced version")
+	flags.BoolVar(&shorten, "shorten", false, "allow a shorter time, which deletes whatever is older, for good")
+	return withSession(cmd, func(ctx context.Context, s *operator.Session, _ []string) error {
+		setsHistory, setsKept := flags.Changed("history-keep"), flags.Changed("keep-superseded")
+		if setsHistory && given.HistoryKeep <= 0 || given.KeepSuperseded < 0 {
+			return errors.New("--history-keep must be positive, and --keep-superseded can't be negative")
+		}
+		if setsHistory || setsKept {
+			err := setRetention(ctx, s, shorten, func(r *cluster.Retention) {
+				if setsHistory {
+					r.HistoryKeep = given.HistoryKeep
+				}
+				if setsKept {
+					r.KeepSuperseded = given.KeepSuperseded
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+		kept, err := s.Retention(ctx)
+		if err == nil {
+			s.Say("history_keep     %v\nkeep_superseded  %v", kept.HistoryKeep, kept.KeepSuperseded)
+		}
+		return err
+	})
+}
+
+// setRetention changes cluster.json and then both stores' records. If it is interrupted, no less is kept than it
+// asked for, and it may be run again.
+func setRetention(ctx context.Context, s *operator.Session, shorten bool, change func(*cluster.Retention)) error {
+	return s.Edit(ctx, func(config *cluster.Config) error {
+		var was cluster.Retention
+		for _, of := range token.Stores {
+			record, _, err := s.StoredRetention(ctx, of)
+			if err != nil {
+				return err
+			}
+			record = record.Lengthened(config.Settings.Retention())
+			was = cluster.Retention{
+				Revision:    max(was.Revision, record.Revision, config.Settings.Revision),
+				HistoryKeep: max(was.HistoryKeep, record.HistoryKeep), KeepSuperseded: max(was.KeepSuperseded, record.KeepSuperseded),
+			}
+		}
+		next := was
+		next.Revision++
+		change(&next)
+		if !shorten && (next.HistoryKeep < was.HistoryKeep || next.KeepSuperseded < was.KeepSuperseded) {
+			return fmt.Errorf("history is kept for %v and replaced versions for %v, and a shorter time deletes whatever "+
+				"is older, for good: add --shorten if you mean that", was.HistoryKeep, was.KeepSuperseded)
+		}
+		settings := &config.Settings
+		settings.Revision, settings.HistoryKeep, settings.KeepSuperseded = next.Revision, next.HistoryKeep, next.KeepSuperseded
+		if err := config.Save(); err != nil {
+			return err
+		}
+		for _, of := range token.Stores {
+			if err := storeRetention(ctx, s, of, next); err != nil {
+				return err
+			}
+		}
+		s.Say("Saved, and in force. Copy cluster.json to any other hosts.")
+		return nil
+	})
+}
+
+// storeRetention expects the old record, so that no late copy of the write can undo a later command.
+func storeRetention(ctx context.Context, s *operator.Session, of token.Store, next cluster.Retention) error {
+	for {
+		record, stored, err := s.StoredRetention(ctx, of)
+		if err != nil {
+			return err
+		}
+		if record.Revision >= next.Revision {
+			return errors.New("another command has changed the settings meanwhile: see picket settings")
+		}
+		// A gateway may lengthen the record in between.
+		if _, err := s.Write(ctx, of, operator.Swap(keys.RetentionKey, stored, next.Encode())); !operator.Changed(err) {
+			return err
+		}
+	}
+}

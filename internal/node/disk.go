@@ -1,0 +1,56 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// warnAtPercent is how full a disk is when picket status warns. An audit trail grows steadily, so the rest lasts a
+// quarter as long as the disk has.
+const warnAtPercent = 80
+
+// registerDisk adds the metrics of the disk under the node's data directory.
+func (p *process) registerDisk() {
+	gauge := func(name, help string, of func(vfs.DiskUsage) uint64) {
+		options := prometheus.GaugeOpts{Namespace: "picket", Subsystem: "node", Name: name, Help: help}
+		promauto.With(p.metrics).NewGaugeFunc(options, func() float64 { return float64(of(p.diskUsage())) })
+	}
+	gauge("disk_free_bytes", "What the node may still write to the disk of its data directory.",
+		func(usage vfs.DiskUsage) uint64 { return usage.AvailBytes })
+	gauge("disk_size_bytes", "What is used on that disk, and what is free.", usableBytes)
+}
+
+// diskUsage is zero for a disk that can't tell.
+func (p *process) diskUsage() vfs.DiskUsage {
+	usage, _ := vfs.Default.GetDiskUsage(p.self.DataDir)
+	return usage
+}
+
+// usableBytes leaves out what the file system reserves for root.
+func usableBytes(usage vfs.DiskUsage) uint64 { return usage.UsedBytes + usage.AvailBytes }
+
+// appendDisk adds any warning about space to an encoded wire.NodeStatus.
+func (p *process) appendDisk(status []byte) []byte {
+	warnings, _ := (&wire.NodeStatus{Warnings: spaceWarnings(p.self.Role, p.diskUsage())}).MarshalVT()
+	return slices.Concat(status, warnings)
+}
+
+func spaceWarnings(role cluster.Role, usage vfs.DiskUsage) []string {
+	size := usableBytes(usage)
+	if size == 0 || usage.UsedBytes*100/size < warnAtPercent {
+		return nil
+	}
+	warning := fmt.Sprintf("its disk is %d%% full", usage.UsedBytes*100/size)
+	if role == cluster.Gateway {
+		warning += ", and it refuses all reads once its audit trail has no room: " +
+			"give it more space, or shorten history_keep with picket settings"
+	}
+	return []string{warning}
+}
