@@ -119,7 +119,7 @@ func TestAClosedTerminalStopsTheNodesCleanly(t *testing.T) {
 
 func TestARequestInNoProtocolOfTheAPIIsToldWhy(t *testing.T) {
 	c, _ := start(t, smallest)
-	key, err := c.Config.AdminKey()
+	key, err := c.AdminKey()
 	require.NoError(t, err)
 	for _, test := range []struct {
 		method, contentType string

@@ -13,7 +13,7 @@ The same bytes and dates come from an old file that was copied on Wednesday, aft
 | Store the rows that it closed, and refuse only those | Unbounded in a note, for a finer answer that nobody needs: a file that brings nothing new passes already |
 | **Keep the date and digests of a partial load that closed something** | Chosen |
 
-These were compared on paper. A file dated before that load is stale, unless it was part of it or brings nothing new. A later export with Tuesday's rows is the source's word, as before.
+These were compared on paper. A file dated before that load is stale, unless it was part of it or brings nothing new. Even then it ends no pin. A later export with Tuesday's rows is the source's word, as before.
 The mark ends with the first full load of a later date. It is an optional field of the note, which 0.2.0 would only drop.
 
 **Cost.** After a replayed old file with a new date, the current file needs `--as-of now`, or the next night's export.
@@ -23,5 +23,5 @@ Feeds of documents don't have the fault: they are stale only by date.
 
 An `expires_at` column was refused with the advice to ignore it, and ignoring it made a grant of 2020 permanent.
 Dropping the rows that have ended would still leave future ends unkept, unless a sync happened to follow each. A warning fixes no leak.
-So a row that opens access and has such a cell is a bad row, whatever is ignored. The heading decides, since `created_at` holds the same dates and is rightly ignored.
+So a row that opens access and has such a cell is a bad row, whatever is ignored. Unless its day is plainly still to come, a sync also removes the stored rule. The heading decides, since `created_at` holds the same dates and is rightly ignored.
 A heading in another language isn't known, so the advice for any unknown column now says what ignoring it does. Once grants have an `until`, the column should be loaded as that.

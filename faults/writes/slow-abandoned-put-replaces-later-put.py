@@ -3,6 +3,7 @@ that keeps the connection. A newer text is acknowledged, and the put then replac
 With CONTROL=1 the connection is closed.
 """
 
+import contextlib
 import http.client
 import http.server
 import json
@@ -25,7 +26,8 @@ class Service(http.server.BaseHTTPRequestHandler):
         self.send_response(200)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
-        self.wfile.write(body)
+        with contextlib.suppress(OSError):  # the gateway hangs up when its caller does
+            self.wfile.write(body)
 
     def log_message(self, *_):
         pass

@@ -97,10 +97,12 @@ func (s *session) notePartial(ctx context.Context, files *rules.Set) error {
 	if err != nil {
 		return err
 	}
-	now, changed := time.Now(), false
+	now := time.Now()
 	note = note.Upgraded(true, now) // without a note, the source may have an earlier release's rules
-	if note.History, changed = note.AfterPartial(files.Load(note, s.asOf, rules.Drop), now); !changed {
+	history, changed := note.AfterPartial(files.Load(note, s.asOf, rules.Drop), now)
+	if !changed {
 		return nil
 	}
+	note.History = history
 	return s.saveNote(ctx, current, note, "")
 }

@@ -128,6 +128,32 @@ func TestAnOlderFileUndoesNothingThatAStaleOneClosed(t *testing.T) {
 	}
 }
 
+func TestAnOlderFileEndsNoPinOfARowThatAStaleOneHas(t *testing.T) {
+	const ana, deputy = "folder:open,viewer,user:ana", "folder:open,viewer,user:deputy"
+	w, usual := newWorld(t), append(list(ana), everyDay...)
+	w.accepts("sync", w.named("mon.csv", 4*day, usual...))
+	w.accepts("sync", w.named("tue.csv", 3*day, append(list(deputy), usual...)...))
+	w.byHand("-" + ana)
+	w.findsStale("sync", w.named("wed.csv", day, usual...))
+	w.accepts("sync", w.named("late.csv", 2*day, everyDay...))
+	w.accepts("sync", w.named("thu.csv", 0, append(list("doc:new,viewer,user:cy"), usual...)...))
+	require.False(t, w.has(ana))
+}
+
+func TestASyncRemovesAGrantWhoseEndHasCome(t *testing.T) {
+	for end, stays := range map[string]bool{"2020-01-01": false, "last week": false, "2999-01-01T00:00:00Z": true} {
+		w := newWorld(t)
+		sync := func(end string) error {
+			path := w.named("hr.csv", 0, "object,relation,subject,expires_at", "doc:a,viewer,user:carl,"+end, "doc:a,viewer,user:ana,")
+			_, err := importer.Sync(t.Context(), w, list(path), importer.SyncOptions{Source: "hr", IgnoredColumns: list("expires_at")})
+			return err
+		}
+		require.NoError(t, sync(""))
+		require.ErrorContains(t, sync(end), "can't be ignored")
+		require.Equal(t, stays, w.has("doc:a,viewer,user:carl"), end)
+	}
+}
+
 func TestACopyOfAnImportedFileUndoesNoLaterImport(t *testing.T) {
 	for _, first := range list("sync", "import") {
 		w := newWorld(t)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -91,12 +92,10 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	load.Complete = options.Complete
 	note = note.UpgradedBySync(len(own) > 0, now)
 	undigested := s.judgeByPast(ctx, diff, note, load)
-	stale := withoutRepeats(note.Judge(load, now), diff, func(s age.Stale) bool {
-		return s.Amended || s.Cut || s.Outdated || note.LacksDigests()
-	})
-	stale = append(stale, undigested...)
+	stale, isLatest := judgeSync(note, load, diff, undigested, now)
 	load.Whole = len(problems)+len(malformed) == 0 // files that only get to restrict replace none
-	s.endsPins = load.Whole && len(stale) == 0 && (options.Complete || !diff.MayBeCut(note, now) && len(warnings) == 0)
+	isUncut := options.Complete || !diff.MayBeCut(note, now) && len(warnings) == 0
+	s.endsPins = load.Whole && isLatest && isUncut
 	refusal, badRows := checkComplete(diff, note, files, len(own), options), errMalformed(malformed)
 	switch {
 	case options.DryRun:
@@ -134,6 +133,16 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		return nil, err
 	}
 	return report, s.await(ctx, s.permissionToken)
+}
+
+// judgeSync adds to the files that are known to be stale. It passes some that bring nothing new, but if a later
+// file has closed access, they aren't the source's latest word.
+func judgeSync(note rules.Note, load age.Load, diff *rules.Diff, known []age.Stale, now time.Time) (stale []age.Stale, isLatest bool) {
+	found := note.Judge(load, now)
+	stale = append(withoutRepeats(found, diff, func(s age.Stale) bool {
+		return s.Amended || s.Cut || s.Outdated || note.LacksDigests()
+	}), known...)
+	return stale, len(stale) == 0 && !slices.ContainsFunc(found, func(s age.Stale) bool { return s.Outdated })
 }
 
 // readBoth reads the files and the store side by side. A fault in the files is reported first.

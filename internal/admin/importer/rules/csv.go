@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"larkmoor.example/picket/internal/admin/importer/textfile"
 )
@@ -304,10 +305,17 @@ func (t *table) checkEnd(column int, cell string) error {
 	if !slices.Contains(t.endColumns, column) || noEnd.MatchString(cell) {
 		return nil
 	}
-	return fmt.Errorf("the column %q says that this row ends (%.40q), but Picket's grants last until they are removed, "+
+	err := fmt.Errorf("the column %q says that this row ends (%.40q), but Picket's grants last until they are removed, "+
 		"so it can't be ignored; export only the rows that are in force, without that column, and load each new export with picket sync",
 		t.header[column], cell)
+	if day, unread := time.Parse(time.DateOnly, cell[:min(len(cell), len(time.DateOnly))]); unread == nil && day.After(time.Now()) {
+		return err
+	}
+	return endedError{err}
 }
+
+// An endedError is about a row that may have ended already. It doesn't stand for a stored rule, as other bad rows do.
+type endedError struct{ error }
 
 func (t *table) checkExtra(column int, cell string) error {
 	var name string

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -45,6 +46,9 @@ func (s *Set) IsEmpty() bool { return s.Len()+len(s.malformed) == 0 }
 
 func (t *table) badRow(err error, cells []string) badRow {
 	bad := badRow{err: err}
+	if errors.As(err, new(endedError)) {
+		return bad
+	}
 	for i, column := range t.columns {
 		if column < len(cells) {
 			bad.cells[i] = strings.TrimSpace(cells[column])
