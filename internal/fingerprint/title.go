@@ -42,7 +42,7 @@ func (t Title) IsIn(chunks []*picketv1.Chunk) bool {
 // Overlaps reports whether the title is in the chunks, has one of them or one of their lines, or shares a few words in
 // a row with them. So it also knows a heading that was cut short, or had a site's name added.
 func (t Title) Overlaps(chunks []*picketv1.Chunk) bool {
-	return t.hasPartOf(chunks) || t.sharesWordsWith(chunks)
+	return len(chunks) > 0 && (t.hasPartOf(chunks) || t.sharesWordsWith(chunks))
 }
 
 // Repeats is Overlaps, but for prose that only mentions the title's words.

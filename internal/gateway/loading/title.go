@@ -21,13 +21,17 @@ import (
 func judgeTitle(doc *picketv1.Document, v *wire.Version, marks fingerprint.Marks, unknown bool) *wire.TitleCheck {
 	check, title := &wire.TitleCheck{RetractedChunks: uint32(len(v.RetractedChunks))}, fingerprint.Title(doc.GetTitle())
 	retracted, served := partition(v, doc.GetChunks())
-	if title == "" || title.IsIn(append(served, &picketv1.Chunk{Text: doc.GetId()})) {
+	if title == "" {
 		return check
 	}
 	marked, _ := title.Find(fingerprint.Union(marks, fingerprint.Marks(v.RetractedTitles).NotServed(served)))
 	doubted, _ := title.Find(v.DoubtedTitles)
 	check.Retracted = marked || title.Overlaps(retracted)
 	check.Doubted = !check.Retracted && (unknown || doubted)
+	// This searches the whole document, so it comes last.
+	if (check.Retracted || check.Doubted) && title.IsIn(append(served, &picketv1.Chunk{Text: doc.GetId()})) {
+		check.Retracted, check.Doubted = false, false
+	}
 	return check
 }
 
