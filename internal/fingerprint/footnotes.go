@@ -334,12 +334,13 @@ func (f *finder) skipNumbers(start int, head []byte, resume int, later []span, m
 		return sort.Search(len(later), func(i int) bool { return len(head)+later[i].start-resume >= length })
 	}
 	reach := openingSize
-	for size, byOpening := range f.lengths {
-		if size < openingSize && size <= len(head) {
+	for _, size := range f.inner.sizes {
+		// findWhole has tried a short mark as it stands, and it needs no further reach.
+		if size < openingSize && (size <= len(head) || len(head) == 0 && f.left >= 0) {
 			continue
 		}
 		hash := openingOf(opening[:min(len(opening), size)])
-		for _, length := range byOpening[hash] {
+		for _, length := range f.inner.lengthsOf(size, hash) {
 			end := resume + length - len(head)
 			if !f.skippable[outline{hash, length}] || end <= resume || end > len(f.text) {
 				continue
@@ -430,7 +431,7 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 	size := len(text) + len(strconv.Itoa(first))
 	opens := func(text []byte) bool {
 		opening := text[:min(len(text), openingSize)]
-		return slices.Contains(f.lengths[len(opening)][openingOf(opening)], size)
+		return slices.Contains(f.inner.lengthsOf(len(opening), openingOf(opening)), size)
 	}
 	var numbered []byte
 	for at := 1; at <= len(text) && (at < openingSize || opens(text)); at++ {

@@ -139,8 +139,8 @@ func (f *finder) findInterrupted(cut int, later []int) {
 			if len(head) < openingSize {
 				opening = slices.Concat(head, f.text[resume:min(len(f.text), resume+openingSize)])
 			}
-			for size, byOpening := range f.lengths {
-				for _, length := range byOpening[openingOf(opening[:min(len(opening), size)])] {
+			for _, size := range f.inner.sizes {
+				for _, length := range f.inner.lengthsOf(size, openingOf(opening[:min(len(opening), size)])) {
 					f.tryAround(start, cut, resume, resume+length-len(head))
 				}
 			}

@@ -369,11 +369,10 @@ type finder struct {
 	unskeletal map[outline]bool
 	// hasShort says that some short sentence is wanted.
 	hasShort bool
-	// lengths is by the size of the opening, and then by its hash.
-	lengths map[int]map[int][]int
-	// keys has the openings of the keyed cells, and skeletons the lengths of those marks by their openings.
-	keys      map[int]bool
-	skeletons map[int][]int
+	// inner has the marks that are looked for at every position, and skeletons those of that kind.
+	inner, skeletons *openingIndex
+	// keys has the openings of the keyed cells.
+	keys map[int]bool
 	// searched spares the budget the readings that differ only in their punctuation.
 	searched map[[sha256.Size]byte]bool
 	// hit is by chunk.
@@ -383,24 +382,23 @@ type finder struct {
 type outline struct{ opening, length int }
 
 func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
-	lengths := map[int]map[int][]int{}
 	f := &finder{
-		folded:  foldChunks(chunks),
-		marks:   marks,
-		wanted:  make(map[mark]bool, len(marks)),
-		found:   map[mark]bool{},
-		hit:     make([]bool, len(chunks)),
-		lengths: lengths,
+		folded: foldChunks(chunks),
+		marks:  marks,
+		wanted: make(map[mark]bool, len(marks)),
+		found:  map[mark]bool{},
+		hit:    make([]bool, len(chunks)),
+		inner:  &openingIndex{},
 	}
 	f.budget, f.skippable = newBudget(len(f.text)), map[outline]bool{}
-	f.keys, f.skeletons, f.searched = map[int]bool{}, map[int][]int{}, map[[sha256.Size]byte]bool{}
+	f.keys, f.skeletons, f.searched = map[int]bool{}, &openingIndex{}, map[[sha256.Size]byte]bool{}
 	for _, m := range marks {
 		f.wanted[m] = true
 		if m.kind() == keyedCell {
 			f.keys[m.opening()] = true
 		}
-		if m.kind() == skeleton && !slices.Contains(f.skeletons[m.opening()], m.length()) {
-			f.skeletons[m.opening()] = append(f.skeletons[m.opening()], m.length())
+		if m.kind() == skeleton {
+			f.skeletons.add(m)
 		}
 		f.hasShort = f.hasShort || m.kind() == wholeSentence || m.kind() == wholeValue
 		if !m.isInner() {
@@ -409,13 +407,7 @@ func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
 		if m.kind() != figures {
 			f.skippable[outline{m.opening(), m.length()}] = true
 		}
-		size := min(m.length(), openingSize)
-		if lengths[size] == nil {
-			lengths[size] = map[int][]int{}
-		}
-		if known := lengths[size][m.opening()]; !slices.Contains(known, m.length()) {
-			lengths[size][m.opening()] = append(known, m.length())
-		}
+		f.inner.add(m)
 	}
 	return f
 }
@@ -428,9 +420,22 @@ func (f *finder) in(chunks []*picketv1.Chunk) *finder {
 }
 
 func (f *finder) findWhole() {
-	for size, byOpening := range f.lengths {
-		for start := 0; start+size <= len(f.text); start++ {
-			for _, length := range byOpening[openingOf(f.text[start:start+size])] {
+	var long []int
+	if slices.Contains(f.inner.sizes, openingSize) {
+		long = []int{openingSize}
+	}
+	for start := range f.text {
+		sizes := long
+		if f.gaps[start] == betweenWords {
+			sizes = f.inner.sizes
+		}
+		for _, size := range sizes {
+			end := start + size
+			// try would refuse a short mark anywhere but from one gap between words to another.
+			if end > len(f.text) || size < openingSize && f.gaps[end] < betweenWords {
+				continue
+			}
+			for _, length := range f.inner.lengthsOf(size, openingOf(f.text[start:end])) {
 				f.try(start, start+length)
 			}
 		}

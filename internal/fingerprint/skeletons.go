@@ -50,14 +50,14 @@ func markSkeletons(whole string) (marks []mark) {
 
 // findSkeletons counts a skeleton as found even without the further numbers, so that it is lifted along with its sentence.
 func (f *finder) findSkeletons() {
-	if len(f.skeletons) == 0 {
+	if len(f.skeletons.sizes) == 0 {
 		return
 	}
 	bare := *f
 	var places []int
 	bare.folded, places = f.bones()
 	for start := 0; start+openingSize <= len(bare.text); start++ {
-		for _, length := range f.skeletons[openingOf(bare.text[start:start+openingSize])] {
+		for _, length := range f.skeletons.lengthsOf(openingSize, openingOf(bare.text[start:start+openingSize])) {
 			passage := span{start, start + length}
 			bare.trySkeleton(passage, countWithin(places, passage))
 		}
