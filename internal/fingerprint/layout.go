@@ -1,6 +1,7 @@
 package fingerprint
 
 import (
+	"bytes"
 	"html"
 	"regexp"
 	"slices"
@@ -103,8 +104,10 @@ func (f *finder) searchLaidOut(chunks []*picketv1.Chunk) {
 		}
 	}
 	bare := f.in(paragraphs)
-	bare.findWhole()
-	bare.findSkeletons()
+	if !bytes.Equal(bare.text, f.text) || !slices.Equal(bare.gaps, f.gaps) { // most text has no decorations
+		bare.findWhole()
+		bare.findSkeletons()
+	}
 	var continuations []int
 	for i := 1; i < len(paragraphs); i++ {
 		if first, _ := utf8.DecodeRuneInString(strings.TrimSpace(paragraphs[i].GetText())); unicode.IsLower(first) {
