@@ -33,6 +33,7 @@ const takesACode = `art\.|para\.|sec\.|annex|band|category|class|clause|code|for
 // A code stands without an article, as in "in tier2". In "under the plan3" the word is a plain noun, which may have a footnote.
 var (
 	mayBeCode  = regexp.MustCompile(`(\pL+)([ \n]+(?i:` + takesACode + `))[1-9]\d{0,2}(?:,\d{1,2})*\b`)
+	codeWords  = wordSet(strings.ReplaceAll(takesACode, "|", " "))
 	beforeCode = wordSet(`and or of in into to from for by at on as under over with within without per see than is are`)
 )
 
@@ -49,13 +50,16 @@ func withoutMarksOnNouns(text string) string {
 	})
 }
 
+// hasDigitOnWord reports whether a digit touches a word that takes a code.
 func hasDigitOnWord(text string) bool {
+	touched, takesCode := false, false
 	for i := 1; i < len(text); i++ {
-		if isDigit(rune(text[i])) && isSmall(rune(text[i-1])) {
-			return true
+		if before := text[i-1]; isDigit(rune(text[i])) && !isDigit(rune(before)) && before != ' ' {
+			word := text[len(strings.TrimRightFunc(text[:i], unicode.IsLetter)):i]
+			touched, takesCode = touched || isSmall(rune(before)), takesCode || codeWords[strings.ToLower(word)]
 		}
 	}
-	return false
+	return touched && takesCode
 }
 
 // A letter in brackets is a note's mark too, unless it follows such a word, or a number.
@@ -87,12 +91,19 @@ func withoutNoteLetters(text string) string {
 	}
 }
 
+// mayEndWithMark is false of decimals that plainly go on, as in "2.5 metres" or "4.10:".
+func mayEndWithMark(decimals string) bool {
+	rest := strings.TrimLeft(decimals, "0123456789")
+	goesOn := len(rest) > 1 && (rest[0] == ' ' && isSmall(rune(rest[1])) || rest[0] > ' ' && rest[0] != ',')
+	return len(rest) < len(decimals) && !goesOn
+}
+
 // statementBytes is enough for the words of a statement.
 const statementBytes = 128
 
 // withoutMarksOnFigures leaves out the decimals that may end a sentence and pass a test, which gets the text around them too.
 func withoutMarksOnFigures(text string, test func(before, digits, after string) bool) string {
-	if !anyAfter(text, ".", startsWithDigit) {
+	if !anyAfter(text, ".", mayEndWithMark) {
 		return text
 	}
 	var out strings.Builder
@@ -229,6 +240,10 @@ var (
 
 // withoutMarkAfterSign takes a word, and the text after it.
 func withoutMarkAfterSign(word, rest string) (_ string, isMarked bool) {
+	if !strings.ContainsAny(word, `,;"”)%`) && !strings.Contains(word, "Ltd") && !strings.Contains(word, "Inc") &&
+		!strings.Contains(strings.TrimSuffix(word, "."), ".") {
+		return word, false // the patterns are slow
+	}
 	if parts := markAnywhere.FindStringSubmatch(word); parts != nil {
 		return parts[1] + parts[2], true
 	}
@@ -455,7 +470,7 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 var falseDecimals = regexp.MustCompile(`(\d\.)\d{1,3}(\s+[^\s\p{Ll}]|\s*$| *\t|\s*\n[^\n|\t]*[|\t])`)
 
 func withoutDecimals(text string) string {
-	if !anyAfter(text, ".", startsWithDigit) {
+	if !anyAfter(text, ".", mayEndWithMark) {
 		return text
 	}
 	return falseDecimals.ReplaceAllString(text, "$1$2")

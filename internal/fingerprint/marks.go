@@ -153,14 +153,23 @@ var (
 	sentenceBreak = regexp.MustCompile(`[.!?]["'”’)*_]*(?:\s|$)|[。！？]|\n\s*(?:\n|[-*+|] )`)
 )
 
-// firstSentence returns the length of a text's first sentence. The pattern is spared what comes before any of its signs.
+// firstSentence returns the length of a text's first sentence. The pattern is slow, so it gets only the signs that are
+// neither plainly an end nor plainly none.
 func firstSentence(text string) int {
-	skipped := 0
-	for skipped < len(text) && text[skipped] < utf8.RuneSelf && strings.IndexByte(".!?\n", text[skipped]) < 0 {
-		skipped++
-	}
-	if at := sentenceBreak.FindStringIndex(text[skipped:]); at != nil {
-		return skipped + at[1]
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c != '.' && c != '!' && c != '?' && c != '\n' && c != "。"[0] && c != "！"[0]:
+		case c == '.' && i+1 == len(text):
+			return i + 1
+		case c == '.' && text[i+1] == ' ':
+			return i + 2
+		case c < utf8.RuneSelf && i+1 < len(text) && text[i+1] < utf8.RuneSelf && foldedASCII[text[i+1]] != 0:
+		default:
+			if at := sentenceBreak.FindStringIndex(text[i:]); at != nil {
+				return i + at[1]
+			}
+			return len(text)
+		}
 	}
 	return len(text)
 }

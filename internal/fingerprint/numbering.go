@@ -3,11 +3,13 @@ package fingerprint
 import (
 	"regexp"
 	"strings"
+	"unicode"
 )
 
 // A clause that moves gets another number. So a sentence is known both with and without the one that it begins with.
 const (
-	clauseLabel = `(?i:clause|section|article|paragraph|para|rule|item|part|condition|exclusion|schedule|step|note)\s+`
+	labelWords  = `clause|section|article|paragraph|para|rule|item|part|condition|exclusion|schedule|step|note`
+	clauseLabel = `(?i:` + labelWords + `)\s+`
 	numeral     = `(?:[A-Z]\.?)?\d{1,3}(?:\.\d{1,3})*[a-zA-Z]?`
 	bracketed   = `[(\[]?(?:` + numeral + `|[a-zA-Z]{1,2}|` + roman + `)[)\]][*_]*\s*`
 	// roman is a numeral below 400, in either case.
@@ -23,6 +25,8 @@ var numbering = regexp.MustCompile(`^[\s>*_|#+§•"'”’)-]*(?:` +
 	`((?:` + clauseLabel + `)?(?:` + numeral + `\s*)?(?:` + bracketed + `)+)|` +
 	`(` + clauseLabel + `(?:[IVXL]{1,8}|[A-Z])|(?:` + clauseLabel + `)?` + numeral + `)[*_:]*[\s|:–—-]+[*_"“]*\p{Lu})`)
 
+var clauseLabels = wordSet(strings.ReplaceAll(labelWords, "|", " "))
+
 // unit can't begin a clause, as "GB residents" or "TB of the lungs" can.
 var unit = regexp.MustCompile(`^ ?(?:[KMG]B|[KMGTP](?:iB|bps|bit|Hz|Wh?)|` + currencyCode + `) (?:of|per) `)
 
@@ -31,9 +35,24 @@ func isQuantity(text string, at int) bool {
 	return isDigit(lastRune(strings.TrimRight(text[:at], " "))) && unit.MatchString(text[at:])
 }
 
+// mayBeNumbered spares the pattern, which is slow, a text that begins with an ordinary word, or has neither a bracket nor a
+// capital after its first letter.
+func mayBeNumbered(start string) bool {
+	start = strings.TrimLeft(start, " ")
+	word, _, _ := strings.Cut(start, " ")
+	if isASCII(word) && !strings.ContainsFunc(word, func(r rune) bool { return !unicode.IsLetter(r) }) && !clauseLabels[strings.ToLower(word)] {
+		return false
+	}
+	return strings.ContainsAny(start, ")]") || strings.ContainsFunc(start[min(1, len(start)):], unicode.IsUpper)
+}
+
 // numberingOf returns the beginning of a sentence that is only its number, such as "4.2", "(a)" or "Clause 4".
 func numberingOf(sentence string) string {
-	at := numbering.FindStringSubmatchIndex(sentence[:min(len(sentence), longestNumbering)])
+	start := sentence[:min(len(sentence), longestNumbering)]
+	if !mayBeNumbered(start) {
+		return ""
+	}
+	at := numbering.FindStringSubmatchIndex(start)
 	if at == nil || isQuantity(sentence, max(at[3], at[5])) {
 		return ""
 	}

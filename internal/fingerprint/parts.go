@@ -109,17 +109,26 @@ func fieldStarts(text string, isInRow bool) (starts []int) {
 			starts = append(starts, end+1)
 		}
 	}
-	if at := labelLine.FindStringSubmatchIndex(text); at != nil && !goesOn(text[at[2]:at[3]]) {
-		starts = append(starts, at[1])
+	if strings.Contains(text, "\n") {
+		if at := labelLine.FindStringSubmatchIndex(text); at != nil && !goesOn(text[at[2]:at[3]]) {
+			starts = append(starts, at[1])
+		}
+		for _, at := range namedLine.FindAllStringIndex(text, -1) {
+			starts = append(starts, at[0]+1)
+		}
 	}
-	for _, at := range fieldBreak.FindAllStringIndex(text, -1) {
+	for _, at := range fieldBreak.FindAllStringIndex(text[:endOfFieldBreaks(text)], -1) {
 		starts = append(starts, at[1])
-	}
-	for _, at := range namedLine.FindAllStringIndex(text, -1) {
-		starts = append(starts, at[0]+1)
 	}
 	slices.Sort(starts)
 	return slices.Compact(starts)
+}
+
+// endOfFieldBreaks returns a position that no match of fieldBreak goes past.
+func endOfFieldBreaks(text string) int {
+	last := max(strings.LastIndex(text, "  "), strings.LastIndexByte(text, ':'), strings.LastIndex(text, "- "),
+		strings.LastIndex(text, "–"), strings.LastIndex(text, "—"))
+	return len(text) - len(strings.TrimLeftFunc(text[max(0, last):], func(r rune) bool { return !unicode.IsLetter(r) && !isDigit(r) }))
 }
 
 // startsAfterLabel returns where a capital follows the first few words. Some formats have only a space for a tab, or

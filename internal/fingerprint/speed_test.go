@@ -2,6 +2,8 @@ package fingerprint
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"strings"
 	"testing"
 )
@@ -34,5 +36,35 @@ func BenchmarkMark(b *testing.B) {
 				Mark(doc[:1], doc[1:])
 			}
 		})
+	}
+}
+
+// Stored marks were cut by the patterns, so what spares them must change no answer.
+func TestShortcutsAgreeWithTheirPatterns(t *testing.T) {
+	r := rand.New(rand.NewPCG(17, 18))
+	pieces := []string{
+		" ", " ", " ", "  ", ".", ". ", "!", "?", "\n", "\t", ",", ";", ":", ")", "(", "]", "\"", "”", "*", "|", "- ", "–", "—", "。", "？", "、", "%",
+		"the", "The", "A", "iv", "é", "É", "Clause", "note", "plan", "Ltd", "co", "4", "12", "2019", "250", "1.5",
+	}
+	for range 100_000 {
+		text := ""
+		for range 1 + r.IntN(9) {
+			text += pick(r, pieces...)
+		}
+		end := len(text)
+		if at := sentenceBreak.FindStringIndex(text); at != nil {
+			end = at[1]
+		}
+		word := strings.Join(strings.Fields(text), "")
+		_, isMarked := withoutMarkAfterSign(word, "")
+		switch {
+		case firstSentence(text) != end,
+			numbering.MatchString(text) && !mayBeNumbered(text),
+			!reflect.DeepEqual(fieldBreak.FindAllStringIndex(text, -1), fieldBreak.FindAllStringIndex(text[:endOfFieldBreaks(text)], -1)),
+			withoutDecimals(text) != falseDecimals.ReplaceAllString(text, "$1$2"),
+			mayBeCode.MatchString(text) && !hasDigitOnWord(text),
+			markAnywhere.MatchString(word) && !isMarked:
+			t.Fatalf("a shortcut is wrong about %q", text)
+		}
 	}
 }
