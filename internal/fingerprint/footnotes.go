@@ -302,7 +302,7 @@ func (f *folded) smallNumbers() (numbers []span) {
 // without returns the text but for some spans, which are in order. It knows where chunks end, but not sentences.
 // No mark is found in it from or to the middle of a word.
 func (f *folded) without(spans []span) *folded {
-	rest, from := &folded{}, 0
+	rest, from := &folded{text: make([]byte, 0, len(f.text)), gaps: make([]gap, 0, len(f.gaps))}, 0
 	for _, end := range f.ends {
 		for ; len(spans) > 0 && spans[0].start < end; spans = spans[1:] {
 			rest.text, rest.gaps = append(rest.text, f.text[from:spans[0].start]...), append(rest.gaps, f.gaps[from:spans[0].start]...)

@@ -102,6 +102,7 @@ func (m mark) as(kind byte) mark {
 }
 
 func (m Marks) list() (marks []mark) {
+	marks = slices.Grow(marks, len(m)/markSize)
 	for ; len(m) >= markSize; m = m[markSize:] {
 		marks = append(marks, mark(m))
 	}
@@ -110,6 +111,7 @@ func (m Marks) list() (marks []mark) {
 
 func setOf(marks []mark) (set Marks) {
 	slices.SortFunc(marks, func(a, b mark) int { return bytes.Compare(a[:], b[:]) })
+	set = slices.Grow(set, len(marks)*markSize)
 	for _, m := range slices.Compact(marks) {
 		set = append(set, m[:]...)
 	}
@@ -140,7 +142,13 @@ func (m Marks) has(one []byte) bool {
 }
 
 func (m Marks) ofKind(kind byte) Marks {
-	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return each.kind() != kind }))
+	var some []mark
+	for each := range slices.Chunk(m, markSize) {
+		if len(each) == markSize && mark(each).kind() == kind {
+			some = append(some, mark(each))
+		}
+	}
+	return setOf(some)
 }
 
 // Join returns the set of the marks in some sets.
@@ -263,7 +271,8 @@ func wordless(chunk *picketv1.Chunk) mark { return newMark(appendChunk(nil, chun
 
 // markPassage marks a chunk, a sentence or a part of one.
 func markPassage(text string, kind byte) mark {
-	f := foldChunks([]*picketv1.Chunk{{Text: text}})
+	f := foldAlone(text)
+	defer scratch.Put(f)
 	if kind == anywhere && skippingCost(len(f.smallNumbers())+mostFootnotes, mostFootnotes, len(f.text)) > passageBudget {
 		kind = figures
 	}
@@ -347,7 +356,9 @@ func (m Marks) find(chunks []*picketv1.Chunk, where place) (positions []uint32, 
 
 // sought returns the marks as a finder looks for them.
 func (m Marks) sought(where place) (marks []mark) {
-	for _, each := range m.list() {
+	all := m.list()
+	marks = all[:0]
+	for _, each := range all {
 		if each.kind() != doubtful {
 			marks = append(marks, each.current())
 		} else if where == inText && each.length() >= shortSentence {

@@ -8,6 +8,7 @@ package fingerprint
 
 import (
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -54,7 +55,23 @@ func foldChunks(chunks []*picketv1.Chunk) *folded {
 	return f
 }
 
-func fold(text string) []byte { return foldChunks([]*picketv1.Chunk{{Text: text}}).text }
+// scratch has buffers for folding, since marking folds every part of every sentence.
+var scratch = sync.Pool{New: func() any { return &folded{} }}
+
+// foldAlone folds a text without its bounds into a buffer, which the caller returns to scratch.
+func foldAlone(text string) *folded {
+	f := scratch.Get().(*folded)
+	f.text, f.gaps, f.sentenceEnds = f.text[:0], f.gaps[:0], f.sentenceEnds[:0]
+	f.add(text)
+	f.gaps = append(f.gaps, betweenWords)
+	return f
+}
+
+func fold(text string) []byte {
+	f := foldAlone(text)
+	defer scratch.Put(f)
+	return append([]byte{}, f.text...)
+}
 
 func (f *folded) chunk(i int) []byte {
 	if i == 0 {
@@ -69,7 +86,9 @@ const firstUnspaced = '\u0e00'
 func (f *folded) add(text string) {
 	var last rune // the last one kept, or 0 after a break between words
 	var separated bool
-	text = norm.NFKC.String(text)
+	if !isASCII(text) {
+		text = norm.NFKC.String(text)
+	}
 	f.beginSentence(text)
 	folded, gaps := f.text, f.gaps // every byte of every file passes here, and locals are faster
 	for i := 0; i < len(text); {
