@@ -82,13 +82,14 @@ func keyedMark(key, cell []byte) mark {
 
 // hasOwnWords is false of a figure, a stock answer, and a state such as "Under investigation" or "Not applicable".
 func hasOwnWords(cell string) bool {
-	words := strings.Fields(cell)
-	if len(words) == 2 && !capitalised.MatchString(words[1]) {
-		if first := string(fold(words[0])); joiners[first] || first == "not" || first == "no" {
+	if one, two, ok := twoWords(cell); ok && !capitalised.MatchString(two) {
+		if first := string(fold(one)); joiners[first] || first == "not" || first == "no" {
 			return false
 		}
 	}
-	return countWords(cell) > 0 && !stockAnswers[string(fold(cell))]
+	const longestAnswer = len("inactive")
+	count := countWords(cell)
+	return count > longestAnswer || count > 0 && !stockAnswers[string(fold(cell))]
 }
 
 // isState is true of words that say nothing even of their row, and stay when it is corrected.
@@ -96,9 +97,19 @@ func isState(cell string) bool { return countWords(cell) > 0 && !hasOwnWords(cel
 
 // isTerse reports whether a cell says something in two words, as "Quillon absconded" does. A name has two capitals.
 func isTerse(cell string) bool {
-	words := strings.Fields(cell)
-	return len(words) == 2 && countWords(cell) == 2 && len(fold(cell)) >= shortSentence && hasOwnWords(cell) &&
-		!capitalised.MatchString(words[1])
+	_, two, ok := twoWords(cell)
+	return ok && countWords(cell) == 2 && len(fold(cell)) >= shortSentence && hasOwnWords(cell) && !capitalised.MatchString(two)
+}
+
+// twoWords reads no further than a third.
+func twoWords(text string) (one, two string, ok bool) {
+	for word := range strings.FieldsSeq(text) {
+		if one != "" {
+			return "", "", false
+		}
+		one, two = two, word
+	}
+	return one, two, one != ""
 }
 
 // markRows marks the cells that are too short for marks of their own, and its figures: a retraction doesn't say which

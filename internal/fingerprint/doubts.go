@@ -39,7 +39,11 @@ const rowSigns, clauseSigns = ",;", ",;:："
 func fieldsOf(text, signs string) (fields []string) {
 	start := 0
 	for i, r := range text {
-		end := i + utf8.RuneLen(r)
+		if r == ' ' || isSmall(r) {
+			continue
+		}
+		_, size := utf8.DecodeRuneInString(text[i:])
+		end := i + size
 		if strings.ContainsRune(signs, r) {
 			if isDigit(lastRune(text[:i])) && startsWithDigit(text[end:]) {
 				continue

@@ -457,8 +457,9 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 		if at >= openingSize && !f.affords((last-first+1)*size, passage) {
 			return
 		}
+		numbered = append(strconv.AppendInt(append(numbered[:0], text[:at]...), int64(first), 10), text[at:]...)
 		for number := first; number <= last; number++ {
-			numbered = append(strconv.AppendInt(append(numbered[:0], text[:at]...), int64(number), 10), text[at:]...)
+			strconv.AppendInt(numbered[:at], int64(number), 10) // in the place of the one before
 			if opens(numbered) {
 				f.tryJoined(numbered, passage)
 			}

@@ -137,7 +137,7 @@ func startsAfterLabel(text string) (starts []int) {
 	previous, end, words := "", 0, 0
 	for word := range strings.FieldsSeq(text) {
 		start := end + strings.Index(text[end:], word)
-		first, _ := utf8.DecodeRuneInString(strings.TrimLeft(word, `*_"“`))
+		first, _ := utf8.DecodeRuneInString(withoutEmphasis(word))
 		if previous != "" && !goesOn(strings.ToLower(previous)) && unicode.IsUpper(first) && !isQuantity(text, start) {
 			starts = append(starts, start)
 		}
@@ -147,6 +147,16 @@ func startsAfterLabel(text string) (starts []int) {
 		previous, end = word, start+len(word)
 	}
 	return starts
+}
+
+// hasInnerCapital reports whether a word after a text's first may begin with a capital.
+func hasInnerCapital(text string) bool {
+	return strings.ContainsFunc(strings.TrimLeftFunc(text, func(r rune) bool { return !unicode.IsSpace(r) }), unicode.IsUpper)
+}
+
+// withoutEmphasis leaves out the signs before a word's first letter.
+func withoutEmphasis(word string) string {
+	return strings.TrimLeftFunc(word, func(r rune) bool { return r == '*' || r == '_' || r == '"' || r == '“' })
 }
 
 func lastWord(text string) string {
@@ -167,10 +177,13 @@ func isCellBreak(r rune) bool { return r == '|' || r == '¦' || r == '\t' }
 // likelyStarts returns where a sentence may begin though no full stop comes before. That is at a line that doesn't begin with
 // a small letter, or at a word that only a sentence's start would give a capital, unless the words before plainly go on.
 func likelyStarts(text string) (starts []int) {
+	if !hasInnerCapital(text) && !strings.Contains(text, "\n") {
+		return nil
+	}
 	previous, end := "", 0
 	for word := range strings.FieldsSeq(text) {
 		start := end + strings.Index(text[end:], word)
-		bare := strings.TrimLeft(word, `*_"“`)
+		bare := withoutEmphasis(word)
 		first, _ := utf8.DecodeRuneInString(bare)
 		beginsLine := strings.Contains(text[end:start], "\n")
 		afterLabel := strings.HasSuffix(strings.TrimRight(previous, "*_"), ":")

@@ -34,7 +34,7 @@ func (m mark) counting(numbers int) mark {
 
 // markSkeletons marks those of a sentence's cores that have small numbers, but more words.
 func markSkeletons(whole string) (marks []mark) {
-	if !strings.ContainsFunc(whole, isDigit) {
+	if !hasShortNumber(whole) {
 		return nil
 	}
 	for _, c := range coresOf(whole) {
@@ -46,6 +46,16 @@ func markSkeletons(whole string) (marks []mark) {
 		}
 	}
 	return marks
+}
+
+// hasShortNumber is false of a text that has no digit, or only long numbers in ASCII.
+func hasShortNumber(text string) bool {
+	for digits := range strings.FieldsFuncSeq(text, func(r rune) bool { return !isDigit(r) }) {
+		if len(digits) <= footnoteDigits || !isASCII(text) {
+			return true
+		}
+	}
+	return false
 }
 
 // findSkeletons counts a skeleton as found even without the further numbers, so that it is lifted along with its sentence.

@@ -28,17 +28,22 @@ func mayBeVerb(word string) bool {
 // leadsOn is true of a linker, a possessive, an item's number, and a verb that awaits its object.
 func leadsOn(previous, word string) bool {
 	word = strings.TrimPrefix(word, "(")
-	return goesOn(word) || linkers[word] || strings.ContainsAny(word, "'’)") || previous == "to" || previous == "shall" || previous == "will"
+	return goesOn(word) || linkers[word] || strings.ContainsFunc(word, isPossessiveOrItem) || previous == "to" || previous == "shall" || previous == "will"
 }
+
+func isPossessiveOrItem(r rune) bool { return r == '\'' || r == '’' || r == ')' }
 
 // subjectStarts returns the last few places where a name and its verb follow words that don't lead on to them.
 // Of several capitals in a row, any may be the name's first.
 func subjectStarts(text string) (starts []int) {
+	if !hasInnerCapital(text) {
+		return nil
+	}
 	var name []int
 	previous, end, isLinked := "", 0, true
 	for word := range strings.FieldsSeq(text) {
 		start := end + strings.Index(text[end:], word)
-		first, _ := utf8.DecodeRuneInString(strings.TrimLeft(word, `*_"“`))
+		first, _ := utf8.DecodeRuneInString(withoutEmphasis(word))
 		switch {
 		case !unicode.IsUpper(first):
 			if len(name) > 0 && !strings.ContainsAny(previous, `,)"”`) && mayBeVerb(word) {
