@@ -265,10 +265,12 @@ func (x *Path) GetHops() []*Hop {
 	return nil
 }
 
-// Follows the kind in the value of a link of the permission store, if only questions lead over it.
+// Follows the kind in the value of a link of the permission store, if a question is or was on its way.
 type LinkPaths struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Paths         []*Path                `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Paths []*Path                `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	// All doubt about the link is in its paths, so what follows it is no guess.
+	Asked         bool `protobuf:"varint,2,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *LinkPaths) GetPaths() []*Path {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *LinkPaths) GetAsked() bool {
+	if x != nil {
+		return x.Asked
+	}
+	return false
 }
 
 // One restriction, and every path by which it has come.
@@ -609,7 +618,10 @@ type Answer struct {
 	// The hops are all that lead to one taker. To keep them also makes permanent what earlier questions have passed to it.
 	WholeTaker bool `protobuf:"varint,7,opt,name=whole_taker,json=wholeTaker,proto3" json:"whole_taker,omitempty"`
 	// The name that the person gave.
-	Name          string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
+	// For the version store: encoded picket.v1.Suspicions, each with a holder that its restrictions had passed on to as
+	// its taker. A release covers their evidence too.
+	PassedOn      [][]byte `protobuf:"bytes,9,rep,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +712,13 @@ func (x *Answer) GetName() string {
 	return ""
 }
 
+func (x *Answer) GetPassedOn() [][]byte {
+	if x != nil {
+		return x.PassedOn
+	}
+	return nil
+}
+
 var File_picket_wire_review_proto protoreflect.FileDescriptor
 
 const file_picket_wire_review_proto_rawDesc = "" +
@@ -717,9 +736,10 @@ const file_picket_wire_review_proto_rawDesc = "" +
 	"\vKIND_OLD_ID\x10\x03\x12\x16\n" +
 	"\x12KIND_EARLIER_GUESS\x10\x04\",\n" +
 	"\x04Path\x12$\n" +
-	"\x04hops\x18\x01 \x03(\v2\x10.picket.wire.HopR\x04hops\"4\n" +
+	"\x04hops\x18\x01 \x03(\v2\x10.picket.wire.HopR\x04hops\"J\n" +
 	"\tLinkPaths\x12'\n" +
-	"\x05paths\x18\x01 \x03(\v2\x11.picket.wire.PathR\x05paths\"\x8a\x03\n" +
+	"\x05paths\x18\x01 \x03(\v2\x11.picket.wire.PathR\x05paths\x12\x14\n" +
+	"\x05asked\x18\x02 \x01(\bR\x05asked\"\x8a\x03\n" +
 	"\vRestriction\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.picket.wire.Restriction.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x14\n" +
@@ -756,7 +776,7 @@ const file_picket_wire_review_proto_rawDesc = "" +
 	"\tsuspicion\x18\x01 \x01(\fR\tsuspicion\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\rR\averdict\x12\x1a\n" +
 	"\breleased\x18\x03 \x03(\x06R\breleased\x12\x12\n" +
-	"\x04kept\x18\x04 \x03(\x06R\x04kept\"\xdd\x01\n" +
+	"\x04kept\x18\x04 \x03(\x06R\x04kept\"\xfa\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\bR\arelease\x12$\n" +
 	"\x04hops\x18\x02 \x03(\v2\x10.picket.wire.HopR\x04hops\x12\x18\n" +
@@ -766,7 +786,8 @@ const file_picket_wire_review_proto_rawDesc = "" +
 	"\aguesses\x18\x06 \x03(\fR\aguesses\x12\x1f\n" +
 	"\vwhole_taker\x18\a \x01(\bR\n" +
 	"wholeTaker\x12\x12\n" +
-	"\x04name\x18\b \x01(\tR\x04nameB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
+	"\x04name\x18\b \x01(\tR\x04name\x12\x1b\n" +
+	"\tpassed_on\x18\t \x03(\fR\bpassedOnB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
 
 var (
 	file_picket_wire_review_proto_rawDescOnce sync.Once

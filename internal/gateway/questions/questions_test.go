@@ -2,6 +2,7 @@ package questions_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -427,4 +428,66 @@ func TestOnlyServedTextIsQuoted(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, resp.Quotes, 1)
 	require.Contains(t, clause, resp.Quotes[0].Text)
+}
+
+func TestAHolderIsReleasedUnderItsEarlierIDsToo(t *testing.T) {
+	c := newCluster(t)
+	c.load(&picketv1.Document{Id: "a"}, clause)
+	require.NoError(t, c.versions.Retract("a"))
+	c.write("", "doc:a blocked user:ben")
+	c.suspect("doc:a", "doc:b")
+	c.load(&picketv1.Document{Id: "b", MovedFrom: []string{"a"}}, clause, other)
+	c.copy(&picketv1.CopyRestrictions{From: "doc:b", To: "doc:c", Placed: true, Vacated: true})
+	_, err := c.versions.WithdrawFiles(t.Context(), &picketv1.WithdrawFilesRequest{Files: []*picketv1.WithdrawFilesRequest_File{{DocumentId: "b", Version: 1, MovedTo: "c"}}})
+	require.NoError(t, err)
+	c.load(&picketv1.Document{Id: "c", MovedFrom: []string{"b"}}, clause, other)
+	held := c.list()[0].Held
+	require.Len(t, held, 1)
+	require.Equal(t, "doc:c", held[0].Object)
+
+	c.answer("doc:c", release)
+	require.Equal(t, release, c.ask(suspicion("doc:a", "doc:c", 1)))
+	require.Equal(t, picketv1.LoadOutcome_KIND_ADDED, c.load(&picketv1.Document{Id: "c", MovedFrom: []string{"b"}}, clause, other).Kind)
+	c.has("doc:b")
+	c.has("doc:c")
+	require.Empty(t, c.list())
+}
+
+func TestReleasingOneHolderLeavesTheOthers(t *testing.T) {
+	c := newCluster(t)
+	c.write("", "folder:old blocked user:ben")
+	c.write(keys.FolderSource, "doc:a parent folder:new")
+	c.suspect("folder:old", "folder:new")
+	c.write(keys.FolderSource, "doc:a parent folder:open")
+	c.suspect("doc:a", "doc:b")
+	c.suspect("doc:a", "doc:c")
+	c.answer("doc:b", release)
+	c.answer("doc:c", keep)
+	c.has("doc:a", "blocked user:ben", "parent folder:open")
+	c.answer("doc:a", release)
+	c.has("folder:new", "blocked user:ben")
+	c.answer("folder:new", release)
+	c.has("doc:a", "parent folder:open")
+	c.has("doc:b")
+	c.has("doc:c", "blocked user:ben")
+}
+
+func TestAWallWithTooManyPathsStaysListedUntilAllAreReleased(t *testing.T) {
+	c := newCluster(t)
+	c.write("", "doc:0 blocked user:ben")
+	const last = 12 // which has 2,048 paths
+	for to := 1; to <= last; to++ {
+		for from := range to {
+			c.suspect(fmt.Sprint("doc:", from), fmt.Sprint("doc:", to))
+		}
+	}
+	for _, op := range c.permissions.Keys(keys.NewSet(keys.Provisional)) {
+		require.Less(t, len(op.Value), 16<<10)
+	}
+	for listed := c.list(); len(listed) > 0; listed = c.list() {
+		c.answer(listed[0].Name, release)
+	}
+	for id := 1; id <= last; id++ {
+		c.has(fmt.Sprint("doc:", id))
+	}
 }

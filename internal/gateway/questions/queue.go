@@ -25,6 +25,8 @@ type queue struct {
 	entries []entry
 	// moved has the documents whose files have gone on to other ids. Those are listed instead.
 	moved map[string]bool
+	// renamedFrom has, by document, the old ids whose files have gone to it alone.
+	renamedFrom map[string][]string
 }
 
 // An entry is one restriction of one document or folder.
@@ -40,7 +42,7 @@ type entry struct {
 }
 
 func (s Service) readQueue(ctx context.Context) (*queue, error) {
-	q := &queue{moved: map[string]bool{}}
+	q := &queue{moved: map[string]bool{}, renamedFrom: map[string][]string{}}
 	var guesses []entry
 	hasRecord := map[string]bool{}
 	err := s.Backend.Scan(ctx, token.Permissions, keys.NewSet(keys.Pinned, keys.Provisional), func(op *wire.Op) error {
@@ -137,7 +139,7 @@ func guessHop(object string) provisional.Hop {
 func (s Service) findMoved(ctx context.Context, q *queue) error {
 	var ids []string
 	for _, e := range q.entries {
-		if id, ok := strings.CutPrefix(e.object, "doc:"); ok && e.inEffect {
+		if id, ok := strings.CutPrefix(e.object, "doc:"); ok {
 			ids = append(ids, id)
 		}
 	}
@@ -150,7 +152,10 @@ func (s Service) findMoved(ctx context.Context, q *queue) error {
 		for _, op := range found {
 			var v wire.Version
 			err = cmp.Or(err, v.UnmarshalVT(op.Value))
-			q.moved["doc:"+string(keys.Name(op.Key))] = v.Retracted && v.MovedTo != ""
+			old := "doc:" + string(keys.Name(op.Key))
+			if q.moved[old] = v.Retracted && v.MovedTo != ""; q.moved[old] && len(v.AlsoMovedTo) == 0 {
+				q.renamedFrom["doc:"+v.MovedTo] = append(q.renamedFrom["doc:"+v.MovedTo], old)
+			}
 		}
 		if err != nil {
 			return err
@@ -245,12 +250,13 @@ func (e entry) addTo(held *picketv1.HeldItem) {
 }
 
 // answerTo returns the hops that a name stands for, and all that has come over them, whether or not that is in effect.
-// A question stands for the hops that it lists, and a holder for all that lead to it.
+// A question stands for the hops that it lists, and a holder for all that lead to it under any of its ids.
 func (q *queue) answerTo(name string) *wire.Answer {
 	answer, hops := &wire.Answer{Name: name, WholeTaker: !isQuestionName(name)}, map[provisional.Hop]bool{}
+	ids := q.idsOf(name)
 	for _, e := range q.entries {
 		for _, hop := range e.hops() {
-			if hops[hop] || hop.Taker != name && (answer.WholeTaker || !q.isListed(e, hop, name)) {
+			if hops[hop] || !slices.Contains(ids, hop.Taker) && (answer.WholeTaker || !q.isListed(e, hop, name)) {
 				continue
 			}
 			hops[hop], answer.Hops = true, append(answer.Hops, hop.Wire())
@@ -270,6 +276,25 @@ func (q *queue) answerTo(name string) *wire.Answer {
 	}
 	answer.Objects = distinct(answer.Objects)
 	return answer
+}
+
+// idsOf returns a holder, and the ids that it has surely had before.
+func (q *queue) idsOf(holder string) []string {
+	sure := map[provisional.Hop]bool{}
+	for _, e := range q.entries {
+		for _, hop := range e.hops() {
+			sure[hop] = hop.Kind == wire.Hop_KIND_SURE
+		}
+	}
+	ids := []string{holder}
+	for i := 0; i < len(ids); i++ {
+		for _, old := range q.renamedFrom[ids[i]] {
+			if sure[provisional.Sure(old, ids[i])] && !slices.Contains(ids, old) {
+				ids = append(ids, old)
+			}
+		}
+	}
+	return ids
 }
 
 // addSuspicions replaces those that were asked with what the version store has of them.

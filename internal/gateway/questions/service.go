@@ -146,6 +146,11 @@ func (s Service) AnswerQuestion(ctx context.Context, req *picketv1.AnswerQuestio
 	if answer.Stock, err = stockOf(req, resp.Answered).MarshalVT(); err != nil {
 		return nil, err
 	}
+	if release {
+		if answer.PassedOn, err = passedOn(resp.Answered); err != nil {
+			return nil, err
+		}
+	}
 	// The version store is first, since it tells imports of the answer. Until the other has it too, the walls stay listed.
 	for _, to := range []token.Store{token.Versions, token.Permissions} {
 		saved, err := s.Backend.Answer(ctx, to, req, answer)
@@ -155,6 +160,24 @@ func (s Service) AnswerQuestion(ctx context.Context, req *picketv1.AnswerQuestio
 		resp.Tokens = append(resp.Tokens, saved)
 	}
 	return resp, nil
+}
+
+// passedOn returns the suspicions that an import would raise about the holders that only got retractions
+// through another, once it loads their text. The person has seen the same evidence listed with those.
+func passedOn(answered []*picketv1.Question) (encoded [][]byte, _ error) {
+	for _, question := range answered {
+		for _, held := range question.Held {
+			if s := held.Suspicion; s.Taker != held.Object && s.Giver != held.Object && (held.Retracted || held.TextHeldBack) {
+				again := proto.CloneOf(s)
+				again.Taker = held.Object
+				value, err := again.MarshalVT()
+				if encoded = append(encoded, value); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	return encoded, nil
 }
 
 // checkAnswered tells the repeat of an answer from a misspelt name.

@@ -70,8 +70,9 @@ func (w *writer) answerLinks(a provisional.Answer) {
 	for _, f := range touched {
 		value, _ := w.get(f.Key())
 		to := w.parseLink(f.To, value)
-		if paths, stands := a.Apply(to.paths); stands {
-			w.setLink(f.From, place{f.To, to.link, paths})
+		var stands bool
+		if to.paths, stands = a.Apply(to.paths); stands {
+			w.setLink(f.From, to)
 		} else {
 			w.deleteLink(f.From, f.To)
 		}

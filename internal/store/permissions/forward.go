@@ -84,7 +84,7 @@ func (w *writer) repeatEverywhere(change *picketv1.PermissionChange, s *slot, e 
 			if len(owner.paths) > 0 {
 				changed = w.forwardProvisionally(s, e, owner, target.name) || changed
 			} else {
-				changed = w.repeat(w.renamed(change, owner.name, target.name, s), owner.link) || changed
+				changed = w.repeat(w.renamed(change, owner.name, target.name, s), owner) || changed
 			}
 		}
 	}
@@ -129,8 +129,8 @@ func (w *writer) placesToClose(name string, e edit) []place {
 }
 
 // repeat applies a change at a place, and lists what it closes there by a guess.
-func (w *writer) repeat(change *picketv1.PermissionChange, link linkKind) (changed bool) {
-	if link == exactLink {
+func (w *writer) repeat(change *picketv1.PermissionChange, at place) (changed bool) {
+	if !at.isGuess() {
 		return w.apply(change)
 	}
 	key, _, _ := factOf(change)

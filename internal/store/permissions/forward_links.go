@@ -117,11 +117,16 @@ type place struct {
 	link linkKind
 	// paths has the questions on the way, unless some way has none.
 	paths provisional.Paths
+	// asked says that all doubt about the way is, or was, in its questions. So what follows it is listed as no guess.
+	asked bool
 }
+
+func (p place) isGuess() bool { return p.link != exactLink && !p.asked }
 
 // then returns where a link from a place leads.
 func (p place) then(next place) place {
-	return place{next.name, max(p.link, next.link), p.paths.Along(next.paths)}
+	asked := (p.asked || next.asked) && !p.isGuess() && !next.isGuess()
+	return place{next.name, max(p.link, next.link), p.paths.Along(next.paths), asked}
 }
 
 // or joins two ways to one place. A way with no question decides alone, so that no release leaves another's kind behind.
@@ -132,10 +137,12 @@ func (p place) or(other place) place {
 	case len(p.paths) > 0 && len(other.paths) == 0:
 		return other
 	}
-	return place{p.name, min(p.link, other.link), p.paths.Or(other.paths)}
+	return place{p.name, min(p.link, other.link), p.paths.Or(other.paths), p.asked || other.asked}
 }
 
-func (p place) equal(other place) bool { return p.link == other.link && p.paths.Equal(other.paths) }
+func (p place) equal(other place) bool {
+	return p.link == other.link && p.asked == other.asked && p.paths.Equal(other.paths)
+}
 
 // parseLink takes the id at one end of a link, and its value.
 func (k *records) parseLink(name string, value []byte) place {
@@ -143,7 +150,7 @@ func (k *records) parseLink(name string, value []byte) place {
 	if len(value) > 1 {
 		k.fail(stored.UnmarshalVT(value[1:]))
 	}
-	return place{name, parseLinkKind(value), stored.Paths}
+	return place{name, parseLinkKind(value), stored.Paths, stored.Asked}
 }
 
 // A linkCache is what one command has learned about links.
@@ -225,8 +232,8 @@ func (w *writer) linksInto(name string) (earlier []place) {
 
 func (w *writer) setLink(from string, to place) {
 	value := linkValue(to.link)
-	if len(to.paths) > 0 {
-		paths, err := (&wire.LinkPaths{Paths: to.paths}).MarshalVT()
+	if len(to.paths) > 0 || to.asked {
+		paths, err := (&wire.LinkPaths{Paths: to.paths, Asked: to.asked}).MarshalVT()
 		w.fail(err)
 		value = append([]byte{byte(to.link)}, paths...)
 	}
@@ -273,7 +280,7 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 		w.tx.Opens(linksKey(c.To), c.To)
 	}
 	kind := w.kindOf(c)
-	to := place{c.To, kind, questionOf(c)}
+	to := place{c.To, kind, questionOf(c), c.Provisional}
 	if kind == mergedLink && !c.Provisional && w.hearingOf(c) != repeated { // it is no longer just the file that its earlier ids had
 		w.weakenLinksInto(c.To, guessedLink)
 	}
@@ -291,7 +298,7 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 		w.addLink(departureOf(c), to)
 	case c.Refilled: // nobody knows which of the two files an earlier id meant
 		for _, earlier := range w.linksInto(c.From) {
-			w.addLink(earlier.name, earlier.then(place{c.To, max(kind, guessedLink), to.paths}))
+			w.addLink(earlier.name, earlier.then(place{c.To, max(kind, guessedLink), to.paths, to.asked}))
 		}
 		if kind == exactLink {
 			w.weakenLinksInto(c.From, guessedLink)

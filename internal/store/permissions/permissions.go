@@ -164,7 +164,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	if !placesWallsOnly || w.tree.check(before.fact.Name(), w.tree.folder(target)) == nil {
 		deferred, allowed = after.decide(e)
 	}
-	if !allowed || !after.overrule(e) {
+	if !allowed || !w.links.repeating && !after.overrule(e) {
 		w.fail(errNoRight(before.describe()))
 		return false
 	}

@@ -178,7 +178,7 @@ func (w *writer) liftsProvisional(s *slot, e edit) bool {
 }
 
 // overrule ends the provisional restrictions that a person's own change contradicts. Like any other wall or level,
-// those need the scope lift.
+// those need the scope lift. A change that is only forwarded from an old id is no word on them.
 func (s *slot) overrule(e edit) (allowed bool) {
 	if !e.byHand() || e.lift || len(s.provisional) == 0 {
 		return true

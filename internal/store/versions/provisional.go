@@ -27,12 +27,18 @@ type review struct {
 	// pages has, by document, the names of the pages of marks that were written, and whether each is new.
 	pages map[string]map[string]bool
 
+	// confirmed has the documents whose records were found to be as the command wants them.
+	confirmed map[string]bool
+
+	cmd        *wire.VersionCommand
 	now        int64
 	suspicions []*picketv1.Suspicion
 	verdicts   []uint32
 	// acts is what the command itself says, by document.
 	acts    map[string]*acts
 	isPurge bool
+	// due has the documents whose accounts may change.
+	due map[string]bool
 	// offered and arriving are what the methods of those names have found.
 	offered  map[string]provisional.Restrictions
 	arriving map[string][]arrival
@@ -43,6 +49,8 @@ type acts struct {
 	// chunks are retracted, or with whole all of it is.
 	chunks []uint32
 	whole  bool
+	// reached has those chunks too that a retraction of another document has reached.
+	reached []uint32
 	// setsExpiry says that a person gives it an expiry, or none. put may name one too.
 	setsExpiry bool
 	put        *wire.VersionCommand_Put
@@ -99,6 +107,14 @@ func (r *review) Set(key, value []byte) error {
 	return r.Txn.Set(key, value)
 }
 
+// Closes implements store.Txn. A restriction that reaches a document may change nothing only because of a provisional one.
+func (r *review) Closes(key []byte) {
+	if keys.BucketOf(key) < keys.Partitions {
+		r.confirmed[string(keys.Name(key))] = true
+	}
+	r.Txn.Closes(key)
+}
+
 func (r *review) actsOn(id string) *acts {
 	if r.acts[id] == nil {
 		r.acts[id] = &acts{givers: map[string]bool{}}
@@ -115,7 +131,8 @@ func (w *writer) beginReview(cmd *wire.VersionCommand) *review {
 		w.answer(provisional.AnswerOf(cmd.Answer), cmd.Time)
 	}
 	r := &review{
-		Txn: w.tx, before: map[string][]byte{}, pages: map[string]map[string]bool{}, now: cmd.Time, acts: map[string]*acts{},
+		Txn: w.tx, cmd: cmd, confirmed: map[string]bool{},
+		before: map[string][]byte{}, pages: map[string]map[string]bool{}, now: cmd.Time, acts: map[string]*acts{},
 		suspicions: w.parseSuspicions(cmd.Suspicions), verdicts: make([]uint32, len(cmd.Suspicions)),
 		isPurge: cmd.Retention.GetPurge() != nil, offered: map[string]provisional.Restrictions{}, arriving: map[string][]arrival{},
 	}
@@ -182,21 +199,9 @@ func (w *writer) endReview(r *review) []uint32 {
 		return nil
 	}
 	w.tx = r.Txn
-	written := slices.Collect(maps.Keys(r.before))
-	for id, a := range r.acts {
-		if len(a.asked) > 0 || a.put != nil {
-			written = append(written, id)
-		}
-	}
 	anyAsked, err := w.tx.HasPrefix(keys.AllPairsPrefix)
-	if w.err = cmp.Or(w.err, err); !anyAsked {
-		written = nil
-	}
-	slices.Sort(written)
-	for _, id := range slices.Compact(written) {
-		if !keys.IsCopy(id) {
-			w.account(r, id)
-		}
+	if w.err = cmp.Or(w.err, err); anyAsked {
+		w.accountForAll(r)
 	}
 	for i, s := range r.suspicions {
 		if s.Reason == picketv1.Suspicion_REASON_OLD_ID {
@@ -204,6 +209,28 @@ func (w *writer) endReview(r *review) []uint32 {
 		}
 	}
 	return r.verdicts
+}
+
+func (w *writer) accountForAll(r *review) {
+	for _, retract := range r.cmd.Retracts {
+		r.actsOn(retract.Id).reached = append(r.actsOn(retract.Id).reached, retract.Chunks...)
+	}
+	r.due = map[string]bool{}
+	for id := range r.before {
+		r.due[id] = !keys.IsCopy(id)
+	}
+	for id, a := range r.acts {
+		r.due[id] = r.due[id] || len(a.asked) > 0
+		r.confirmed[id] = r.confirmed[id] || a.put != nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.confirmed)) {
+		r.due[id] = r.due[id] || r.confirmed[id] && w.loadRestrictions(id) != nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.due)) {
+		if r.due[id] {
+			w.account(r, id)
+		}
+	}
 }
 
 func (w *writer) loadRestrictions(id string) *wire.ProvisionalVersion {
@@ -263,7 +290,7 @@ func (w *writer) account(r *review, id string) provisional.Restrictions {
 	}
 	r.offered[id] = had // for a giver that has also taken from it
 	a := cmp.Or(r.acts[id], &acts{})
-	if _, isWritten := r.before[id]; !isWritten && len(a.asked) == 0 && a.put == nil {
+	if !r.due[id] {
 		return had
 	}
 	list := w.withArrivals(r, id, v, had)
@@ -380,7 +407,7 @@ func (a *acts) addOwn(list provisional.Restrictions, before *wire.Version, recor
 	}
 	// Text that was held back already has no marks of its own, so the giver's are all that knows it.
 	if a.whole || isPurge || len(a.chunks) > 0 && keys.WhollyRetracted(before) ||
-		slices.ContainsFunc(a.chunks, func(chunk uint32) bool { return slices.Contains(before.RetractedChunks, chunk) }) {
+		slices.ContainsFunc(a.reached, func(chunk uint32) bool { return slices.Contains(before.RetractedChunks, chunk) }) {
 		list = list.Without(isKind(wire.Restriction_KIND_MARKS))
 	}
 	switch {
@@ -390,7 +417,9 @@ func (a *acts) addOwn(list provisional.Restrictions, before *wire.Version, recor
 	case a.put == nil:
 		return list
 	}
-	own := list.Without(func(x *wire.Restriction) bool { return x.Kind != wire.Restriction_KIND_EXPIRY || !provisional.IsPermanent(x) })
+	own := list.Without(func(x *wire.Restriction) bool {
+		return x.Kind != wire.Restriction_KIND_EXPIRY || !provisional.IsPermanent(x)
+	})
 	if len(own) == 0 {
 		record.ExpirySource = a.put.NamedBy
 	} else if record.ExpirySource != a.put.NamedBy {

@@ -80,6 +80,12 @@ func (w *writer) answer(a provisional.Answer, now int64) {
 	for _, hop := range a.Hops {
 		w.answerPair(a, hop)
 	}
+	for _, s := range w.parseSuspicions(a.PassedOn) {
+		p := w.loadPair(s.Giver, s.Taker)
+		p.suspicion = cmp.Or(p.suspicion, s)
+		provisional.NoteVerdict(p.PairRecord, s, a.Release)
+		w.savePair(p)
+	}
 	for _, object := range a.Objects {
 		if id, ok := strings.CutPrefix(object, "doc:"); ok {
 			w.answerDocument(a, id)
@@ -177,7 +183,8 @@ func (w *writer) answerDocument(a provisional.Answer, id string) {
 			w.endRetraction(v)
 		case wire.Restriction_KIND_MARKS:
 			w.delete(append(keys.MarksPrefix(id), r.Value...))
-			v.MarkPages = uint32(len(w.pageNames(id)))
+			// The write also has the next load judge again the chunks that are held back.
+			v.MarkPages, v.Written = uint32(len(w.pageNames(id))), w.tx.Revision()
 		default:
 		}
 	}
