@@ -277,7 +277,7 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 				"only %d of the %d replicas of the %s were read: repeat any %s made after %s",
 				old.counted(), old.voters, of, lost, until))
 		}
-		c.origin.Extents[old.history()] = read
+		c.origin.noteExtent(old.history(), read)
 	}
 	return problems
 }

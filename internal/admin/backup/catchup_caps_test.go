@@ -41,7 +41,7 @@ func TestTwoReplicasOfAnUnknownNumberAreNoMajority(t *testing.T) {
 	old := replicaOf(t, 0, incarnation{})
 	old.voters, old.owners = 0, []uint64{0, 0}
 	require.False(t, old.isMajority())
-	c := &catchUp{Session: &operator.Session{}, origin: &origin{Backup: &Manifest{}, Extents: map[uint64]extent{}}}
+	c := &catchUp{Session: &operator.Session{}, origin: &origin{Backup: &Manifest{}}}
 	c.best[token.Permissions] = []*survivor{old}
 	require.ErrorContains(t, c.reach(token.Permissions), "nothing says how many replicas")
 	require.Equal(t, map[uint64]extent{old.history(): {Of: token.Permissions}}, c.origin.Extents)

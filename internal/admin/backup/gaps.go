@@ -38,6 +38,13 @@ type extent struct {
 	Until time.Time `json:"until,omitzero"`
 }
 
+func (o *origin) noteExtent(history uint64, read extent) {
+	if o.Extents == nil {
+		o.Extents = map[uint64]extent{}
+	}
+	o.Extents[history] = read
+}
+
 // gaps returns, for each old store that no catch-up has read to its end, the time from which it is unknown.
 // Nothing here tells when the old cluster stopped, so each gap lasts until now.
 func (o *origin) gaps(now time.Time) (gaps []gap) {

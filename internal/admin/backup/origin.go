@@ -51,9 +51,7 @@ func readOrigin(ctx context.Context, s *operator.Session) (*origin, error) {
 	if value == "" {
 		return nil, err
 	}
-	o := &origin{
-		CaughtUp: map[uint64]progress{}, Lineages: map[uint64][]byte{}, Extents: map[uint64]extent{}, shared: map[uint64]uint64{},
-	}
+	o := &origin{CaughtUp: map[uint64]progress{}, Lineages: map[uint64][]byte{}, shared: map[uint64]uint64{}}
 	return o, json.Unmarshal([]byte(value), o)
 }
 
