@@ -71,4 +71,6 @@ func (b questionsBackend) Answer(
 	return w.commit(ctx, &wire.PermissionCommand{Answer: answer, MayLift: b.MayLift(ctx)}, &wire.PermissionResult{})
 }
 
-func (questionsBackend) MayLift(ctx context.Context) bool { return credential.Of(ctx).Has(credential.Lift) }
+func (questionsBackend) MayLift(ctx context.Context) bool {
+	return credential.Of(ctx).Has(credential.Lift)
+}

@@ -98,7 +98,7 @@ const (
 	Suspicion_REASON_OLD_ID Suspicion_Reason = 8
 	// The document has text that may be some that was retracted from it. It is its own giver.
 	Suspicion_REASON_DOUBTED_TEXT Suspicion_Reason = 9
-	// An earlier release guessed.
+	// A copy that was guessed, and not provisional, has closed it. Those of earlier releases all were.
 	Suspicion_REASON_EARLIER_GUESS Suspicion_Reason = 10
 )
 

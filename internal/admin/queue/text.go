@@ -24,7 +24,7 @@ var reasons = map[string]string{
 	"unchecked_file": "has text of the giver, whose file can't be checked",
 	"old_id":         "is a new id of the giver, which was closed after the move",
 	"doubted_text":   "has text that may have been retracted from it",
-	"earlier_guess":  "was closed by a guess of an earlier release",
+	"earlier_guess":  "was closed by a guess that recorded no giver",
 	"unspecified":    "may come from the giver",
 }
 

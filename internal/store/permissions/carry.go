@@ -49,8 +49,14 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 	}
 	if c.Provisional {
 		changed = w.copyProvisionally(c)
-		return w.withholdLeaver(c, heard) || changed
+	} else {
+		changed = w.copyForGood(c, heard, source)
 	}
+	return w.tx.Protocol() >= 5 && !isPrincipal(c.To) && w.withholdLeaver(c, heard) || changed
+}
+
+// copyForGood writes the old id's restrictions into the new id's own slots.
+func (w *writer) copyForGood(c *picketv1.CopyRestrictions, heard hearing, source string) (changed bool) {
 	w.copying = c
 	defer func() { w.copying = nil }()
 	r := w.restrictionsLeaving(c)
@@ -75,7 +81,6 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 	}
 	changed = w.carry(r, c.To, source)
 	changed = !c.Strict && w.withholdIfRevoked(c, r, source) || changed
-	changed = w.tx.Protocol() >= 5 && !isPrincipal(c.To) && w.withholdLeaver(c, heard) || changed
 	return !w.protocol3 && isUser(c.From) && w.carryClearance(c.From, c.To) || changed
 }
 

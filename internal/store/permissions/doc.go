@@ -73,6 +73,11 @@
 // one closes is listed, as a deferred edit of "hand". An id in service that a feed moves text to loses the readers
 // that the old id lacks (forward_named.go).
 //
+// # Provisional restrictions
+//
+// A copy that is only suspected changes no slot. Its restrictions lie over the slots, each with the questions by which it
+// came (provisional.go, provisional_copy.go), until a person keeps or releases those (answer.go). Package provisional has the rule.
+//
 // twin_test.go checks the table against a naive twin, and claims_test.go the facts with a value. carry_test.go and
 // forward_parent_test.go check a renamed store against one that is not, and forward_links_test.go where closings go.
 package permissions

@@ -392,8 +392,6 @@ func (s *slot) releaseToFolders(folder []byte) {
 
 // forwardParent follows a change to where an old id lies.
 func (w *writer) forwardParent(change *picketv1.PermissionChange, before, after *slot, e edit) (changed bool) {
-	isThere := after.present && bytes.Equal(after.target, e.target)
-	restricts := !bytes.Equal(before.requestOf(e.source).GetTarget(), e.target) || after.requestOf(e.source).GetRestricts()
 	if e.source == keys.FolderSource {
 		return false
 	}
@@ -401,26 +399,30 @@ func (w *writer) forwardParent(change *picketv1.PermissionChange, before, after 
 		w.holdForOldID(after, e.source)
 	}
 	for _, to := range w.reach(after.fact.Name())[1:] {
-		isPlacedExactly := e.present && e.byHand() && to.link == exactLink
-		if w.vouchFor(to.name); len(to.paths) > 0 && !isPlacedExactly {
+		if w.vouchFor(to.name); to.takesProvisionally(e) {
 			changed = w.forwardParentProvisionally(before, after, e, to) || changed
-			continue
-		}
-		if e.present && !isThere && to.link != mergedLink {
-			w.forwardHeldMoves(after, to.name)
-		}
-		switch {
-		case !e.present:
-			if !after.present && (e.byHand() || before.present) {
-				changed = w.unfile(to, e) || changed
-			}
-		case e.byHand() && to.link == exactLink:
-			changed = w.apply(w.renamed(change, to.name, "", after)) || changed
-		case e.byHand() || !after.sameFact(before) || !isThere && restricts:
-			changed = w.closeAsIfIn(to, e, before, isThere) || changed
+		} else {
+			changed = w.forwardParentTo(to, change, before, after, e) || changed
 		}
 	}
 	return changed
+}
+
+func (w *writer) forwardParentTo(to place, change *picketv1.PermissionChange, before, after *slot, e edit) (changed bool) {
+	isThere := after.present && bytes.Equal(after.target, e.target)
+	restricts := !bytes.Equal(before.requestOf(e.source).GetTarget(), e.target) || after.requestOf(e.source).GetRestricts()
+	if e.present && !isThere && to.link != mergedLink {
+		w.forwardHeldMoves(after, to.name)
+	}
+	switch {
+	case !e.present:
+		return !after.present && (e.byHand() || before.present) && w.unfile(to, e)
+	case e.byHand() && to.link == exactLink:
+		return w.apply(w.renamed(change, to.name, "", after))
+	case e.byHand() || !after.sameFact(before) || !isThere && restricts:
+		return w.closeAsIfIn(to, e, before, isThere)
+	}
+	return false
 }
 
 // forwardHeldMoves notes at a new id, which a person has placed like the old one, what is held back there.

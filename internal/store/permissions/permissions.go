@@ -191,10 +191,15 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 			w.restrictHeldMoves()
 		}
 	}
+	return w.followChange(change, before, after, e) || resumed
+}
+
+// followChange takes a change that has been saved to the other names of the same things.
+func (w *writer) followChange(change *picketv1.PermissionChange, before, after *slot, e edit) (changed bool) {
 	if after.present && !before.present && !after.isTempWall() {
 		w.noteClosing(after.fact)
 	}
-	return w.forwardChange(change, before, after, e) || resumed || !after.sameFact(before) || len(after.provisional) < len(before.provisional)
+	return w.forwardChange(change, before, after, e) || !after.sameFact(before) || len(after.provisional) < len(before.provisional)
 }
 
 func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {

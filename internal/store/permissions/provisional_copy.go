@@ -221,7 +221,13 @@ func (w *writer) forwardProvisionally(s *slot, e edit, to place, target string) 
 	return w.restrict(keys.FactKey(to.name, s.fact.Relation, target), provisional.With(r, to.pathsFrom(s.fact.Name())))
 }
 
-// forwardParentProvisionally does the same for a change to where an old id lies.
+// takesProvisionally reports whether a change to an old id's parent only closes a place, under its questions.
+// A person's placement follows an exact link as it is.
+func (p place) takesProvisionally(e edit) bool {
+	return len(p.paths) > 0 && (!e.present || !e.byHand() || p.link != exactLink)
+}
+
+// forwardParentProvisionally is forwardProvisionally for a change to where an old id lies.
 func (w *writer) forwardParentProvisionally(before, after *slot, e edit, to place) (changed bool) {
 	paths, isMoved := to.pathsFrom(after.fact.Name()), e.byHand() || !after.sameFact(before)
 	switch {

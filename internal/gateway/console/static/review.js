@@ -17,7 +17,7 @@ const reasons = {
   REASON_UNCHECKED_FILE: "has text of the giver, whose file can't be checked",
   REASON_OLD_ID: "is a new id of the giver, which was closed after the move",
   REASON_DOUBTED_TEXT: "has text that may have been retracted from it",
-  REASON_EARLIER_GUESS: "was closed by a guess of an earlier release",
+  REASON_EARLIER_GUESS: "was closed by a guess that recorded no giver",
 };
 
 /** @type {Caller} */
