@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,22 +62,13 @@ func (d Disk) Open(name string, options *pebble.Options) (*pebble.DB, error) {
 	switch {
 	case err == nil:
 		return db, nil
-	case IsDamage(err) || contradictsManifest(err):
+	case IsDamage(err) || errors.Is(err, fs.ErrNotExist) || contradictsManifest(d.Path(name), options):
 		return nil, Damaged("open %s: %w", d.Path(name), err)
 	default:
 		return nil, fmt.Errorf(
 			"can't open %s, and left it as it is (does it need a newer release, or other permissions?): %w",
 			d.Path(name), err)
 	}
-}
-
-// contradictsManifest reports whether a file disagrees with the manifest, which has
-// checksums: a table is gone or has another size, or the options file, which has none,
-// names another order of keys. Pebble doesn't mark those errors in any way.
-func contradictsManifest(err error) bool {
-	signs := []string{"object size mismatch", "pebble: comparer name from file", "pebble: merger name from file"}
-	return errors.Is(err, fs.ErrNotExist) ||
-		slices.ContainsFunc(signs, func(sign string) bool { return strings.Contains(err.Error(), sign) })
 }
 
 // checkMarkers finds a database that has lost a marker file. Pebble would take it
