@@ -568,7 +568,7 @@ type CopyRestrictions struct {
 	// It gives no parent and no grant, whatever guessed says. A folder gets only walls and a level.
 	Provisional bool `protobuf:"varint,30,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// Once placed, the new id is withheld if it has left a folder with a standing revocation, whoever its readers are.
-	// That is the folder's question. The copy needs no host.
+	// That is the folder's question. The copy needs no host. Unless it is provisional, its restrictions are certain even if it is guessed.
 	Strict bool `protobuf:"varint,31,opt,name=strict,proto3" json:"strict,omitempty"`
 	// With vacated: the copy itself is certain, but what closes the old id later is provisional at the new one.
 	ProvisionalLater bool `protobuf:"varint,32,opt,name=provisional_later,json=provisionalLater,proto3" json:"provisional_later,omitempty"`

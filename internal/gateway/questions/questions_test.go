@@ -491,3 +491,14 @@ func TestAWallWithTooManyPathsStaysListedUntilAllAreReleased(t *testing.T) {
 		c.has(fmt.Sprint("doc:", id))
 	}
 }
+
+func TestAStrictCopyThatIsNotProvisionalAsksOnlyAboutItsFolder(t *testing.T) {
+	c := newCluster(t)
+	c.write("", "doc:a blocked user:ben", "doc:a parent folder:safe")
+	c.write(keys.FolderSource, "doc:b parent folder:open")
+	c.copy(&picketv1.CopyRestrictions{From: "doc:a", To: "doc:b", Guessed: true, Strict: true, Vacated: true})
+	c.write("", "doc:a level 2")
+	c.has("doc:b", "blocked user:ben", "level 2")
+	c.answer("doc:b", release)
+	c.has("doc:b", "blocked user:ben", "level 2", "parent folder:open")
+}

@@ -213,11 +213,15 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 	case relation == keys.Parent:
 		w.carryParentAsProtocol3(original, before, after)
 	}
-	if link != exactLink || original.guess() != nil {
+	if w.isGuessing(link) || original.guess() != nil {
 		after.listAsGuessed(before)
 	}
 	return w.saveCarried(before, after, source)
 }
+
+// isGuessing reports whether what is carried over a link may not belong at its end. A strict copy that isn't provisional
+// is sure of its restrictions, even where it may give no parent.
+func (w *writer) isGuessing(link linkKind) bool { return link != exactLink && !w.copying.GetStrict() }
 
 // carryWallsOnly carries the pin of a walls-only link, and a parent itself. A membership's walls follow as any other's do.
 func (w *writer) carryWallsOnly(original, to *slot) {

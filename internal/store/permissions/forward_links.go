@@ -280,7 +280,7 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 		w.tx.Opens(linksKey(c.To), c.To)
 	}
 	kind := w.kindOf(c)
-	to := place{c.To, kind, questionOf(c), c.Provisional}
+	to := place{c.To, kind, questionOf(c), c.Provisional || c.Strict && kind != exactLink}
 	if kind == mergedLink && !c.Provisional && w.hearingOf(c) != repeated { // it is no longer just the file that its earlier ids had
 		w.weakenLinksInto(c.To, guessedLink)
 	}

@@ -148,7 +148,7 @@ func (w *writer) carryParent(original, before *slot, r restrictions, source stri
 	case original.pin.GetClosed() && !original.pin.Reopened && original.guess() == nil && w.oldIDsFeeds(original) == nil:
 		if w.forgetCarried(after); original.wallsOnly {
 			w.carryWallsOnly(original, after)
-		} else if after.carryRevocation(); link != exactLink {
+		} else if after.carryRevocation(); w.isGuessing(link) {
 			after.listAsGuessed(before)
 		}
 	case original.wallsOnly && w.oldIDsFeeds(original) == nil:
@@ -459,7 +459,7 @@ func (w *writer) unfile(to place, e edit) (changed bool) {
 	switch {
 	case e.byHand():
 		w.forgetCarried(after)
-		if after.carryRevocation(); to.link != exactLink {
+		if after.carryRevocation(); to.isGuess() {
 			after.listAsGuessed(before)
 		}
 	case slices.Contains(w.carriedFor(before), e.source):
