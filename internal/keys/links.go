@@ -45,6 +45,18 @@ func ParseLinkKey(key []byte) (doc, other string, first uint64) {
 	return doc, other, KeptNumber(key)
 }
 
+// DeclaredFromPrefix begins the DeclaredKeys of an old id. The digit is the version of their format.
+func DeclaredFromPrefix(doc string) []byte { return ofDocument("j1", doc) }
+
+// DeclaredKey holds the wire.DeclaredMoves from one id to another.
+func DeclaredKey(from, to string) []byte { return append(DeclaredFromPrefix(from), to...) }
+
+// ParseDeclaredKey undoes DeclaredKey.
+func ParseDeclaredKey(key []byte) (from, to string) {
+	from, rest := cutDocument(Name(key)[len("j1"):])
+	return from, string(rest)
+}
+
 // IsExpectedKey says that there are keys under an id's ExpectedPrefix, which saves every other put a scan.
 func IsExpectedKey(doc string) []byte { return ofDocument("w/", doc) }
 

@@ -167,7 +167,7 @@ type Version struct {
 	ReplacedDigest []byte `protobuf:"bytes,33,opt,name=replaced_digest,json=replacedDigest,proto3" json:"replaced_digest,omitempty"`
 	// A digest of the words that any put last sent. Release 0.1.2 stored none.
 	TextDigest []byte `protobuf:"bytes,34,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
-	// What package wording makes of those words.
+	// The next four are only in what release 0.2.0 wrote. What package wording makes of those words.
 	Wording []byte `protobuf:"bytes,45,opt,name=wording,proto3" json:"wording,omitempty"`
 	// A digest of those of the words that have no digit.
 	ProseDigest []byte `protobuf:"bytes,46,opt,name=prose_digest,json=proseDigest,proto3" json:"prose_digest,omitempty"`
@@ -2438,6 +2438,7 @@ type VersionCommand_Put struct {
 	GiversPutFirst []string `protobuf:"bytes,50,rep,name=givers_put_first,json=giversPutFirst,proto3" json:"givers_put_first,omitempty"`
 	// The ids in its moved_from that have no document yet.
 	AbsentGivers []string `protobuf:"bytes,51,rep,name=absent_givers,json=absentGivers,proto3" json:"absent_givers,omitempty"`
+	// Only in entries of protocol 4, like cores and merged_again.
 	// The documents that have named this id in moved_from for text that it gets only now.
 	EarlierTakers []string `protobuf:"bytes,52,rep,name=earlier_takers,json=earlierTakers,proto3" json:"earlier_takers,omitempty"`
 	// The expiry that a document names, and its load's source, if any. They also bind the ids that it has moved to.
@@ -2450,7 +2451,11 @@ type VersionCommand_Put struct {
 	// The feed's moves to this id that are new. They count even if the put has no version.
 	Moves []*VersionCommand_Move `protobuf:"bytes,90,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The put gives the id to another document at this time, which ends the moves from it that are no later.
-	ReusesAt      int64 `protobuf:"varint,91,opt,name=reuses_at,json=reusesAt,proto3" json:"reuses_at,omitempty"`
+	ReusesAt int64 `protobuf:"varint,91,opt,name=reuses_at,json=reusesAt,proto3" json:"reuses_at,omitempty"`
+	// The ids that the document has moved on to by moves that came earlier. They get its old ids' holds and expiry.
+	Onward []string `protobuf:"bytes,92,rep,name=onward,proto3" json:"onward,omitempty"`
+	// That expiry, in expires, expiry_source and expiry_shortened.
+	OnwardExpiry  *Version `protobuf:"bytes,93,opt,name=onward_expiry,json=onwardExpiry,proto3" json:"onward_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2674,18 +2679,30 @@ func (x *VersionCommand_Put) GetReusesAt() int64 {
 	return 0
 }
 
+func (x *VersionCommand_Put) GetOnward() []string {
+	if x != nil {
+		return x.Onward
+	}
+	return nil
+}
+
+func (x *VersionCommand_Put) GetOnwardExpiry() *Version {
+	if x != nil {
+		return x.OnwardExpiry
+	}
+	return nil
+}
+
 // Its fields are as in picket.v1.Move.
 type VersionCommand_Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	At    int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	Until int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
-	// If set, the document has since moved on from this version of the new id. Otherwise it arrives with the put.
-	First uint64 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	// If set, the move comes late, and later ones have taken the document from this version of the new id.
+	First *uint64 `protobuf:"varint,4,opt,name=first,proto3,oneof" json:"first,omitempty"`
 	// It only gives a time to a move that has been applied without one.
-	Dates bool `protobuf:"varint,5,opt,name=dates,proto3" json:"dates,omitempty"`
-	// With first: the expiry that the later places get, in expires, expiry_source and expiry_shortened.
-	Expiry        *Version `protobuf:"bytes,6,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Dates         bool `protobuf:"varint,5,opt,name=dates,proto3" json:"dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2742,8 +2759,8 @@ func (x *VersionCommand_Move) GetUntil() int64 {
 }
 
 func (x *VersionCommand_Move) GetFirst() uint64 {
-	if x != nil {
-		return x.First
+	if x != nil && x.First != nil {
+		return *x.First
 	}
 	return 0
 }
@@ -2753,13 +2770,6 @@ func (x *VersionCommand_Move) GetDates() bool {
 		return x.Dates
 	}
 	return false
-}
-
-func (x *VersionCommand_Move) GetExpiry() *Version {
-	if x != nil {
-		return x.Expiry
-	}
-	return nil
 }
 
 type VersionCommand_CopyOf struct {
@@ -3528,7 +3538,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
 	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\"\xfb\x17\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\xae\x18\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -3548,7 +3558,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"suspicions\x18P \x03(\fR\n" +
 	"suspicions\x12+\n" +
 	"\x06answer\x18Q \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
-	"\x04time\x18R \x01(\x03R\x04time\x1a\xce\a\n" +
+	"\x04time\x18R \x01(\x03R\x04time\x1a\xa1\b\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -3580,16 +3590,18 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05cores\x18) \x03(\fR\x05cores\x12!\n" +
 	"\fmerged_again\x18< \x03(\tR\vmergedAgain\x126\n" +
 	"\x05moves\x18Z \x03(\v2 .picket.wire.VersionCommand.MoveR\x05moves\x12\x1b\n" +
-	"\treuses_at\x18[ \x01(\x03R\breusesAtB\x13\n" +
+	"\treuses_at\x18[ \x01(\x03R\breusesAt\x12\x16\n" +
+	"\x06onward\x18\\ \x03(\tR\x06onward\x129\n" +
+	"\ronward_expiry\x18] \x01(\v2\x14.picket.wire.VersionR\fonwardExpiryB\x13\n" +
 	"\x11_expected_versionB\x0f\n" +
-	"\r_named_expiry\x1a\x9a\x01\n" +
+	"\r_named_expiry\x1a{\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x14\n" +
-	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05dates\x18\x05 \x01(\bR\x05dates\x12,\n" +
-	"\x06expiry\x18\x06 \x01(\v2\x14.picket.wire.VersionR\x06expiry\x1ae\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x19\n" +
+	"\x05first\x18\x04 \x01(\x04H\x00R\x05first\x88\x01\x01\x12\x14\n" +
+	"\x05dates\x18\x05 \x01(\bR\x05datesB\b\n" +
+	"\x06_first\x1ae\n" +
 	"\x06CopyOf\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
 	"\x03put\x18\x02 \x01(\rH\x00R\x03put\x88\x01\x01\x12\x16\n" +
@@ -3807,7 +3819,7 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	35, // 27: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
 	26, // 28: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
 	25, // 29: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
-	2,  // 30: picket.wire.VersionCommand.Move.expiry:type_name -> picket.wire.Version
+	2,  // 30: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
 	17, // 31: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
 	18, // 32: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
 	35, // 33: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
@@ -3832,6 +3844,7 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_records_proto_msgTypes[16].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[20].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[22].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[23].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[24].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[29].OneofWrappers = []any{}

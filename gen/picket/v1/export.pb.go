@@ -495,19 +495,8 @@ type StoredDocument struct {
 	AlsoMovedTo []string `protobuf:"bytes,25,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
 	// The later ids of a feed's document that named only an earlier one, and took this one's restrictions as a guess.
 	SkippedBy []string `protobuf:"bytes,26,rep,name=skipped_by,json=skippedBy,proto3" json:"skipped_by,omitempty"`
-	// Those new ids of a feed's document that got just the words of this version.
-	MovedWholeTo []string `protobuf:"bytes,30,rep,name=moved_whole_to,json=movedWholeTo,proto3" json:"moved_whole_to,omitempty"`
 	// Unless it is retracted: a hash of what a load last sent.
 	Digest []byte `protobuf:"bytes,31,opt,name=digest,proto3" json:"digest,omitempty"`
-	// With whole_sketches: a short hash of all its words.
-	WordsDigest []byte `protobuf:"bytes,36,opt,name=words_digest,json=wordsDigest,proto3" json:"words_digest,omitempty"`
-	// The new ids that a feed has given to earlier versions.
-	EarlierMovedTo []string `protobuf:"bytes,40,rep,name=earlier_moved_to,json=earlierMovedTo,proto3" json:"earlier_moved_to,omitempty"`
-	// With whole_sketches: a short hash of its words that have no digit.
-	ProseDigest []byte `protobuf:"bytes,46,opt,name=prose_digest,json=proseDigest,proto3" json:"prose_digest,omitempty"`
-	// With whole_sketches: the last id that a feed moved here in place of other text, and the sentences that stayed from that text.
-	ReplacedBy   string   `protobuf:"bytes,47,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
-	KeptPassages []uint32 `protobuf:"fixed32,48,rep,packed,name=kept_passages,json=keptPassages,proto3" json:"kept_passages,omitempty"`
 	// The latest moved_at with which a feed has given the id to a document.
 	MovedAt *timestamppb.Timestamp `protobuf:"bytes,90,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	// As in Document, from the last load of its file.
@@ -683,51 +672,9 @@ func (x *StoredDocument) GetSkippedBy() []string {
 	return nil
 }
 
-func (x *StoredDocument) GetMovedWholeTo() []string {
-	if x != nil {
-		return x.MovedWholeTo
-	}
-	return nil
-}
-
 func (x *StoredDocument) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
-	}
-	return nil
-}
-
-func (x *StoredDocument) GetWordsDigest() []byte {
-	if x != nil {
-		return x.WordsDigest
-	}
-	return nil
-}
-
-func (x *StoredDocument) GetEarlierMovedTo() []string {
-	if x != nil {
-		return x.EarlierMovedTo
-	}
-	return nil
-}
-
-func (x *StoredDocument) GetProseDigest() []byte {
-	if x != nil {
-		return x.ProseDigest
-	}
-	return nil
-}
-
-func (x *StoredDocument) GetReplacedBy() string {
-	if x != nil {
-		return x.ReplacedBy
-	}
-	return ""
-}
-
-func (x *StoredDocument) GetKeptPassages() []uint32 {
-	if x != nil {
-		return x.KeptPassages
 	}
 	return nil
 }
@@ -903,7 +850,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xd0\b\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\x98\a\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -926,20 +873,13 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x06unread\x18\x11 \x01(\bR\x06unread\x12\"\n" +
 	"\ralso_moved_to\x18\x19 \x03(\tR\valsoMovedTo\x12\x1d\n" +
 	"\n" +
-	"skipped_by\x18\x1a \x03(\tR\tskippedBy\x12$\n" +
-	"\x0emoved_whole_to\x18\x1e \x03(\tR\fmovedWholeTo\x12\x16\n" +
-	"\x06digest\x18\x1f \x01(\fR\x06digest\x12!\n" +
-	"\fwords_digest\x18$ \x01(\fR\vwordsDigest\x12(\n" +
-	"\x10earlier_moved_to\x18( \x03(\tR\x0eearlierMovedTo\x12!\n" +
-	"\fprose_digest\x18. \x01(\fR\vproseDigest\x12\x1f\n" +
-	"\vreplaced_by\x18/ \x01(\tR\n" +
-	"replacedBy\x12#\n" +
-	"\rkept_passages\x180 \x03(\aR\fkeptPassages\x125\n" +
+	"skipped_by\x18\x1a \x03(\tR\tskippedBy\x12\x16\n" +
+	"\x06digest\x18\x1f \x01(\fR\x06digest\x125\n" +
 	"\bmoved_at\x18Z \x01(\v2\x1a.google.protobuf.TimestampR\amovedAt\x12#\n" +
 	"\rfile_identity\x18< \x01(\x06R\ffileIdentity\x12\x16\n" +
 	"\x06traces\x18= \x03(\x06R\x06traces\x12)\n" +
 	"\x10retracted_traces\x18> \x03(\x06R\x0fretractedTracesB\x11\n" +
-	"\x0f_source_version\"\xef\x01\n" +
+	"\x0f_source_versionJ\x04\b\x1e\x10\x1fJ\x04\b$\x10%J\x04\b(\x10)J\x04\b.\x10/J\x04\b/\x100J\x04\b0\x101\"\xef\x01\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1a\n" +

@@ -477,55 +477,6 @@ func (m *StoredDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe1
 	}
-	if len(m.KeptPassages) > 0 {
-		for iNdEx := len(m.KeptPassages) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.KeptPassages[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeptPassages)*4))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x82
-	}
-	if len(m.ReplacedBy) > 0 {
-		i -= len(m.ReplacedBy)
-		copy(dAtA[i:], m.ReplacedBy)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedBy)))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xfa
-	}
-	if len(m.ProseDigest) > 0 {
-		i -= len(m.ProseDigest)
-		copy(dAtA[i:], m.ProseDigest)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProseDigest)))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xf2
-	}
-	if len(m.EarlierMovedTo) > 0 {
-		for iNdEx := len(m.EarlierMovedTo) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.EarlierMovedTo[iNdEx])
-			copy(dAtA[i:], m.EarlierMovedTo[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierMovedTo[iNdEx])))
-			i--
-			dAtA[i] = 0x2
-			i--
-			dAtA[i] = 0xc2
-		}
-	}
-	if len(m.WordsDigest) > 0 {
-		i -= len(m.WordsDigest)
-		copy(dAtA[i:], m.WordsDigest)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WordsDigest)))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xa2
-	}
 	if len(m.Digest) > 0 {
 		i -= len(m.Digest)
 		copy(dAtA[i:], m.Digest)
@@ -534,17 +485,6 @@ func (m *StoredDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xfa
-	}
-	if len(m.MovedWholeTo) > 0 {
-		for iNdEx := len(m.MovedWholeTo) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.MovedWholeTo[iNdEx])
-			copy(dAtA[i:], m.MovedWholeTo[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MovedWholeTo[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xf2
-		}
 	}
 	if len(m.SkippedBy) > 0 {
 		for iNdEx := len(m.SkippedBy) - 1; iNdEx >= 0; iNdEx-- {
@@ -1056,36 +996,9 @@ func (m *StoredDocument) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.MovedWholeTo) > 0 {
-		for _, s := range m.MovedWholeTo {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	l = len(m.Digest)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.WordsDigest)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.EarlierMovedTo) > 0 {
-		for _, s := range m.EarlierMovedTo {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	l = len(m.ProseDigest)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.ReplacedBy)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.KeptPassages) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.KeptPassages)*4)) + len(m.KeptPassages)*4
 	}
 	if m.FileIdentity != 0 {
 		n += 10
@@ -2709,38 +2622,6 @@ func (m *StoredDocument) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SkippedBy = append(m.SkippedBy, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 30:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MovedWholeTo", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MovedWholeTo = append(m.MovedWholeTo, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 31:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
@@ -2775,190 +2656,6 @@ func (m *StoredDocument) UnmarshalVT(dAtA []byte) error {
 				m.Digest = []byte{}
 			}
 			iNdEx = postIndex
-		case 36:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WordsDigest", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.WordsDigest = append(m.WordsDigest[:0], dAtA[iNdEx:postIndex]...)
-			if m.WordsDigest == nil {
-				m.WordsDigest = []byte{}
-			}
-			iNdEx = postIndex
-		case 40:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarlierMovedTo", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EarlierMovedTo = append(m.EarlierMovedTo, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 46:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProseDigest", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ProseDigest = append(m.ProseDigest[:0], dAtA[iNdEx:postIndex]...)
-			if m.ProseDigest == nil {
-				m.ProseDigest = []byte{}
-			}
-			iNdEx = postIndex
-		case 47:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedBy", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReplacedBy = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 48:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
-				m.KeptPassages = append(m.KeptPassages, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.KeptPassages) == 0 {
-					m.KeptPassages = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
-					m.KeptPassages = append(m.KeptPassages, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeptPassages", wireType)
-			}
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FileIdentity", wireType)

@@ -504,12 +504,8 @@ type DescribeDocumentsResponse struct {
 	// In no useful order, without content, and without those that never existed.
 	Documents []*StoredDocument `protobuf:"bytes,1,rep,name=documents,proto3" json:"documents,omitempty"`
 	// 0 after the last page. Pages may show different revisions.
-	NextPage uint32 `protobuf:"varint,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
-	// From each of document_ids to the documents that named it in moved_from before it existed, or had their text.
-	Awaited []*Transfer `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	// The same, of ids that have been put again since they got that text.
-	AwaitedEarlier []*Transfer `protobuf:"bytes,20,rep,name=awaited_earlier,json=awaitedEarlier,proto3" json:"awaited_earlier,omitempty"`
-	Moves          []*Move     `protobuf:"bytes,90,rep,name=moves,proto3" json:"moves,omitempty"`
+	NextPage uint32  `protobuf:"varint,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	Moves    []*Move `protobuf:"bytes,90,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The rest answers changed_since. Send the cursor next time, and at once if more is set.
 	Cursor string `protobuf:"bytes,30,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	More   bool   `protobuf:"varint,31,opt,name=more,proto3" json:"more,omitempty"`
@@ -564,20 +560,6 @@ func (x *DescribeDocumentsResponse) GetNextPage() uint32 {
 		return x.NextPage
 	}
 	return 0
-}
-
-func (x *DescribeDocumentsResponse) GetAwaited() []*Transfer {
-	if x != nil {
-		return x.Awaited
-	}
-	return nil
-}
-
-func (x *DescribeDocumentsResponse) GetAwaitedEarlier() []*Transfer {
-	if x != nil {
-		return x.AwaitedEarlier
-	}
-	return nil
 }
 
 func (x *DescribeDocumentsResponse) GetMoves() []*Move {
@@ -870,7 +852,7 @@ type Move struct {
 	First uint64 `protobuf:"varint,6,opt,name=first,proto3" json:"first,omitempty"`
 	// The old id had no document yet.
 	Awaited bool `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// The old id's and the new id's documents have changed since the last move between the two. A retracted one counts as unchanged.
+	// The old id's and the new id's documents have changed since the last move between the two.
 	FromChanged   bool `protobuf:"varint,8,opt,name=from_changed,json=fromChanged,proto3" json:"from_changed,omitempty"`
 	ToChanged     bool `protobuf:"varint,9,opt,name=to_changed,json=toChanged,proto3" json:"to_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1333,19 +1315,17 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\vwith_traces\x18\x1e \x01(\bR\n" +
 	"withTraces\x12(\n" +
 	"\rchanged_since\x18\x1f \x01(\tH\x00R\fchangedSince\x88\x01\x01B\x10\n" +
-	"\x0e_changed_since\"\xf1\x02\n" +
+	"\x0e_changed_since\"\x90\x02\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\rR\bnextPage\x12-\n" +
-	"\aawaited\x18\x03 \x03(\v2\x13.picket.v1.TransferR\aawaited\x12<\n" +
-	"\x0fawaited_earlier\x18\x14 \x03(\v2\x13.picket.v1.TransferR\x0eawaitedEarlier\x12%\n" +
+	"\tnext_page\x18\x02 \x01(\rR\bnextPage\x12%\n" +
 	"\x05moves\x18Z \x03(\v2\x0f.picket.v1.MoveR\x05moves\x12\x16\n" +
 	"\x06cursor\x18\x1e \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04more\x18\x1f \x01(\bR\x04more\x12\x1d\n" +
 	"\n" +
 	"start_over\x18  \x01(\bR\tstartOver\x12\x1f\n" +
 	"\vremoved_ids\x18! \x03(\tR\n" +
-	"removedIds\"1\n" +
+	"removedIdsJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"1\n" +
 	"\x15DescribeAccessRequest\x12\x18\n" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\"\x9d\x01\n" +
 	"\x16DescribeAccessResponse\x121\n" +
@@ -1442,31 +1422,29 @@ var file_picket_v1_load_proto_depIdxs = []int32{
 	16, // 1: picket.v1.SaveRootsRequest.changes:type_name -> picket.v1.SaveRootsRequest.Change
 	1,  // 2: picket.v1.SaveRootsRequest.history:type_name -> picket.v1.SourceHistory
 	18, // 3: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	19, // 4: picket.v1.DescribeDocumentsResponse.awaited:type_name -> picket.v1.Transfer
-	19, // 5: picket.v1.DescribeDocumentsResponse.awaited_earlier:type_name -> picket.v1.Transfer
-	11, // 6: picket.v1.DescribeDocumentsResponse.moves:type_name -> picket.v1.Move
-	10, // 7: picket.v1.DescribeAccessResponse.objects:type_name -> picket.v1.ObjectAccess
-	17, // 8: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
-	19, // 9: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
-	0,  // 10: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
-	0,  // 11: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
-	2,  // 12: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
-	4,  // 13: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
-	6,  // 14: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
-	8,  // 15: picket.v1.LoadService.DescribeAccess:input_type -> picket.v1.DescribeAccessRequest
-	12, // 16: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
-	14, // 17: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
-	3,  // 18: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
-	5,  // 19: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
-	7,  // 20: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
-	9,  // 21: picket.v1.LoadService.DescribeAccess:output_type -> picket.v1.DescribeAccessResponse
-	13, // 22: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
-	15, // 23: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 4: picket.v1.DescribeDocumentsResponse.moves:type_name -> picket.v1.Move
+	10, // 5: picket.v1.DescribeAccessResponse.objects:type_name -> picket.v1.ObjectAccess
+	17, // 6: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
+	19, // 7: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
+	0,  // 8: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
+	0,  // 9: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
+	2,  // 10: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
+	4,  // 11: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
+	6,  // 12: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
+	8,  // 13: picket.v1.LoadService.DescribeAccess:input_type -> picket.v1.DescribeAccessRequest
+	12, // 14: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
+	14, // 15: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
+	3,  // 16: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
+	5,  // 17: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
+	7,  // 18: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
+	9,  // 19: picket.v1.LoadService.DescribeAccess:output_type -> picket.v1.DescribeAccessResponse
+	13, // 20: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
+	15, // 21: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_load_proto_init() }

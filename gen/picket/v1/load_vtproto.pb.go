@@ -604,32 +604,6 @@ func (m *DescribeDocumentsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i--
 		dAtA[i] = 0xf2
 	}
-	if len(m.AwaitedEarlier) > 0 {
-		for iNdEx := len(m.AwaitedEarlier) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.AwaitedEarlier[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xa2
-		}
-	}
-	if len(m.Awaited) > 0 {
-		for iNdEx := len(m.Awaited) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Awaited[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1a
-		}
-	}
 	if m.NextPage != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextPage))
 		i--
@@ -1434,18 +1408,6 @@ func (m *DescribeDocumentsResponse) SizeVT() (n int) {
 	}
 	if m.NextPage != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextPage))
-	}
-	if len(m.Awaited) > 0 {
-		for _, e := range m.Awaited {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.AwaitedEarlier) > 0 {
-		for _, e := range m.AwaitedEarlier {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	l = len(m.Cursor)
 	if l > 0 {
@@ -2996,74 +2958,6 @@ func (m *DescribeDocumentsResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Awaited = append(m.Awaited, &Transfer{})
-			if err := m.Awaited[len(m.Awaited)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedEarlier", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AwaitedEarlier = append(m.AwaitedEarlier, &Transfer{})
-			if err := m.AwaitedEarlier[len(m.AwaitedEarlier)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cursor", wireType)

@@ -558,6 +558,7 @@ type CopyRestrictions struct {
 	// Where ids are shifted or swapped: the version of the new id's document, whose text is leaving for another id.
 	ReplacedVersion uint64 `protobuf:"varint,13,opt,name=replaced_version,json=replacedVersion,proto3" json:"replaced_version,omitempty"`
 	// The version of the old id's document whose text moves. What copies with that replaced_version have closed stays behind.
+	// Any other number will do for the two, and for from_version, if all copies agree on it. An import of a feed gives the moved_at.
 	ShiftedVersion uint64 `protobuf:"varint,14,opt,name=shifted_version,json=shiftedVersion,proto3" json:"shifted_version,omitempty"`
 	// The new id is served already, and gains no text. The revocations of the old id's folders then leave it in its folder.
 	Unchanged bool `protobuf:"varint,17,opt,name=unchanged,proto3" json:"unchanged,omitempty"`

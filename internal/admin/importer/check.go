@@ -17,6 +17,7 @@ import (
 	"larkmoor.example/picket/internal/admin/importer/textfile"
 	"larkmoor.example/picket/internal/admin/importer/tracecache"
 	"larkmoor.example/picket/internal/admin/importer/tree"
+	"larkmoor.example/picket/internal/feedmoves"
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/validate"
 )
@@ -31,9 +32,11 @@ type input struct {
 	ids []string
 	// movedFrom has the earlier ids of the documents that name some.
 	movedFrom map[string][]string
+	// movedAt has the times of those that give one, as feedmoves.TimeOf reads them.
+	movedAt map[string]int64
 	// textFrom has the other documents that any names as givers of its text.
 	textFrom map[string][]string
-	// digests has the fingerprint.Digest of each document in those two.
+	// digests has the fingerprint.Digest of each document in those three.
 	digests map[string][]byte
 
 	// texts is the paths of text files and folders, and tree what is in them.
@@ -80,7 +83,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	}
 	c := &census{
 		places: map[string]place{}, textless: map[string]error{},
-		movedFrom: map[string][]string{}, textFrom: map[string][]string{}, digests: map[string][]byte{},
+		movedFrom: map[string][]string{}, textFrom: map[string][]string{}, digests: map[string][]byte{}, movedAt: map[string]int64{},
 	}
 	err = eachBatch(ctx, in.sources, runtime.GOMAXPROCS(0), func(b batch) error {
 		defer advance(len(b.items))
@@ -107,7 +110,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		return nil, err
 	}
 	in.ids = make([]string, len(c.places)+len(c.empty)+len(c.textless))
-	in.movedFrom, in.textFrom, in.digests = c.movedFrom, c.textFrom, c.digests
+	in.movedFrom, in.movedAt, in.textFrom, in.digests = c.movedFrom, c.movedAt, c.textFrom, c.digests
 	kept := in.noteTextless(c.textless)
 	if s.mirrorsFolders = options.Folders; s.mirrorsFolders {
 		isServed := func(file source.TextFile) bool { return c.places[file.ID].at.File == file.Path || kept[file.Path] }
@@ -196,7 +199,8 @@ type census struct {
 	empty    []string
 	doubts   []string
 	textless map[string]error
-	// movedFrom, textFrom and digests are as in input.
+	// movedFrom, movedAt, textFrom and digests are as in input.
+	movedAt   map[string]int64
 	movedFrom map[string][]string
 	textFrom  map[string][]string
 	digests   map[string][]byte
@@ -231,6 +235,9 @@ func (c *census) add(doc *picketv1.Document, p place) error {
 		c.places[doc.GetId()] = p
 		if len(doc.GetMovedFrom()) > 0 {
 			c.movedFrom[doc.GetId()], c.digests[doc.GetId()] = doc.GetMovedFrom(), fingerprint.Digest(doc)
+		}
+		if doc.GetMovedAt() != nil {
+			c.movedAt[doc.GetId()], c.digests[doc.GetId()] = feedmoves.TimeOf(doc.GetMovedAt()), fingerprint.Digest(doc)
 		}
 		others := slices.DeleteFunc(slices.Clone(doc.GetTextFrom()), func(id string) bool { return slices.Contains(doc.GetMovedFrom(), id) })
 		if len(others) > 0 {

@@ -13,6 +13,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/source"
 	"larkmoor.example/picket/internal/admin/importer/textfile"
+	"larkmoor.example/picket/internal/feedmoves"
 	"larkmoor.example/picket/internal/validate"
 )
 
@@ -29,6 +30,8 @@ type loader struct {
 	endDoubt bool
 	// onlyExpiries is set once the import has failed, and may do no more than restrict.
 	onlyExpiries bool
+	// ambiguous is set if the feeds' moves are refused. The import then only closes access.
+	ambiguous error
 	// done is by the items' order. Each batch touches only its own.
 	done []bool
 
@@ -202,7 +205,8 @@ func (l *loader) isAsChecked(ordinal int, doc *picketv1.Document) bool {
 	if l.isTextFile(ordinal) {
 		return l.input.tree.IsAsNoted(doc)
 	}
-	return slices.Equal(doc.GetMovedFrom(), l.input.movedFrom[doc.GetId()])
+	return slices.Equal(doc.GetMovedFrom(), l.input.movedFrom[doc.GetId()]) &&
+		feedmoves.TimeOf(doc.GetMovedAt()) == l.input.movedAt[doc.GetId()]
 }
 
 // put sends documents as a load, so the cluster skips those that are unchanged and holds back what is restricted.
@@ -232,6 +236,9 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 		if kind.files {
 			e.doc.MovedFrom, e.doc.TextFrom = l.plannedMoves.Inherits[e.doc.GetId()], l.plannedMoves.TextFrom[e.doc.GetId()]
 			e.doc.FileIdentity = l.input.tree.FileIdentity(e.doc.GetId())
+		}
+		if l.onlyExpiries && !kind.files { // no text moves, and the moves may be ambiguous
+			e.doc.MovedFrom, e.doc.MovedAt = nil, nil
 		}
 		for _, id := range l.unnamed[e.doc.GetId()] {
 			if !slices.Contains(e.doc.TextFrom, id) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -19,12 +20,26 @@ type record struct {
 	id         string
 	text, from []string
 	hasExpired bool
+	// day is that of its moved_at, counted from 1.
+	day int
+}
+
+func dayOfMove(day int) *timestamppb.Timestamp {
+	return timestamppb.New(time.Date(2026, time.January, day, 0, 0, 0, 0, time.UTC))
+}
+
+// dated gives a line of JSON a moved_at.
+func dated(day int, line string) string {
+	return fmt.Sprintf(`{"moved_at": %q, %s`, dayOfMove(day).AsTime().Format(time.DateOnly), line[1:])
 }
 
 func (r record) document() *picketv1.Document {
 	doc := &picketv1.Document{Id: r.id, MovedFrom: r.from}
 	for _, name := range r.text {
 		doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: prose(name)})
+	}
+	if r.day > 0 {
+		doc.MovedAt = dayOfMove(r.day)
 	}
 	if r.hasExpired {
 		doc.ExpiresAt = &timestamppb.Timestamp{Seconds: 1e9}
@@ -97,7 +112,7 @@ func randomNight(r *rand.Rand) (stored, night []record) {
 			stored = append(stored, line)
 		}
 		if i > 0 && r.IntN(5) > 0 {
-			line.from = []string{fmt.Sprint("id", max(0, i-1-r.IntN(4)/3))}
+			line.from, line.day = []string{fmt.Sprint("id", max(0, i-1-r.IntN(4)/3))}, i
 			line.text = slices.Concat(line.text, texts[line.from[0]])
 		}
 		if i > 0 && (len(line.text) == 0 || r.IntN(4) == 0) {
@@ -232,7 +247,7 @@ func TestAShiftOfIDsClosesOnlyTheTextThatWasClosed(t *testing.T) {
 		footer := []string{"footer"}[:seed/4%2]
 		for i := range ids {
 			stored = append(stored, record{id: fmt.Sprint(i), text: []string{fmt.Sprint("text", i)}})
-			night = append(night, record{id: fmt.Sprint(i + 1), text: slices.Concat(stored[i].text, footer), from: []string{stored[i].id}})
+			night = append(night, record{id: fmt.Sprint(i + 1), text: slices.Concat(stored[i].text, footer), from: []string{stored[i].id}, day: 1})
 		}
 		s.importRecords("doc:0,viewer,user:lee\ndoc:1,viewer,user:ana\ndoc:2,viewer,user:ana\n", stored...)
 		s.closeSomehow(int(seed%4), "0")

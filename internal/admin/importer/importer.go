@@ -13,6 +13,7 @@ import (
 	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/admin/importer/tree"
+	"larkmoor.example/picket/internal/feedmoves"
 )
 
 // Options adjust how files are read and loaded.
@@ -135,7 +136,7 @@ func (l *loader) load(ctx context.Context) error {
 		if l.unread != nil {
 			err = l.unread
 		}
-		return cmp.Or(l.shortenExpiries(ctx), err)
+		return cmp.Or(l.shortenExpiries(ctx), l.ambiguous, err)
 	} else if err != nil {
 		return err
 	}
@@ -195,7 +196,8 @@ func onlyRestricted(err error) bool {
 	_, misspelt := errors.AsType[*MisspeltError](err)
 	_, stale := errors.AsType[*age.Error](err)
 	_, unread := errors.AsType[*UnreadError](err)
-	return misspelt || stale || unread
+	_, ambiguous := errors.AsType[*feedmoves.AmbiguousError](err)
+	return ambiguous || misspelt || stale || unread
 }
 
 // explain says where a failed run leaves the cluster.

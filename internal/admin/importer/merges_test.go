@@ -111,7 +111,7 @@ func TestMergesThatFollowEachOtherInOneImportOpenNothing(t *testing.T) {
 			feedLine("c", leaflet+memo+advice+footer, "b"),
 			feedLine("d", leaflet+advice+footer, "c"),
 		}, []string{"b", "c", "d"}},
-		"the advice stays in the memo": {
+		"ids shift, and the advice stays in the memo": {
 			[]string{feedLine("b", memo+advice+footer, "a"), feedLine("c", leaflet+memo+footer, "b")}, []string{"b"},
 		},
 		"the memo is left as a stub": {
@@ -133,7 +133,13 @@ func TestMergesThatFollowEachOtherInOneImportOpenNothing(t *testing.T) {
 			}
 			s.syncRows(rows)
 			s.loadLines(feedLine("b", memo+footer), feedLine("c", leaflet+footer), feedLine("d", footer))
-			lines := night.lines
+			var lines []string
+			for i, line := range night.lines {
+				if strings.HasPrefix(name, "ids shift") {
+					i = 0
+				}
+				lines = append(lines, dated(1+i, line))
+			}
 			if isStored {
 				s.loadLines(feedLine("a", advice+footer))
 			} else {
@@ -163,23 +169,23 @@ func TestAMergeIsComparedWheneverItBringsTextFromTheOldID(t *testing.T) {
 		s.syncRows("doc:bundle,viewer,user:lee\ndoc:leaflet,viewer,user:ana\ndoc:leaflet,viewer,user:lee\n")
 		s.loadLines(feedLine("bundle", public+advice))
 		bundle, leaflet := []string{"", feedLine("bundle", advice)}[r.IntN(2)], public
-		s.loadLines(bundle, feedLine("leaflet", leaflet, "bundle"))
+		s.loadLines(bundle, dated(1, feedLine("leaflet", leaflet, "bundle")))
 		for night := range r.IntN(4) {
 			if r.IntN(2) == 0 {
 				leaflet += fmt.Sprint("The office is shut on day ", night, " of the month. ")
 			}
-			s.loadLines(bundle, feedLine("leaflet", leaflet, []string{"bundle"}[:r.IntN(2)]...))
+			s.loadLines(bundle, dated(1, feedLine("leaflet", leaflet, []string{"bundle"}[:r.IntN(2)]...)))
 		}
 		require.Equal(t, []string{"ana", "lee"}, s.readersOf("leaflet"), "seed %d", seed)
 
 		leaflet += []string{advice, strings.Replace(advice, "begins", "starts", 1)}[r.IntN(2)]
-		night := []string{feedLine("leaflet", leaflet, "bundle"), bundle}[:1+r.IntN(2)]
+		night := []string{dated(2, feedLine("leaflet", leaflet, "bundle")), bundle}[:1+r.IntN(2)]
 		require.Contains(t, fmt.Sprint(s.loadLines(night...).Warnings), "leaflet", "seed %d", seed)
 		require.Equal(t, []string{"lee"}, s.readersOf("leaflet"), "seed %d", seed)
 
 		s.syncRows("doc:bundle,viewer,user:lee\ndoc:leaflet,viewer,user:bob\ndoc:leaflet,viewer,user:lee\n")
 		s.loadLines(night...)
-		s.loadLines(feedLine("leaflet", leaflet+"Write to us at the usual address.", "bundle"))
+		s.loadLines(dated(2, feedLine("leaflet", leaflet+"Write to us at the usual address.", "bundle")))
 		require.Equal(t, []string{"bob", "lee"}, s.readersOf("leaflet"), "seed %d", seed)
 	}
 }
@@ -193,10 +199,10 @@ func TestAMergeIsComparedWithTheRowsAndTheTextThatComeWithIt(t *testing.T) {
 			return folderViewers + "doc:summary,parent,folder:intranet\ndoc:claim,parent,folder:" + folders[claim%2] + "\n"
 		}
 		claim := record{id: "claim", text: []string{"facts", "advice"}}
-		summary := record{id: "summary", text: []string{"own", "advice", "facts"}[:2+way/4%2], from: []string{"claim"}}
+		summary := record{id: "summary", text: []string{"own", "advice", "facts"}[:2+way/4%2], from: []string{"claim"}, day: 2}
 		for _, each := range []*site{s, twin} {
 			each.importRecords(rows(way), record{id: "claim", text: claim.text[:1+way/16]})
-			each.importRecords("", record{id: "summary", text: summary.text[:1], from: summary.from[:way/8%2]})
+			each.importRecords("", record{id: "summary", text: summary.text[:1], from: summary.from[:way/8%2], day: 1})
 		}
 		twin.importRecords(rows(way / 2))
 		twin.importRecords("", claim)
@@ -211,20 +217,17 @@ func TestAMergeIsComparedWithTheRowsAndTheTextThatComeWithIt(t *testing.T) {
 	}
 }
 
-func TestAStockSentenceIsNoSecondMerge(t *testing.T) {
-	for gained, closes := range map[string]bool{"stock": false, "stock own": false, "rare": true, "stock theft": true} {
+func TestOnlyANewTimeMakesASecondMerge(t *testing.T) {
+	for day, closes := range map[int]bool{1: false, 2: true} {
 		s := newSite(t)
-		claim := record{id: "claim", text: []string{"flood", "pipe", "floor", "valve"}, from: []string{"intake"}}
+		claim := record{id: "claim", text: list("flood", "pipe"), from: list("intake"), day: 1}
 		s.importRecords("doc:intake,viewer,user:lee\ndoc:claim,viewer,user:ana\n", record{id: "intake", text: claim.text})
 		s.importRecords("", claim)
-		others := []record{{id: "intake", text: []string{"theft", "van", "rare", "stock"}}, {id: "copy", text: []string{"rare"}}}
-		for i := range 5 {
-			others = append(others, record{id: fmt.Sprint(i), text: []string{"hail", "stock"}})
-		}
-		s.importRecords("", append(others, claim)...)
-		claim.text = append(claim.text, strings.Fields(gained)...)
-		s.importRecords("", append(others, claim)...)
-		require.Equal(t, closes, len(s.readersOf("claim")) == 0, gained)
+		intake := record{id: "intake", text: list("theft", "stock")}
+		s.importRecords("", intake, claim)
+		claim.text, claim.day = append(claim.text, "stock"), day
+		s.importRecords("", intake, claim)
+		require.Equal(t, closes, len(s.readersOf("claim")) == 0, day)
 	}
 }
 

@@ -63,6 +63,10 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 	if l.renumbered, err = l.findRenumbered(ctx); err != nil {
 		return err
 	}
+	if l.ambiguous != nil {
+		l.plannedMoves, l.refused = &tree.Plan{}, []age.Stale{{Why: "its moves are ambiguous"}}
+		return nil
+	}
 	for changes := range slices.Chunk(plan.Roots, validate.MaxItems) {
 		_, err := patiently(
 			ctx,

@@ -7,8 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"larkmoor.example/picket/internal/admin/importer/tree"
-	"larkmoor.example/picket/internal/succession"
 	"larkmoor.example/picket/internal/validate"
 )
 
@@ -21,19 +19,21 @@ const windowBytes = 256 << 20
 // A turn is a document's place in that order.
 type turn struct{ group, rank int }
 
-// orderOf takes the moves between documents of the input.
-func orderOf(moves []tree.Move, changes *succession.Load) map[string]turn {
-	neighbours, earlier := map[string][]string{}, map[string][]string{}
-	for _, m := range moves {
-		neighbours[m.From], neighbours[m.To] = append(neighbours[m.From], m.To), append(neighbours[m.To], m.From)
-		if changes.TakesNext(m.From, m.To) {
-			earlier[m.To] = append(earlier[m.To], m.From)
-		}
-	}
-	givers := maps.Clone(earlier)
-	for _, m := range moves {
-		if !changes.TakesNext(m.From, m.To) {
-			earlier[m.From] = append(earlier[m.From], m.To)
+// orderOf orders the documents of the input that take from each other.
+func (l *loader) orderOf(d *declared) map[string]turn {
+	// givers has the documents that must come before each. earlier adds those that leave an id before it is reused.
+	neighbours, givers, earlier := map[string][]string{}, map[string][]string{}, map[string][]string{}
+	for _, to := range slices.Sorted(maps.Keys(l.input.digests)) {
+		for _, from := range slices.Concat(d.UnappliedFrom(to), l.input.textFrom[to]) {
+			if from == to || !d.has(from) {
+				continue
+			}
+			neighbours[from], neighbours[to] = append(neighbours[from], to), append(neighbours[to], from)
+			if d.Follows(from, to) {
+				givers[to], earlier[to] = append(givers[to], from), append(earlier[to], from)
+			} else {
+				earlier[from] = append(earlier[from], to)
+			}
 		}
 	}
 	turns := map[string]turn{}

@@ -10,11 +10,17 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/admin/importer/tree"
+	"larkmoor.example/picket/internal/feedmoves"
 )
 
-// A renumbering is a move that a feed states, with moved_from.
+// A renumbering is a move that a feed states, with moved_from, as the permission store must learn of it.
+// With the same id on both sides, it only says that the id has been given to another document.
 type renumbering struct {
 	tree.Move
+	// at is the move's time, and until that at which the old id has gone to another document. Either may be undated.
+	at, until int64
+	// reusesAt is set if the move gives the new id to another document.
+	reusesAt int64
 	// isInService says that the new id is served, or was retracted with other text: its rows were written for that.
 	isInService bool
 	// isRefilled says that the input has a document with the old id too.
@@ -23,142 +29,134 @@ type renumbering struct {
 	isSole bool
 	// bringsText is false if the old id has no document, stored or in the input, or the new one has all that it takes from it.
 	bringsText bool
-	// isFresh says that the new id gains text of the old one, whatever has come from there before.
-	isFresh bool
+	// isAgain says that there has been an earlier move between the two ids.
+	isAgain bool
 	// isUnnamed says that the feed doesn't name the old id, but only one that has moved to it.
 	isUnnamed bool
+	// isForwarded says that the feed names another new id, from which the document has moved on to this one.
+	isForwarded bool
 	// awaitsRows stands for bringsText until the rows of an old id that this import first loads have been written.
 	awaitsRows bool
 	// awaitsRefiling says that the readers are compared once this import's rows have put the old id in its folder.
-	// If the move is fresh, they are compared before that too.
+	// If the ids have had an earlier move, they are compared before that too.
 	awaitsRefiling bool
-	// gainsNext says that the new id gains text that the input has at the old one.
-	gainsNext bool
-	// shiftedVersion and replacedVersion are as in CopyRestrictions.
-	shiftedVersion, replacedVersion uint64
 }
 
-// needsComparing reports whether a move brings text to an id whose readers were chosen for other text.
-func (r renumbering) needsComparing() bool { return r.isInService && (r.bringsText || r.awaitsRows) }
-
-// findRenumbered returns the moves that the input states and that no import has finished. A feed may name an earlier
-// id every night, which must not bring back what a person has since lifted at the new one.
+// findRenumbered returns the moves that the input states and that no import has applied, in the order of their times.
+// If the input's moves are ambiguous it returns none, and sets l.ambiguous.
 func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err error) {
-	named := l.idsInMoves()
-	stored, err := l.describeWithLaterIDs(ctx, named)
+	d, err := l.readMoves(ctx)
 	if err != nil {
 		return nil, err
 	}
-	fresh, err := l.findFreshText(ctx, stored)
-	if err != nil {
-		return nil, err
-	}
-	inInput := map[string]bool{}
-	for _, id := range l.input.ids {
-		if named[id] || stored[id] != nil {
-			inInput[id] = true
-		}
+	if l.ambiguous = d.Check(); l.ambiguous != nil {
+		return nil, nil
 	}
 	l.unnamed = map[string][]string{}
-	for _, to := range slices.Sorted(maps.Keys(l.input.movedFrom)) {
-		earlier := l.input.movedFrom[to]
-		latest := slices.DeleteFunc(slices.Clone(earlier), func(id string) bool {
-			next := stored[id].GetMovedTo()
-			return id == to || next != to && slices.Contains(earlier, next)
-		})
-		latest = slices.Compact(latest)
-		var unfinished []string
-		for _, from := range earlier {
-			isFresh := fresh[tree.Move{From: from, To: to}]
-			if from != to && (isFresh || !isFinished(stored[from], stored[to], inInput[from])) {
-				next := stored[from].GetMovedTo()
-				isSole := slices.Equal(latest, []string{from}) && (next == "" || next == to) && len(l.input.textFrom[to]) == 0
-				bringsText := isFresh || (stored[from] != nil || inInput[from]) && !hasComeFrom(stored, from, to)
-				isInService := stored[to] != nil && (!stored[to].GetRetracted() || bringsText)
-				awaitsRows := bringsText && isInService && stored[from] == nil
-				found = append(found, renumbering{
-					Move: tree.Move{From: from, To: to}, isInService: isInService, isRefilled: inInput[from], isSole: isSole,
-					bringsText: bringsText && !awaitsRows, awaitsRows: awaitsRows, isFresh: isFresh,
-				})
-				unfinished = append(unfinished, from)
+	for _, to := range slices.Sorted(maps.Keys(l.input.digests)) {
+		found = append(found, l.movesTo(d, to)...)
+	}
+	l.turns = l.orderOf(d)
+	l.warnOfRepeats(d)
+	// An id passes on its earlier ids before another document brings its own.
+	rank := func(r renumbering) int {
+		if r.until != feedmoves.Undated {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(found, func(a, b renumbering) int { return cmp.Or(cmp.Compare(a.at, b.at), rank(a)-rank(b)) })
+	return found, nil
+}
+
+// movesTo returns what one line of the input implies.
+func (l *loader) movesTo(d *declared, to string) (found []renumbering) {
+	line, unapplied := d.lines[to], d.UnappliedFrom(to)
+	next, _ := d.MovedOn(to)
+	var reusesAt int64
+	if d.Reuses(to) && len(next) == 0 {
+		reusesAt = line.At
+	}
+	if len(unapplied) == 0 {
+		if reusesAt != 0 && d.EndsMoves(to) {
+			found = append(found, renumbering{Move: tree.Move{From: to, To: to}, at: line.At, reusesAt: reusesAt})
+		}
+		return found
+	}
+	latest := slices.DeleteFunc(d.OldIDs(to), func(id string) bool {
+		next := d.stored[id].GetMovedTo()
+		return next != to && slices.Contains(line.From, next)
+	})
+	onward := d.Onward(to)
+	for _, from := range unapplied {
+		direct, next := l.move(d, from, to, line.At), d.stored[from].GetMovedTo()
+		direct.reusesAt = reusesAt
+		direct.isSole = slices.Equal(latest, []string{from}) && (next == "" || next == to) && len(l.input.textFrom[to]) == 0
+		found = append(found, direct)
+		// Comparing a later place with the new id won't do, since that still has the readers that it is about to lose.
+		for _, further := range onward {
+			r := l.move(d, from, further, line.At)
+			if d.stored[further] == nil { // it is about to take the new id's place, and so those readers
+				r = direct
+			}
+			r.To, r.isSole, r.isForwarded, r.isAgain, r.reusesAt = further, false, true, true, feedmoves.Undated
+			if d.Reuses(further) {
+				r.reusesAt = d.lines[further].At
+			}
+			if further != from && (d.stored[further] != nil || direct.isInService) {
+				found = append(found, r)
 			}
 		}
-		found = append(found, l.findUnnamed(stored, inInput, unfinished, to)...)
 	}
-	return l.joinMoves(ctx, stored, found, l.movesWithin(stored, inInput, found))
+	return append(found, l.findUnnamed(d, unapplied, to)...)
 }
 
-// isFinished reports whether a move is stored. One to a retracted id may bring other text for as long as the input has its old id.
-func isFinished(from, to *picketv1.StoredDocument, isRefilled bool) bool {
-	return to != nil && slices.Contains(nextIDs(from), to.GetId()) && (!isRefilled || !to.GetRetracted())
-}
-
-// joinMoves orders the moves within the input, and adds to those that were found what they make together.
-func (l *loader) joinMoves(
-	ctx context.Context, stored map[string]*picketv1.StoredDocument, found []renumbering, within []tree.Move,
-) ([]renumbering, error) {
-	changes, err := l.readChanges(ctx, within)
-	if err != nil {
-		return nil, err
+func (l *loader) move(d *declared, from, to string, at int64) renumbering {
+	r := renumbering{
+		Move: tree.Move{From: from, To: to}, at: at, until: d.ReusedAt(from, at), isRefilled: d.has(from), isAgain: d.HasMovedBefore(from, to),
 	}
-	l.turns = orderOf(within, changes)
-	found = slices.DeleteFunc(found, func(r renumbering) bool {
-		// A retracted id stores nothing of what is shifted to it, which may yet be reinstated.
-		return r.isRefilled && !r.isFresh && (!stored[r.To].GetRetracted() || changes.OnlyUpdates(r.From, r.To)) && changes.IsOver(r.From, r.To)
-	})
-	leaving := map[string]uint64{}
-	for i, r := range found {
-		if r.isRefilled && !changes.TakesNext(r.From, r.To) {
-			leaving[r.From] = stored[r.From].GetVersion()
-			found[i].shiftedVersion = leaving[r.From]
-		}
-		found[i].gainsNext = r.isRefilled && changes.GainsNext(r.From, r.To)
-		found[i].awaitsRefiling = r.isInService && r.bringsText && l.hasRowsFor(found[i])
-	}
-	found = append(found, findChained(found, changes)...)
-	belated, err := l.findBelated(ctx, stored, found)
-	if err != nil {
-		return nil, err
-	}
-	found = append(found, belated...)
-	for i, r := range found {
-		found[i].replacedVersion = leaving[r.To]
-	}
-	return l.withoutOvertaken(ctx, stored, found)
-}
-
-// hasRowsFor reports whether the import may have rows of the old id that were written for the text that moves.
-func (l *loader) hasRowsFor(r renumbering) bool {
-	return (!r.isRefilled || r.gainsNext) && l.input.rules.Len() > 0
-}
-
-func (l *loader) idsInMoves() map[string]bool {
-	named := map[string]bool{}
-	for id := range l.input.digests {
-		named[id] = true
-		for _, from := range l.input.giversOf(id) {
-			named[from] = true
-		}
-	}
-	return named
+	old, host := d.stored[from], d.stored[to]
+	// A feed may name more of a document's earlier ids than it did before.
+	hasItAll := !d.lines[to].Changes && !r.isAgain && r.until == feedmoves.Undated && hasComeFrom(d.stored, from, to)
+	bringsText := (old != nil || r.isRefilled && r.until == feedmoves.Undated) && !hasItAll
+	r.isInService = host != nil && (!host.GetRetracted() || bringsText)
+	r.awaitsRows = bringsText && r.isInService && old == nil
+	r.bringsText = bringsText && !r.awaitsRows
+	// The import's rows for an old id that goes to another document are that one's.
+	r.awaitsRefiling = r.isInService && r.bringsText && r.until == feedmoves.Undated && l.input.rules.Len() > 0
+	return r
 }
 
 // findUnnamed returns the moves to a document from the ids that its earlier ones have since moved to.
 // An id that the input still has is another part of a split. Any other may be where the document was last.
-func (l *loader) findUnnamed(
-	stored map[string]*picketv1.StoredDocument, inInput map[string]bool, unfinished []string, to string,
-) (found []renumbering) {
-	for _, from := range laterIDs(stored, unfinished, possibleNextIDs) {
-		if !inInput[from] && !slices.Contains(l.input.movedFrom[to], from) {
+func (l *loader) findUnnamed(d *declared, unapplied []string, to string) (found []renumbering) {
+	line, stored := d.lines[to], d.stored
+	// An id that is reused when the document leaves it had the document until then.
+	unapplied = slices.DeleteFunc(slices.Clone(unapplied), func(from string) bool { return !d.Follows(from, to) })
+	for _, from := range laterIDs(stored, unapplied, possibleNextIDs) {
+		hasMovedOn := line.At != feedmoves.Undated && stored[from].GetMovedTo() != ""
+		if !d.has(from) && !slices.Contains(line.From, from) && !hasMovedOn {
 			isServed := stored[to] != nil && !stored[to].GetRetracted()
 			found = append(found, renumbering{
-				Move: tree.Move{From: from, To: to}, isInService: isServed, isUnnamed: true,
+				Move: tree.Move{From: from, To: to}, at: line.At, isInService: isServed, isUnnamed: true,
 				bringsText: isServed && !slices.Contains(laterIDs(stored, []string{from}, possibleNextIDs), to),
 			})
 			l.unnamed[to] = append(l.unnamed[to], from)
 		}
 	}
 	return found
+}
+
+// warnOfRepeats names the documents that change while they repeat a move without a time, which can't say that more has come.
+func (l *loader) warnOfRepeats(d *declared) {
+	var repeats []string
+	for _, to := range slices.Sorted(maps.Keys(l.input.movedFrom)) {
+		if line := d.lines[to]; line.Changes && line.At == feedmoves.Undated && len(d.UnappliedFrom(to)) < len(d.OldIDs(to)) {
+			repeats = append(repeats, to)
+		}
+	}
+	l.warn("these documents have changed, and repeat a moved_from that has been applied; if more of the old id's text "+
+		"has come to them, say so with a moved_at", repeats)
 }
 
 // closeHostsOfRefiled follows the rows that restrict, among which are all changes of folders, and comes before any text.
@@ -174,7 +172,7 @@ func (l *loader) closeHostsOfRefiled(ctx context.Context, written []rules.Step) 
 }
 
 // copiesToLeftBehind treats a new id like a host if the rows have refiled its old id, and have left its own folder as it was.
-// The store forwards nothing from an id that the input has, since that may be another document's.
+// The store carries no parent from an id that the input has, since that may be another document's.
 func (l *loader) copiesToLeftBehind(written []rules.Step) (copies []*picketv1.CopyRestrictions) {
 	refiled, onward := map[string]bool{}, map[string][]string{}
 	for _, step := range written {
@@ -183,7 +181,7 @@ func (l *loader) copiesToLeftBehind(written []rules.Step) (copies []*picketv1.Co
 		}
 	}
 	for _, r := range l.renumbered {
-		if r.gainsNext && !r.isInService && !refiled[r.To] && !l.stranded[r.To] {
+		if r.isRefilled && r.until == feedmoves.Undated && !r.isInService && !refiled[r.To] && !l.stranded[r.To] {
 			onward[r.From] = append(onward[r.From], r.To)
 		}
 	}
@@ -198,12 +196,21 @@ func (l *loader) copiesToLeftBehind(written []rules.Step) (copies []*picketv1.Co
 }
 
 // copy says what the permission store must learn of a move. placed is as in carryRestrictions.
+//
+// The store tells a leaving document from the next one by a number that all copies agree on, in any order and when they are
+// repeated. That is the time at which the id is reused.
 func (r renumbering) copy(placed bool) *picketv1.CopyRestrictions {
+	if r.From == r.To {
+		return &picketv1.CopyRestrictions{From: "doc:" + r.From, To: "doc:" + r.To, Guessed: true}
+	}
+	isReused := r.until != feedmoves.Undated
 	return &picketv1.CopyRestrictions{
 		From: "doc:" + r.From, To: "doc:" + r.To, Placed: placed || r.isInService, Guessed: !r.isSole || r.isInService,
-		Vacated: !r.isRefilled, Refilled: r.isRefilled, Named: r.bringsText && (r.isFresh || !r.awaitsRefiling),
-		ShiftedVersion: r.shiftedVersion, ReplacedVersion: r.replacedVersion,
-		Anew: r.isFresh && !placed, // the grants that come in between are for the new text
+		Vacated: !isReused, ProvisionalLater: !isReused, Refilled: isReused || r.isRefilled,
+		FromVersion: uint64(r.until), ShiftedVersion: uint64(r.until), ReplacedVersion: uint64(r.reusesAt),
+		KeepsLinks: r.reusesAt == feedmoves.Undated || r.isForwarded,
+		Named:      r.bringsText && (r.isAgain || !r.awaitsRefiling),
+		Anew:       r.bringsText && r.isAgain && !placed, // the grants that come in between are for the new text
 	}
 }
 
@@ -259,29 +266,8 @@ func (l *loader) closeHosts(ctx context.Context, copies []*picketv1.CopyRestrict
 
 // hasComeFrom reports whether a document is known to have had an id. A first id in common isn't enough: the parts of a split have one.
 func hasComeFrom(stored map[string]*picketv1.StoredDocument, from, to string) bool {
-	first := stored[to].GetFirstId()
-	return first == cmp.Or(stored[from].GetFirstId(), from) && (first == from || slices.Contains(laterIDs(stored, []string{from}, nextIDs), to))
-}
-
-// describeWithLaterIDs returns the records of some documents, and of all that those have moved to.
-func (l *loader) describeWithLaterIDs(ctx context.Context, ids map[string]bool) (map[string]*picketv1.StoredDocument, error) {
-	stored, asked := map[string]*picketv1.StoredDocument{}, maps.Clone(ids)
-	for wanted := slices.Collect(maps.Keys(ids)); len(wanted) > 0; {
-		docs, err := catalog{l.session}.Describe(ctx, wanted, false)
-		if err != nil {
-			return nil, err
-		}
-		wanted = nil
-		for _, doc := range docs {
-			stored[doc.GetId()] = doc
-			for _, id := range possibleNextIDs(doc) {
-				if !asked[id] {
-					asked[id], wanted = true, append(wanted, id)
-				}
-			}
-		}
-	}
-	return stored, nil
+	isSameFirst := stored[to].GetFirstId() == cmp.Or(stored[from].GetFirstId(), from)
+	return isSameFirst && slices.Contains(laterIDs(stored, []string{from}, nextIDs), to)
 }
 
 func nextIDs(doc *picketv1.StoredDocument) []string {

@@ -73,7 +73,7 @@ func TestAFeedsMoveToAnIDInServiceOpensNothing(t *testing.T) {
 				s.loadLines(feedLine("n", "Settle.", from))
 				night, allowed = []string{feedLine(to, "Settle.", "n")}, slices.Concat(allowed, s.readersOf("n"))
 			case "swap":
-				night = append(night, feedLine(from, "Complain.", to))
+				night = []string{dated(1, night[0]), dated(1, feedLine(from, "Complain.", to))}
 			}
 			isInnocent := !slices.ContainsFunc(had, func(user string) bool { return !slices.Contains(allowed, user) })
 			for range 2 {
@@ -124,7 +124,7 @@ func TestAFeedThatShiftsItsIDsAndRowsTogetherNeedsNoOperator(t *testing.T) {
 		s.loadLines(feedLine("1", "Complain."), feedLine("2", "Settle."))
 		leaflet, advice := s.readersOf("1"), s.readersOf("2")
 		for range 3 {
-			s.loadLines(feedLine("2", "Complain.", "1"), feedLine("3", "Settle.", "2"))
+			s.loadLines(dated(1, feedLine("2", "Complain.", "1")), dated(1, feedLine("3", "Settle.", "2")))
 			s.syncRows("doc:2," + rows[0] + "\ndoc:3," + rows[1] + "\n")
 			require.Equal(t, leaflet, s.readersOf("2"), rows)
 			require.Equal(t, advice, s.readersOf("3"), rows)

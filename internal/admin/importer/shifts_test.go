@@ -38,7 +38,7 @@ func TestEachRestrictionFollowsItsOwnTextThroughAShift(t *testing.T) {
 				text := []string{"first" + from, "second" + from, "third" + from, "fourth" + from, "footer"}
 				stored, night = append(stored, record{id: from, text: text}), append(night, record{id: to, text: text})
 				if from != to {
-					night[i-1].from = []string{from}
+					night[i-1].from, night[i-1].day = []string{from}, 1
 				}
 				walls = append(walls, "doc:"+from+",blocked,user:u"+from, "doc:"+to+",blocked,user:u"+from)
 				if i == closed && way < 3 {
@@ -57,13 +57,7 @@ func TestEachRestrictionFollowsItsOwnTextThroughAShift(t *testing.T) {
 				s.importRecords("", night...)
 				got := s.wallRows()
 				require.Subset(t, got, walls, "night %d, closed %d", n, closed)
-				for _, wall := range got {
-					// Retracted text can't be compared, so its two ids, and the one that names the second, may get their neighbours' walls too.
-					id, _, _ := strings.Cut(strings.TrimPrefix(wall, "doc:"), ",")
-					_, isClosed := lost[id]
-					isClosed = isClosed || slices.ContainsFunc(night, func(l record) bool { return l.id == id && l.from != nil && lost[l.from[0]] })
-					require.True(t, slices.Contains(walls, wall) || way == 0 && isClosed, "night %d, closed %d, %s", n, closed, wall)
-				}
+				require.Subset(t, walls, got, "night %d, closed %d", n, closed)
 				for _, line := range night {
 					isRead := slices.Contains(s.paragraphs(), line.id+" "+line.text[0]) && slices.Contains(s.readersOf(line.id), "ana")
 					if isLost, ok := lost[line.id]; isLost || !ok {
@@ -93,8 +87,8 @@ func TestAWallThatGoesUpDuringAShiftFollowsTheTextThatLeaves(t *testing.T) {
 		}
 		return err
 	}
-	s.importRecords("", record{id: "b", text: []string{"one"}, from: []string{"a"}},
-		record{id: "c", text: []string{"two"}, from: []string{"b"}}, record{id: "d", text: []string{"three"}, from: []string{"c"}})
+	s.importRecords("", record{id: "b", text: []string{"one"}, from: []string{"a"}, day: 1},
+		record{id: "c", text: []string{"two"}, from: []string{"b"}, day: 1}, record{id: "d", text: []string{"three"}, from: []string{"c"}, day: 1})
 	require.Contains(t, s.rows(), "doc:c,blocked,user:ben")
 	require.NotContains(t, s.rows(), "doc:d,blocked,user:ben")
 }
@@ -127,7 +121,7 @@ func TestAdviceThatLettersQuoteIsStillMerged(t *testing.T) {
 	for _, quoted := range [][]string{{"advice"}, {"advice", "facts", "visit"}} {
 		s := newSite(t)
 		file := record{id: "file", text: []string{"facts", "visit"}}
-		summary := record{id: "summary", text: []string{"own", "facts", "visit"}, from: []string{"file"}}
+		summary := record{id: "summary", text: []string{"own", "facts", "visit"}, from: []string{"file"}, day: 1}
 		s.importRecords("doc:file,viewer,user:lee\ndoc:summary,viewer,user:lee\n", file, record{id: "summary", text: summary.text[:1]})
 		s.importRecords("", file, summary)
 		s.relate("doc:summary", "viewer", "user:ana")
@@ -138,7 +132,7 @@ func TestAdviceThatLettersQuoteIsStillMerged(t *testing.T) {
 		}
 		s.importRecords("", append(others, summary)...)
 		require.Equal(t, []string{"ana", "lee"}, s.readersOf("summary"))
-		summary.text = append(summary.text, "advice")
+		summary.text, summary.day = append(summary.text, "advice"), 2
 		s.importRecords("", append(others, summary)...)
 		require.Equal(t, []string{"lee"}, s.readersOf("summary"), quoted)
 	}
@@ -162,7 +156,7 @@ func TestEachRestrictionFollowsItsOwnTextThroughLaterShifts(t *testing.T) {
 				for i := range night {
 					name := fmt.Sprint(i - n + shifts)
 					night[i] = record{id: fmt.Sprint(i), text: []string{"first" + name, "second" + name}}
-					if n > 0 && i > 0 {
+					if night[i].day = n; n > 0 && i > 0 {
 						night[i].from = []string{fmt.Sprint(i - 1)}
 					}
 				}
@@ -201,8 +195,10 @@ func TestWallsFollowRecordsWithNewFiguresThroughLaterShifts(t *testing.T) {
 			r, s := rand.New(rand.NewPCG(seed, 2)), newSite(t)
 			footer := []string{"", " Ask the claims desk about this record. Its figures are brought up to date every night."}[seed%2]
 			var names []string
+			shifts := 0
 			for n, newcomers := range []int{12, 1, 1, 0, 1, 0} {
 				for range newcomers {
+					shifts++
 					names = slices.Insert(names, 0, fmt.Sprintf("N%x", r.Uint32()))
 				}
 				var feed strings.Builder
@@ -213,7 +209,7 @@ func TestWallsFollowRecordsWithNewFiguresThroughLaterShifts(t *testing.T) {
 					}
 					text := fmt.Sprintf("The claim of %s for water damage has been open for %d days. Its reserve now stands at %d euros.",
 						name, r.IntN(1000), r.IntN(100_000))
-					fmt.Fprintf(&feed, `{"id":"%d","moved_from":[%s],"chunks":[{"text":%q}]}`+"\n", i, from, text+footer)
+					feed.WriteString(dated(shifts, fmt.Sprintf(`{"id":"%d","moved_from":[%s],"chunks":[{"text":%q}]}`+"\n", i, from, text+footer)))
 				}
 				s.writeText("feed.jsonl", feed.String())
 				s.load("feed.jsonl")

@@ -61,12 +61,14 @@ func (s Service) DescribeDocuments(
 	if err != nil {
 		return nil, err
 	}
-	if resp.Awaited, err = s.awaitedMoves(ctx, req.GetDocumentIds(), found); err != nil {
-		return nil, err
+	if req.GetMoves() && len(req.GetDocumentIds()) > 0 {
+		if resp.Moves, err = s.describeMoves(ctx, req.GetDocumentIds()); err != nil {
+			return nil, err
+		}
 	}
-	var skippedBy, wholeTo, earlierTo map[string][]string
+	var skippedBy map[string][]string
 	if req.GetPrefix() == "" {
-		if skippedBy, wholeTo, earlierTo, err = s.addNamedMoves(ctx, found, resp); err != nil {
+		if skippedBy, err = s.addNamedMoves(ctx, found); err != nil {
 			return nil, err
 		}
 	}
@@ -78,11 +80,7 @@ func (s Service) DescribeDocuments(
 	}
 	for id, v := range found.of {
 		doc := describe(id, v)
-		doc.SkippedBy, doc.MovedWholeTo, doc.EarlierMovedTo = skippedBy[id], wholeTo[id], earlierTo[id]
-		if req.GetWholeSketches() {
-			doc.WordsDigest, doc.ProseDigest = v.TextDigest, v.ProseDigest
-			doc.ReplacedBy, doc.KeptPassages = v.ReplacedBy, v.KeptPassages
-		}
+		doc.SkippedBy = skippedBy[id]
 		if t := texts[id]; t != nil {
 			doc.Unread, doc.Traces, doc.RetractedTraces = t.isUnread, t.kept.Numbers(), t.retracted.Numbers()
 			if t.wholeSketch != nil {
@@ -102,6 +100,9 @@ func describe(id string, v *wire.Version) *picketv1.StoredDocument {
 	doc.HasRetractions, doc.RetractedSketch = keys.HasRetractions(v), v.RetractedSketch
 	if !v.Retracted {
 		doc.Digest = v.Digest
+	}
+	if v.MovedAt != 0 {
+		doc.MovedAt = timestamppb.New(time.UnixMicro(v.MovedAt))
 	}
 	for _, t := range v.Transfers {
 		transfer := &picketv1.Transfer{

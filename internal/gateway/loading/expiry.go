@@ -19,7 +19,7 @@ import (
 // source_version will do. The same goes for a load that is known to be stale.
 func (l *load) inheritExpiry() (kept bool) {
 	next, source := l.next, cmp.Or(l.GetSource(), keys.DefaultSource)
-	asked, now := next.Expires, l.joinedExpiry()
+	asked, now := next.Expires, l.joinedExpiry(l.latest)
 	if asked != nil && !l.isOlder() {
 		l.put.NamedExpiry, l.put.NamedBy = asked, source
 	}
@@ -51,8 +51,8 @@ func (l *load) inheritExpiry() (kept bool) {
 
 // joinedExpiry returns the earliest expiry of the document's own record and those that it has moved from.
 // It is a source's to postpone only if all their dates are.
-func (l *load) joinedExpiry() *wire.Version {
-	joined := cmp.Or(l.latest, &wire.Version{})
+func (l *load) joinedExpiry(own *wire.Version) *wire.Version {
+	joined := cmp.Or(own, &wire.Version{})
 	var givers []*wire.Version
 	for _, id := range slices.Concat(l.movedFrom, l.skipped) {
 		if givers = append(givers, l.stored.of[id]); l.first[id] != nil {
@@ -89,9 +89,10 @@ func (l *load) shorten() step {
 	return s
 }
 
-// isOlder reports whether the document's source_version is lower than the stored one. Only then does its expiry not count.
+// isOlder reports whether the document's source_version is lower than the stored one, or its id is another's by now.
+// Only then does its expiry not count.
 func (l *load) isOlder() bool {
-	return l.isOutdated() && !equal(l.latest.SourceVersion, l.doc.SourceVersion)
+	return l.hasMovedOn || l.isOutdated() && !equal(l.latest.SourceVersion, l.doc.SourceVersion)
 }
 
 // expiryNotes records what a load that makes no version has said of the expiry: an earlier date, or who stands behind it.

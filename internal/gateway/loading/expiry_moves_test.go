@@ -10,20 +10,30 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
-func TestADateOnAnOldIDFollowsOnlyTheChunksThatMoved(t *testing.T) {
+// reusing gives a document the moved_at with which it takes over its id.
+func reusing(year int, doc *picketv1.Document) *picketv1.Document {
+	doc.MovedAt = inYear(year)
+	return doc
+}
+
+func TestADateOnAnOldIDFollowsUntilTheIDIsReused(t *testing.T) {
 	for _, plain := range []bool{true, false} {
-		for text, want := range map[string]int{flood: 2020, fire: never} {
-			f := newFeed(t)
-			if plain {
-				f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("old", flood)}})
-			} else {
-				f.load(document("old", flood))
+		for _, text := range []string{flood, fire} {
+			for isReused, want := range map[bool]int{false: 2020, true: never} {
+				f := newFeed(t)
+				if plain {
+					f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("old", flood)}})
+				} else {
+					f.load(document("old", flood))
+				}
+				f.load(renamed("old", document("new", flood)))
+				doc := expiring("old", 2020, text)
+				if doc.Title = "Expired"; isReused {
+					reusing(2026, doc)
+				}
+				f.send(loadOf("retention", doc))
+				require.Equal(t, want, f.year("new"), "plain %v: %s", plain, text)
 			}
-			f.load(renamed("old", document("new", flood)))
-			doc := expiring("old", 2020, text)
-			doc.Title = "Expired"
-			f.send(loadOf("retention", doc))
-			require.Equal(t, want, f.year("new"), "plain %v: %s", plain, text)
 		}
 	}
 }
@@ -33,7 +43,7 @@ func TestADatePassesANewcomerOnItsWay(t *testing.T) {
 	f.load(document("a", flood))
 	f.load(renamed("a", document("b", flood)))
 	f.load(renamed("b", document("c", flood)))
-	f.load(document("b", fire))
+	f.load(reusing(2026, document("b", fire)))
 	f.send(loadOf("retention", expiring("a", 2020, flood)))
 	require.Equal(t, never, f.year("b"))
 	require.Equal(t, 2020, f.year("c"))
@@ -48,7 +58,7 @@ func TestADatedCorrectionThatNeverMovedNeedsNoShard(t *testing.T) {
 }
 
 // A claim on a form is renumbered. Feeds and programs then correct its words under the old id, until another claim on the
-// same form takes that. The twin keeps the earliest date that came with the first claim.
+// same form takes that, and says so. The twin keeps the earliest date that came with the first claim.
 func TestADateFollowsAnEditOfAnOldIDButNoOtherClaimOnItsForm(t *testing.T) {
 	for seed := range uint64(150) {
 		f, r := newFeed(t), rand.New(rand.NewPCG(seed, 3))
@@ -61,6 +71,7 @@ func TestADateFollowsAnEditOfAnOldIDButNoOtherClaimOnItsForm(t *testing.T) {
 		for step := range 8 {
 			if r.IntN(8) == 0 {
 				claim = claims[1]
+				f.load(reusing(2026, document("old", claim)))
 			}
 			if r.IntN(4) > 0 {
 				i := r.IntN(len(words))

@@ -98,7 +98,7 @@ func TestASourceRenewsARenamedDocumentAndUsesItsOldIDAgain(t *testing.T) {
 		require.Equal(t, year, f.year("new"))
 	}
 	for range 2 {
-		f.send(loadOf("other", expiring("old", 2020, fire)))
+		f.send(loadOf("other", reusing(2026, expiring("old", 2020, fire))))
 		require.Equal(t, 2032, f.year("new"))
 	}
 }

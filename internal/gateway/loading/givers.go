@@ -22,17 +22,14 @@ func giversOf(doc *picketv1.Document) []string {
 	return slices.Concat(doc.GetMovedFrom(), doc.GetTextFrom())
 }
 
-// isTakenMove reports whether a load of a link's new id has named the old one, and found it.
-func isTakenMove(link *wire.MoveRecord) bool {
-	return link.Kind == wire.MoveRecord_KIND_NAMED && !link.Belated
-}
-
 // readLinks returns the links that stored documents have from their givers.
-func (s Service) readLinks(ctx context.Context, docs []*picketv1.Document, stored records) (links, error) {
+func (s Service) readLinks(ctx context.Context, load *picketv1.Load, docs []*picketv1.Document, stored records) (links, error) {
 	req := &wire.GetRequest{}
 	for _, doc := range docs {
 		for _, from := range giversOf(doc) {
-			if stored.of[doc.GetId()] != nil && stored.of[from] != nil {
+			// A feed's moves have a record of their own, and their links matter only to retractedSince.
+			matters := load.GetFiles() || stored.hasRetractions(from) || slices.Contains(doc.GetTextFrom(), from)
+			if stored.of[doc.GetId()] != nil && stored.of[from] != nil && matters {
 				req.Prefixes = append(req.Prefixes, keys.LinksBetweenPrefix(from, doc.GetId()))
 			}
 		}
@@ -54,8 +51,7 @@ func (s Service) readLinks(ctx context.Context, docs []*picketv1.Document, store
 }
 
 // findGivers says whom the document inherits from. One that is unchanged takes nothing again over a link that is
-// stored, since a feed may name its givers every night, and a person may have lifted what they passed on.
-// Nor does an edit take anything again from a feed's old id that has nothing new.
+// stored, since a load may name its givers every night, and a person may have lifted what they passed on.
 func (l *load) findGivers() {
 	id := l.doc.GetId()
 	unchanged := bytes.Equal(l.next.Digest, l.latest.GetDigest()) && !l.latest.GetWithdrawn() && l.latest.GetMovedTo() == ""
@@ -66,8 +62,7 @@ func (l *load) findGivers() {
 			linked := slices.ContainsFunc(l.stored.links[pair{from, id}], func(link *wire.MoveRecord) bool {
 				return saysAsMuch(link.Kind) && !link.Belated
 			})
-			isRepeat := linked && !slices.Contains(l.put.MergedAgain, from) && (unchanged || l.hasAllOf(from) || slices.Contains(l.parted, from))
-			if l.giver(from) != nil && !taken[from] && !isRepeat {
+			if l.giver(from) != nil && !taken[from] && (!linked || !unchanged) {
 				counted, taken[from] = append(counted, from), true
 			}
 		}
@@ -76,7 +71,7 @@ func (l *load) findGivers() {
 	if l.GetFiles() {
 		l.put.MadeFrom = take(l.doc.GetMovedFrom(), func(kind wire.MoveRecord_Kind) bool { return kind != wire.MoveRecord_KIND_PART })
 	} else {
-		l.put.MovedFrom = take(l.doc.GetMovedFrom(), func(kind wire.MoveRecord_Kind) bool { return kind == wire.MoveRecord_KIND_NAMED })
+		l.put.MovedFrom = take(l.planMoves(), func(wire.MoveRecord_Kind) bool { return false })
 	}
 	l.put.TextFrom = take(l.doc.GetTextFrom(), func(wire.MoveRecord_Kind) bool { return true })
 	l.movedFrom = slices.Concat(l.put.MovedFrom, l.put.MadeFrom)
@@ -91,10 +86,10 @@ func (l *load) findGivers() {
 			}
 		}
 	}
-	if !l.GetFiles() && !l.GetOnlyExpiries() {
-		l.put.AbsentGivers = slices.DeleteFunc(slices.Clone(l.doc.GetMovedFrom()), func(from string) bool {
-			return from == id || l.giver(from) != nil
-		})
+	for _, from := range l.retractedSince() {
+		if !unchanged && !taken[from] {
+			l.put.Inherits = append(l.put.Inherits, from)
+		}
 	}
 	l.ids = append([]string{id}, l.put.Inherits...)
 }
@@ -117,20 +112,6 @@ func (l *load) giver(id string) *wire.Version {
 		return first.next
 	}
 	return l.stored.of[id]
-}
-
-// hasAllOf reports whether a feed has moved an id to the document, and that has not been put or closed since the
-// document last was. Only a load that names the old id takes its retractions, so for those no other write counts.
-func (l *load) hasAllOf(from string) bool {
-	old, latest := l.stored.of[from], l.latest
-	if first := l.first[from]; first != nil && (first.writes || len(first.ids) > 1) {
-		return false
-	}
-	changed := max(old.Written, old.RetractedAt)
-	hasInherited := slices.ContainsFunc(l.stored.links[pair{from, l.doc.GetId()}], func(link *wire.MoveRecord) bool {
-		return link.Kind == wire.MoveRecord_KIND_NAMED && (!keys.HasRetractions(old) || changed <= link.Inherited)
-	})
-	return !l.GetFiles() && hasInherited && changed <= latest.Written && old.ExpiryWritten <= max(latest.Written, latest.ExpiryWritten)
 }
 
 // named returns the documents whose records the load depends on. A giver that isn't stored might be by its commit.

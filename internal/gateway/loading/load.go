@@ -40,16 +40,15 @@ type load struct {
 	doubt []byte
 	// writes says that the plan makes a version.
 	writes bool
-	// parted has the old ids that other documents have moved to since, and that give this version nothing.
-	parted []string
+	// arrivedIn is set for a move that comes late. It is the first version from which the document has moved on.
+	arrivedIn *uint64
+	// hasMovedOn says that the id has been given to another document since.
+	hasMovedOn bool
 }
 
 func (l *load) plan(ctx context.Context) (step, error) {
 	l.latest, l.next = l.stored.of[l.doc.GetId()], l.put.Version
 	l.outcome, l.next.Digest = &picketv1.LoadOutcome{}, fingerprint.Digest(l.doc)
-	if err := l.findSecondMerges(ctx); err != nil {
-		return step{}, err
-	}
 	l.findGivers()
 	if err := l.findSkipped(ctx); err != nil {
 		return step{}, err
@@ -61,26 +60,30 @@ func (l *load) plan(ctx context.Context) (step, error) {
 	if err := l.inheritRetractions(ctx); err != nil {
 		return step{}, err
 	}
-	if err := l.noteMovedText(ctx); err != nil {
-		return step{}, err
+	planned, err := l.decide(ctx)
+	if err == nil {
+		err = l.findLaterPlaces(ctx, &planned)
 	}
-	if l.next.Retracted && keys.WhollyRetracted(l.latest) {
+	return planned, err
+}
+
+// decide makes a version, or says why not. A document that takes over an id always gets one, at which the id's past ends.
+func (l *load) decide(ctx context.Context) (step, error) {
+	reuses := l.put.ReusesAt != 0
+	if l.next.Retracted && keys.WhollyRetracted(l.latest) && !reuses && !l.hasMovedOn {
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_RETRACTED), nil
 	}
 	switch same, err := l.unchanged(ctx); {
 	case err != nil:
 		return step{}, err
-	case same:
+	case same && !reuses && !l.hasMovedOn:
 		return l.skip(picketv1.LoadOutcome_KIND_UNCHANGED), nil
-	case l.isOutdated() && !l.mendsStoredVersion():
+	case l.hasMovedOn, l.isOutdated() && !l.mendsStoredVersion():
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_OUTDATED), nil
 	}
-	l.noteLeftovers(ctx)
-	written := l.write()
-	err := l.findEarlierTakers(ctx, &written)
-	return written, err
+	return l.write(), nil
 }
 
 // isOutdated reports whether both have a source_version, and the document's is no higher.
@@ -98,7 +101,7 @@ func (l *load) mendsStoredVersion() bool {
 	if keys.WhollyRetracted(latest) || len(l.put.Lifted) > 0 && l.reinstates || l.put.LiftsForgotten {
 		return true
 	}
-	return bytes.Equal(latest.Digest, next.Digest) && (len(l.ids) > 1 || l.holdsBackOtherwise())
+	return bytes.Equal(latest.Digest, next.Digest) && (len(l.ids) > 1 || l.put.ReusesAt != 0 || l.holdsBackOtherwise())
 }
 
 // holdsBackOtherwise reports whether the next version would withhold other text than the latest does.
@@ -248,6 +251,9 @@ func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	skipped.notes = slices.Concat(l.past.notes, l.expiryNotes())
 	if kind == picketv1.LoadOutcome_KIND_OUTDATED {
 		l.outcome.DoubtedChunks = nil // they aren't the stored version's
+		if len(l.put.MovedFrom) > 0 {
+			skipped.notes = append(skipped.notes, &wire.VersionCommand_Note{Id: l.doc.GetId(), MovedFrom: l.put.MovedFrom})
+		}
 		return skipped
 	}
 	complete := bytes.Equal(latest.Digest, next.Digest) && latest.MovedTo == "" && latest.FileIdentity == l.fileIdentity() &&
@@ -275,6 +281,11 @@ func (l *load) confirm() step {
 	put := &wire.VersionCommand_Put{
 		Id: l.doc.GetId(), NamedExpiry: l.put.NamedExpiry, NamedBy: l.put.NamedBy, Cores: l.put.Cores,
 		GiversPutFirst: l.put.GiversPutFirst, AbsentGivers: l.put.AbsentGivers,
+	}
+	if !l.GetOnlyExpiries() {
+		put.Moves = l.put.Moves
+	} else {
+		put.AbsentGivers, l.put.Moves = nil, nil
 	}
 	return step{put: put, outcome: l.outcome, read: l.named(), confirmed: seen}
 }
@@ -313,8 +324,6 @@ func (l *load) write() step {
 	l.next.FirstId, l.writes = l.latest.GetFirstId(), true
 	switch {
 	case len(l.movedFrom) == 0 || l.staysItself():
-	case l.next.FirstId != "" && l.stored.isRepeat(l.movedFrom[0], l.doc.GetId()) && !slices.Contains(l.put.MergedAgain, l.movedFrom[0]):
-		// The old id may have another document by now.
 	case l.isPartOf(l.giver(l.movedFrom[0])), l.hasLittleOf(l.giver(l.movedFrom[0])):
 		l.next.RetractedSketch = nil // that of the whole would match the other parts
 	default:

@@ -17,6 +17,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/feedmoves"
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/refusal"
@@ -74,8 +75,8 @@ type records struct {
 	marksRead map[string]bool
 	// links has what readLinks found.
 	links links
-	// repeats has what giversPutFirst found of a request's repeated moves.
-	repeats map[pair]repeat
+	// moves has those of a feed's request.
+	moves *feedmoves.Load
 }
 
 // keysOf returns the keys in their own order, in which a store reads them fastest.

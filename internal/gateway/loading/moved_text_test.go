@@ -13,7 +13,7 @@ import (
 )
 
 // A document is renumbered, with or without edits. Feeds and programs go on writing to its old ids: its text under
-// other titles and in other chunks, or a newcomer's. The twin keeps the earliest date that came with its text.
+// other titles and in other chunks, or quite another. The twin keeps the earliest date.
 func TestADateOnAnOldIDReachesTheDocumentByAnyWrite(t *testing.T) {
 	for seed := range uint64(300) {
 		f, r := newFeed(t), rand.New(rand.NewPCG(seed, 1))
@@ -41,17 +41,15 @@ func TestADateOnAnOldIDReachesTheDocumentByAnyWrite(t *testing.T) {
 				continue
 			}
 			old := ids[r.IntN(len(ids)-1)]
-			text, isNewcomer := texts[old], r.IntN(4) == 0
-			if isNewcomer {
+			text, isOther := texts[old], r.IntN(4) == 0
+			if isOther {
 				text = []string{fmt.Sprint(fire, step)}
 			} else if r.IntN(3) == 0 {
 				text = []string{strings.Join(text, "\n")}
 			}
 			doc := document(old, text...)
 			if r.IntN(2) == 0 {
-				if doc = expiring(old, 2060-step, text...); !isNewcomer {
-					want = 2060 - step
-				}
+				doc, want = expiring(old, 2060-step, text...), 2060-step
 			}
 			write(doc)
 			require.Equal(t, want, f.year(present), "seed %d, step %d", seed, step)
@@ -77,8 +75,6 @@ func TestAnOldIDThatANewcomerTookFirstForwardsADateOnceItsTextIsBack(t *testing.
 	f.load(document("old", fire))
 	f.load(renamed("old", document("new", flood)))
 	f.load(document("new", flood, theft))
-	f.send(loadOf("retention", expiring("old", 2020, fire)))
-	require.Equal(t, never, f.year("new"))
 	f.send(loadOf("retention", expiring("old", 2030, flood)))
 	require.Equal(t, 2030, f.year("new"))
 }
@@ -92,7 +88,7 @@ func TestADateWithANoteReachesTheNewID(t *testing.T) {
 		{[]string{flood, theft, note}, 2020},
 		{[]string{flood, theft + " " + note, note}, 2020},
 		{[]string{"Expired", flood, theft}, 2020},
-		{[]string{flood, fire, note}, never},
+		{[]string{flood, fire, note}, 2020},
 	} {
 		for _, load := range []*picketv1.Load{nil, {Source: "feed"}} {
 			f := newFeed(t)
@@ -130,7 +126,7 @@ func TestAnEditTakesFromAnOldIDOnlyWhatIsNew(t *testing.T) {
 		require.Equal(t, never, f.year("new"))
 	}
 	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{{Id: "old", Reinstate: true, Chunks: document("", theft).Chunks}}})
-	f.load(renamed("old", document("new", fire, theft)))
+	f.load(reusing(2026, renamed("old", document("new", fire, theft))))
 	require.Equal(t, 2020, f.year("new"), "the old id has given more text")
 }
 

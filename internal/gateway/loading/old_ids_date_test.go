@@ -33,8 +33,9 @@ func TestAPlainPutBindsTheNewIDOnlyWithADateThatIsNews(t *testing.T) {
 				want = 2040
 				require.NoError(t, f.SetExpiry("new", new(inYear(want).AsTime().UnixMicro())))
 			case 2:
-				put(expiring("old", year, fire))
-				said = 0
+				if put(expiring("old", year, fire)); year != said {
+					said, want = year, min(want, year)
+				}
 			default:
 				doc := expiring("old", year, flood+notes[r.IntN(len(notes))])
 				doc.Title = fmt.Sprint("Status ", step)

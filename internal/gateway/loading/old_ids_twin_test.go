@@ -28,18 +28,19 @@ func (c *claim) text() string {
 }
 
 // Feeds and programs write claims to an old id, with edits, notes and dates. Some are merged into the new id, which a
-// person renews. The twin never looks at a text: it knows which claim each put is of, and whether that has moved.
+// person renews. The twin never looks at a text: it knows whether the old id has been reused since the last move.
 func TestADateReachesTheNewIDJustIfItsDocumentHasMovedThere(t *testing.T) {
 	before := []string{"", "", "", "VOID\n", "[Closed 2019] ", "Lapsed - "}
 	after := []string{"", "", ". Lapsed.", " (lapsed)", " - Lapsed", "; see 12", ", Void", "—Void", " [Ended 1 May]", "\nLapsed. See Policy 9."}
 	for seed := range uint64(200) {
 		f, r := newFeed(t), rand.New(rand.NewPCG(seed, 4))
 		claims := []*claim{newClaim(17), newClaim(18), newClaim(19)}
-		// The old id has the claim at, and the date has. The last date was named for the claim dated.
-		at, dated, has, want := claims[0], claims[0], 2060, 2060
+		// The old id has the claim at, and the date has.
+		at, has, want := claims[0], 2060, 2060
 		merged := []string{at.text()}
 		f.load(expiring("old", has, at.text()))
-		f.load(renamed("old", document("new", merged...)))
+		move := reusing(2000, renamed("old", document("new", merged...)))
+		f.load(move)
 		at.moved = true
 		for step := range 16 {
 			switch r.IntN(8) {
@@ -49,26 +50,25 @@ func TestADateReachesTheNewIDJustIfItsDocumentHasMovedThere(t *testing.T) {
 			case 2:
 				if !at.moved {
 					merged, at.moved, want = append(merged, at.text()), true, min(want, has)
+					move = reusing(2001+step, renamed("old", document("new", merged...)))
 				}
-				f.load(renamed("old", document("new", merged...)))
+				f.load(move)
+			case 3:
+				at = claims[r.IntN(len(claims))]
+				at.moved = false
+				f.load(reusing(2001+step, document("old", at.text())))
 			default:
-				if r.IntN(4) == 0 {
-					at = claims[r.IntN(len(claims))]
-				}
-				if i := r.IntN(len(at.words)); at.moved && r.IntN(3) == 0 {
+				if i := r.IntN(len(at.words)); r.IntN(3) == 0 {
 					at.words[i] = "re" + at.words[i]
 				}
-				doc := document("old", at.text())
-				if at.moved {
-					doc = document("old", before[r.IntN(len(before))]+at.text()+after[r.IntN(len(after))])
-				}
+				doc := document("old", before[r.IntN(len(before))]+at.text()+after[r.IntN(len(after))])
 				load := []*picketv1.Load{nil, nil, {Source: "feed"}, {Source: "retention"}}[r.IntN(4)]
 				if r.IntN(3) == 0 {
 					has--
-					if doc.ExpiresAt, dated = inYear(has), at; at.moved {
+					if doc.ExpiresAt = inYear(has); at.moved {
 						want = has
 					}
-				} else if load == nil && dated == at && r.IntN(2) == 0 {
+				} else if load == nil && r.IntN(2) == 0 {
 					doc.ExpiresAt = inYear(has) // a repeat is no news
 				}
 				f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{doc}, Load: load})
@@ -98,16 +98,15 @@ func TestADateReachesAnIDOnTheWayThatHasGotANote(t *testing.T) {
 	require.Equal(t, 2020, f.year("b"))
 }
 
-func TestOnlyTextThatIsGainedMakesASecondMerge(t *testing.T) {
-	const footer = "Write to us if anything here is wrong."
+func TestOnlyANewTimeMakesASecondMerge(t *testing.T) {
 	first, second := newClaim(17).text(), newClaim(18).text()
-	for gained, want := range map[string]int{second: 2020, theft: never} {
+	for year, want := range map[int]int{2024: never, 2026: 2020} {
 		f := newFeed(t)
 		f.load(document("old", first))
-		f.load(renamed("old", document("new", first)))
-		f.load(document("old", second, footer))
-		f.load(renamed("old", document("new", first, gained, footer)))
-		f.load(expiring("old", 2020, second, footer))
-		require.Equal(t, want, f.year("new"), gained)
+		f.load(reusing(2024, renamed("old", document("new", first))))
+		f.load(reusing(2025, document("old", second)))
+		f.load(reusing(year, renamed("old", document("new", first, second))))
+		f.load(expiring("old", 2020, second))
+		require.Equal(t, want, f.year("new"), year)
 	}
 }

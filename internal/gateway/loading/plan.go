@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -12,10 +13,9 @@ import (
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/store/versions"
-	"larkmoor.example/picket/internal/succession"
 	"larkmoor.example/picket/internal/wire"
-	"larkmoor.example/picket/internal/wording"
 )
 
 // A Plan is how one PutDocumentsRequest is to be written.
@@ -30,6 +30,9 @@ type Plan struct {
 // Response takes the token and the result of the plan's command. A repeat's result is that of the first request,
 // whatever its own plan has found.
 func (p *Plan) Response(token string, result *wire.VersionResult) (*picketv1.PutDocumentsResponse, error) {
+	if result.Refusal != "" {
+		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "%s", result.Refusal)
+	}
 	resp := &picketv1.PutDocumentsResponse{Token: token, Versions: result.Versions[:p.documents]}
 	if len(result.Outcomes) > 0 {
 		return resp, resp.UnmarshalVT(result.Outcomes)
@@ -55,7 +58,7 @@ type step struct {
 	read []string
 	// confirmed is set if a load makes no version. It is the document's own record, with the request's conditions.
 	confirmed *wire.VersionCommand_Seen
-	// load is nil for a plain put. takers is what its findEarlierTakers has found.
+	// load is nil for a plain put. takers is what its findLaterPlaces has found.
 	load   *load
 	takers []versions.Place
 }
@@ -79,20 +82,27 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 		if err := s.readMarks(ctx, stored, needsMarks(req)); err != nil {
 			return nil, err
 		}
-		if stored.links, err = s.readLinks(ctx, docs, stored); err != nil {
+		if stored.links, err = s.readLinks(ctx, req.GetLoad(), docs, stored); err != nil {
 			return nil, err
 		}
+	}
+	var err error
+	if stored.moves, err = s.readMoves(ctx, req, stored); err != nil {
+		return nil, err
+	}
+	if ambiguous := stored.moves.Check(); ambiguous != nil {
+		plan, err := s.Plan(ctx, withoutMoves(req), again)
+		if err == nil {
+			plan.Command.Refusal = ambiguous.Error()
+		}
+		return plan, err
 	}
 	overtaken, err := s.isOvertaken(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	stored.stale = overtaken || req.GetLoad().GetStale()
-	stored.repeats = map[pair]repeat{}
-	first, err := s.giversPutFirst(ctx, req, stored)
-	if err != nil {
-		return nil, err
-	}
+	first := giversPutFirst(req, stored.moves)
 	steps := make([]step, len(docs))
 	for _, round := range inRounds(len(docs), first) {
 		if err := s.planRound(ctx, req, stored, round, first, steps); err != nil {
@@ -174,13 +184,8 @@ func (s Service) planDocument(
 		Reinstate:       doc.GetReinstate(),
 		Version: &wire.Version{
 			Chunks: uint32(len(doc.GetChunks())), Expires: Micros(doc.GetExpiresAt()), SourceVersion: doc.SourceVersion,
-			Origin: wire.Version_ORIGIN_NAMED, TextDigest: textDigest(doc), Wording: wording.Of(doc.GetChunks()),
-			ProseDigest: succession.ProseDigestOf(doc),
+			Origin: wire.Version_ORIGIN_NAMED, TextDigest: textDigest(doc),
 		},
-	}
-	latest := stored.of[doc.GetId()] // a plain put may not have read it
-	if req.GetLoad() == nil || put.Version.Expires != nil || latest != nil && !slices.Equal(latest.TextDigest, put.Version.TextDigest) {
-		put.Cores = wording.Cores(doc.GetChunks())
 	}
 	if text := cmp.Or(doc.GetBasedOn(), req.GetBasedOn()); text != "" {
 		basis, err := s.Backend.Point(text)
@@ -228,6 +233,13 @@ func assemble(steps []step, stored records) (_ *Plan, err error) {
 		cmd.Puts, cmd.Notes = append(cmd.Puts, step.put), append(cmd.Notes, step.notes...)
 		if step.outcome != nil {
 			answer.Outcomes = append(answer.Outcomes, step.outcome)
+		}
+		if step.load != nil {
+			suspicions, err := step.load.suspicions()
+			if err != nil {
+				return nil, err
+			}
+			cmd.Suspicions = append(cmd.Suspicions, suspicions...)
 		}
 		for _, p := range step.takers {
 			cmd.Seen = append(cmd.Seen, keys.AsSeen(p.ID, p.Record))

@@ -2,6 +2,9 @@ package loading
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"unicode"
+	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fingerprint"
@@ -17,4 +20,25 @@ func IsVersion(doc *picketv1.Document, v *wire.Version) bool {
 	}
 	return v.SourceVersion != nil && equal(v.SourceVersion, doc.SourceVersion) && int(v.Chunks) == len(doc.Chunks) &&
 		!keys.HasRetractions(v) && (len(v.TextDigest) == 0 || bytes.Equal(v.TextDigest, textDigest(doc)))
+}
+
+// textDigestSize is enough to tell apart the versions of one id.
+const textDigestSize = 8
+
+// textDigest stands for a document's words, whatever its title, metadata, spacing and division into chunks.
+// It is nil if there are none.
+func textDigest(doc *picketv1.Document) []byte {
+	var words []byte
+	for _, chunk := range doc.GetChunks() {
+		for _, r := range chunk.GetText() {
+			if !unicode.IsSpace(r) {
+				words = utf8.AppendRune(words, r)
+			}
+		}
+	}
+	if len(words) == 0 {
+		return nil
+	}
+	sum := sha256.Sum256(words)
+	return sum[:textDigestSize]
 }

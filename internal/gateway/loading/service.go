@@ -1,7 +1,6 @@
 package loading
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -66,51 +65,6 @@ func (s Service) SaveRoots(ctx context.Context, req *picketv1.SaveRootsRequest) 
 	}
 	saved, err := s.Backend.Write(ctx, req, &wire.VersionCommand{Raw: write})
 	return &picketv1.SaveRootsResponse{Token: saved}, err
-}
-
-// addNamedMoves gives each record that a feed has named in a moved_from, and not put since, a new id as its moved_to.
-// It returns the new ids that have skipped each, those that got just its words, and those of its earlier versions.
-// Belated moves go in resp.
-func (s Service) addNamedMoves(
-	ctx context.Context, found records, resp *picketv1.DescribeDocumentsResponse,
-) (skippedBy, wholeTo, earlierTo map[string][]string, _ error) {
-	req := &wire.GetRequest{}
-	for id, v := range found.of {
-		if v.Origin != wire.Version_ORIGIN_FILE && v.MovedTo == "" {
-			req.Prefixes = append(req.Prefixes, keys.LinksFromPrefix(id))
-		}
-	}
-	if len(req.Prefixes) == 0 {
-		return nil, nil, nil, nil
-	}
-	skippedBy, wholeTo, earlierTo = map[string][]string{}, map[string][]string{}, map[string][]string{}
-	links, err := s.Backend.Read(ctx, req)
-	for _, op := range links.GetOps() {
-		var link wire.MoveRecord
-		if err := link.UnmarshalVT(op.GetValue()); err != nil {
-			return nil, nil, nil, fmt.Errorf("the link %q: %w", keys.Name(op.GetKey()), err)
-		}
-		from, to, _ := keys.ParseLinkKey(op.GetKey())
-		switch v := found.of[from]; {
-		case isTakenMove(&link) && link.Last == v.Number:
-			if v.MovedTo != "" {
-				v.AlsoMovedTo = append(v.AlsoMovedTo, v.MovedTo)
-			}
-			v.MovedTo = to
-			if len(link.TextDigests) == 1 && (!link.Doubted || bytes.Equal(link.TextDigests[0], v.TextDigest)) {
-				wholeTo[from] = append(wholeTo[from], to)
-			}
-		case link.Skipped && link.Last == v.Number:
-			skippedBy[from] = append(skippedBy[from], to)
-		case link.Belated && link.Last == v.Number:
-			resp.Awaited = append(resp.Awaited, &picketv1.Transfer{From: from, To: to})
-		case link.Belated:
-			resp.AwaitedEarlier = append(resp.AwaitedEarlier, &picketv1.Transfer{From: from, To: to})
-		case isTakenMove(&link):
-			earlierTo[from] = append(earlierTo[from], to)
-		}
-	}
-	return skippedBy, wholeTo, earlierTo, err
 }
 
 // makeSketches gives a sketch to the records that lack one and still have content, and returns notes that would store

@@ -276,7 +276,7 @@ func linksKey(name string) []byte { return indexKey(forwardPrefix, name, "") }
 // relink records what a copy says about where things are.
 func (w *writer) relink(c *picketv1.CopyRestrictions) {
 	w.makeDepartures()
-	if w.reuse(c.To) || c.From != c.To {
+	if !c.KeepsLinks && w.reuse(c.To) || c.From != c.To {
 		w.tx.Opens(linksKey(c.To), c.To)
 	}
 	kind := w.kindOf(c)
@@ -292,6 +292,9 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 			w.cutLinksInto(c.To)
 		}
 	case c.Vacated:
+		if c.ProvisionalLater && c.Refilled { // the old id is still in use, so its parent may be another document's
+			to.link = mergedLink
+		}
 		w.addLink(c.From, to)
 		w.tx.Closes(linksKey(c.From))
 	case departs(c):
@@ -365,7 +368,8 @@ func (w *writer) makeDepartures() {
 	isSure := map[string]bool{}
 	for _, change := range w.req.Changes {
 		if c := change.GetCopyRestrictions(); departs(c) && len(w.linksFrom(departureOf(c))) == 0 {
-			leaving, isSure[c.From] = append(leaving, c), isSure[c.From] || !c.Guessed
+			isDeclared := c.ShiftedVersion != 0 && w.tx.Protocol() >= 5 // a feed has said that the id is another's
+			leaving, isSure[c.From] = append(leaving, c), isSure[c.From] || !c.Guessed || isDeclared
 		}
 	}
 	for _, c := range leaving {

@@ -133,6 +133,7 @@ func (w *writer) restrict(key []byte, r *wire.Restriction) (changed bool) {
 	before := w.load(key)
 	after := before.clone()
 	after.provisional = before.provisional.Add(r, w.now)
+	w.noteFormer(before, after)
 	w.store(before, after)
 	w.tx.Closes(key)
 	return !after.shown().sameFact(before.shown())

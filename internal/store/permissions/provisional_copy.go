@@ -231,7 +231,7 @@ func (p place) takesProvisionally(e edit) bool {
 func (w *writer) forwardParentProvisionally(before, after *slot, e edit, to place) (changed bool) {
 	paths, isMoved := to.pathsFrom(after.fact.Name()), e.byHand() || !after.sameFact(before)
 	switch {
-	case e.present && isMoved:
+	case e.present && isMoved && (to.link != mergedLink || w.exposes(w.load(parentKey(to.name)), after.fact.Name(), e.target)):
 		changed = w.restrict(parentKey(to.name), provisional.With(withheldOutside(e.target), paths))
 	case !e.present && !e.missing && !after.present && isMoved:
 		return w.restrict(parentKey(to.name), provisional.With(withheldOutside(nil), paths))

@@ -27,6 +27,8 @@ type formerSlot struct {
 	Target    []byte   `json:"target,omitempty"`
 	WallsOnly bool     `json:"walls_only,omitempty"`
 	Pin       []byte   `json:"pin,omitempty"`
+	// Provisional is a wire.ProvisionalFact with only its restrictions.
+	Provisional []byte `json:"provisional,omitempty"`
 	// Feeds had the fact at the newcomer's old id, with FeedsTarget. The same row at this id only follows the newcomer.
 	Feeds       []string `json:"feeds,omitempty"`
 	FeedsTarget []byte   `json:"feeds_target,omitempty"`
@@ -59,6 +61,9 @@ func (w *writer) asLeft(c *picketv1.CopyRestrictions, s *slot) *slot {
 		left.pin = &wire.PermissionPin{}
 		w.fail(left.pin.UnmarshalVT(former.Pin))
 	}
+	var layer wire.ProvisionalFact
+	w.fail(layer.UnmarshalVT(former.Provisional))
+	left.provisional = layer.Restrictions
 	return left
 }
 
@@ -73,7 +78,7 @@ func (w *writer) restrictionsLeaving(c *picketv1.CopyRestrictions) restrictions 
 			r.folder = w.tree.folder(r.own[i].target)
 		}
 	}
-	r.own = slices.DeleteFunc(r.own, func(s *slot) bool { return !s.present && s.pin == nil })
+	r.own = slices.DeleteFunc(r.own, func(s *slot) bool { return !s.present && s.pin == nil && len(s.provisional) == 0 })
 	return r
 }
 
@@ -84,7 +89,8 @@ func (w *writer) noteFormer(before, after *slot) {
 		w.forgetFormer(before)
 		return
 	}
-	isSame := after.sameFact(before) && slices.Equal(before.sources, after.sources) && proto.Equal(before.pin, after.pin)
+	isSame := after.sameFact(before) && slices.Equal(before.sources, after.sources) && proto.Equal(before.pin, after.pin) &&
+		before.provisional.Equal(after.provisional)
 	if isSame && before.fact.Relation != keys.Parent || w.formerOf(before).Version == c.ReplacedVersion {
 		return
 	}
@@ -95,9 +101,11 @@ func (w *writer) noteFormer(before, after *slot) {
 	given := w.asLeft(c, w.load(slices.Concat(keys.FactPrefix(c.From), before.key[len(keys.FactPrefix(c.To)):])))
 	pin, err := before.pin.MarshalVT()
 	w.fail(err)
+	layer, err := (&wire.ProvisionalFact{Restrictions: before.provisional}).MarshalVT()
+	w.fail(err)
 	value, err := json.Marshal(formerSlot{
 		Version: c.ReplacedVersion, Sources: before.sources, Target: before.target, WallsOnly: before.wallsOnly, Pin: pin,
-		Feeds: given.others(keys.ByHand), FeedsTarget: given.target,
+		Provisional: layer, Feeds: given.others(keys.ByHand), FeedsTarget: given.target,
 	})
 	w.fail(err)
 	w.setDerived(formerPrefix, c.To, string(before.key), value)

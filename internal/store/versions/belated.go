@@ -8,7 +8,6 @@ import (
 )
 
 // A feed may name an old id before it has loaded it. The store remembers that, and the id's first put makes the link.
-// If the id is stored, and only lacks the text so far, it takes a gateway to see that a put brings it.
 
 // expectGivers follows a command's puts, and records the old ids that they name and that have no document yet.
 func (w *writer) expectGivers(cmd *wire.VersionCommand) {
@@ -19,9 +18,13 @@ func (w *writer) expectGivers(cmd *wire.VersionCommand) {
 		h := w.history(p.Id)
 		isOfThisStay := func(op *wire.Op) bool { return keys.KeptNumber(op.Key) >= h.startOf(h.Number) }
 		for _, from := range p.AbsentGivers {
-			if h.Number > 0 && !slices.ContainsFunc(w.scan(keys.ExpectedByPrefix(from, p.Id)), isOfThisStay) {
+			first, isLate := h.Number, false
+			if m := w.linking.moves[idPair{from, p.Id}]; m != nil && m.First != nil {
+				first, isLate = *m.First, true
+			}
+			if h.Number > 0 && (isLate || !slices.ContainsFunc(w.scan(keys.ExpectedByPrefix(from, p.Id)), isOfThisStay)) {
 				w.set(keys.IsExpectedKey(from), nil)
-				w.set(keys.ExpectedKey(from, p.Id, h.Number), nil)
+				w.set(keys.ExpectedKey(from, p.Id, first), nil)
 			}
 		}
 	}
@@ -42,7 +45,7 @@ func (w *writer) expectedLinks(id string) (links []link) {
 // belatedLinks returns the links that a put's version is owed. Their Last is still to be set.
 func (w *writer) belatedLinks(p *wire.VersionCommand_Put) []link {
 	links := w.expectedLinks(p.Id)
-	for _, to := range p.EarlierTakers {
+	for _, to := range p.EarlierTakers { // only in entries of protocol 4
 		for _, l := range w.standingLinks(p.Id, to) {
 			if l.Kind == named {
 				links = append(links, link{p.Id, to, &wire.MoveRecord{Kind: named, First: l.First, Belated: true}})
@@ -55,29 +58,24 @@ func (w *writer) belatedLinks(p *wire.VersionCommand_Put) []link {
 // linkBelated makes the links that await a put, unless the command has made them. They pass on its holds and its expiry.
 func (w *writer) linkBelated(p *wire.VersionCommand_Put) {
 	for _, l := range w.belatedLinks(p) {
+		if l.Last = w.afterPut(p).Number; !w.protocol4 {
+			w.noteLoaded(l)
+		}
 		w.delete(keys.IsExpectedKey(p.Id))
 		w.delete(keys.ExpectedKey(p.Id, l.to, l.First))
-		l.Last = w.afterPut(p).Number
 		if _, isMade := w.get(keys.LinkKeys(l.from, l.to, l.MoveRecord)[0]); isMade {
 			continue
 		}
 		l.Doubted = !isSameDigest(p.Version, w.load(l.to))
-		l.addTextOf(p.Version)
+		if w.protocol4 {
+			l.addTextOf(p.Version)
+		}
 		w.saveLink(l)
 		w.holdOver(l, w.holds(p.Id))
 		if v := p.Version; v.Expires != nil { // for forwardExpiries
 			p.NamedExpiry, p.NamedBy, v.ExpiryWritten = v.Expires, v.ExpirySource, w.tx.Revision()
 		}
 	}
-}
-
-// Expecting returns the present places of the documents that have named a put's id before it had their text.
-func (t *Tracer) Expecting(p *wire.VersionCommand_Put) []Place {
-	k := t.w.newWalk()
-	for _, l := range t.w.belatedLinks(p) {
-		k.cross(l, false)
-	}
-	return slices.DeleteFunc(k.present(k.onward()), Place.IsPending)
 }
 
 // Expected returns the links that await an id's first version. They have no Last.

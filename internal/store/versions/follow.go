@@ -27,6 +27,17 @@ type linking struct {
 	putFirst map[string]*wire.Version
 	// mergedAgain is the merged_again of that document's put.
 	mergedAgain []string
+	// moves has the command's moves, and declared the records of their old ids. See declared.go.
+	moves    map[idPair]*wire.VersionCommand_Move
+	declared map[string]declaredMoves
+	// heldBefore has the holds that the command has found on the old ids that are reused.
+	heldBefore map[string][]*wire.HoldRecord
+	// newlyDated has the old ids at which a put has named a new expiry.
+	newlyDated map[string]bool
+	// onward has that of each put.
+	onward map[string][]string
+	// ends lists the versions that another document follows.
+	ends []versionName
 }
 
 // followLinks comes before a command's other work. It records the links that the command names, and extends its
@@ -64,6 +75,7 @@ type taker interface {
 // recordLinks goes by the givers' versions as its gateway did: those before the command, unless they are put first.
 func (w *writer) recordLinks(cmd *wire.VersionCommand) {
 	puts, notes, done := map[string]*wire.VersionCommand_Put{}, map[string][]*wire.VersionCommand_Note{}, map[string]bool{}
+	w.prepareMoves(cmd.Puts)
 	for _, p := range cmd.Puts {
 		puts[p.Id] = p
 	}
@@ -93,6 +105,9 @@ func (w *writer) recordLinks(cmd *wire.VersionCommand) {
 		record(p)
 	}
 	for _, p := range cmd.Puts {
+		if p.ReusesAt != 0 {
+			w.endMoves(p)
+		}
 		if p.Version != nil && p.CopyOf == nil {
 			w.linkBelated(p)
 		}
@@ -113,6 +128,10 @@ func (w *writer) linkPut(p *wire.VersionCommand_Put, notes []*wire.VersionComman
 		w.linking.mergedAgain = p.MergedAgain
 		w.receiveAll(p, w.load(p.Id).Number+1, p.Version)
 		w.linking.mergedAgain = nil
+	}
+	if !w.protocol4 {
+		w.declare(p)
+		w.noteInherited(p)
 	}
 }
 

@@ -200,8 +200,14 @@ func (w *writer) receiveNamed(from, to string, others []string, number uint64, a
 			}
 		}
 	}
-	l.addTextOf(arrived)
-	w.receive(l, arrived)
+	if w.protocol4 {
+		l.addTextOf(arrived)
+	}
+	if m := w.linking.moves[idPair{from, to}]; m != nil && (m.At != 0 || len(w.linking.onward[to]) > 0) {
+		w.receiveMove(m, l)
+	} else {
+		w.receive(l, arrived)
+	}
 }
 
 // receiveText is receive for the kinds of link that leave the giver in its place.

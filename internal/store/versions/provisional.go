@@ -388,7 +388,7 @@ func (w *writer) offeredBy(r *review, id string) provisional.Restrictions {
 
 func (w *writer) hopOver(l link) provisional.Hop {
 	from, to := "doc:"+l.from, "doc:"+l.to
-	if p := w.loadPair(from, to); p.suspicion != nil && l.Kind != exact && p.Verdict != uint32(picketv1.Verdict_VERDICT_KEEP) {
+	if p := w.loadPair(from, to); p.suspicion != nil && l.Kind != exact && !w.isDeclaring(l) && p.Verdict != uint32(picketv1.Verdict_VERDICT_KEEP) {
 		return provisional.HopFor(p.suspicion)
 	}
 	return provisional.Sure(from, to)

@@ -182,8 +182,8 @@ func (w *writer) whatFollows(p *wire.VersionCommand_Put, h *history) (_ wire.Mov
 		return sameFile, true
 	case isVacant(latest):
 		return maybeSame, true
-	case movedBy(named): // a feed that gives the id to another of its documents says so
-		return otherFile, slices.ContainsFunc(w.linksTo(p.Id), func(l link) bool { return l.Kind == named && l.First > latest.Number })
+	case movedBy(named): // a feed that gives the id to another of its documents says so, and now with a time: see endMoves
+		return otherFile, w.protocol4 && slices.ContainsFunc(w.linksTo(p.Id), func(l link) bool { return l.Kind == named && l.First > latest.Number })
 	}
 	return sameFile, len(moves) > 0 // a retracted file came back, which made no version
 }

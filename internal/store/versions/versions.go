@@ -31,7 +31,8 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	}
 	watched := &linkWatch{Txn: tx}
 	w := writer{tx: watched, err: raw.Apply(tx, cmd.Raw), protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4}
-	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts)), Outcomes: cmd.Outcomes}
+	w.protocol4 = tx.Protocol() < 5
+	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts)), Outcomes: cmd.Outcomes, Refusal: cmd.Refusal}
 	if len(cmd.Puts) > 0 && w.err == nil {
 		w.usedThrough, w.err = readNumber(tx, keys.VersionsUsedKey)
 	}
@@ -63,6 +64,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		}
 	}
 	w.expectGivers(&cmd)
+	w.finishMoves(cmd.Puts)
 	w.markProvisional(&cmd, result.Versions)
 	retractions := w.retractAll(cmd.Retracts)
 	w.noteAll(cmd.Notes)
@@ -148,6 +150,8 @@ type writer struct {
 	protocol2 bool
 	// protocol3 says the same of release 0.1.2 or an earlier one.
 	protocol3 bool
+	// protocol4 says the same of release 0.2.0 or an earlier one.
+	protocol4 bool
 }
 
 // prefetch reads the records that the puts will need, which the transaction then remembers.
@@ -202,6 +206,9 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		next.Number, next.Written = max(latest.Number, w.usedThrough)+1, w.tx.Revision()
 		if next.Held, next.FirstWritten = p.Kept, latest.FirstWritten; latest.Number == 0 {
 			next.FirstWritten = next.Written
+		}
+		if next.MovedAt, next.MovedOver = latest.MovedAt, latest.MovedOver; p.ReusesAt != 0 {
+			next.MovedAt, next.MovedOver = p.ReusesAt, latest.Number
 		}
 		if !p.WholeRecord {
 			inherit(p, latest)

@@ -1,0 +1,316 @@
+package versions
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// A gateway decides which of a feed's moves are new, by the rule in package feedmoves. This file applies them, and keeps the
+// record by which each applies only once.
+
+// An idPair is an old id and a new one.
+type idPair struct{ from, to string }
+
+// declaredMoves has the records of some old ids.
+type declaredMoves map[idPair]*wire.DeclaredMoves
+
+// readDeclared returns the moves from some ids. Releases up to 0.2.0 kept only links, so an id without a record has those.
+func readDeclared(get Getter, ids []string) (declaredMoves, error) {
+	found, hasRecord := declaredMoves{}, map[string]bool{}
+	var prefixes [][]byte
+	for _, id := range ids {
+		prefixes = append(prefixes, keys.DeclaredFromPrefix(id))
+	}
+	ops, err := get(nil, prefixes)
+	if err != nil {
+		return nil, err
+	}
+	for _, op := range ops {
+		from, to := keys.ParseDeclaredKey(op.Key)
+		record := &wire.DeclaredMoves{}
+		if err := record.UnmarshalVT(op.Value); err != nil {
+			return nil, fmt.Errorf("the moves from %q to %q: %w", from, to, err)
+		}
+		found[idPair{from, to}], hasRecord[from] = record, true
+	}
+	prefixes = nil
+	for _, id := range ids {
+		if !hasRecord[id] {
+			prefixes = append(prefixes, keys.LinksFromPrefix(id), keys.ExpectedPrefix(id))
+		}
+	}
+	if len(prefixes) == 0 {
+		return found, nil
+	}
+	if ops, err = get(nil, prefixes); err != nil {
+		return nil, err
+	}
+	return found, found.addLinks(ops)
+}
+
+// addLinks takes links, and the keys of those that await their old id. It passes over the links of files.
+func (d declaredMoves) addLinks(ops []*wire.Op) error {
+	for _, op := range ops {
+		from, to, first := keys.ParseLinkKey(op.Key)
+		link := &wire.MoveRecord{}
+		if bytes.HasPrefix(op.Key, keys.AllExpectedPrefix) {
+			link.Kind, link.Belated = named, true
+		} else if err := link.UnmarshalVT(op.Value); err != nil {
+			return fmt.Errorf("the link from %q to %q: %w", from, to, err)
+		}
+		if link.Kind == named {
+			record := cmp.Or(d[idPair{from, to}], &wire.DeclaredMoves{})
+			record.Moves = append(record.Moves, &wire.DeclaredMoves_Move{Last: link.Last, First: first, Awaited: link.Belated})
+			record.From, record.To, d[idPair{from, to}] = &wire.Version{Number: link.Last}, &wire.Version{Number: first}, record
+		}
+	}
+	return nil
+}
+
+func (d declaredMoves) sortedPairs() []idPair {
+	pairs := make([]idPair, 0, len(d))
+	for p := range d {
+		pairs = append(pairs, p)
+	}
+	slices.SortFunc(pairs, func(a, b idPair) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to)) })
+	return pairs
+}
+
+// ReadMoves returns the moves that feeds have declared from some ids. records is given their old and new ids, and
+// returns the latest versions of those whose changes matter.
+func ReadMoves(get Getter, ids []string, records func(ids []string) (map[string]*wire.Version, error)) ([]*picketv1.Move, error) {
+	found, err := readDeclared(get, ids)
+	if err != nil || len(found) == 0 {
+		return nil, err
+	}
+	pairs := found.sortedPairs()
+	var named []string
+	for _, p := range pairs {
+		named = append(named, p.from, p.to)
+	}
+	slices.Sort(named)
+	latest, err := records(slices.Compact(named))
+	var moves []*picketv1.Move
+	for _, p := range pairs {
+		isReused := !slices.ContainsFunc(found[p].Moves, func(m *wire.DeclaredMoves_Move) bool { return m.Until == 0 })
+		for _, m := range found[p].Moves {
+			moves = append(moves, &picketv1.Move{
+				From: p.from, To: p.to, At: m.At, Until: m.Until, Last: m.Last, First: m.First, Awaited: m.Awaited,
+				FromChanged: isReused || hasChanged(found[p].From, latest[p.from]), ToChanged: hasChanged(found[p].To, latest[p.to]),
+			})
+		}
+	}
+	return moves, err
+}
+
+// hasChanged goes by the versions' numbers where a digest is missing, as it is after a plain put.
+func hasChanged(then, now *wire.Version) bool {
+	switch {
+	case now == nil:
+		return false
+	case len(then.GetDigest()) > 0 && len(now.Digest) > 0:
+		return !isSameDigest(then, now)
+	}
+	return then.GetNumber() != now.Number
+}
+
+// declaredFrom returns the records of an old id. It stores those that it makes of links, so that each id has all or none.
+// The command must not have linked the id yet.
+func (w *writer) declaredFrom(id string) declaredMoves {
+	if known, ok := w.linking.declared[id]; ok {
+		return known
+	}
+	found, err := readDeclared(func(_, prefixes [][]byte) (ops []*wire.Op, _ error) {
+		for _, prefix := range prefixes {
+			ops = append(ops, w.scan(prefix)...)
+		}
+		return ops, w.err
+	}, []string{id})
+	if err != nil {
+		w.err = err
+		return declaredMoves{}
+	}
+	for _, p := range found.sortedPairs() {
+		if _, ok := w.get(keys.DeclaredKey(p.from, p.to)); !ok {
+			w.setMessage(keys.DeclaredKey(p.from, p.to), found[p])
+		}
+	}
+	w.linking.declared[id] = found
+	return found
+}
+
+// prepareMoves comes before a command's links. Simultaneous moves must each find their old id as it was before them all.
+func (w *writer) prepareMoves(puts []*wire.VersionCommand_Put) {
+	w.linking.moves, w.linking.declared = map[idPair]*wire.VersionCommand_Move{}, map[string]declaredMoves{}
+	w.linking.heldBefore, w.linking.newlyDated = map[string][]*wire.HoldRecord{}, map[string]bool{}
+	w.linking.onward = map[string][]string{}
+	for _, p := range puts {
+		if len(p.Onward) > 0 {
+			w.linking.onward[p.Id] = p.Onward
+		}
+		for _, m := range p.Moves {
+			w.declaredFrom(m.From)
+			if w.linking.moves[idPair{m.From, p.Id}] = m; m.Until != 0 {
+				w.linking.heldBefore[m.From] = w.holds(m.From)
+			}
+		}
+	}
+}
+
+// isDeclaring reports whether what passes over a link in this command is certain, since the command has the move.
+// A new expiry that the same command puts at the old id may be a newcomer's, unless the move has a time.
+func (w *writer) isDeclaring(l link) bool {
+	m := w.linking.moves[idPair{l.from, l.to}]
+	return m != nil && (m.At != 0 || !w.linking.newlyDated[l.from])
+}
+
+// leftVersion returns the version of an old id that a move has taken the document from.
+func (w *writer) leftVersion(m *wire.VersionCommand_Move) *wire.Version {
+	giver := w.loadGiver(m.From)
+	if m.Until != 0 && m.Until == giver.MovedAt { // the id's next document came in an earlier request
+		return &wire.Version{Number: giver.MovedOver}
+	}
+	return giver
+}
+
+// receiveMove links a move that has a time, or whose document has moved on. told is the link as the digests would have it.
+func (w *writer) receiveMove(m *wire.VersionCommand_Move, told link) {
+	if left := w.leftVersion(m); told.Last > left.Number {
+		told.Last, told.Doubted = left.Number, true
+	}
+	holds, isReused := w.linking.heldBefore[m.From]
+	if !isReused || m.Until == 0 {
+		holds = w.holds(m.From)
+	}
+	if left := w.leftVersion(m).Number; left < w.loadGiver(m.From).Number {
+		w.endStay(m.From, left)
+	}
+	w.saveLink(told)
+	w.holdOver(told, holds)
+	if m.First != nil && *m.First != told.First {
+		w.saveLink(link{told.from, told.to, &wire.MoveRecord{Kind: named, Last: told.Last, First: *m.First, Doubted: true}})
+	}
+	for _, id := range w.linking.onward[told.to] {
+		if len(holds) > 0 {
+			w.addHolds(id, holds...)
+		}
+	}
+}
+
+// endStay says that the version after one is another document's.
+func (w *writer) endStay(id string, last uint64) {
+	w.setMessage(keys.EndKey(id, last), &wire.MoveRecord{Last: last, Kind: otherFile})
+}
+
+// declare records a put's moves. It needs the givers that are put first.
+func (w *writer) declare(p *wire.VersionCommand_Put) {
+	for _, m := range p.Moves {
+		ids, left, arrived := idPair{m.From, p.Id}, w.leftVersion(m), w.load(p.Id)
+		if p.Version != nil {
+			arrived = w.afterPut(p)
+		}
+		record := cmp.Or(w.declaredFrom(m.From)[ids], &wire.DeclaredMoves{})
+		if m.Dates && len(record.Moves) > 0 {
+			record.Moves[0].At = m.At
+		} else {
+			move := &wire.DeclaredMoves_Move{At: m.At, Until: m.Until, Last: left.Number, First: arrived.Number, Awaited: left.Number == 0}
+			if m.First != nil {
+				move.First = *m.First
+			}
+			if move.Awaited && move.Until != 0 {
+				w.linkUnloaded(ids, move)
+			}
+			isRepeated := func(earlier *wire.DeclaredMoves_Move) bool { return earlier.Awaited && earlier.At == m.At }
+			record.Moves = append(slices.DeleteFunc(record.Moves, isRepeated), move)
+			record.From = &wire.Version{Number: left.Number, Digest: left.Digest}
+			record.To = &wire.Version{Number: arrived.Number, Digest: arrived.Digest}
+		}
+		w.declaredFrom(m.From)[ids] = record
+		w.setMessage(keys.DeclaredKey(m.From, p.Id), record)
+	}
+}
+
+// linkUnloaded is for a document that was never loaded under its old id, which another has now. Version 0 stands for it,
+// in case the move that brought it there comes late.
+func (w *writer) linkUnloaded(ids idPair, m *wire.DeclaredMoves_Move) {
+	w.saveLink(link{ids.from, ids.to, &wire.MoveRecord{Kind: named, First: m.First, Doubted: true}})
+	w.endStay(ids.from, 0)
+}
+
+// noteLoaded follows the link that an old id's first version gets to a document that has awaited it.
+func (w *writer) noteLoaded(l link) {
+	record := w.declaredFrom(l.from)[idPair{l.from, l.to}]
+	for _, m := range record.GetMoves() {
+		if m.Last == 0 && m.Until == 0 {
+			m.Last = l.Last
+			w.setMessage(keys.DeclaredKey(l.from, l.to), record)
+		}
+	}
+}
+
+// endMoves follows the links of a command, for a put that gives its id to another document. The id then ceases to
+// stand for those that have left it. One that has left at a later time is the put's own document.
+func (w *writer) endMoves(p *wire.VersionCommand_Put) {
+	all, last := w.declaredFrom(p.Id), w.load(p.Id).Number
+	var lastEnded uint64
+	for _, ids := range all.sortedPairs() {
+		isChanged := false
+		for _, m := range all[ids].Moves {
+			switch {
+			case m.At > p.ReusesAt && m.Last > 0:
+				last = min(last, m.Last-1)
+			case m.At <= p.ReusesAt && (m.Until == 0 || m.Until == p.ReusesAt):
+				m.Until, lastEnded, isChanged = p.ReusesAt, max(lastEnded, m.Last), true
+				if m.Last == 0 {
+					for _, op := range w.scan(keys.ExpectedByPrefix(p.Id, ids.to)) {
+						w.delete(op.Key)
+					}
+					w.linkUnloaded(ids, m)
+				}
+			}
+		}
+		if isChanged {
+			w.setMessage(keys.DeclaredKey(ids.from, ids.to), all[ids])
+		}
+	}
+	if 0 < lastEnded && lastEnded <= last {
+		w.linking.ends = append(w.linking.ends, versionName{p.Id, last})
+	}
+}
+
+// finishMoves follows a command's puts, which have their own idea of what each version follows. It also takes the expiry
+// of a move that has come late to the places that its document has now.
+func (w *writer) finishMoves(puts []*wire.VersionCommand_Put) {
+	for _, end := range w.linking.ends {
+		w.endStay(end.id, end.number)
+	}
+	for _, p := range puts {
+		for _, id := range p.Onward {
+			if v := w.load(id); v.Number > 0 && p.OnwardExpiry != nil {
+				w.joinExpiry(v, p.OnwardExpiry)
+				w.save(id, v)
+			}
+		}
+	}
+}
+
+// noteInherited records that a put has taken the retracted text of its old ids, so that no repeat of the move takes it again.
+func (w *writer) noteInherited(p *wire.VersionCommand_Put) {
+	for _, from := range p.Inherits {
+		if w.linking.moves[idPair{from, p.Id}] != nil || !keys.HasRetractions(w.load(from)) {
+			continue
+		}
+		for _, l := range w.linksBetween(from, p.Id) {
+			if l.Kind == named {
+				l.Inherited = w.tx.Revision()
+				w.saveLink(l)
+			}
+		}
+	}
+}
