@@ -84,6 +84,7 @@ var kinds = []struct {
 	{"HoldKey", token.Permissions, keys.HoldKey, clustersOwn},
 	{"ClosedHerePrefix", token.Permissions, keys.ClosedHerePrefix, clustersOwn},
 	{"AdminKeysKey", token.Permissions, keys.AdminKeysKey, clustersOwn},
+	{"RetentionKey", token.Versions, keys.RetentionKey, clustersOwn},
 	{"RestoredKey", token.Permissions, keys.RestoredKey, clustersOwn},
 }
 
