@@ -57,7 +57,7 @@ func OfRecord(doc *picketv1.StoredDocument) Stored {
 		s.Gone = text.Union(lastCut.Without(text))
 		s.Gone = s.Gone.Union(sample.Without(s.Gone))
 	case doc.GetRetracted():
-		// Its record follows its file through later edits, which leave only a sample.
+		// Its record follows its file through later edits, of which release 0.2.0 kept only a sample.
 		then := OfPassages(fingerprint.ParsePassages(doc.GetRetractedSketch())).Union(earlier).Without(s.Cut)
 		s.Retracted = s.Retracted.Union(text)
 		s.Retracted = s.Retracted.Union(sample.Union(then).Without(s.Retracted))

@@ -302,6 +302,10 @@ func (l *load) identify() {
 	}
 	next, chunks := l.next, l.doc.GetChunks()
 	next.Origin, next.FileIdentity = wire.Version_ORIGIN_FILE, l.fileIdentity()
+	if next.Retracted { // its text is never stored, so a sample would be all that is known of it
+		next.Sketch = fingerprint.SketchOf(chunks).RecordWith(chunks, nil, nil)
+		return
+	}
 	if len(next.RetractedChunks) == 0 {
 		next.Sketch = fingerprint.Record(chunks)
 		return

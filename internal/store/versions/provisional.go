@@ -39,6 +39,8 @@ type review struct {
 	isPurge bool
 	// due has the documents whose accounts may change.
 	due map[string]bool
+	// restricts says that it retracts something, or sets an expiry.
+	restricts bool
 	// offered and arriving are what the methods of those names have found.
 	offered  map[string]provisional.Restrictions
 	arriving map[string][]arrival
@@ -143,6 +145,7 @@ func (w *writer) beginReview(cmd *wire.VersionCommand) *review {
 		}
 	}
 	r.noteActs(cmd)
+	r.restricts = len(cmd.Retracts) > 0 || cmd.Expire != nil
 	w.tx = r
 	return r
 }
@@ -199,6 +202,9 @@ func (w *writer) endReview(r *review) []uint32 {
 		return nil
 	}
 	w.tx = r.Txn
+	if r.restricts {
+		w.askAboutEarlierGuesses(slices.Collect(maps.Keys(r.before)))
+	}
 	anyAsked, err := w.tx.HasPrefix(keys.AllPairsPrefix)
 	if w.err = cmp.Or(w.err, err); anyAsked {
 		w.accountForAll(r)

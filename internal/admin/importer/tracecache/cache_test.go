@@ -333,6 +333,20 @@ func TestTheCellsOfRetractedTextAreRemembered(t *testing.T) {
 	require.Equal(t, []tracecache.Holder{{ID: "a/0.md", Roles: traces.Retracted}, {ID: "a/1.md", Roles: traces.Retracted}}, found[cell[0]])
 }
 
+func TestAllTracesOfARetractedFileAreKnownAfterAnEdit(t *testing.T) {
+	c := newCluster(t)
+	c.load(document("a/0.md", 0))
+	require.NoError(t, c.Retract("a/0.md"))
+	edited := document("a/0.md", mathrand.New(mathrand.NewPCG(1, 1)).Perm(sentences)...)
+	c.load(edited)
+
+	cache := tracecache.Open("", c)
+	defer cache.Close()
+	stored, err := cache.TracesOf(t.Context(), []string{"a/0.md"})
+	require.NoError(t, err)
+	require.Equal(t, sentences, stored["a/0.md"].Retracted.Count(traces.OfText(edited.GetChunks()).All))
+}
+
 func TestAFolderThatCannotBeWrittenIsDoneWithout(t *testing.T) {
 	c, file := newCluster(t), filepath.Join(t.TempDir(), "file")
 	c.load(document("a/0.md", 0))
