@@ -21,6 +21,13 @@ type Term uint64
 type word struct {
 	meaning
 	start, end int32 // in bytes
+	ties
+	// inDump says that it and the word before are in a dump.
+	inDump bool
+}
+
+// ties are how a word stands to those around it. Most words have none.
+type ties struct {
 	// joiner is the punctuation that alone stands between it and the word before, or 0.
 	joiner byte
 	// abbreviated is the mark by which it and the word before are letters of an abbreviation, or 0.
@@ -29,8 +36,6 @@ type word struct {
 	dashed bool
 	// mayBeAmount says that it would begin an amount if it stood alone.
 	mayBeAmount bool
-	// inDump says that it and the word before are in a dump.
-	inDump bool
 }
 
 // A meaning is what follows from a word's spelling.
@@ -98,10 +103,12 @@ func (r *reading) findOccurrences(text string) {
 	ws := r.words
 	occurrences := slices.Grow(r.occurrences[:0], len(ws))[:len(ws)]
 	for i := range ws {
-		occurrences[i] = occurrence{term: ws[i].term, first: int32(i), last: int32(i)}
-	}
-	for i := range ws {
-		if ws[i].digits > 0 && isCode(ws[i:i+1]) {
+		w, o := &ws[i], &occurrences[i]
+		o.term, o.first, o.last, o.partial = w.term, int32(i), int32(i), false
+		if w.digits|w.joiner|w.abbreviated == 0 {
+			continue
+		}
+		if isCode(ws[i : i+1]) {
 			occurrences[i].partial = i+1 < len(ws) && isSuffix(&ws[i+1])
 			occurrences = appendUnsuffixed(occurrences, text, ws, i, i)
 		}
@@ -135,7 +142,7 @@ func (a *analyzer) appendWords(ws []word, text string, skimmer *Skimmer) (_ []wo
 		spelling, length := readShort(text[at:])
 		ws = slices.Grow(ws, 1)[:len(ws)+1] // appending a word would copy it before it is written
 		w := &ws[len(ws)-1]
-		w.start, w.joiner, w.abbreviated, w.dashed, w.mayBeAmount = int32(at), 0, 0, false, false
+		w.start, w.ties = int32(at), ties{}
 		if length == 0 {
 			w.meaning, length = a.readUnusual(text[at:])
 			w.end = int32(at + length)
@@ -147,7 +154,7 @@ func (a *analyzer) appendWords(ws []word, text string, skimmer *Skimmer) (_ []wo
 		w.meaning = *a.recall(spelling, text[at:at+length])
 		at += length
 		w.end = int32(at)
-		if !standsAlone || w.letters <= 1 || w.digits > 0 {
+		if !standsAlone || w.letters == 0 || w.letters == 1 && text[w.start-2] == '.' || w.digits > 0 {
 			ws, at = a.settleLast(text, ws)
 		} else {
 			at++ // what ends a short word starts none

@@ -129,6 +129,7 @@ func TestAStopWordCountsWhereItNamesSomething(t *testing.T) {
 	for query, terms := range map[string]int{
 		"renewal in May": 2, "renewal in may": 2, "May renewals": 2, "may 2026": 2, "RENEWAL IN MAY": 2, "May to June": 2,
 		"Will Reyes": 2, "contest the will": 2, "Last Will": 2, "Schedule A": 2, "Part I limits": 3, "call Minh Do today": 4,
+		"Wei He": 2, "He, Wei": 2, "An He": 2, "So Yeon Kim": 3, "WEI HE": 2, "minh đỗ": 2, "S-corp": 2, "Do I pay": 1, "He left": 1,
 		"May I renew?": 1, "Will the insurer pay": 2, "the insurer may pay": 2, "Floods. The limit": 2, "Can I renew": 1,
 		"when should I renew": 1, "Change Of Control": 2, "WHAT IS THE LIMIT": 1, "flood AND fire": 2,
 	} {

@@ -69,7 +69,7 @@ func isInGroups(text string, w *word) bool {
 // appendUnglued appends both parts of a word. The second takes in the rest of its amount.
 func appendUnglued(ws []word, text string, w *word) []word {
 	end, start := seamOf(text, w)
-	for _, part := range []word{{start: w.start, end: end, joiner: w.joiner}, {start: start, end: w.end}} {
+	for _, part := range []word{{start: w.start, end: end, ties: w.ties}, {start: start, end: w.end}} {
 		part.meaning = meaningOf(fold(text[part.start:part.end]), false)
 		ws = append(ws, part)
 	}

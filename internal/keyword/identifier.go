@@ -28,6 +28,8 @@ const (
 	// leastDump is how many codes, with the same mark between each, make a dump such as 3f:a0:9c:... It is one
 	// identifier, as 1.4.2 is. Its pieces would be seven terms for every three bytes.
 	leastDump = 13
+	// longerThanACode is the letters of a word, or the digits of a serial number, that are no short code as CLM or 2026 is.
+	longerThanACode = 5
 	// These marks may stand within an address, before its @ and after it.
 	mailboxMarks, domainMarks = ".-_+'", ".-"
 	// pathMarks stand between the names in a path or a link.
@@ -305,16 +307,12 @@ func appendUnsuffixed(occurrences []occurrence, text string, ws []word, first, l
 	return occurrences
 }
 
-// coresOf returns what a query's identifier names, if that is less than all of it: the ends of a range, or what is left
-// without a label and an ending. Each is a first and a last word.
+// coresOf returns what a query's identifier names, if that is less than all of it: each of its names, without a label and
+// an ending. A core is a first and a last word.
 func coresOf(chain []word) (cores [][2]int) {
 	markDumps(chain)
-	last, ends := len(chain)-1, [][2]int{{0, len(chain) - 1}}
-	if at := slices.IndexFunc(chain, func(w word) bool { return w.dashed }); at > 0 &&
-		fitOf(chain, 0, at-1) == whole && fitOf(chain, at, last) == whole {
-		ends = [][2]int{{0, at - 1}, {at, last}}
-	}
-	for _, end := range ends {
+	last := len(chain) - 1
+	for _, end := range namesIn(chain) {
 		from, to := end[0], end[1]
 		for i := end[0]; i < to && chain[i].digits == 0; i++ {
 			if isLabel(&chain[i], chain[i+1:to+1]) && isCore(chain, i+1, to) {
@@ -333,7 +331,30 @@ func coresOf(chain []word) (cores [][2]int) {
 	return cores
 }
 
-// isCore reports whether a piece is a whole identifier in its chain, or a lone number. An address's core is the address.
+// namesIn returns the stretches of a chain that are identifiers in their own right: the ends of a range, or the codes in
+// a path or a list that begin with letters, as HP-778812 does. Otherwise it returns the whole chain.
+func namesIn(chain []word) (names [][2]int) {
+	last := len(chain) - 1
+	if at := slices.IndexFunc(chain, func(w word) bool { return w.dashed }); at > 0 &&
+		fitOf(chain, 0, at-1) == whole && fitOf(chain, at, last) == whole {
+		return [][2]int{{0, at - 1}, {at, last}}
+	}
+	for from, to := 0, 0; to <= last; to++ {
+		if to < last && !chain[to+1].isJoinedBy(pathMarks+"_") {
+			continue
+		}
+		if chain[from].digits == 0 && isCode(chain[from:to+1]) && fitOf(chain, from, to) != absent {
+			names = append(names, [2]int{from, to})
+		}
+		from = to + 1
+	}
+	if len(names) == 0 || hasJoiner(chain, '@') {
+		return [][2]int{{0, last}}
+	}
+	return names
+}
+
+// isCore reports whether a piece is an identifier of its own in its chain, or a lone number. An address's core is the address.
 func isCore(chain []word, from, to int) bool {
 	switch {
 	case hasJoiner(chain, '@') && !hasJoiner(chain[from:to+1], '@'):
@@ -347,12 +368,11 @@ func isCore(chain []word, from, to int) bool {
 // isLabel reports whether a word only says what follows it, as in Ref:7, No.7, claim-HP-7 or claims/7. The HP of HP-7 and
 // of HP/7, and the MOTOR of MOTOR/2026/7, are part of the identifier.
 func isLabel(w *word, rest []word) bool {
-	const longerThanACode = 5
 	switch mark := rest[0].joiner; {
 	case mark == ':', mark == '.' && w.letters > 1:
 		return true
 	case rest[0].letters > 0 && len(rest) > 1:
-		return w.letters >= longerThanACode || w.isPlain() && mark != '-'
+		return w.letters >= longerThanACode || w.isPlain() && (mark != '-' || rest[0].isPlain())
 	default:
 		return w.letters >= longerThanACode && mark != '-' && !hasJoiner(rest, mark)
 	}
@@ -362,6 +382,9 @@ func isLabel(w *word, rest []word) bool {
 func isEnding(before []word, w *word) bool {
 	if w.joiner == '.' && (extensions[w.exact] || hasJoiner(before, '@')) {
 		return extensions[w.exact]
+	}
+	if w.joiner == '-' { // the HOME of POL-2026-HOME tells policies apart, but a serial number needs no help
+		return w.letters >= longerThanACode && before[len(before)-1].digits >= longerThanACode
 	}
 	return w.isPlain() && w.isJoinedBy("._/:") && !hasJoiner(before, w.joiner)
 }

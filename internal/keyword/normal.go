@@ -81,8 +81,10 @@ func (n *normalText) normalize(written string) {
 
 // skipASCII returns the first place from at that holds no ASCII, or the end.
 func skipASCII(text string, at int) int {
-	for at+8 <= len(text) && eightBytes(text[at:])&highBits == 0 {
-		at += 8
+	for ; at+32 <= len(text); at += 32 {
+		if s := text[at:][:32]; (eightBytes(s)|eightBytes(s[8:])|eightBytes(s[16:])|eightBytes(s[24:]))&highBits != 0 {
+			break
+		}
 	}
 	for at < len(text) && text[at] < utf8.RuneSelf {
 		at++

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // These bound what is reported of one query's operators.
@@ -28,6 +29,9 @@ func Operators(text string) (found []string) {
 	}
 	for field := range strings.FieldsSeq(outside.String()) {
 		field = strings.TrimRight(strings.TrimLeft(field, "("), "),.?")
+		if strings.IndexFunc(field, func(r rune) bool { return !unicode.IsLower(r) }) < 0 {
+			continue // most words, and the pattern is slow
+		}
 		if len(found) < maxOperators && len(field) <= maxOperatorBytes && operator.MatchString(field) && !slices.Contains(found, field) {
 			found = append(found, field)
 		}

@@ -18,7 +18,8 @@ func TestTheWordAsTypedRanksFirst(t *testing.T) {
 		require.Greater(t, scoreOf(c[0], c[1]+longer), scoreOf(c[0], c[2]+" is reviewed by the broker each year"), c[0])
 		require.Positive(t, scoreOf(c[0], c[2]), c[0])
 	}
-	require.Zero(t, scoreOf("Wei He", "He left"))
+	require.Zero(t, scoreOf("wei he", "He left"))
+	require.Greater(t, scoreOf("insurer", "insurer"+strings.Repeat(" and more", 150)), scoreOf("insurer", strings.Repeat("insured ", 20)))
 }
 
 func TestAWholeIdentifierRanksAboveEveryPartOfOne(t *testing.T) {

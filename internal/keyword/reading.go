@@ -111,7 +111,7 @@ func (a *analyzer) appendParts(ws []word, text string, w *word, places []int32) 
 		start = end
 	}
 	if len(ws) > first {
-		ws[first].joiner, ws[first].dashed = w.joiner, w.dashed
+		ws[first].ties = w.ties
 	}
 	return ws
 }

@@ -17,9 +17,10 @@ const (
 	titleAloneShare = float32(0.2)
 	// wholeShare is what an identifier earns besides by being whole. One that is only a part of another earns less than that.
 	wholeShare = float32(0.5)
-	// otherFormLoss is the share of its points that a lone term loses where a chunk lacks it as it was typed. The terms of a
-	// short query divide the loss. A long one is a question, whose answer is as likely to have another form.
-	otherFormLoss = float32(0.5)
+	// otherFormLoss is the share of its points that a term loses where a chunk lacks it as it was typed, divided among the
+	// terms of a short query. A long one is a question, whose answer is as likely to have another form. A lone term keeps
+	// only loneOtherForm, so that other forms come after the word itself however often they stand.
+	otherFormLoss, loneOtherForm = float32(0.5), float32(0.2)
 	// adjacentShare is what two terms earn by standing together as they do in the query, as a share of the lesser.
 	adjacentShare = float32(0.2)
 	// identifierBoost puts the chunk with a claim's number ahead of those with the query's other words.
@@ -150,6 +151,9 @@ func (s *Scorer) shareOut(weights []float32) {
 	}
 	unit := fullPoints / total
 	s.worth, s.keptByOtherForm = make([]worth, len(s.Terms)), 1-otherFormLoss/float32(max(1, telling))
+	if telling == 1 {
+		s.keptByOtherForm = loneOtherForm
+	}
 	for i, t := range s.Terms {
 		w := &s.worth[i]
 		w.text = unit * weights[i]

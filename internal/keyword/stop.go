@@ -27,6 +27,8 @@ var stopWords = func() map[string]uint8 {
 var (
 	// subjects are the stop words that follow the verb of a question, as in "May I" and "Will the".
 	subjects = strings.Fields("i we you he she it they there a an the this that these those my our your his her its their")
+	// alsoNames are the stop words that people are called, once their accents are gone.
+	alsoNames = strings.Fields("am an be can do he her me my she so than to you")
 	// beforeNouns are the stop words that no verb like "may" follows.
 	beforeNouns = strings.Fields("a the my our your his her their in of by for from to")
 )
@@ -52,16 +54,26 @@ func newSpelling(text string, ws []word) spelling {
 
 func isStop(w word) bool { return w.stop }
 
-// mayBeName reports whether there is a stop word at a position that may belong to a name all the same, as in "Wei He" or
-// "an nguyen". It matches nothing, but a chunk earns by having it in the same place.
+// mayBeName reports whether there is a stop word at a position that may belong to a name all the same, as in "wei he" or
+// "vitamin a". It matches nothing, but a chunk earns by having it in the same place.
 func (s spelling) mayBeName(i int) bool {
-	if i < 0 || i >= len(s.words) || !s.words[i].stop || strings.EqualFold(s.word(i), "the") {
+	if i < 0 || i >= len(s.words) || !s.words[i].stop || s.endsWord(i) || strings.EqualFold(s.word(i), "the") {
 		return false
 	}
-	if strings.HasSuffix(s.text[:s.words[i].start], "'") && len(s.word(i)) == 1 {
-		return false // the end of "insurer's"
+	return s.brief
+}
+
+// endsWord reports whether the word at a position is only the end of one, as in "insurer's".
+func (s spelling) endsWord(i int) bool {
+	return s.words[i].letters == 1 && strings.HasSuffix(s.text[:s.words[i].start], "'")
+}
+
+// isName reports whether there is a word at a position that is written as a part of a person's name would be.
+func (s spelling) isName(i int) bool {
+	if i < 0 || i >= len(s.words) || s.words[i].digits > 0 || !unicode.IsUpper(firstRune(s.word(i))) {
+		return false
 	}
-	return s.brief || unicode.IsUpper(firstRune(s.word(i)))
+	return !s.words[i].stop || slices.Contains(alsoNames, strings.ToLower(s.word(i)))
 }
 
 // namesSomething reports whether the stop word at a position is a noun, as in "IT policy", "due in May" or "Schedule A".
@@ -74,6 +86,10 @@ func (s spelling) namesSomething(i int) bool {
 	case stopWords[folded] == 0: // it has accents, as Đỗ does
 		return true
 	case len(written) > 1 && written == strings.ToUpper(written) && !s.shouted:
+		return true
+	case len(written) == 1 && i+1 < len(s.words) && s.words[i+1].joiner == '-' && !s.endsWord(i): // as in A-frame
+		return true
+	case capital && slices.Contains(alsoNames, folded) && (s.isName(i-1) || s.isName(i+1)) && (!s.shouted || len(s.words) <= mostAdjacent):
 		return true
 	case folded == "may" || folded == "will":
 		if s.startsSentence(i) {

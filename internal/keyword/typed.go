@@ -3,8 +3,8 @@ package keyword
 import "bytes"
 
 // A term matches every form of its stem, and stop words match nothing. But a chunk that has the word as it was typed
-// should come first: "insurer" before "insurance", and "Wei He" before "Wei Lin". A Wording has both the forms and the
-// stop words, so this needs no postings. It only ever takes points away, so the bounds from the postings hold.
+// should come first: "insurer" before "insurance", and for "wei he", "Wei He" before "Wei Lin". A Wording has both the forms
+// and the stop words, so this needs no postings. It only ever takes points away, so the postings' bounds hold.
 
 // A typedForm is how a query has one of its words. It is zero for a term that has no other forms and no such neighbours.
 type typedForm struct {
