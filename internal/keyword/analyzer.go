@@ -239,7 +239,7 @@ func meaningOf(folded string, spaceless bool) meaning {
 	if digits == 0 && !spaceless {
 		m.term = Term(xxh3.HashString(stemOf(folded)))
 	}
-	m.code = codeOf(m.term, m.exact)
+	m.code = codeOf(m.term, folded)
 	if stop := stopWords[folded]; stop != 0 {
 		m.code, m.stop = code{stem: stop}, true
 	}

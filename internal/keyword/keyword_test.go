@@ -113,7 +113,7 @@ func TestTermsNeverChange(t *testing.T) {
 		sum = mix(sum^uint64(term)) + uint64(one.Posting())
 	}
 	sum += xxh3.Hash(r.AppendWording(nil))
-	require.Equal(t, "a4a92ff99c0baba4", fmt.Sprintf("%x", sum))
+	require.Equal(t, "883213b2dc4f85bf", fmt.Sprintf("%x", sum))
 }
 
 func TestSamplesEstimateCounts(t *testing.T) {

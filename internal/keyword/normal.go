@@ -73,9 +73,9 @@ func (n *normalText) normalize(written string) {
 		at = end
 	}
 	if len(n.edits) > 0 {
-		n.room = append(out, written[copied:]...)
-		n.text = string(n.room)
-		clear(n.room) // an idle reader keeps no text
+		out = append(out, written[copied:]...)
+		n.text, n.room = string(out), out
+		clear(out) // an idle reader keeps no text
 	}
 }
 

@@ -22,6 +22,20 @@ func TestTheWordAsTypedRanksFirst(t *testing.T) {
 	require.Greater(t, scoreOf("insurer", "insurer"+strings.Repeat(" and more", 150)), scoreOf("insurer", strings.Repeat("insured ", 20)))
 }
 
+func TestTheFormsOfAStemAreToldApart(t *testing.T) {
+	for _, family := range []string{
+		"insure insures insured insureds insurer insurers insuring insurance insurances insurable insurability",
+		"produce produces produced producer producers producing", "allege alleges alleged alleging allegedly",
+		"terminate terminates terminated terminating termination terminations terminal terminable",
+	} {
+		for _, typed := range strings.Fields(family) {
+			for _, other := range strings.Fields(strings.ReplaceAll(" "+family+" ", " "+typed+" ", " ")) {
+				require.Greater(t, scoreOf(typed, typed), scoreOf(typed, other), "%s and %s", typed, other)
+			}
+		}
+	}
+}
+
 func TestAWholeIdentifierRanksAboveEveryPartOfOne(t *testing.T) {
 	long := strings.Repeat(" and more", 2000)
 	for _, id := range []string{"CLM-2026-004417", "778812", "HP778812", "AB/12/345"} {
@@ -53,6 +67,7 @@ func TestATitleAloneRanksBelowTheWordInAText(t *testing.T) {
 		require.Positive(t, byTitle)
 		require.Greater(t, score(query, "Home", "Subsidence. "+strings.Repeat(other, times)), byTitle, query)
 	}
+	require.Greater(t, score("consulting", "Terms", "Consulting. "+other), score("consulting", "Consulting", "The consultant"))
 	const claim = "CLM-2026-004417"
 	require.Greater(t, score(claim, claim, other), score(claim, "Note", claim), "a claim's own document goes first")
 }

@@ -252,14 +252,18 @@ func (s *Scorer) Finish(sum Sum, w Wording) (points Points, ok bool) {
 	}
 	for i, rest := 0, sum.typed; rest != 0; i, rest = i+1, rest/Postings {
 		if p := Posting(rest % Postings); p != 0 {
-			sum.points -= s.lostToOtherForms(i, s.earned(i, p, sum.length), w)
+			sum.points -= s.lostToOtherForms(i, p, sum.length, w)
 		}
 	}
 	return sum.points, true
 }
 
 // lostToOtherForms returns how much of what a term has earned it loses in a chunk with a wording.
-func (s *Scorer) lostToOtherForms(term int, earned Points, w Wording) Points {
+func (s *Scorer) lostToOtherForms(term int, p Posting, length Length, w Wording) Points {
+	if p != inTitle { // the title's form says nothing of those in the text
+		w = w[bytes.IndexByte(w, 0)+1:]
+	}
+	earned := s.earned(term, p, length)
 	kept := earned
 	for range s.Terms[term].typed.lacksIn(w) {
 		kept = Points(s.keptByOtherForm * float32(kept))

@@ -87,9 +87,7 @@ func (s spelling) namesSomething(i int) bool {
 		return true
 	case len(written) > 1 && written == strings.ToUpper(written) && !s.shouted:
 		return true
-	case len(written) == 1 && i+1 < len(s.words) && s.words[i+1].joiner == '-' && !s.endsWord(i): // as in A-frame
-		return true
-	case capital && slices.Contains(alsoNames, folded) && (s.isName(i-1) || s.isName(i+1)) && (!s.shouted || len(s.words) <= mostAdjacent):
+	case s.isPartOfName(i):
 		return true
 	case folded == "may" || folded == "will":
 		if s.startsSentence(i) {
@@ -102,6 +100,14 @@ func (s spelling) namesSomething(i int) bool {
 		return !s.words[i-1].stop && unicode.IsUpper(firstRune(s.word(i-1))) && s.text[s.words[i-1].end:s.words[i].start] == " "
 	}
 	return !s.titled
+}
+
+// isPartOfName reports whether the stop word at a position belongs to the word beside it, as in "Wei He" or "A-frame".
+func (s spelling) isPartOfName(i int) bool {
+	if s.words[i].letters == 1 {
+		return i+1 < len(s.words) && s.words[i+1].joiner == '-' && !s.endsWord(i)
+	}
+	return s.isName(i) && (s.isName(i-1) || s.isName(i+1)) && (!s.shouted || len(s.words) <= mostAdjacent)
 }
 
 // word returns the word at a position as it is written, or nothing if the query ends before it.

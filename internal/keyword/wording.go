@@ -9,7 +9,7 @@ import (
 // A second reading of either follows, after another zero, and so does each pair of words that only a change of
 // reading has.
 // A stop word takes one byte, which is below firstHashByte. Any other word takes two that are not: a hash of its stem,
-// and a hash of its exact form. So a wording has every phrase of a chunk with one reading, and very seldom one more.
+// and a hash of its form. So a wording has every phrase of a chunk with one reading, and very seldom one more.
 // Of a phrase in any other chunk, it has each two words in turn.
 type Wording []byte
 
@@ -18,9 +18,15 @@ const firstHashByte = 96
 // A code is one word of a Wording. A stop word has no second byte.
 type code struct{ stem, form byte }
 
-func codeOf(term Term, exact uint64) code {
-	const values = 256 - firstHashByte
-	return code{stem: byte(firstHashByte + term>>8%values), form: byte(firstHashByte + exact>>32%values)}
+// codeOf returns the code of a folded word. The forms of one stem are told apart by their lengths and last two bytes. With
+// these factors about one pair of English forms in 3,700 has the same code, where a hash would confuse one in 160.
+func codeOf(term Term, folded string) code {
+	const values, ofLast, ofLastButOne = 256 - firstHashByte, 45, 135
+	ending := Term(len(folded))
+	if n := len(folded); n >= 2 {
+		ending += ofLast*Term(folded[n-1]) + ofLastButOne*Term(folded[n-2])
+	}
+	return code{stem: byte(firstHashByte + term>>8%values), form: byte(firstHashByte + (term>>32+ending)%values)}
 }
 
 // AppendWording appends the wording of the reader's chunk.

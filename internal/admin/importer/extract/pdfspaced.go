@@ -118,11 +118,12 @@ func (l *layout) isSpacedWord(words []word, start, end int, pageHasSpaces bool) 
 
 // maySpellWord is false of a row of labels or marks, such as A B C D or Y N N Y.
 func maySpellWord(letters []word) bool {
+	const alphabet = "abcdefghijklmnopqrstuvwxyz"
 	var spelled []rune
 	for _, w := range letters {
 		spelled = append(spelled, unicode.ToLower(loneLetter(w)))
 	}
 	hasVowel := strings.Trim(string(spelled), "bcdfghjklmnpqrstvwxz") != ""
-	return hasVowel && !strings.Contains("abcdefghijklmnopqrstuvwxyz", string(spelled)) &&
+	return hasVowel && !strings.Contains(alphabet, string(spelled)) &&
 		len(slices.Compact(slices.Sorted(slices.Values(spelled)))) > 2
 }
