@@ -5,6 +5,8 @@ import (
 	"slices"
 )
 
+// journal/the-word-as-typed.md has the measurements of titles and forms.
+//
 // The formula is BM25 with the usual k1 for passages, in which the title is one more occurrence. It has these additions.
 const (
 	saturation = float32(0.9)  // BM25's k1

@@ -1,0 +1,61 @@
+# The word as typed comes first
+
+A search for "insurer" gave it nothing over "insurance", "Wei He" was searched as "Wei", and forty chunks that matched by their title alone
+came before the one that had the word. The index and the CPU of a search were to grow by no more than a tenth.
+
+## Forms
+
+| option | |
+| --- | --- |
+| Postings for each exact form | By my estimate a fifth more index, and twice the lists in a search. Not built |
+| Read the form from the wording, and take points from a chunk that lacks it | **Chosen.** It needs no postings, and the bounds hold, since it only subtracts |
+
+A lone word's other forms keep a fifth. With a half, the first result lacked the word for 28 of 900 words drawn from the sample data, since
+a stem that stands often beat it. With a fifth it was 10. The title's form passed for the text's in 3 of those, and the rest were collisions of
+the wording's one byte of form. That byte now comes from the word's length and last two letters, with factors that were searched for on
+contracts and policies. It confuses 1 of their 9,722 pairs of forms, and 3 of Cranfield's 5,070, where the hash confused 60 and 39. One word of the 900 is left.
+
+Only queries of up to four words do this. In longer ones it gave Cranfield 0.3899 against 0.3906, and they would read wordings that they don't need.
+
+## Names
+
+I first hoped that the wording would do for names too: a chunk loses points if it lacks the query's stop word beside the term. That needs no
+capitals, and stays for "wei he". But a quarter of one term's points was too little for "So Yeon Kim", and it missed "He, Wei". So a stop word that is also a name, and
+has a capital beside another, is a term. "An He" is still ranked only by its two words, and not by their standing together.
+
+## Titles
+
+nDCG@10, on sets of 225, 106 and 38 questions. The last two are model-labelled, and one question moves policies by up to 0.026.
+
+| a title alone earns, as a share of one occurrence | Cranfield | contracts | policies |
+| --- | --- | --- | --- |
+| 0.2.0: about 1.4 | 0.3914 | 0.857 | 0.730 |
+| the same, with the forms | 0.3900 | 0.856 | 0.706 |
+| 0.95 | 0.3900 | 0.849 | 0.695 |
+| 0.5 | 0.3900 | 0.830 | 0.693 |
+| 0.25 | 0.3900 | 0.803 | 0.683 |
+| **0.2 for each word of a short query, and as before in a long one** | 0.3917 | 0.851 | 0.705 |
+
+The middle rows had the coarser postings of [the first attempt](one-normal-form.md#identifiers). A question often names its contract by the title, so
+titles must count there. Contracts and policies are lower than in 0.2.0: the forms cost 0.002 and 0.012, and the titles 0.004 on contracts.
+
+## Cost
+
+Timings on the busy machine varied by half, so each search's time is its least of eight or ten passes. Old and new ran alternately.
+
+| µs a search | 0.2.0 | now |
+| --- | --- | --- |
+| One shard of the typed workload, 500,000 rows | 131, 162, 129 | 168, 136, 137 |
+| Its queries of one to three words, as their share of that | 50, 61, 49 | 71, 57, 57 |
+| 200,000 rows of real clauses, all visible: one word | 111, 114 | **220, 213** |
+| Two words | 225, 224 | 327, 305 |
+| Three words | 255, 260 | 256, 365 |
+| Eight words | 185, 194 | 150, 207 |
+| The CPU of a whole cluster with the 8,134 clauses | 4,954, 4,831, 5,570 | 4,880, 4,833, 5,568 |
+
+So the typed workload pays about 5% in the shard, but **one real word costs a shard twice as much.** If the typed form is rare and its stem is common,
+every visible row of the stem has its wording read: the slowest such search went from 0.45 to 2.8 ms. A third of that is checksums. Bounds for blocks won't
+help it, though a bit for each form among a row's pairs might.
+
+Hybrid search at first lost 30%, since it offers many rows and each now had its wording read. It now estimates their similarities first, and is
+within the noise of 0.2.0.
