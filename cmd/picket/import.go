@@ -43,6 +43,8 @@ Only what differs is written, so the same command also finishes an interrupted i
 		"from now on, serve these files' new text that only might be what an earlier release retracted")
 	cmd.Flags().StringVar(&options.Tree.As, "as", "", "the `name` of a folder or text file that is new to the cluster, in place of its own")
 	cmd.Flags().BoolVar(&options.Tree.Moved, "moved", false, "take a folder or text file for the one of its name that was imported from elsewhere")
+	byPath := cmd.Flags().Bool("by-path", false, "from now on, let walls and levels follow only whole files in these folders, "+
+		"since their source owns their access lists; needs the scope lift, and --by-path=false ends it")
 	maxRemovals := cmd.Flags().Int("max-removals", 0, "withdraw up to this many documents whose files are gone, even if a disk seems to be missing")
 	cmd.Flags().Func("zone", "the time `zone` of expiries and Parquet timestamps that have none, such as Europe/Berlin", func(name string) (err error) {
 		options.Zone, err = source.ParseZone(name)
@@ -56,6 +58,9 @@ Only what differs is written, so the same command also finishes an interrupted i
 				return errors.New("--max-removals can't be negative")
 			}
 			options.Tree.MaxRemovals = maxRemovals
+		}
+		if cmd.Flags().Changed("by-path") {
+			options.Tree.ByPath = byPath
 		}
 		c, err := target.dial()
 		if err != nil {

@@ -45,6 +45,8 @@ func describeChange(of token.Store, change *wire.Change) (all []*picketv1.Record
 		switch {
 		case keys.BucketOf(op.Key) == keys.Retention:
 			describe = describeRetention
+		case keys.BucketOf(op.Key) == keys.Roots:
+			describe = describeRoot
 		case of == token.Versions:
 			describe = describeVersion
 		}
@@ -73,6 +75,22 @@ func netOps(ops []*wire.Op) (net []*wire.Op) {
 		}
 	}
 	return net
+}
+
+// describeRoot tells only whether walls follow text among a root's files.
+func describeRoot(op *wire.Op) ([]*picketv1.RecordedChange, error) {
+	var is, was picketv1.Root
+	if err := errors.Join(is.UnmarshalVT(op.Value), was.UnmarshalVT(op.Old)); err != nil || is.ByPath == was.ByPath {
+		return nil, err
+	}
+	c := &picketv1.RecordedChange{Action: "by path", Object: "folder:" + string(keys.Name(op.Key)), Detail: "walls and levels follow only whole files"}
+	if !is.ByPath {
+		c.Action, c.Detail = "by text", "walls and levels follow sentences again"
+	}
+	if is.IsFile {
+		c.Object = "doc:" + string(keys.Name(op.Key))
+	}
+	return []*picketv1.RecordedChange{c}, nil
 }
 
 // actions has what adding and removing each kind of fact is called.

@@ -35,8 +35,10 @@ type Root struct {
 	// Absolute, as it was typed.
 	TypedPath []byte `protobuf:"bytes,3,opt,name=typed_path,json=typedPath,proto3" json:"typed_path,omitempty"`
 	// The machine that imported it.
-	Host          string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
-	IsFile        bool   `protobuf:"varint,5,opt,name=is_file,json=isFile,proto3" json:"is_file,omitempty"`
+	Host   string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	IsFile bool   `protobuf:"varint,5,opt,name=is_file,json=isFile,proto3" json:"is_file,omitempty"`
+	// Its source owns its access lists, so walls and levels follow only whole files in it. Setting this needs the scope lift.
+	ByPath        bool `protobuf:"varint,6,opt,name=by_path,json=byPath,proto3" json:"by_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *Root) GetHost() string {
 func (x *Root) GetIsFile() bool {
 	if x != nil {
 		return x.IsFile
+	}
+	return false
+}
+
+func (x *Root) GetByPath() bool {
+	if x != nil {
+		return x.ByPath
 	}
 	return false
 }
@@ -1276,14 +1285,15 @@ var File_picket_v1_load_proto protoreflect.FileDescriptor
 
 const file_picket_v1_load_proto_rawDesc = "" +
 	"\n" +
-	"\x14picket/v1/load.proto\x12\tpicket.v1\x1a\x16picket/v1/export.proto\"z\n" +
+	"\x14picket/v1/load.proto\x12\tpicket.v1\x1a\x16picket/v1/export.proto\"\x93\x01\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1d\n" +
 	"\n" +
 	"typed_path\x18\x03 \x01(\fR\ttypedPath\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x17\n" +
-	"\ais_file\x18\x05 \x01(\bR\x06isFile\"]\n" +
+	"\ais_file\x18\x05 \x01(\bR\x06isFile\x12\x17\n" +
+	"\aby_path\x18\x06 \x01(\bR\x06byPath\"]\n" +
 	"\rSourceHistory\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\fR\ahistory\x12\x1a\n" +

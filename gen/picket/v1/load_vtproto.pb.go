@@ -48,6 +48,16 @@ func (m *Root) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ByPath {
+		i--
+		if m.ByPath {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsFile {
 		i--
 		if m.IsFile {
@@ -1232,6 +1242,9 @@ func (m *Root) SizeVT() (n int) {
 	if m.IsFile {
 		n += 2
 	}
+	if m.ByPath {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1843,6 +1856,26 @@ func (m *Root) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFile = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByPath", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByPath = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

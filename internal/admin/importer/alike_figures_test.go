@@ -117,7 +117,8 @@ func TestTheNewestLetterIsServedAsTheOldestAreClosed(t *testing.T) {
 			id, greeting := describe(h.files + 1)
 			h.fill(id, greeting, h.files+1)
 			h.load("share")
-			require.False(t, h.isRestricted(id), "the new letter is closed")
+			require.Equal(t, deletes, h.isRestricted(id))
+			h.requireOnlyAsked(h.nightOf("share"), h.isOpen, id)
 		})
 	}
 }
@@ -155,7 +156,7 @@ func TestADraftKeepsItsRestrictionsAsItTakesTheNewestPlace(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstDraftAfterAGapTakesTheRestrictions(t *testing.T) {
+func TestEveryDraftAfterAGapIsAQuestion(t *testing.T) {
 	for _, layout := range []string{"share/deal/2026-03-#/offer.md", "share/deal/offer-2026-03-#.md", "share/deal/offer-#.md"} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
@@ -170,8 +171,10 @@ func TestOnlyTheFirstDraftAfterAGapTakesTheRestrictions(t *testing.T) {
 			for i := 10; i <= 12; i++ {
 				h.fill(filled(layout, i), "", i)
 				h.load("share")
-				require.Equal(t, i == 10, h.isRestricted(filled(layout, i)), "draft %d", i)
+				require.True(t, h.isRestricted(filled(layout, i)), "draft %d", i)
 			}
+			h.requireOnlyAsked(h.nightOf("share"), h.isOpen, filled(layout, 11), filled(layout, 12))
+			require.True(t, h.isRestricted(filled(layout, 10)))
 		})
 	}
 }
@@ -222,6 +225,6 @@ func TestLettersWithRandomNamesAreServedAsOldOnesGo(t *testing.T) {
 	}
 	h.load("share")
 	for i := 1; i <= 4; i++ {
-		require.False(t, h.isRestricted(name(h.files+i)), "new letter %d is closed", i)
+		h.requireOnlyAsked(h.nightOf("share"), h.isOpen, name(h.files+i))
 	}
 }

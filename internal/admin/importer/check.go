@@ -49,7 +49,7 @@ type input struct {
 	warnings []string
 	// textless names the files whose text can't be had, such as scans and damaged files. The import then fails.
 	textless []error
-	// waiting has the files that aren't loaded until a damaged one can be read.
+	// waiting has the files that aren't loaded until a person has answered a question.
 	waiting map[string]bool
 }
 
@@ -144,10 +144,6 @@ func (in *input) noteTextless(errs map[string]error) map[string]bool {
 			err = fmt.Errorf("%w; its document stays as it was last read", err)
 		}
 		in.textless = append(in.textless, err)
-	}
-	for _, id := range in.tree.BesideDamaged() {
-		in.wait(id, "its folder may be a restricted one that was renamed, "+
-			"which can't be told until the damaged files in it are mended or removed")
 	}
 	return kept
 }

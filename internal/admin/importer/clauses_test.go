@@ -89,7 +89,7 @@ func TestACopyFromAnotherFolderTakesNoWall(t *testing.T) {
 	require.Empty(t, s.restrictionsOf("doc:share/motor.md"))
 }
 
-func TestAFooterLinksNoFilesHoweverTheyComeAndGo(t *testing.T) {
+func TestAFooterLinksNoFilesUnaskedHoweverTheyComeAndGo(t *testing.T) {
 	for seed := range uint64(30) {
 		random, s := rand.New(rand.NewPCG(seed, 4)), newSite(t)
 		footer := []string{floodClause, prose("notice") + " " + prose("terms")}[random.IntN(2)]
@@ -116,6 +116,12 @@ func TestAFooterLinksNoFilesHoweverTheyComeAndGo(t *testing.T) {
 			}
 			if s.writeWith(fmt.Sprint("hb/new", i, ".md"), footer); random.IntN(4) == 0 {
 				night()
+			}
+		}
+		night()
+		for id := range s.live() {
+			if id != "hb/old0.md" && id != "hb/old1.md" {
+				s.releaseAny(id)
 			}
 		}
 		night()
@@ -186,7 +192,7 @@ func TestAFolderThatIsRolledOverKeepsItsWallAndLevelUnderBothNames(t *testing.T)
 	})
 }
 
-func TestARetractedParagraphUnderANewLabelHasNotLeftItsFile(t *testing.T) {
+func TestACopyOfARetractedParagraphUnderItsOldLabelIsAQuestion(t *testing.T) {
 	s := newSite(t)
 	s.writeWith("hb/home.md", "Open claim\n"+floodClause)
 	s.load("hb")
@@ -196,7 +202,9 @@ func TestARetractedParagraphUnderANewLabelHasNotLeftItsFile(t *testing.T) {
 	s.writeWith("hb/motor.md", "Open claim\n"+floodClause)
 	s.load("hb")
 	require.False(t, s.servesFlood("hb/home.md"))
-	require.True(t, s.servesFlood("hb/motor.md"))
+	require.False(t, s.servesFlood("hb/motor.md"))
+	s.requireOnlyAsked(s.nightOf("hb"), s.servesFlood, "hb/motor.md")
+	require.False(t, s.servesFlood("hb/home.md"))
 }
 
 func TestASentenceThatIsAddedToARetractedParagraphIsNoRewordingOfAnother(t *testing.T) {

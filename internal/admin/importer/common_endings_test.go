@@ -3,11 +3,9 @@ package importer_test
 import (
 	"fmt"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
-func TestARewrittenFormFollowsOnlyARareEndingOrItsFolder(t *testing.T) {
+func TestARewrittenFormFollowsItsName(t *testing.T) {
 	for name, c := range map[string]struct {
 		claims              int
 		to                  string
@@ -36,7 +34,10 @@ func TestARewrittenFormFollowsOnlyARareEndingOrItsFolder(t *testing.T) {
 			form := "claims/" + c.to + "/forms/form.md"
 			s.write(form, "rewritten")
 			s.load("claims")
-			require.Equal(t, c.follows, len(s.restrictionsOf("doc:"+form)) > 0)
+			s.requireWalled(form)
+			if !c.follows {
+				s.requireOnlyAsked(s.nightOf("claims"), s.hasNoRule, form)
+			}
 		})
 	}
 }
@@ -58,7 +59,10 @@ func TestARewrittenNoteFollowsItsClaimsOwnPicture(t *testing.T) {
 			s.remove("claims/1000")
 			claim("C1000", picture)
 			s.load("claims")
-			require.Equal(t, follows, len(s.restrictionsOf("doc:claims/C1000/notes/status.md")) > 0)
+			s.requireWalled("claims/C1000/notes/status.md")
+			if !follows {
+				s.requireOnlyAsked(s.nightOf("claims"), s.hasNoRule, "claims/C1000/notes/status.md")
+			}
 		})
 	}
 }

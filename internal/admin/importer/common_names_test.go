@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,8 +23,8 @@ func (s *site) registerSize() (size int) {
 	}
 }
 
-// The twin knows that no claim has anything from another, so each wall must stay in its claim's folder.
-func TestClaimsWithTheSameNamesAndFormsShareNoWalls(t *testing.T) {
+// The twin knows that no claim has anything from another, so a wall outside its claim's folder must be a question.
+func TestClaimsWithTheSameNamesAndFormsShareNoWallsUnasked(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -72,8 +73,8 @@ func TestClaimsWithTheSameNamesAndFormsShareNoWalls(t *testing.T) {
 			}
 			rows := s.rows()
 			for _, row := range rows {
-				if object, claim, isWall := strings.Cut(row, ",blocked,user:"); isWall {
-					require.Contains(t, object, ":hb/"+claim)
+				if object, claim, isWall := strings.Cut(row, ",blocked,user:"); isWall && !strings.Contains(object, ":hb/"+claim) {
+					s.requireListed(row)
 				}
 			}
 			for _, claim := range claims {
@@ -139,8 +140,10 @@ func TestACommonNameTellsWithinItsOwnClaim(t *testing.T) {
 			s.relate("doc:hb/a/3/in/x.tif", "blocked", "user:ben")
 			s.relate("doc:hb/in/x.tif", "blocked", "user:ben")
 			s.takeSteps("+index.md +in/x.tif +a/3/note.md +a/3/in/x.tif ; " + c.steps + " ;")
-			for id := range s.live() {
-				require.Equal(t, id == "hb/"+c.walled, len(s.restrictionsOf("doc:"+id)) > 0, id)
+			others := slices.DeleteFunc(slices.Sorted(maps.Keys(s.live())), func(id string) bool { return id == "hb/"+c.walled })
+			s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, others...)
+			if c.walled != "" {
+				s.requireWalled("hb/" + c.walled)
 			}
 		})
 	}
@@ -188,5 +191,5 @@ func TestASecondConversionIsKnownByTheWordsOfTheFirst(t *testing.T) {
 	read("hb/3/in/x.md", 11)
 	s.load("hb")
 	s.requireWalled("hb/3/in/x.md", "hb/3/text/x.md")
-	require.Empty(t, s.restrictionsOf("doc:hb/3/out/x.md"))
+	s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, "hb/3/out/x.md")
 }

@@ -37,7 +37,7 @@ func TestAFileThatIsDamagedForANightHasLostNoText(t *testing.T) {
 	require.NotContains(t, s.rows(), "doc:hb/copy.md,blocked,user:ben")
 }
 
-func TestAFolderThatMayBeARenamedOneWaitsForItsDamagedFile(t *testing.T) {
+func TestAFolderThatMayBeARenamedOneIsWalledBesideItsDamagedFile(t *testing.T) {
 	s := newSite(t)
 	s.write("hb/dispute/papers/advice.md", paragraphs("a", 4)...)
 	s.write("hb/other.md", "other")
@@ -51,8 +51,9 @@ func TestAFolderThatMayBeARenamedOneWaitsForItsDamagedFile(t *testing.T) {
 	s.damage("hb/unrelated/half.md")
 	for range 2 {
 		_, err := s.try(importer.Options{}, "hb")
-		require.ErrorContains(t, err, "offer.md: its folder may be")
-		require.NotContains(t, s.live(), "hb/dispute-2027/offer.md")
+		require.ErrorContains(t, err, "advice.md")
+		require.Contains(t, s.rows(), "folder:hb/dispute-2027,blocked,user:ben")
+		require.Empty(t, s.restrictionsOf("folder:hb/unrelated"))
 		require.Contains(t, s.live(), "hb/unrelated/memo.md")
 	}
 
@@ -71,15 +72,15 @@ func TestADamagedSuccessorHidesNoMove(t *testing.T) {
 	s.move("hb/report.md", "hb/report-2026.md")
 	s.damage("hb/report.md")
 	_, err := s.try(importer.Options{}, "hb")
-	require.ErrorContains(t, err, "report-2026.md: it has new text from hb/report.md")
-	require.NotContains(t, s.live(), "hb/report-2026.md")
+	require.ErrorContains(t, err, "report.md")
+	s.requireWalled("hb/report-2026.md")
 
 	s.write("hb/report.md", paragraphs("b", 6)...)
 	s.load("hb")
 	s.requireWalled("hb/report-2026.md")
 }
 
-func TestTextFromADamagedFileWaitsUntilItIsKnownToBeACopyOrAMove(t *testing.T) {
+func TestTextFromADamagedFileCountsAsMoved(t *testing.T) {
 	for _, giver := range []string{"legal/w.md", "share/w.md"} {
 		for _, isMoved := range []bool{false, true} {
 			s := newSite(t)
@@ -92,10 +93,13 @@ func TestTextFromADamagedFileWaitsUntilItIsKnownToBeACopyOrAMove(t *testing.T) {
 			s.damage(giver)
 			s.writeWith("share/guide.md", floodClause)
 			s.writeWith("share/new.md", "")
-			_, err := s.try(importer.Options{}, "share")
-			require.ErrorContains(t, err, "guide.md: it has new text from "+giver)
-			require.False(t, s.servesFlood("share/guide.md"))
-			require.Contains(t, s.live(), "share/new.md")
+			s.loadBesideScans("share")
+			s.requireWalled("share/guide.md")
+			require.Equal(t, []string{"doc:" + giver}, s.giversOf("doc:share/guide.md"))
+			require.True(t, s.hasNoRule("share/new.md"))
+			if !isMoved {
+				s.release("doc:share/guide.md")
+			}
 
 			if s.writeWith(giver, floodClause); isMoved {
 				s.writeWith(giver, "")

@@ -377,6 +377,17 @@ func (h *history) checkClosed() {
 	}
 }
 
+// isAsked reports whether a file is listed as lacking text for the sake of another work.
+func (h *history) isAsked(id string) bool {
+	resp, err := h.ListQuestions(h.t.Context(), &picketv1.ListQuestionsRequest{})
+	require.NoError(h.t, err)
+	return slices.ContainsFunc(resp.GetQuestions(), func(q *picketv1.Question) bool {
+		return h.workOf[strings.TrimPrefix(q.GetGiver(), "doc:")] != h.workOf[id] && slices.ContainsFunc(q.GetHeld(), func(held *picketv1.HeldItem) bool {
+			return held.GetObject() == "doc:"+id && (held.GetRetracted() || held.GetTextHeldBack())
+		})
+	})
+}
+
 // checkMirrored must hold after an import has finished.
 func (h *history) checkMirrored(editions map[string]edition, prefix string) {
 	live := h.live()
@@ -386,7 +397,7 @@ func (h *history) checkMirrored(editions map[string]edition, prefix string) {
 			"%s is gone, but served", id)
 	}
 	for id, e := range editions {
-		if !strings.HasPrefix(id, prefix) || e.retracted {
+		if !strings.HasPrefix(id, prefix) || e.retracted || h.isAsked(id) {
 			continue
 		}
 		want, got := "", servedText(live[id])

@@ -126,6 +126,7 @@ func TestOldEditionsAreClosedAndNoOthers(t *testing.T) {
 				for id, hasSecret := range h.hasSecret {
 					require.Equal(t, !hasSecret, slices.Contains(h.readersOf(id), "ana"), id)
 				}
+				h.releaseAny(h.holder) // a withheld edition that is deleted may have been the original
 				require.Equal(t, []string{"lee"}, h.readersOf(h.holder))
 				h.night()
 			}
@@ -174,7 +175,7 @@ func TestAnOldEditionOnTheDayOfTheMoveIsNeverServed(t *testing.T) {
 	}
 }
 
-func TestAMovedFileAtItsOldPlaceIsClosedUnlessItIsALaterEdition(t *testing.T) {
+func TestAMovedFileAtItsOldPlaceIsAQuestionUnlessItsReadersHaveItsText(t *testing.T) {
 	const moved = "legal/handbook.md"
 	for _, length := range []int{6, 60} {
 		text := paragraphs("o", length)
@@ -195,12 +196,12 @@ func TestAMovedFileAtItsOldPlaceIsClosedUnlessItIsALaterEdition(t *testing.T) {
 			"as it left":        {nights: []func(*site){move, restore}},
 			"an older edition":  {nights: []func(*site){move, older}},
 			"beside an archive": {nights: []func(*site){archive, older}},
-			"prepared earlier":  {[]func(*site){prepare, news, archive, publish}, true},
+			"prepared earlier":  {nights: []func(*site){prepare, news, archive, publish}},
 			"in two steps":      {nights: []func(*site){func(s *site) { s.write(moved, text...) }, archive, restore}},
 			"a known edition":   {nights: []func(*site){edit, restore, archive, older}},
 			"edited on the way": {nights: []func(*site){func(s *site) { move(s); s.write(moved, edited...) }, restore}},
 			"moved on":          {nights: []func(*site){move, func(s *site) { s.move(moved, "legal/b.md") }, restore}},
-			"a later edition":   {[]func(*site){move, edit}, true},
+			"a later edition":   {nights: []func(*site){move, edit}},
 			"a draft":           {[]func(*site){draft, move, func(s *site) { s.move("intranet/draft.md", editionGiver) }}, true},
 			"only renamed":      {[]func(*site){func(s *site) { s.move(editionGiver, "intranet/b.md") }, restore}, true},
 		} {
@@ -216,6 +217,7 @@ func TestAMovedFileAtItsOldPlaceIsClosedUnlessItIsALaterEdition(t *testing.T) {
 					s.load("intranet", "legal")
 				}
 				require.Equal(t, c.isServed, slices.Contains(s.readersOf(editionGiver), "ana"))
+				s.requireOnlyAsked(s.nightOf("intranet", "legal"), s.isReadBy("ana"), editionGiver)
 			})
 		}
 	}
@@ -227,6 +229,8 @@ func TestHonestNightsWithOldTextCloseNothing(t *testing.T) {
 		both := paragraphs("o", length)
 		with := func(names ...string) []string { return slices.Concat(both, names) }
 		type files map[string][]string // nil removes one
+		// These are old editions as far as anyone can tell.
+		isAsked := map[string]bool{"a draft is saved as part is published": true, "a successor is copied": true, "a successor grows": true}
 		for name, nights := range map[string][]files{
 			"last year's is archived and copied": {{archived: with("old"), editionGiver: with("new")}, {copied: with("old")}},
 			"it is archived twice":               {{archived: with("old"), private: with("old"), editionGiver: with("new")}},
@@ -271,6 +275,9 @@ func TestHonestNightsWithOldTextCloseNothing(t *testing.T) {
 						}
 					}
 					s.load(roots...)
+					if isAsked[name] {
+						s.releaseAny(slices.Collect(maps.Keys(night))...)
+					}
 					for id := range s.live() {
 						require.Equal(t, []string{path.Dir(id)}, s.readersOf(id), id)
 					}
@@ -296,7 +303,8 @@ func TestAnOldEditionWithATypoIsNoForm(t *testing.T) {
 		s.load("intranet", "legal")
 		s.move("desk/late.md", oldEdition)
 		s.load("intranet", "legal")
-		require.Equal(t, word == "Hollis", slices.Contains(s.readersOf(oldEdition), "ana"), word)
+		require.Empty(t, s.readersOf(oldEdition), word)
+		s.requireOnlyAsked(s.nightOf("intranet", "legal"), s.isReadBy("ana"), oldEdition)
 	}
 }
 
@@ -400,7 +408,8 @@ func TestAnOldEditionOfAFileThatWasCutAndRenamedIsClosed(t *testing.T) {
 			s.backdate(copied)
 			s.load("intranet", "legal")
 			require.Empty(t, s.readersOf(oldEdition), "%d in %d", length, parts)
-			require.Equal(t, []string{"ana"}, s.readersOf(copied), "%d in %d", length, parts)
+			s.requireOnlyAsked(s.nightOf("intranet", "legal"), s.isReadBy("ana"), copied)
+			require.Empty(t, s.readersOf(oldEdition))
 		}
 	}
 }
@@ -418,10 +427,10 @@ func TestACopyOfOnePartOfASplitFileIsNoOldEdition(t *testing.T) {
 	s.write(oldEdition, open[0], "part")
 	s.backdate(oldEdition)
 	s.load("intranet", "legal")
-	require.Equal(t, []string{"ana"}, s.readersOf(oldEdition))
+	s.requireOnlyAsked(s.nightOf("intranet", "legal"), s.isReadBy("ana"), oldEdition)
 }
 
-func TestARenamedFileTakesTheWallOfACopyThatIsDeletedThatDay(t *testing.T) {
+func TestARenamedFileTakesTheWallOfACopyWhoseOwnTextItGains(t *testing.T) {
 	s, text := newSite(t), paragraphs("o", 6)
 	s.write(editionGiver, text...)
 	s.write("intranet/a.md", append([]string{"a"}, text...)...)
@@ -430,6 +439,7 @@ func TestARenamedFileTakesTheWallOfACopyThatIsDeletedThatDay(t *testing.T) {
 	s.relate("doc:"+oldEdition, "blocked", "user:eve")
 	s.remove(oldEdition)
 	s.move(editionGiver, "intranet/guide.md")
+	s.write("intranet/guide.md", append(text, "b")...) // all else it has served all along
 	s.loadInSteps(func() {
 		if s.live()["intranet/guide.md"] != nil {
 			require.Contains(t, s.rows(), "doc:intranet/guide.md,blocked,user:eve")

@@ -12,6 +12,8 @@ import (
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/lab/loadingtest"
+	"larkmoor.example/picket/internal/lab/permissionstest"
+	"larkmoor.example/picket/internal/lab/questionstest"
 	"larkmoor.example/picket/internal/validate"
 )
 
@@ -19,6 +21,7 @@ import (
 type fake struct {
 	picketv1connect.ExportServiceClient // nil: an import must not need FetchDocuments
 	*loadingtest.Store
+	*questionstest.Queue
 
 	mu          sync.Mutex
 	permissions []*picketv1.PermissionChange
@@ -29,6 +32,7 @@ type fake struct {
 
 func newFake(t *testing.T) *fake {
 	f := &fake{Store: loadingtest.New(t)}
+	f.Queue = questionstest.New(permissionstest.New(t), f.Store)
 	f.BeforeCommit = func() error { return once(&f.beforePut) }
 	return f
 }

@@ -118,7 +118,7 @@ func (s *session) openTexts(ctx context.Context, in *input, options Options) (er
 		}
 	}
 	in.began = known.GetToken()
-	if in.tree, err = tree.Open(ctx, catalog{s}, known.GetRoots(), in.texts, options.Tree); err != nil {
+	if in.tree, err = tree.Open(ctx, withComingRows{catalog{s}, in.rules}, known.GetRoots(), in.texts, options.Tree); err != nil {
 		return err
 	}
 	unread, others := source.NameUnread(in.tree.Others)

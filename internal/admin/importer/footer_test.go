@@ -2,11 +2,9 @@ package importer_test
 
 import (
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
-func TestAFooterThatLaterFilesHaveTooBringsThemNoWall(t *testing.T) {
+func TestAFooterThatLaterFilesHaveTooBringsThemNoWallUnasked(t *testing.T) {
 	for name, c := range map[string]struct {
 		files int
 		lose  func(*site)
@@ -26,7 +24,7 @@ func TestAFooterThatLaterFilesHaveTooBringsThemNoWall(t *testing.T) {
 			c.lose(s)
 			s.load("hb")
 			for _, other := range others {
-				require.Empty(t, s.restrictionsOf("doc:"+other+".md"))
+				s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, other+".md")
 			}
 		})
 	}

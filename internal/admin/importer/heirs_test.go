@@ -126,7 +126,7 @@ func (a *archive) night() {
 	}
 }
 
-func TestWhatIsMadeFromAScanGetsItsWallsWhenItGoesAndNoOthers(t *testing.T) {
+func TestWhatIsMadeFromAScanGetsItsWallsWhenItGoesAndNoOthersUnasked(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -151,19 +151,19 @@ func TestWhatIsMadeFromAScanGetsItsWallsWhenItGoesAndNoOthers(t *testing.T) {
 					if f.isGone {
 						continue
 					}
-					own := []string{fmt.Sprint("doc:", f.id(), ",blocked,user:scan", f.scan)}
+					own := fmt.Sprint("doc:", f.id(), ",blocked,user:scan", f.scan)
 					walls := slices.DeleteFunc(a.restrictionsOf("doc:"+f.id()), func(row string) bool { return !strings.Contains(row, "user:scan") })
 					if f.isWalled {
-						require.Equal(t, own, walls)
+						require.Contains(t, walls, own)
 					}
-					require.Subset(t, own, walls)
+					a.requireListed(slices.DeleteFunc(walls, func(row string) bool { return row == own })...)
 				}
 			}
 		})
 	}
 }
 
-// takeSteps, for each step, writes a file (+), removes one (-), renames one (>), lifts its wall (^) or imports (;).
+// takeSteps, for each step, writes a file (+), removes one (-), renames one (>), releases it (^) or imports (;).
 func (s *site) takeSteps(steps string) {
 	for i, step := range strings.Fields(steps) {
 		switch id := "hb/" + step[1:]; step[0] {
@@ -174,7 +174,7 @@ func (s *site) takeSteps(steps string) {
 		case '-':
 			s.remove(id)
 		case '^':
-			s.liftWall("doc:" + id)
+			s.release("doc:" + id)
 		default:
 			from, to, _ := strings.Cut(step, ">")
 			s.move("hb/"+from, "hb/"+to)
@@ -212,7 +212,7 @@ func TestHeirsOfAScan(t *testing.T) {
 				s.requireWalled("hb/" + id)
 			}
 			for id := range strings.FieldsSeq(c.open) {
-				require.Empty(t, s.restrictionsOf("doc:hb/"+id))
+				s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, "hb/"+id)
 			}
 		})
 	}
@@ -281,7 +281,7 @@ func TestAScanThatLeavesAPageBehindKeepsItsWalls(t *testing.T) {
 	require.Contains(t, s.rows(), "folder:other/case,blocked,user:cy")
 }
 
-func TestATypedFileWithAScansCoverIsNoHeir(t *testing.T) {
+func TestATypedFileWithAScansCoverIsAQuestion(t *testing.T) {
 	s := newSite(t)
 	s.writePDF("hb/scan.pdf", picture(1), picture(2), picture(3))
 	s.loadBesideScans("hb")
@@ -295,6 +295,7 @@ func TestATypedFileWithAScansCoverIsNoHeir(t *testing.T) {
 	s.remove("hb/scan.pdf")
 	s.load("hb")
 	for i := range covers {
-		require.Equal(t, i == 0, len(s.restrictionsOf(fmt.Sprintf("doc:hb/%d.pdf", i))) > 0, i)
+		s.requireWalled(fmt.Sprintf("hb/%d.pdf", i))
+		s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, fmt.Sprintf("hb/%d.pdf", i))
 	}
 }

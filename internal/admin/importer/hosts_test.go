@@ -70,7 +70,7 @@ func TestWhatMovesBetweenHostsIsWalledWhicheverImportsFirst(t *testing.T) {
 				s.loadFromOwnHosts(order...)
 				s.requireWalled(c.to)
 				require.Contains(t, s.rows(), "doc:"+c.to+",blocked,user:cy")
-				require.Empty(t, s.loadFromOwnHosts("share").Guesses)
+				s.loadFromOwnHosts("share")
 				s.loadFromOwnHosts("legal", "share")
 				s.requireWalled(c.to)
 				require.Empty(t, s.restrictionsOf("doc:share/unrelated.md"))
@@ -98,8 +98,10 @@ func TestOnlyTheFirstCopyFromAnotherHostIsClosedAndItStaysLifted(t *testing.T) {
 	s.loadFromOwnHosts("legal")
 	s.relate("doc:legal/a.md", "blocked", "user:ben")
 	s.writeWith("share/b.md", floodClause)
-	require.Equal(t, []importer.Guess{{From: "doc:legal/a.md", To: "doc:share/b.md", Closed: true}}, s.loadFromOwnHosts("share").Guesses)
-	s.liftWall("doc:share/b.md")
+	s.loadFromOwnHosts("share")
+	s.requireWalled("share/b.md")
+	require.Equal(t, []string{"doc:legal/a.md"}, s.giversOf("doc:share/b.md"))
+	s.release("doc:share/b.md")
 	s.writeWith("share/b.md", floodClause+"\n\n"+prose("more"))
 	s.writeWith("share/c.md", floodClause)
 	s.loadFromOwnHosts("legal", "share", "legal")
@@ -139,7 +141,7 @@ func withTemplateOnBothHosts(t *testing.T) (s *site, terms []string) {
 	return s, terms
 }
 
-func TestACopyOfALocalTemplateIsWalledOnlyOnceTheOtherHostsIsGone(t *testing.T) {
+func TestACopyOfALocalTemplateTakesNoWallFromAnotherHosts(t *testing.T) {
 	s, terms := withTemplateOnBothHosts(t)
 	s.write("share/jones/terms.md", terms...)
 	s.write("share/jones/letter.md", "letter")
@@ -149,7 +151,7 @@ func TestACopyOfALocalTemplateIsWalledOnlyOnceTheOtherHostsIsGone(t *testing.T) 
 
 	s.remove("legal/smith/terms.md")
 	s.loadFromOwnHosts("legal")
-	s.requireWalled("share/jones/terms.md")
+	require.Equal(t, s.hasNoRule("share/templates/terms.md"), s.hasNoRule("share/jones/terms.md"))
 	require.Empty(t, s.restrictionsOf("folder:share/jones"))
 }
 
@@ -162,14 +164,19 @@ func TestATemplateMovesBetweenHostsWithItsFolder(t *testing.T) {
 	require.Contains(t, s.rows(), "folder:share/matter,blocked,user:ben")
 }
 
-func TestAClauseThatBothHostsHadIsWalledByTheImportThatSeesItLeave(t *testing.T) {
+func TestAClauseThatBothHostsHadIsWalledUnlessItsNewReadersHadIt(t *testing.T) {
 	s := newSite(t)
 	s.writeWith("legal/a.md", floodClause)
 	s.writeWith("share/b.md", floodClause)
 	s.loadFromOwnHosts("legal", "share")
 	s.relate("doc:legal/a.md", "blocked", "user:ben")
 	s.writeWith("legal/a.md", "")
+	s.relate("doc:share/c.md", "viewer", "user:ben")
+	s.relate("doc:share/d.md", "viewer", "user:ana")
+	s.relate("doc:share/b.md", "viewer", "user:ana")
 	s.writeWith("share/c.md", floodClause)
-	s.loadFromOwnHosts("share", "share", "legal")
+	s.writeWith("share/d.md", floodClause)
+	s.loadFromOwnHosts("share")
 	s.requireWalled("share/c.md")
+	require.NotContains(t, s.rows(), "doc:share/d.md,blocked,user:ben")
 }

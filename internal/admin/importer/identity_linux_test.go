@@ -21,7 +21,7 @@ func newSiteWithBirths(t *testing.T) *site {
 }
 
 // The twin knows which claim each folder is. A new one is made just after one is deleted, and so tends to get its inodes.
-func TestARewrittenClaimKeepsItsWallAndANewOneGetsNone(t *testing.T) {
+func TestARewrittenClaimKeepsItsWallAndANewOneGetsNoneUnasked(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -68,11 +68,15 @@ func TestARewrittenClaimKeepsItsWallAndANewOneGetsNone(t *testing.T) {
 				for _, row := range rows {
 					if object, user, isWall := strings.Cut(row, ",blocked,"); isWall {
 						_, id, _ := strings.Cut(object, ":")
-						require.Equal(t, userOf[strings.Join(strings.Split(id, "/")[:2], "/")], user, row)
+						if userOf[strings.Join(strings.Split(id, "/")[:2], "/")] != user {
+							s.requireListed(row)
+						}
 					}
 				}
 			}
-			require.Empty(t, s.load(roots...).Guesses)
+			rows := s.rows()
+			s.load(roots...)
+			require.Equal(t, rows, s.rows())
 		})
 	}
 }
@@ -95,6 +99,6 @@ func TestAScanIsKnownByItsIdentityOnDisk(t *testing.T) {
 	}
 	s.load("hb")
 	s.requireWalled("hb/a.html")
-	require.Empty(t, s.restrictionsOf("doc:hb/b.html"))
-	require.Empty(t, s.restrictionsOf("doc:hb/c.html"))
+	require.Empty(t, s.giversOf("doc:hb/a.html"))
+	s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, "hb/b.html", "hb/c.html")
 }

@@ -75,8 +75,8 @@ type Report struct {
 	Held     Held     `json:"held_back,omitempty"`
 	// HeldDocuments is in the order of their ids.
 	HeldDocuments []HeldDocument `json:"held_documents,omitempty"`
-	// Guesses is in the order of their new ids.
-	Guesses []Guess `json:"guesses,omitempty"`
+	// Questions counts all that are open in the cluster. See picket review.
+	Questions int `json:"questions"`
 }
 
 // Import checks all the files, loads them, and returns once they are searchable.
@@ -101,7 +101,10 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	}
 	l.settleCache(ctx)
 	l.report.PermissionsChanged = l.changed
-	l.listGuesses()
+	l.warnOfOldEditions()
+	if err := l.countQuestions(ctx); err != nil {
+		return nil, l.explain(err)
+	}
 	if l.report.Held, err = l.heldByImport(ctx); err != nil {
 		return nil, l.explain(err)
 	}
@@ -119,7 +122,7 @@ func (l *loader) load(ctx context.Context) error {
 		return err
 	}
 	if len(l.refused) > 0 && l.unread == nil {
-		if err := l.withdraw(ctx, l.input.tree.Deletions()); err != nil {
+		if err := l.withdraw(ctx, l.deletions); err != nil {
 			return err
 		}
 	}

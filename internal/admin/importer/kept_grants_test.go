@@ -8,7 +8,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
-func TestADatedCopyKeepsItsFolderIfAMoveCostNoGrant(t *testing.T) {
+func TestADatedCopyOfAMovedFileIsAQuestionWhereItHasMoreReaders(t *testing.T) {
 	const tidied = "intranet/forms/handbook.md"
 	cut := func(object, folder string) func(*site) {
 		return func(s *site) {
@@ -19,13 +19,12 @@ func TestADatedCopyKeepsItsFolderIfAMoveCostNoGrant(t *testing.T) {
 	nothing := func(*site) {}
 	for name, c := range map[string]struct {
 		before, after func(*site)
-		keepsFolder   bool
 	}{
-		"tidied":            {nothing, nothing, true},
-		"walled":            {nothing, func(s *site) { s.relate("folder:intranet/forms", "blocked", "user:eve") }, true},
-		"folder is cut off": {nothing, cut("folder:intranet/forms", "folder:intranet"), false},
-		"file is cut off":   {nothing, cut("doc:"+tidied, "folder:intranet/forms"), false},
-		"had a viewer":      {func(s *site) { s.relate("doc:"+editionGiver, "viewer", "user:cy") }, nothing, false},
+		"tidied":            {nothing, nothing},
+		"walled":            {nothing, func(s *site) { s.relate("folder:intranet/forms", "blocked", "user:eve") }},
+		"folder is cut off": {nothing, cut("folder:intranet/forms", "folder:intranet")},
+		"file is cut off":   {nothing, cut("doc:"+tidied, "folder:intranet/forms")},
+		"had a viewer":      {func(s *site) { s.relate("doc:"+editionGiver, "viewer", "user:cy") }, nothing},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,10 +39,11 @@ func TestADatedCopyKeepsItsFolderIfAMoveCostNoGrant(t *testing.T) {
 			s.write(oldEdition, text...)
 			s.backdate(oldEdition)
 			s.load("intranet")
-			require.Equal(t, c.keepsFolder, s.folderOf(oldEdition) == "intranet/restored")
+			require.NotContains(t, s.readersOf(oldEdition), "bob", "who could read neither place of the file")
 			if name == "walled" {
 				require.Contains(t, s.rows(), "doc:"+oldEdition+",blocked,user:eve")
 			}
+			s.requireOnlyAsked(s.nightOf("intranet"), s.isReadBy("bob"), oldEdition)
 		})
 	}
 }

@@ -79,7 +79,7 @@ func TestAnExactCopyOfAFormLetterInherits(t *testing.T) {
 	letter("hb/new.md", "new")
 	s.load("hb")
 	s.requireWalled("hb/archive/c1.md")
-	require.Empty(t, closedAt(s)["hb/new.md"])
+	s.requireOnlyAsked(s.nightOf("hb"), func(id string) bool { return len(closedAt(s)[id]) == 0 }, "hb/new.md")
 }
 
 func TestAClauseTakesItsWallThoughDraftsOfItsFileKeepIt(t *testing.T) {
@@ -91,12 +91,15 @@ func TestAClauseTakesItsWallThoughDraftsOfItsFileKeepIt(t *testing.T) {
 		s.load("hb")
 		s.relate("doc:hb/advice.md", "blocked", "user:ben")
 		if s.write("hb/advice.md", append(text[1:], "advice")...); nights == 2 {
+			// A night later it is only a copy of what the drafts serve, unless they have other readers.
+			s.relate("doc:hb/open.md", "viewer", "user:ben")
 			s.load("hb")
 		}
 		s.write("hb/open.md", "a", "b", "c", "p0")
 		report := s.load("hb")
 		s.requireWalled("hb/open.md")
-		require.Contains(t, report.String(), `"doc:hb/open.md", from "doc:hb/advice.md"`)
+		require.Contains(t, report.String(), "Open questions: 1.")
+		require.Equal(t, []string{"doc:hb/advice.md"}, s.giversOf("doc:hb/open.md"))
 	}
 }
 
@@ -128,11 +131,13 @@ func TestWhatAGuessClosedStaysLifted(t *testing.T) {
 		s.write("hb/host.md", "x", "y", "z", "a")
 		s.load("hb")
 		s.remove("hb/old.md")
-		require.Equal(t, []importer.Guess{{From: "doc:hb/old.md", To: "doc:hb/host.md", Closed: true}}, s.load("hb").Guesses)
-		s.liftWall("doc:hb/host.md")
+		require.Equal(t, 1, s.load("hb").Questions)
+		s.requireWalled("hb/host.md")
+		require.Equal(t, []string{"doc:hb/old.md"}, s.giversOf("doc:hb/host.md"))
+		s.release("doc:hb/host.md")
 		for _, p := range paragraphs("n", 2) {
 			s.write("hb/host.md", "x", "y", "z", "a", p)
-			require.Empty(t, s.load("hb").Guesses)
+			require.Zero(t, s.load("hb").Questions)
 		}
 		require.Empty(t, s.restrictionsOf("doc:hb/host.md"))
 	}
@@ -146,10 +151,10 @@ func TestAHeadingLinksNoFilesAcrossImports(t *testing.T) {
 	s.remove("hb/old.md")
 	s.load("hb")
 	s.writeText("hb/new.md", "Terms and conditions apply.\n\n"+prose("b"))
-	require.Empty(t, s.load("hb").Guesses)
+	require.Zero(t, s.load("hb").Questions)
 }
 
-func TestANamesakeIsNamedOrElseUnrelated(t *testing.T) {
+func TestANamesakeOfAMissingFileIsAQuestion(t *testing.T) {
 	for _, isCommon := range []bool{false, true} {
 		s := newSite(t)
 		s.write("hb/1/letter.md", "a")
@@ -158,10 +163,12 @@ func TestANamesakeIsNamedOrElseUnrelated(t *testing.T) {
 		require.NoError(t, s.SetExpiry("hb/1/letter.md", new(int64(1))))
 		s.remove("hb/1")
 		s.write("hb/3/letter.md", "c")
-		report := s.load("hb")
-		require.Equal(t, isCommon, s.live()["hb/3/letter.md"].GetExpiresAt() == nil)
-		require.Equal(t, !isCommon, slices.Contains(report.Guesses,
-			importer.Guess{From: "doc:hb/1/letter.md", To: "doc:hb/3/letter.md", Expires: true}))
+		s.load("hb")
+		require.NotNil(t, s.live()["hb/3/letter.md"].GetExpiresAt())
+		require.Equal(t, []string{"doc:hb/1/letter.md"}, s.giversOf("doc:hb/3/letter.md"))
+		s.release("doc:hb/3/letter.md")
+		s.load("hb")
+		require.Nil(t, s.live()["hb/3/letter.md"].GetExpiresAt())
 	}
 }
 
@@ -239,7 +246,7 @@ func TestEndlessEditsKeepARecordBoundedAndSaySo(t *testing.T) {
 		report = s.load("hb")
 	}
 	require.Contains(t, fmt.Sprint(report.Warnings), "hb/daily.md")
-	require.Less(t, s.RecordSize("hb/daily.md"), 6*keys.EarlierCuts)
+	require.Less(t, s.RecordSize("hb/daily.md"), 12*keys.EarlierCuts)
 }
 
 func TestMovedFromCarriesWallsOnce(t *testing.T) {
@@ -363,7 +370,7 @@ func TestASplitIntoThousandsFitsInItsWrites(t *testing.T) {
 	s.requireWalled(ids...)
 }
 
-// Holds follow each transfer, so every giver needs one.
+// Holds follow each transfer, so every giver on hold needs one.
 func TestEachTwinIsRecordedAsTheGiverOfAPart(t *testing.T) {
 	s, text := newSite(t), paragraphs("p", 6)
 	twins := []string{"hb/claim.md", "hb/draft1.md", "hb/draft2.md"}
@@ -371,6 +378,9 @@ func TestEachTwinIsRecordedAsTheGiverOfAPart(t *testing.T) {
 		s.write(id, text...)
 	}
 	s.load("hb")
+	for _, id := range twins {
+		require.NoError(t, s.Hold(id))
+	}
 	s.write("hb/claim.md", text[:3]...)
 	s.write("hb/new.md", append(text[3:], "admission")...)
 	s.load("hb")

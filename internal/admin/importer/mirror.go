@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
@@ -20,7 +19,9 @@ import (
 // moves is the part of a loader that concerns files which have left their places.
 type moves struct {
 	plannedMoves *tree.Plan
-	renumbered   []renumbering
+	// deletions is all that is carried out of a plan with stale files that are refused.
+	deletions  *tree.Plan
+	renumbered []renumbering
 	// unnamed has, by document of a feed, the ids that it may have had and that its moved_from lacks.
 	unnamed map[string][]string
 	// successors is the files that stand where one has moved away from. They are put last: until
@@ -40,7 +41,11 @@ type moves struct {
 // leaveOldPlaces claims the roots' names, withdraws the documents of files that have gone or moved,
 // and puts up the walls and levels of the moved ones at their new places.
 func (l *loader) leaveOldPlaces(ctx context.Context) error {
-	plan, err := l.input.tree.Plan(ctx, l.newDater())
+	circumstances, err := l.circumstances(ctx)
+	if err != nil {
+		return err
+	}
+	plan, err := l.input.tree.Plan(ctx, circumstances)
 	if err != nil {
 		return err
 	}
@@ -52,7 +57,7 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 		return err
 	}
 	if l.refused, err = l.dateTexts(ctx, plan); err != nil || len(l.refused) > 0 {
-		l.plannedMoves = &tree.Plan{}
+		l.plannedMoves, l.deletions = &tree.Plan{}, plan.Deletions()
 		return err
 	}
 	if len(plan.Unread) > 0 {
@@ -78,6 +83,9 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+	}
+	if plan, err = l.askAbout(ctx, plan, circumstances); err != nil {
+		return err
 	}
 	l.plannedMoves, l.successors, l.closed = plan, map[string]bool{}, map[tree.Move]bool{}
 	moved := map[string]bool{}
@@ -108,13 +116,8 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 // withdraw records the transfers first, since no later run could find those of a file that is withdrawn.
 func (l *loader) withdraw(ctx context.Context, plan *tree.Plan) error {
 	var requests []*picketv1.WithdrawFilesRequest
-	size := 0
-	for i, transfer := range plan.Transfers {
-		if size += proto.Size(transfer); i%batchItems == 0 || size > batchBytes {
-			requests, size = append(requests, &picketv1.WithdrawFilesRequest{RequestId: rand.Text()}), proto.Size(transfer)
-		}
-		last := requests[len(requests)-1]
-		last.Transfers = append(last.Transfers, transfer)
+	for _, transfers := range inBatches(plan.Transfers) {
+		requests = append(requests, &picketv1.WithdrawFilesRequest{Transfers: transfers, RequestId: rand.Text()})
 	}
 	for files := range slices.Chunk(plan.Withdrawals, batchItems) {
 		requests = append(requests, &picketv1.WithdrawFilesRequest{Files: files, RequestId: rand.Text()})
@@ -148,7 +151,7 @@ func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
 			continue
 		}
 		moved[carry.To] = true
-		if !carry.Succeeds && l.input.tree.Keeps(carry.To) {
+		if l.input.tree.Keeps(carry.To) {
 			moved[carry.From] = true // only the giver's stored version shows a later run that the text has left
 		}
 	}
@@ -168,23 +171,12 @@ func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
 // copiesFor lists what the permission store must learn of the plan.
 func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 	plan := l.plannedMoves
-	hosts := map[string]bool{}
-	for _, carry := range plan.FolderMoves {
-		hosts[carry.To] = carry.Hosted
-	}
-	hostOf := func(id string) string {
-		for ; id != "" && len(hosts) > 0; id = l.input.tree.Parent(id) {
-			if hosts[id] {
-				return "folder:" + id
-			}
-		}
-		return ""
-	}
 	add := func(kind string, c tree.Carry, placed bool) {
 		copies = append(copies, &picketv1.CopyRestrictions{
 			From: kind + c.From, To: kind + c.To, Placed: placed, Guessed: !c.Exact,
-			Vacated: c.Vacated, Refilled: !c.Vacated && c.From != c.To, FromVersion: c.RefilledAfter, Anew: l.takesBack(c),
-			Unchanged: kind == "doc:" && l.input.tree.Keeps(c.To), Host: hostOf(c.To),
+			Vacated: c.Vacated, Refilled: !c.Vacated && c.From != c.To, FromVersion: c.RefilledAfter, Anew: c.Withholds,
+			Unchanged: kind == "doc:" && l.input.tree.Keeps(c.To), Provisional: c.Provisional,
+			Strict: c.From != c.To && !l.input.tree.IsByPath(c.From, c.To),
 		})
 	}
 	for _, id := range plan.ReusedFolders {
@@ -216,11 +208,6 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 		copies = append(copies, r.copy(placed))
 	}
 	return copies
-}
-
-// takesBack reports whether a stale file regains text that another keeps. Its grants are then nobody's word on that text.
-func (l *loader) takesBack(c tree.Carry) bool {
-	return c.Regains && l.stale[l.input.tree.PathOf(c.To)] != age.Stale{} || l.asOf.Before(c.Predates)
 }
 
 // finishMoves also copies the walls that went up at the old places while the import ran.

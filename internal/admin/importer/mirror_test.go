@@ -252,7 +252,10 @@ func TestANewFileFromATemplateIsNoMove(t *testing.T) {
 	require.NoError(t, s.Retract("claims/c0.md"))
 	s.remove("claims/c0.md")
 	claim("new")
+	require.Equal(t, 1, s.load("claims").Questions)
+	s.release("doc:claims/new.md")
 	require.Empty(t, s.load("claims").HeldDocuments)
+	require.Contains(t, s.live(), "claims/new.md")
 }
 
 func TestAKeyForDocumentsAloneCantShedAWallByAMove(t *testing.T) {

@@ -94,7 +94,7 @@ func TestRestrictionsFollowTextHoweverTheStepsFallAcrossImports(t *testing.T) {
 	}
 }
 
-func TestTheLastClauseOfAMostlyRetractedFileBringsItsWallUnlessAStrangerHasIt(t *testing.T) {
+func TestTheLastClauseOfAMostlyRetractedFileBringsItsWall(t *testing.T) {
 	for _, stranger := range [][]string{{"y"}, {"y", "y2", "y3", "usual"}} {
 		s := newSite(t)
 		s.write("hb/x.md", "bad", "worse", "worst", "usual")
@@ -105,11 +105,8 @@ func TestTheLastClauseOfAMostlyRetractedFileBringsItsWallUnlessAStrangerHasIt(t 
 		s.remove("hb/x.md")
 		s.write("hb/new.md", "a", "b", "usual", "c", "d")
 		s.load("hb")
-		var want []string
-		if len(stranger) == 1 {
-			want = []string{"doc:hb/new.md,blocked,user:ben"}
-		}
-		require.ElementsMatch(t, want, s.restrictionsOf("doc:hb/new.md"))
+		s.requireWalled("hb/new.md")
+		s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, "hb/new.md")
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"larkmoor.example/picket/internal/admin/importer"
 )
 
-func TestASharedLogoPairsNoFolders(t *testing.T) {
+func TestASharedLogoPairsFoldersOnlyAsAQuestion(t *testing.T) {
 	s := newSite(t)
 	open := func(name string) {
 		s.write("hb/"+name+"/"+name+".md", name)
@@ -22,6 +22,8 @@ func TestASharedLogoPairsNoFolders(t *testing.T) {
 	s.remove("hb/smith")
 	open("jones")
 	s.load("hb")
+	s.release("folder:hb/jones")
+	s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, "hb/jones/jones.md", "hb/jones/logo.png", "hb/jones/costs.xlsx")
 	require.Empty(t, s.restrictionsOf("folder:hb/jones"))
 }
 

@@ -30,7 +30,7 @@ func (r *Report) String() string {
 	if r.Added > 0 && r.Permissions == 0 {
 		text.WriteString("Nobody sees a document until it, or a folder above it, has a viewer.\n")
 	}
-	return text.String() + describeGuesses(r.Guesses) + describeHeld(r.HeldDocuments) + r.Held.String()
+	return text.String() + describeQuestions(r.Questions) + describeHeld(r.HeldDocuments) + r.Held.String()
 }
 
 // A HeldDocument is one that isn't served as its file has it, since that would lift a restriction.

@@ -164,6 +164,12 @@ func TestTextKeepsItsRestrictionsInWhateverFileItGoesTo(t *testing.T) {
 			require.NoError(t, s.SetExpiry("hb/x.md", new(int64(7e15))))
 			s.relate("doc:hb/x.md", "blocked", "user:ben")
 			c.change(s)
+			if name == "the same clause in an unrelated file" {
+				s.load("hb")
+				s.serves("hb/x.md a b", "hb/2.md c d e", "hb/y.md y1 y2")
+				s.release("doc:hb/2.md")
+				s.release("doc:hb/y.md")
+			}
 			for range 2 {
 				s.load("hb")
 				s.serves(c.serves...)
@@ -195,7 +201,10 @@ func TestARetractedFileIsKnownInACopyAMergeAndASmallPart(t *testing.T) {
 	s.write("hb/y.md", "y1", "a", "b", "y2")
 	s.write("hb/unrelated.md", "a", "c", "d")
 	s.load("hb")
-	s.serves("hb/part.md p49", "hb/y.md y1 y2", "hb/unrelated.md a c d")
+	s.serves("hb/part.md p49", "hb/y.md y1 y2", "hb/x (1).md stamp", "hb/unrelated.md c d")
+	s.release("doc:hb/unrelated.md")
+	s.load("hb")
+	s.serves("hb/part.md p49", "hb/y.md y1 y2", "hb/x (1).md stamp", "hb/unrelated.md a c d")
 }
 
 func TestRetractingAFileThatWasSplitRetractsEveryPart(t *testing.T) {

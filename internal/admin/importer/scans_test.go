@@ -71,7 +71,11 @@ func TestAScanIsKnownByItsPagesAndNotByALogo(t *testing.T) {
 				}
 				s.writePDF("hb/report.pdf", c.after...)
 				s.loadBesideScans("hb")
-				require.Equal(t, c.isSame, len(s.restrictionsOf("doc:hb/report.pdf")) > 0)
+				if c.isSame {
+					s.requireWalled("hb/report.pdf")
+				} else {
+					s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, "hb/report.pdf")
+				}
 			})
 		}
 	}

@@ -280,7 +280,8 @@ func (s *share) importAll() {
 		s.must(err == nil, "%v", err)
 	}
 	s.settleCopies()
-	s.must(maps.EqualFunc(closedAt(s.sites[0]), closedAt(s.sites[1]), maps.Equal), "the two end with other walls")
+	s.must(maps.EqualFunc(closedAt(s.sites[0]), closedAt(s.sites[1]), maps.Equal), "the two end with other walls: %v and %v",
+		closedAt(s.sites[0]), closedAt(s.sites[1]))
 	s.must(maps.EqualFunc(servedParagraphs(s.sites[0]), servedParagraphs(s.sites[1]), slices.Equal),
 		"the two end with other text")
 	for _, site := range s.sites {

@@ -13,6 +13,7 @@ import (
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/admin/importer/rules"
 	"larkmoor.example/picket/internal/admin/importer/tracecache"
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/refusal"
@@ -23,9 +24,17 @@ type Cluster interface {
 	picketv1connect.ExportServiceClient
 	picketv1connect.LoadServiceClient
 	picketv1connect.PermissionServiceClient
+	asker
+	ListQuestions(context.Context, *picketv1.ListQuestionsRequest) (*picketv1.ListQuestionsResponse, error)
 	PutDocuments(context.Context, *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error)
 	RetractDocuments(context.Context, *picketv1.RetractDocumentsRequest) (*picketv1.RetractDocumentsResponse, error)
 	GetEmbedding(context.Context, *picketv1.GetEmbeddingRequest) (*picketv1.GetEmbeddingResponse, error)
+}
+
+// An asker is the part of the review queue that is only for loaders.
+type asker interface {
+	Ask(context.Context, *picketv1.AskRequest) (*picketv1.AskResponse, error)
+	ListAnswers(context.Context, *picketv1.ListAnswersRequest) (*picketv1.ListAnswersResponse, error)
 }
 
 // Over returns the Cluster that a client reaches.
@@ -34,10 +43,11 @@ func Over(c *client.Client) Cluster {
 		*client.Client
 		picketv1connect.ExportServiceClient
 		picketv1connect.LoadServiceClient
+		asker
 		historian
 	}{
 		c, client.Service(c, picketv1connect.NewExportServiceClient), client.Service(c, picketv1connect.NewLoadServiceClient),
-		client.Service(c, picketv1connect.NewAuditServiceClient),
+		client.Service(c, picketv1connect.NewReviewServiceClient), client.Service(c, picketv1connect.NewAuditServiceClient),
 	}
 }
 
@@ -53,8 +63,8 @@ type session struct {
 	nameChecks
 	// turns has the documents that an import puts in order. See ordered.go.
 	turns map[string]turn
-	// grants is nil until KeepsGrants needs it.
-	grants *grants
+	// comingRows has an import's rows by their objects, once withComingRows needs them.
+	comingRows map[string][]rules.Rule
 	// traceCache is nil until cache is called. It is kept in cacheDir, or in memory if that is empty.
 	traceCache *tracecache.Cache
 	cacheDir   string

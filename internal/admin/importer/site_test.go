@@ -20,12 +20,14 @@ import (
 	"larkmoor.example/picket/internal/admin/importer"
 	"larkmoor.example/picket/internal/lab/loadingtest"
 	"larkmoor.example/picket/internal/lab/permissionstest"
+	"larkmoor.example/picket/internal/lab/questionstest"
 )
 
 // A site is a disk, and a cluster with both real stores, as a key that can't read text reaches it.
 type site struct {
 	picketv1connect.ExportServiceClient // nil: an import must not need FetchDocuments
 	*loadingtest.Store
+	picketv1connect.ReviewServiceClient
 
 	t           *testing.T
 	dir         string
@@ -39,7 +41,12 @@ func newSite(t *testing.T) *site {
 	s := &site{Store: loadingtest.New(t), t: t, dir: t.TempDir(), permissions: permissionstest.New(t)}
 	s.Permissions = s.permissions
 	s.Lacks = func(scope string) bool { return s.documentsOnly && scope != "documents" }
+	s.ReviewServiceClient = questionstest.New(s.permissions, s.Store)
 	return s
+}
+
+func (s *site) Ask(ctx context.Context, req *picketv1.AskRequest) (*picketv1.AskResponse, error) {
+	return hooked(ctx, s, s.ReviewServiceClient.Ask, req)
 }
 
 func hooked[Req, Resp any](

@@ -69,10 +69,7 @@ func TestAnOldEditionUnderANewNameGivesMovedTextNoMoreReaders(t *testing.T) {
 					}
 				}
 				s.around = nil
-				held, err := importer.ListHeld(t.Context(), s, importer.HeldFilter{Words: []string{"doc:" + oldEdition}})
-				require.NoError(t, err)
-				_, err = importer.Lift(t.Context(), s, held)
-				require.NoError(t, err)
+				s.release("doc:" + oldEdition)
 				s.load("intranet", "legal")
 				require.Equal(t, []string{"ana"}, s.readersOf(oldEdition))
 			})
@@ -100,9 +97,7 @@ func TestAnOldEditionUnderANewNameTakesTheRestrictionsOfMovedText(t *testing.T) 
 				require.NotContains(t, s.paragraphs(), oldEdition+" secret")
 				require.Contains(t, s.paragraphs(), oldEdition+" "+open[0])
 				require.Contains(t, s.rows(), "doc:"+oldEdition+",blocked,user:ben")
-				if !isEditedOut { // text that is in no file brings the walls of all that have had it
-					require.NotContains(t, s.rows(), "doc:"+oldEdition+",blocked,user:eve")
-				}
+				s.requireListed(s.restrictionsOf("doc:" + oldEdition)...)
 			})
 		}
 	}
@@ -114,12 +109,14 @@ func TestANewFileThatUndoesNoMoveKeepsItsFoldersReaders(t *testing.T) {
 		text    []string
 		age     time.Duration
 		isMeant bool
+		// isAsked says that it has the moved text, and is older than the move or has more of the giver.
+		isAsked bool
 	}{
 		"a copy of the giver":     {text: old[:6], age: long},
 		"a draft of the giver":    {text: append(paragraphs("o", 5), "new"), age: long},
-		"a copy of the holder":    {text: slices.Concat(old[6:], paragraphs("l", 6)), age: long},
-		"another file that cites": {text: append(paragraphs("x", 6), "secret"), age: long},
-		"a draft since the move":  {text: append(slices.Clone(old), "new"), age: -time.Second},
+		"a copy of the holder":    {text: slices.Concat(old[6:], paragraphs("l", 6)), age: long, isAsked: true},
+		"another file that cites": {text: append(paragraphs("x", 6), "secret"), age: long, isAsked: true},
+		"a draft since the move":  {text: append(slices.Clone(old), "new"), age: -time.Second, isAsked: true},
 		"an edition as of now":    {text: old, age: long, isMeant: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -129,6 +126,10 @@ func TestANewFileThatUndoesNoMoveKeepsItsFoldersReaders(t *testing.T) {
 			require.NoError(t, os.Chtimes(s.path(oldEdition), time.Time{}, time.Now().Add(-c.age)))
 			_, err := s.try(importer.Options{AsOf: map[bool]time.Time{true: time.Now()}[c.isMeant]}, "intranet", "legal")
 			require.NoError(t, err)
+			if c.isAsked {
+				require.Empty(t, s.readersOf(oldEdition))
+				s.release("doc:" + oldEdition)
+			}
 			s.load("intranet", "legal")
 			require.Equal(t, []string{"ana"}, s.readersOf(oldEdition))
 		})
@@ -160,7 +161,7 @@ func TestAnOldEditionThatIsDeletedAndUnpackedAgainIsClosedAgain(t *testing.T) {
 	}
 }
 
-func TestAFormFromAnOlderTemplateIsNoOldEditionOfIt(t *testing.T) {
+func TestAFormFromAnOlderTemplateIsAQuestion(t *testing.T) {
 	open := paragraphs("o", 6)
 	old := append(slices.Clone(open), "cut")
 	with := func(own string) []string { return append(slices.Clone(old), own) }
@@ -189,12 +190,15 @@ func TestAFormFromAnOlderTemplateIsNoOldEditionOfIt(t *testing.T) {
 			s.write(oldEdition, c.late...)
 			s.backdate(oldEdition)
 			s.load("intranet", "legal")
-			require.Equal(t, c.isServed, slices.Contains(s.readersOf(oldEdition), "ana"))
+			require.Empty(t, s.readersOf(oldEdition))
+			if c.isServed {
+				s.requireOnlyAsked(s.nightOf("intranet", "legal"), s.isReadBy("ana"), oldEdition)
+			}
 		})
 	}
 }
 
-func TestAnOldEditionUnderAUsedNameIsClosedUnlessItWasServedThere(t *testing.T) {
+func TestAnOldEditionUnderAUsedNameIsAQuestion(t *testing.T) {
 	for _, length := range []int{6, 150} {
 		for _, wasServed := range []bool{false, true} {
 			s, open := siteWithMovedSecret(t, length)
@@ -207,7 +211,8 @@ func TestAnOldEditionUnderAUsedNameIsClosedUnlessItWasServedThere(t *testing.T) 
 			s.write(oldEdition, old...)
 			s.backdate(oldEdition)
 			s.load("intranet", "legal")
-			require.Equal(t, wasServed, slices.Contains(s.readersOf(oldEdition), "ana"), length)
+			require.Empty(t, s.readersOf(oldEdition), length)
+			s.requireOnlyAsked(s.nightOf("intranet", "legal"), s.isReadBy("ana"), oldEdition)
 		}
 	}
 }

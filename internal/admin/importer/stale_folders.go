@@ -28,7 +28,7 @@ func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.
 			why[stale.File], l.stale[path] = stale.Why, age.Stale{File: path, Why: stale.Why}
 		}
 	}
-	doubts, err := files.Doubts(ctx, plan, slices.Collect(maps.Keys(why)))
+	doubts, err := plan.Doubts(slices.Collect(maps.Keys(why)))
 	for _, id := range slices.Sorted(maps.Keys(doubts)) {
 		refused = append(refused, age.Stale{File: files.PathOf(id), Why: why[id] + "; " + doubts[id]})
 	}
@@ -50,16 +50,4 @@ func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.
 		}
 	}
 	return nil, nil
-}
-
-// newDater reads each root's history once at most.
-func (l *loader) newDater() tree.Dater {
-	histories := map[string]age.History{}
-	return func(ctx context.Context, id string) (_ age.History, err error) {
-		name := keys.HistoryOfRoot(tree.RootOf(id))
-		if _, known := histories[name]; !known {
-			histories[name], _, err = l.fetchHistory(ctx, name)
-		}
-		return histories[name], err
-	}
 }

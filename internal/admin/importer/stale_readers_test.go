@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,6 +111,11 @@ func TestAFileThatIsMovedOrComesBackKeepsItsFoldersReaders(t *testing.T) {
 					if night(s); i == len(nights)-1 {
 						require.NoError(t, os.Chtimes(s.path(handbook), time.Time{}, time.Unix(1_700_000_000, 0)))
 					}
+					s.load("intranet", "legal")
+				}
+				if strings.Contains(name, "undeleted") { // nothing tells it from a move to legal in two steps
+					require.Empty(t, s.readersOf(handbook))
+					s.release("doc:" + handbook)
 					s.load("intranet", "legal")
 				}
 				require.Equal(t, []string{"ana"}, s.readersOf(handbook))

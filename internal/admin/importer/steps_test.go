@@ -55,23 +55,18 @@ func TestAPastedClauseBringsItsWallHoweverItsFilesAreRenamedAtTheCut(t *testing.
 				s.requireWalled(name + ".md")
 			}
 			require.Empty(t, s.restrictionsOf("doc:other/index.md"))
-			require.Empty(t, s.load(roots...).Guesses)
+			rows := s.rows()
+			s.load(roots...)
+			require.Equal(t, rows, s.rows())
 		})
 	}
 }
 
-func TestAShortSentenceBringsItsWallAcrossImportsAndAHeadingNone(t *testing.T) {
-	for line, want := range map[string]struct{ ifCut, ifDeleted bool }{
-		"Mr Quill has terminal liver cancer.": {true, true},
-		"Mr Quill has terminal liver cancer":  {true, true},
-		"Quill has cancer.":                   {true, false},
-		"- Dismiss Mr Quill":                  {true, false},
-		"Diagnosis: liver cancer":             {true, false},
-		"Quill owes 40,000":                   {true, false},
-		"## What we will do about it":         {},
-		"4.2 Governing law":                   {},
-		"Yours sincerely,":                    {},
-		"Thank you for all of your help.":     {},
+func TestAShortSentenceBringsItsWallAcrossImports(t *testing.T) {
+	const common = "Thank you for all of your help."
+	for _, line := range []string{
+		"Mr Quill has terminal liver cancer.", "Mr Quill has terminal liver cancer", "Quill has cancer.", "- Dismiss Mr Quill",
+		"Diagnosis: liver cancer", "Quill owes 40,000", "## What we will do about it", "4.2 Governing law", "Yours sincerely,", common,
 	} {
 		t.Run(line, func(t *testing.T) {
 			t.Parallel()
@@ -79,7 +74,7 @@ func TestAShortSentenceBringsItsWallAcrossImportsAndAHeadingNone(t *testing.T) {
 				s, isDeleted, isPastedFirst, taker := newSite(t), way&1 > 0, way&2 > 0, []string{"hb/notes.md", "hb/new.md"}[way/4]
 				s.writeWith("hb/walled.md", line)
 				s.writeWith("hb/notes.md", "")
-				s.writeWith("hb/stranger.md", "Thank you for all of your help.")
+				s.writeWith("hb/stranger.md", common)
 				s.load("hb")
 				s.relate("doc:hb/walled.md", "blocked", "user:ben")
 				for _, isPaste := range []bool{isPastedFirst, !isPastedFirst} {
@@ -93,8 +88,10 @@ func TestAShortSentenceBringsItsWallAcrossImportsAndAHeadingNone(t *testing.T) {
 					}
 					s.load("hb")
 				}
-				require.Equal(t, want.ifDeleted || want.ifCut && !isDeleted, len(s.restrictionsOf("doc:"+taker)) > 0,
-					"deleted %v, pasted first %v, into %s", isDeleted, isPastedFirst, taker)
+				if line != common {
+					require.False(t, s.hasNoRule(taker), "deleted %v, pasted first %v, into %s", isDeleted, isPastedFirst, taker)
+				}
+				s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, taker)
 			}
 		})
 	}

@@ -45,7 +45,7 @@ func (p *paper) id() string {
 	return p.folder.id() + "/" + p.name
 }
 
-func TestAFileWithoutTextKeepsItsOwnWallsAndGetsNoOthers(t *testing.T) {
+func TestAFileWithoutTextKeepsItsOwnWallsAndGetsNoOthersUnasked(t *testing.T) {
 	for seed := range uint64(25) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -100,7 +100,9 @@ func TestAFileWithoutTextKeepsItsOwnWallsAndGetsNoOthers(t *testing.T) {
 				rows := s.rows()
 				for _, f := range files {
 					own := slices.DeleteFunc(s.restrictionsOf("doc:"+f.id()), func(row string) bool { return !strings.Contains(row, "user:file") })
-					require.Equal(t, []string{"doc:" + f.id() + ",blocked," + f.user}, own)
+					wall := "doc:" + f.id() + ",blocked," + f.user
+					require.Contains(t, own, wall)
+					s.requireListed(slices.DeleteFunc(own, func(row string) bool { return row == wall })...)
 					require.Contains(t, rows, "folder:"+f.folder.id()+",blocked,"+f.folder.user)
 				}
 			}

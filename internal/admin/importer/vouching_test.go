@@ -25,5 +25,5 @@ func TestOnlyReinstateLiftsAKnownRetraction(t *testing.T) {
 
 func TestTheReportListsDoubtedChunksApart(t *testing.T) {
 	report := importer.Report{HeldDocuments: []importer.HeldDocument{{ID: "claim", Chunks: []uint32{1, 2, 3}, Doubted: []uint32{2}}}}
-	require.Regexp(t, `(?s)--reinstate:\s+"claim", chunks \[1 3\].*--end-doubt:\s+"claim", chunks \[2\]`, report.String())
+	require.Regexp(t, `(?s)--reinstate:\s+"claim", chunks \[1 3\].*--end-doubt.*:\s+"claim", chunks \[2\]`, report.String())
 }

@@ -1,17 +1,21 @@
 package loading
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/gateway/admission"
+	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/traces"
 	"larkmoor.example/picket/internal/validate"
 	"larkmoor.example/picket/internal/wire"
@@ -50,6 +54,11 @@ func (s Service) SaveRoots(ctx context.Context, req *picketv1.SaveRootsRequest) 
 	}
 	write := &wire.RawWrite{}
 	for _, change := range req.GetChanges() {
+		// A root that is imported by path sheds walls, so to make one, or to point one at other files, is to lift them.
+		root, was := change.GetRoot(), change.GetExpected()
+		if root.GetByPath() && (!was.GetByPath() || !bytes.Equal(root.GetPath(), was.GetPath())) && !s.Backend.HasScope(ctx, credential.Lift) {
+			return nil, refusal.New(connect.CodePermissionDenied, refusal.NoRight, "to import %q by path needs the scope lift", root.GetName())
+		}
 		value, _ := change.GetRoot().MarshalVT() // strings always encode
 		old, _ := change.GetExpected().MarshalVT()
 		write.Entries = append(write.Entries, &wire.RawWrite_Entry{

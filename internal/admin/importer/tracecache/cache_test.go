@@ -26,7 +26,9 @@ import (
 
 const sentences, filesOfRoot = 40, 6
 
-func sentence(n int) string { return fmt.Sprintf("Quillon wrote sentence number %d of this long story down.", n) }
+func sentence(n int) string {
+	return fmt.Sprintf("Quillon wrote sentence number %d of this long story down.", n)
+}
 
 func traceOf(n int) traces.Trace { return traces.OfText([]*picketv1.Chunk{{Text: sentence(n)}}).All[0] }
 

@@ -3,30 +3,22 @@ package tree
 import (
 	"cmp"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
-	"unicode"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
-// A folder has moved if its files have. Its walls then go with it, so that they also cover the files to come.
+// Rule 4. A folder is the same only by its inode and birth. Any other new folder that takes one of its files gets its walls
+// and level, so that they also cover the files to come. A folder that was there before never does. The permission store
+// withholds whatever leaves a folder with a standing revocation.
 
-// A folderCensus counts files by folder, those in subfolders included.
-type folderCensus struct {
-	// before counts those that were served or are moving, and after those that there are once the import is done.
-	before, after map[string]int
-	// moved counts the files that go from one folder to another, and exact says that one of them is unchanged.
-	moved map[Move]int
-	exact map[Move]bool
-}
-
-func (t *Tree) count(id string, counts map[string]int) {
-	for id = t.Parent(id); id != ""; id = t.Parent(id) {
-		counts[id]++
-	}
-}
+// A census has the folders that hold files, at any depth: before the import, and once it is done.
+type census struct{ before, after map[string]bool }
 
 // above returns the pairs of folders that hold the two ends of a move, until one of them holds both.
 func (t *Tree) above(m Move) (pairs []Move) {
@@ -41,122 +33,93 @@ func (t *Tree) above(m Move) (pairs []Move) {
 
 func isWithin(id, folder string) bool { return strings.HasPrefix(id, folder+"/") }
 
-func (m *matcher) takeCensus(plan *Plan) folderCensus {
-	c := folderCensus{before: map[string]int{}, after: map[string]int{}, moved: map[Move]int{}, exact: map[Move]bool{}}
-	for id, doc := range m.stored {
-		if isServed(doc) || m.movedTo[id] != "" && doc.GetMovedTo() != "" {
-			m.count(id, c.before)
+func (x *textlessMatcher) takeCensus() census {
+	c := census{before: map[string]bool{}, after: map[string]bool{}}
+	for id, doc := range x.stored {
+		if isServed(doc) || x.movedTo[id] != "" && doc.GetMovedTo() != "" {
+			x.addFoldersOf(id, c.before)
 		}
-		if isServed(doc) && !m.Has(id) && !m.gone[id] && m.movedTo[id] == "" {
-			m.count(id, c.after)
+		if isServed(doc) && !x.Has(id) && !x.gone[id] && x.movedTo[id] == "" {
+			x.addFoldersOf(id, c.after)
 		}
 	}
-	for id := range m.files {
-		m.count(id, c.after)
+	for id, entry := range x.before {
+		if !entry.Gone {
+			x.addFoldersOf(id, c.before)
+		}
+		if !entry.Gone && len(x.became[id]) == 0 && !x.covers(id) {
+			x.addFoldersOf(id, c.after)
+		}
 	}
-	counted := map[[2]string]bool{}
-	for _, carry := range plan.Moves {
-		if l := m.linked[carry.Move]; l != nil && !l.is(derives) {
-			continue // a clause tells nothing of folders
-		}
-		for _, pair := range m.above(carry.Move) {
-			if c.exact[pair] = c.exact[pair] || carry.Exact; !counted[[2]string{carry.From, pair.To}] {
-				counted[[2]string{carry.From, pair.To}] = true
-				c.moved[pair]++
-			}
-		}
+	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(x.files)), maps.Keys(x.unsupported)) {
+		x.addFoldersOf(id, c.after)
 	}
 	return c
 }
 
-// folderMoves pairs each folder with those that have taken over from it.
-func (m *matcher) folderMoves(plan *Plan, textless *textlessMatcher) []Carry {
-	if len(plan.Moves)+len(textless.marks)+len(textless.carries)+len(textless.renamedFolders) == 0 {
+// folderMoves pairs each folder with the new ones that have taken its files. An outer folder comes before those in it.
+func (x *textlessMatcher) folderMoves() []Carry {
+	if len(x.links)+len(x.sameFolders) == 0 {
 		return nil
 	}
-	c, sources := m.takeCensus(plan), map[string]int{}
-	for _, pair := range textless.aboveUnreadable() {
-		if c.moved[pair] == 0 && c.before[pair.To] == 0 && m.isOffDisk(pair.From) {
-			c.moved[pair] = 1
+	c, pairs := x.takeCensus(), maps.Clone(x.sameFolders)
+	isVacated := func(folder string) bool { return !c.after[folder] || x.isOffDisk(folder) }
+	for _, l := range x.links {
+		isTaken := l.is(succeeds) || slices.Contains(x.became[l.From], l.To)
+		// A file that may be a missing one speaks only for a folder that is missing too.
+		isSuspect := !l.isBequest && (l.reason == picketv1.Suspicion_REASON_MISSING_FILE || l.is(closes) && x.isOnOtherHost(l.From) && x.isTwin(l))
+		for _, pair := range x.above(l.Move) {
+			if !c.before[pair.To] && (isTaken || isSuspect && (isVacated(pair.From) || x.isOnOtherHost(pair.From))) {
+				pairs[pair] = x.sameFolders[pair]
+			}
 		}
 	}
-	moves, paired := m.pairFolders(c), map[Move]bool{}
-	for _, carry := range moves {
-		paired[carry.Move] = true
-	}
-	// Unrelated folders share logos and blank forms, so files without text pair two only if most files move, or the name does.
-	all := textless.census(c)
-	for _, carry := range m.pairFolders(all) {
-		if !paired[carry.Move] && (2*all.moved[carry.Move] > all.before[carry.From] || m.keepsName(carry.Move)) {
-			carry.Empty = all.after[carry.To] == 0
-			moves = append(moves, carry)
+	var moves []Carry
+	for pair, isSame := range pairs {
+		vacated := isVacated(pair.From)
+		if !isWithin(pair.From, pair.To) && (vacated || isSame || !isWithin(pair.To, pair.From)) {
+			moves = append(moves, Carry{Move: pair, Vacated: vacated, Exact: isSame && !c.before[pair.To], Provisional: !isSame, Empty: !c.after[pair.To]})
 		}
 	}
-	for _, carry := range moves {
-		sources[carry.To]++
-	}
-	for i := range moves {
-		moves[i].Exact = moves[i].Exact && sources[moves[i].To] == 1
-	}
-	shown := slices.Concat(moves, m.subfolderMoves(moves, c))
-	moves = append(moves, textless.pairByIdentity(shown, all)...)
-	moves = append(moves, m.subfolderMoves(moves, c)...)
-	moves = slices.DeleteFunc(moves, func(carry Carry) bool { return !isValidID(carry.From) || !isValidID(carry.To) })
-	m.markHosted(moves, plan)
+	moves = slices.DeleteFunc(append(moves, x.subfolderMoves(moves, c)...), func(carry Carry) bool {
+		isReleased := x.Verdicts[Move{"folder:" + carry.From, "folder:" + carry.To}] == picketv1.Verdict_VERDICT_RELEASE
+		return !isValidID(carry.From) || !isValidID(carry.To) || carry.Provisional && (isReleased || x.IsByPath(carry.From, carry.To))
+	})
 	slices.SortFunc(moves, func(a, b Carry) int {
 		return cmp.Or(cmp.Compare(len(a.To), len(b.To)), cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From))
 	})
 	return moves
 }
 
-func (m *matcher) markHosted(folderMoves []Carry, plan *Plan) {
-	arrives, residents := map[string]bool{}, map[string]int{}
-	for _, carry := range plan.Moves {
-		arrives[carry.To] = true
-	}
-	for id := range m.files {
-		if m.Serves(id) && !arrives[id] {
-			m.count(id, residents)
+// isTwin reports whether the two ends of a link have the same text or bytes.
+func (x *textlessMatcher) isTwin(l *link) bool {
+	return x.hasTextOf(l.To, x.stored[l.From]) || x.marks[l.To] != "" && x.marks[l.To] == x.before[l.From].Mark
+}
+
+// noteNewFolders fills in newFolders, from the links that there are so far.
+func (x *textlessMatcher) noteNewFolders() {
+	x.newFolders = map[string][]string{}
+	for _, carry := range x.folderMoves() {
+		if carry.Vacated || !carry.Provisional {
+			x.newFolders[carry.From] = append(x.newFolders[carry.From], carry.To)
 		}
 	}
-	for i, carry := range folderMoves {
-		folderMoves[i].Hosted = residents[carry.To] > 0
-	}
 }
 
-func (t *Tree) pairFolders(c folderCensus) (moves []Carry) {
-	for pair, moved := range c.moved {
-		vacated := c.after[pair.From] == 0 || t.isOffDisk(pair.From)
-		isNew, tookMost := c.before[pair.To] == 0, 2*moved > c.before[pair.From]
-		switch {
-		case isWithin(pair.From, pair.To), !vacated && isWithin(pair.To, pair.From):
-		case isNew && (vacated || tookMost), tookMost && t.isMadeOf(pair, moved, c.after[pair.To]):
-			moves = append(moves, Carry{Move: pair, Vacated: vacated, Exact: isNew && tookMost && c.exact[pair]})
+// askOfFolders adds the provisional moves of folders to a plan's suspicions.
+func (*matcher) askOfFolders(plan *Plan) {
+	for _, carry := range plan.FolderMoves {
+		if carry.Provisional {
+			plan.Suspicions = append(plan.Suspicions, &picketv1.Suspicion{
+				Giver: "folder:" + carry.From, Taker: "folder:" + carry.To, Reason: picketv1.Suspicion_REASON_NEW_FOLDER,
+			})
 		}
 	}
-	return moves
-}
-
-// isMadeOf reports whether a folder that was known already is another, renamed. One of its files may have been
-// imported ahead of the rest.
-func (t *Tree) isMadeOf(pair Move, moved, files int) bool {
-	from, to := loose(path.Base(pair.From)), loose(path.Base(pair.To))
-	isNamedAfter := from != to && strings.Contains(to, from)
-	return 2*moved > files || 2*moved == files && (isNamedAfter || t.isOffDisk(pair.From))
-}
-
-// keepsName reports whether a folder has gone from one that stays, and another has all the words of its name.
-func (t *Tree) keepsName(pair Move) bool {
-	words := func(folder string) []string {
-		return strings.FieldsFunc(loose(path.Base(folder)), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
-	}
-	isDropped := func(word string) bool { return !slices.Contains(words(pair.To), word) }
-	return !slices.ContainsFunc(words(pair.From), isDropped) && t.isOffDisk(pair.From) && !t.isOffDisk(path.Dir(pair.From))
 }
 
 // subfolderMoves pairs the subfolders of moved folders from which no file moves. They are known from the files that
 // they once had, under any name of the folder, and from the disk.
-func (m *matcher) subfolderMoves(outer []Carry, c folderCensus) (moves []Carry) {
+func (m *matcher) subfolderMoves(outer []Carry, c census) (moves []Carry) {
 	if len(outer) == 0 {
 		return nil
 	}
@@ -165,7 +128,7 @@ func (m *matcher) subfolderMoves(outer []Carry, c folderCensus) (moves []Carry) 
 	for id, doc := range m.stored {
 		m.addFoldersOf(id, known)
 		for _, pair := range m.above(Move{id, doc.GetMovedTo()}) {
-			if c.after[pair.From] == 0 && !slices.Contains(earlier[pair.To], pair.From) {
+			if !c.after[pair.From] && !slices.Contains(earlier[pair.To], pair.From) {
 				earlier[pair.To] = append(earlier[pair.To], pair.From)
 			}
 		}
@@ -184,11 +147,11 @@ func (m *matcher) subfolderMoves(outer []Carry, c folderCensus) (moves []Carry) 
 		}
 		for _, sub := range slices.Compact(slices.Sorted(slices.Values(below))) {
 			pair := Move{carry.From + "/" + sub, carry.To + "/" + sub}
-			if paired[pair] || pair.From == carry.To || c.before[pair.From] > 0 && c.after[pair.To] == 0 && !carry.Vacated {
+			if paired[pair] || pair.From == carry.To || c.before[pair.From] && !c.after[pair.To] && !carry.Vacated {
 				continue
 			}
 			paired[pair] = true
-			inner := Carry{Move: pair, Exact: carry.Exact, Vacated: carry.Vacated, Empty: c.after[pair.To] == 0}
+			inner := Carry{Move: pair, Exact: carry.Exact, Provisional: carry.Provisional, Vacated: carry.Vacated, Empty: !c.after[pair.To]}
 			moves = append(moves, inner)
 			var innerNames []string
 			for _, name := range names {
@@ -198,7 +161,9 @@ func (m *matcher) subfolderMoves(outer []Carry, c folderCensus) (moves []Carry) 
 		}
 	}
 	for _, carry := range outer {
-		descend(carry, withEarlierNames(carry.From, earlier))
+		if carry.Vacated || !carry.Provisional {
+			descend(carry, withEarlierNames(carry.From, earlier))
+		}
 	}
 	return moves
 }

@@ -4,158 +4,188 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/traces"
 )
 
-// When a file without text goes, whatever was made from it gets its restrictions. Its heirs are the files that have its
-// bytes, its pages or its name, and the heirs of those. Every import adds to them, and follows them as they move. One
-// that comes after the file has gone gets the restrictions at once.
+// A file without text may be copied or converted long before it goes. Its heirs are the files that came with its bytes or
+// one of its pages, or whose one nearest namesake it was, and the heirs of those. They get its restrictions when it goes.
+// An heir may soon have nothing of it, so the register lists them, and every import follows them as they move.
 
-// mostHeirBytes bounds each list of heirs in an entry. Those that don't fit get the restrictions without waiting.
+// mostHeirBytes bounds the heirs in an entry. Those that don't fit get the restrictions without waiting.
 const mostHeirBytes = 32 << 10
 
-// presumptions has heirs by the trait that speaks for them.
-type presumptions map[string][]string
-
-func (p presumptions) all() []string { return slices.Concat(slices.Collect(maps.Values(p))...) }
-
-// An original is a file without text that may have heirs.
-type original struct {
-	Textless
-	id string
-	// isFresh says that this import is the first to find its bytes at the id.
-	isFresh bool
-}
-
-// A succession works out one import's heirs. They are named by the ids that they have once it is done.
-type succession struct {
-	*textlessMatcher
-	names *nameIndex
-	// next has the ids that each file, or text of it, goes to in this import.
-	next map[string][]string
-	// holders has the files that there are with each mark.
-	holders map[string][]string
-}
-
-// inherit gives the restrictions of the files that have gone to their heirs, and records the heirs of all.
-func (x *textlessMatcher) inherit(folderMoves []Carry) {
-	s := x.newSuccession(folderMoves)
-	known, found, presumed := map[string][]string{}, map[string][]string{}, map[string]presumptions{}
-	heirs, presumedAt := s.heirsOfFresh()
-	for id, entry := range x.before {
-		if !entry.Moved || entry.Sought {
-			known[id] = s.follow(id, entry.Heirs)
-			found[id], presumed[id] = s.madeFrom(original{Textless: entry, id: id}, x.converted[id], known[id])
-			if len(s.placesOfBytes(id)) == 0 { // they inherit now, and so can't lapse
-				s.spareNamesakes(id, slices.Concat(known[id], found[id]), presumed[id], presumedAt[id])
-				found[id] = append(found[id], presumed[id].all()...)
-			}
+// inherit gives the restrictions of the files that have gone to their heirs, and records the heirs of the others.
+func (x *textlessMatcher) inherit() {
+	heirs := x.listHeirs()
+	kept := map[string][]string{}
+	for _, id := range slices.Sorted(maps.Keys(heirs)) {
+		if !x.wasHere(id) || x.stays(id) {
+			kept[id] = append(kept[id], heirs[id]...)
+			continue
+		}
+		// In another folder it may be filed away, while its copy stays in the open.
+		all := besides(id, withTheirHeirs(heirs[id], heirs))
+		if !slices.ContainsFunc(x.renamedTo(id), func(to string) bool { return slices.Contains(x.foldersOf(id), path.Dir(to)) }) {
+			x.bequeath(id, all)
+		}
+		if entry := x.changes[id]; entry != nil && entry.Gone {
+			entry.Heirs, entry.Presumed = x.fit(id, all), nil
 		}
 	}
-	foundFor := func(heirs []string) (ids []string) {
-		for _, heir := range heirs { // which may have gone itself
-			ids = append(ids, found[heir]...)
-		}
-		return ids
-	}
-	direct := func(id string) []string { return slices.Concat(known[id], found[id], foundFor(x.before[id].Heirs)) }
-	for id := range known {
-		places := s.placesOfBytes(id)
-		for _, place := range places {
-			if heirs[place] = append(heirs[place], direct(id)...); len(places) < manyFiles { // any may be the others' original
-				heirs[place] = append(heirs[place], places...)
-			}
-			if presumedAt[place] == nil {
-				presumedAt[place] = presumptions{}
-			}
-			for trait, ids := range presumed[id] {
-				presumedAt[place][trait] = slices.Concat(presumedAt[place][trait], ids, foundFor(x.before[id].Presumed[trait]))
-			}
-		}
-	}
-	either := map[string][]string{}
-	for id, ids := range heirs {
-		either[id] = slices.Concat(ids, presumedAt[id].all())
-	}
-	for _, id := range slices.Sorted(maps.Keys(known)) {
-		switch entry := x.before[id]; {
-		case x.stays(id):
-		case entry.Gone:
-			s.bequeath(id, slices.DeleteFunc(slices.Clone(found[id]), func(to string) bool { return slices.Contains(known[id], to) }))
-			s.recordGone(id, slices.Concat(entry.Heirs, known[id], found[id]))
-		default:
-			all := withTheirHeirs(slices.Concat(direct(id), presumed[id].all()), either)
-			all = slices.DeleteFunc(all, func(to string) bool { return !s.mayHaveLeftTo(id, to) })
-			s.bequeath(id, all)
-			s.recordGone(id, slices.Concat(all, s.next[id]))
-		}
-	}
-	for id, ids := range heirs {
-		if !x.hasText(id) {
-			s.record(id, withTheirHeirs(ids, heirs))
-			s.recordPresumed(id, presumedAt[id], heirs)
+	for _, id := range slices.Sorted(maps.Keys(kept)) {
+		if found := x.fit(id, besides(id, kept[id])); !x.hasText(id) && (x.changes[id] != nil || !slices.Equal(found, x.before[id].Heirs)) {
+			entry := x.change(id)
+			entry.Heirs, entry.Presumed = found, nil
 		}
 	}
 }
 
-func (x *textlessMatcher) newSuccession(folderMoves []Carry) *succession {
-	s := &succession{textlessMatcher: x, names: x.indexNames(folderMoves), next: map[string][]string{}, holders: map[string][]string{}}
-	for _, carry := range x.carries {
-		s.next[carry.From] = append(s.next[carry.From], carry.To)
-	}
-	for _, l := range x.links {
-		if l.is(derives) || l.is(left) {
-			s.next[l.From] = append(s.next[l.From], l.To)
-		}
-	}
-	for id, mark := range x.marks {
-		s.holders[mark] = append(s.holders[mark], id)
+// renamedTo returns the other ids that have an entry's file, with the same bytes.
+func (x *textlessMatcher) renamedTo(id string) []string {
+	return slices.DeleteFunc(slices.Clone(x.became[id]), func(to string) bool { return x.marks[to] != x.before[id].Mark })
+}
+
+// listHeirs returns each file's own heirs, old and new, under the ids that they have once the import is done.
+func (x *textlessMatcher) listHeirs() map[string][]string {
+	fresh, heirs, holders := x.findNewHeirs(), map[string][]string{}, x.countHolders()
+	for id := range fresh {
+		heirs[id] = nil
 	}
 	for id, entry := range x.before {
-		if x.stays(id) && !x.isHere(id) {
-			s.holders[entry.Mark] = append(s.holders[entry.Mark], id)
+		if entry.Gone {
+			continue
+		}
+		known := slices.Concat(slices.Concat(slices.Collect(maps.Values(entry.Presumed))...), entry.Heirs)
+		if mark := traces.OfBytes(entry.Mark, nil); len(mark) > 0 && holders[mark[0]] >= manyFiles { // it has turned out to be a blank form
+			known = slices.DeleteFunc(known, func(heir string) bool { return x.before[heir].Mark == entry.Mark })
+		}
+		heirs[id] = append(heirs[id], known...)
+	}
+	followed := map[string][]string{}
+	for id, own := range heirs {
+		all, found := slices.Clone(own), slices.Clone(fresh[id])
+		for _, heir := range own {
+			if x.wasHere(heir) && (x.hasText(heir) || !x.stays(heir)) { // its entry won't go on listing them
+				all, found = append(all, withTheirHeirs(heirs[heir], heirs)...), append(found, fresh[heir]...)
+			}
+		}
+		for _, place := range append(x.renamedTo(id), id) {
+			followed[place] = slices.Concat(followed[place], found, x.followHeirs(all))
 		}
 	}
-	delete(s.holders, "")
-	return s
+	return followed
 }
 
-// stays reports whether an entry's file is still at its id. With other bytes it is if it keeps its pages, if it is of
-// a kind that people edit, or if it was no scan and can now be read. Any other may have been overwritten.
-func (x *textlessMatcher) stays(id string) bool {
-	if _, hasLeft := slices.BinarySearch(x.left, id); !x.wasHere(id) || !hasLeft {
-		return x.wasHere(id)
+// findNewHeirs returns, by file without text, the heirs that this import shows. Of two that come together, either may be the copy.
+func (x *textlessMatcher) findNewHeirs() map[string][]string {
+	heirs, byTrace := map[string][]string{}, map[traces.Trace][]string{}
+	byEnding, beside := map[string][]string{}, map[string][]string{}
+	besideName := func(id string) string { return path.Dir(id) + "/" + stem(id) }
+	for _, id := range besides("", slices.AppendSeq(slices.Collect(maps.Keys(x.marks)), maps.Keys(x.before))) {
+		own := traces.OfBytes(x.before[id].Mark, x.before[id].Pages)
+		if _, isHere := x.marks[id]; isHere && !x.wasHere(id) {
+			own = traces.OfBytes(x.marks[id], x.pagesOf(id))
+		} else if !x.wasHere(id) {
+			continue
+		}
+		beside[besideName(id)] = append(beside[besideName(id)], id)
+		if x.cameFrom[id] != nil && !x.wasHere(id) && stem(id) == stem(x.cameFrom[id][0]) { // it is counted under its old id
+			continue
+		}
+		for _, t := range own {
+			byTrace[t] = append(byTrace[t], id)
+		}
+		for _, ending := range endings(id) {
+			byEnding[ending] = append(byEnding[ending], id)
+		}
 	}
-	return x.isHere(id) && x.renamedTo[id] == nil &&
-		(slices.Contains(x.converted[id], id) || isEditable(id) || x.hasText(id) && len(x.before[id].Pages) == 0)
-}
-
-// placesOfBytes returns the ids that an entry's file may have now.
-func (s *succession) placesOfBytes(id string) []string {
-	if s.stays(id) {
-		return []string{id}
+	for t, files := range x.byTrace() {
+		for _, id := range byTrace[t] {
+			if holders := len(byTrace[t]); holders < manyFiles && (x.wasHere(id) || holders <= 2) { // or else it is a logo, or a blank form
+				heirs[id] = append(heirs[id], slices.DeleteFunc(slices.Clone(files), func(to string) bool { return x.isOnlyRenamed(to) })...)
+			}
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(s.next[id]), func(to string) bool { return !s.isReceiver[to] || s.marks[to] != s.before[id].Mark })
+	isNew := map[string]bool{}
+	for _, id := range x.newFiles() {
+		if isNew[id] = true; !x.Stock.Names[stem(id)] {
+			// Two scans that come together under one name are two claims' scans, and neither is a conversion.
+			from := nearestNamesake(id, byEnding)
+			if from != "" && (x.wasHere(from) || x.hasText(id) || path.Ext(loose(from)) != path.Ext(loose(id))) {
+				heirs[from] = append(heirs[from], id)
+			}
+		}
+	}
+	// Beside a scan, a namesake counts whenever it came: an edit may well be the transcript.
+	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(x.files)), maps.Keys(x.unsupported)) {
+		for _, from := range beside[besideName(id)] {
+			if from != id && !x.Stock.Folders[path.Dir(id)] && (isNew[id] || !x.wasHere(from) || !x.stays(from) || x.hasOtherContent(id)) {
+				heirs[from] = append(heirs[from], id)
+			}
+		}
+	}
+	return heirs
 }
 
-// mayHaveLeftTo reports whether a file that has left its id counts as gone for an heir. In another folder it may be a copy
-// whose original is deleted. And any new file with its bytes may be the one that it became.
-func (s *succession) mayHaveLeftTo(from, heir string) bool {
-	near := append(s.names.foldersOf(from, Textless{}), path.Dir(heir))
-	return s.marks[heir] == s.before[from].Mark && s.isFirstSeen(heir) ||
-		!slices.ContainsFunc(s.renamedTo[from], func(id string) bool { return slices.Contains(near, path.Dir(id)) })
+func (x *textlessMatcher) isOnlyRenamed(id string) bool {
+	return slices.ContainsFunc(x.cameFrom[id], func(from string) bool { return x.before[from].Mark == x.marks[id] && !x.before[from].Gone })
 }
 
-// follow returns where an entry's heirs are now. One that is deleted keeps its id, since it may turn up again.
-func (s *succession) follow(from string, heirs []string) (places []string) {
-	for _, id := range heirs {
-		for seen := map[string]bool{}; id != "" && !seen[id]; id = s.stored[id].GetMovedTo() {
-			seen[id], places = true, append(places, s.next[id]...)
-			isFilledIn := isEditable(id) && path.Ext(id) == path.Ext(from) && s.isHere(id) && s.hasChanged(id)
-			if !s.isAnothers(id) && !isFilledIn {
+func (x *textlessMatcher) hasOtherContent(id string) bool {
+	if x.hasText(id) {
+		return !x.isUnchanged(id)
+	}
+	return x.hasChanged(id)
+}
+
+// endings returns an id's stem, then that with its folder's, and so on.
+func endings(id string) (all []string) {
+	for ending := ""; id != "." && id != "/"; id = path.Dir(id) {
+		ending = stem(id) + "/" + ending
+		all = append(all, ending)
+	}
+	return all
+}
+
+// nearestNamesake returns the one file that shares the most folders with another, and then the most of its path's end.
+// It returns "" if two are as near. byEnding has the files in order.
+func nearestNamesake(id string, byEnding map[string][]string) string {
+	ends := endings(id)
+	for folder := id; folder != "." && len(byEnding[ends[0]]) > 0; {
+		folder = path.Dir(folder)
+		for _, ending := range slices.Backward(ends) {
+			near := byEnding[ending]
+			if folder != "." {
+				first, _ := slices.BinarySearch(near, folder+"/")
+				end, _ := slices.BinarySearch(near, folder+"0") // the next byte after the slash
+				near = near[first:end]
+			}
+			if near = besides(id, near[:min(len(near), 3)]); len(near) == 1 {
+				return near[0]
+			} else if len(near) > 1 {
+				return ""
+			}
+		}
+	}
+	return ""
+}
+
+// followHeirs returns where some heirs are now. One that is deleted keeps its id, since it may turn up again.
+func (x *textlessMatcher) followHeirs(heirs []string) (places []string) {
+	for _, heir := range heirs {
+		for _, id := range x.placesOf(heir) {
+			places = append(places, x.became[id]...)
+			for _, l := range x.linksFrom[id] {
+				if l.is(left) || l.is(quotes) && x.hasTextOf(l.To, x.stored[id]) {
+					places = append(places, l.To)
+				}
+			}
+			if !x.isAnothers(id) {
 				places = append(places, id)
 			}
-			if s.wasHere(id) {
+			if x.wasHere(id) {
 				break
 			}
 		}
@@ -164,122 +194,15 @@ func (s *succession) follow(from string, heirs []string) (places []string) {
 }
 
 // isAnothers reports whether the last file at an id has moved away, or was deleted and has an unrelated one in its place.
-func (s *succession) isAnothers(id string) bool {
-	entry, doc := s.before[id], s.stored[id]
+func (x *textlessMatcher) isAnothers(id string) bool {
+	entry, doc := x.before[id], x.stored[id]
 	switch {
-	case s.renamedTo[id] != nil:
-		return true
-	case s.wasHere(id):
-		return false
+	case x.wasHere(id):
+		return x.isSure(id)
 	case entry.Gone:
-		return s.isHere(id) && s.marks[id] != entry.Mark && !slices.Contains(s.converted[id], id)
+		return entry.Moved && !entry.Sought || x.isHere(id) && x.marks[id] != entry.Mark
 	}
-	return s.movedTo[id] != "" || doc.GetMovedTo() != "" || isVacant(doc) && s.hasText(id) && s.isNewcomer(id)
-}
-
-// madeFrom returns the files that this import shows to be an original's heirs, and all that are still presumed to be.
-func (s *succession) madeFrom(o original, withPages, known []string) (ids []string, presumed presumptions) {
-	presumed = presumptions{}
-	presume := func(trait string, heirs ...string) {
-		if !s.isCommon[trait] {
-			presumed[trait] = append(presumed[trait], heirs...)
-		}
-	}
-	for trait, heirs := range o.Presumed {
-		presume(trait, s.follow(o.id, heirs)...)
-	}
-	holders := s.holders[o.Mark]
-	if !o.Gone || !slices.ContainsFunc(holders, func(id string) bool { return !s.isFirstSeen(id) }) { // or else they are a copy's
-		ids = slices.DeleteFunc(slices.Clone(withPages), func(id string) bool { return s.marks[id] == o.Mark || s.sharesOnlyForm(o, id) })
-		// Of two that come together, either may be the copy. More are a template's.
-		if len(holders) < manyFiles && (!o.isFresh || len(holders) == 2) {
-			for _, id := range holders {
-				switch {
-				case !s.isHere(id) || !s.hasChanged(id) || s.isReceiver[id]:
-				case stem(id) == stem(o.id) && path.Dir(id) != path.Dir(o.id): // as with the first few of a blank form
-					presume(o.Mark, id)
-				default:
-					ids = append(ids, id)
-				}
-			}
-		}
-	}
-	ids = append(ids, s.names.namedAfter(o)...)
-	for _, id := range s.names.namedElsewhere(o, slices.Concat(known, ids, presumed.all())) {
-		if !slices.Contains(ids, id) {
-			presume(sharedName(o.id, id), id)
-		}
-	}
-	if trait, near := s.names.namedAtHome(o, slices.Concat(known, ids, presumed.all())); len(near) > 0 {
-		presume(trait, near...)
-	}
-	return ids, presumed
-}
-
-// ofEarlierScan stands for the trait of the heirs that a scan has taken over. Its own conversion tells nothing of them.
-const ofEarlierScan = "earlier scan"
-
-// spareNamesakes drops the presumed heirs that have nothing of a file but its common stem, if the file's own folder shows
-// what became of it: it is converted there to other words, or scanned again. They are then presumed to be the new scan's.
-func (s *succession) spareNamesakes(from string, heirs []string, presumed, ofNewScan presumptions) {
-	if ofNewScan != nil {
-		ofNewScan[ofEarlierScan] = presumed[ofEarlierScan]
-		delete(presumed, ofEarlierScan)
-	}
-	home, trait := s.names.homeOf(from)
-	conversions := slices.DeleteFunc(append(heirs, from), func(id string) bool {
-		return !s.hasText(id) || path.Dir(id) != path.Dir(from) || stem(id) != stem(from)
-	})
-	isConverted, nextTrait := len(conversions) > 0, ofEarlierScan
-	if home == "" || !isConverted && ofNewScan == nil {
-		return
-	}
-	if isConverted {
-		nextTrait = trait
-	}
-	presumed[trait] = slices.DeleteFunc(presumed[trait], func(id string) bool {
-		isSpared := strings.HasPrefix(id, home+"/") && commonEnd(from, id) < 2 && (isConverted || !s.isFirstSeen(id)) &&
-			!s.readsLikeAny(id, conversions)
-		if isSpared && ofNewScan != nil {
-			ofNewScan[nextTrait] = append(ofNewScan[nextTrait], id)
-		}
-		return isSpared
-	})
-}
-
-// likeReadings is the least likeness of two readings of one scan, which may have a quarter of their words different.
-const likeReadings = 0.25
-
-func (s *succession) readsLikeAny(id string, conversions []string) bool {
-	sketch := sketchOf(s.stored[id])
-	if s.hasText(id) {
-		sketch = s.files[id].sketch
-	}
-	return slices.ContainsFunc(conversions, func(other string) bool { return sketch.Likeness(s.files[other].sketch) >= likeReadings })
-}
-
-// sharesOnlyForm reports whether a file in another folder has none but common pages of an original, and no rare name of it.
-func (s *succession) sharesOnlyForm(o original, id string) bool {
-	tells := func(page uint64) bool {
-		return !s.isCommon[pageTrait(page)] && slices.Contains(s.pages[id].Hashes, page)
-	}
-	return path.Dir(id) != path.Dir(o.id) && !slices.ContainsFunc(o.Pages, tells) &&
-		(stem(id) != stem(o.id) || s.isCommon[sharedName(o.id, id)])
-}
-
-// heirsOfFresh returns the heirs of the files without text that are new at their ids.
-func (s *succession) heirsOfFresh() (map[string][]string, map[string]presumptions) {
-	fresh, heirs, presumed := map[string]Textless{}, map[string][]string{}, map[string]presumptions{}
-	for id, mark := range s.marks {
-		if s.hasChanged(id) {
-			fresh[id] = Textless{Mark: mark, Pages: s.pagesToStore(id)}
-		}
-	}
-	withPages := s.findConverted(fresh, manyFiles)
-	for id, entry := range fresh {
-		heirs[id], presumed[id] = s.madeFrom(original{entry, id, true}, withPages[id], nil)
-	}
-	return heirs, presumed
+	return x.movedTo[id] != "" || doc.GetMovedTo() != "" || doc.GetWithdrawn() && x.hasText(id) && x.isUnrelated(id)
 }
 
 func withTheirHeirs(ids []string, heirs map[string][]string) []string {
@@ -292,60 +215,27 @@ func withTheirHeirs(ids []string, heirs map[string][]string) []string {
 	return slices.Collect(maps.Keys(all))
 }
 
-// besides returns some ids in order, each once, and without one of them.
-func besides(id string, ids []string) []string {
-	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(other string) bool { return other == id })
-}
-
-func (s *succession) bequeath(from string, heirs []string) {
-	for _, to := range besides(from, heirs) {
-		if !slices.Contains(s.givers[to], from) {
-			s.bequests = append(s.bequests, Carry{Move: Move{from, to}, Vacated: !s.isHere(from)})
+func (x *textlessMatcher) bequeath(from string, heirs []string) {
+	for _, to := range heirs {
+		if l := x.linked[Move{from, to}]; l == nil || !l.is(closes) {
+			l = x.suspect(from, to, closes, picketv1.Suspicion_REASON_MISSING_FILE)
+			if l.isBequest = true; stem(from) == stem(to) {
+				l.name = stem(from)
+			} else if mark := x.before[from].Mark; mark == x.marks[to] {
+				l.traces = append(l.traces, traces.OfBytes(mark, nil)...)
+			}
 		}
 	}
 }
 
 // fit returns as many of a file's heirs as its entry has room for, and bequeaths to the others.
-func (s *succession) fit(id string, heirs []string) []string {
-	heirs, size := besides(id, heirs), 0
+func (x *textlessMatcher) fit(id string, heirs []string) []string {
+	size := 0
 	for i, heir := range heirs {
 		if size += len(heir); size > mostHeirBytes {
-			s.bequeath(id, heirs[i:])
+			x.bequeath(id, heirs[i:])
 			return heirs[:i]
 		}
 	}
 	return heirs
-}
-
-func (s *succession) recordPresumed(id string, presumed presumptions, heirs map[string][]string) {
-	kept := map[string][]string{}
-	for _, trait := range slices.Sorted(maps.Keys(presumed)) {
-		if ids := s.fit(id, withTheirHeirs(presumed[trait], heirs)); len(ids) > 0 {
-			kept[trait] = ids
-		}
-	}
-	if s.changes[id] != nil || !maps.EqualFunc(kept, s.before[id].Presumed, slices.Equal) {
-		s.change(id).Presumed = kept
-	}
-}
-
-func (s *succession) record(id string, heirs []string) {
-	if heirs = s.fit(id, heirs); s.changes[id] != nil || !slices.Equal(heirs, s.before[id].Heirs) {
-		s.change(id).Heirs = heirs
-	}
-}
-
-// recordGone keeps what a later import needs to know the heirs that are still to come.
-func (s *succession) recordGone(id string, heirs []string) {
-	if s.isHere(id) || s.renamedTo[id] != nil {
-		return
-	}
-	s.record(id, heirs)
-	s.recordPresumed(id, nil, nil)
-	if folders := besides(path.Dir(id), s.names.foldersOf(id, s.before[id])); !slices.Equal(folders, s.before[id].Folders) {
-		s.change(id).Folders = folders
-	}
-	if len(heirs) > 0 && !s.before[id].Gone {
-		s.change(id).Gone = true
-	}
 }

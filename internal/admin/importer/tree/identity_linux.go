@@ -25,19 +25,9 @@ func identityAt(name string) string {
 	if kind := file.Mode & unix.S_IFMT; isFromImage || kind != unix.S_IFDIR && (kind != unix.S_IFREG || file.Nlink != 1) {
 		return ""
 	}
-	if !hasTrueTimes(name) {
+	var system unix.Statfs_t
+	if unix.Statfs(name, &system) != nil || !slices.Contains(keepersOfBirths, uint32(system.Type)) {
 		return ""
 	}
 	return fmt.Sprintf("%x:%x.%x", file.Ino, file.Btime.Sec, file.Btime.Nsec)
-}
-
-// wasWrittenAt reports whether a file is known to have been neither moved nor given a date since it was last written.
-func wasWrittenAt(name string) bool {
-	var file unix.Stat_t
-	return unix.Stat(name, &file) == nil && file.Ctim == file.Mtim && hasTrueTimes(name)
-}
-
-func hasTrueTimes(name string) bool {
-	var system unix.Statfs_t
-	return unix.Statfs(name, &system) == nil && slices.Contains(keepersOfBirths, uint32(system.Type))
 }

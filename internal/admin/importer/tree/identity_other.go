@@ -3,5 +3,3 @@
 package tree
 
 func identityAt(string) string { return "" }
-
-func wasWrittenAt(string) bool { return false }

@@ -68,36 +68,24 @@ func (x *textlessMatcher) missedTexts() (ids []string) {
 // matchLate looks for the late entries' files that have left without a trace, by rare bytes or by a name that no third file has.
 func (x *textlessMatcher) matchLate() {
 	lost := slices.DeleteFunc(slices.Clone(x.left), func(id string) bool {
-		return x.before[id].Late == nil || x.before[id].Gone || x.hasMoved[id]
+		return x.before[id].Late == nil || x.before[id].Gone || len(x.became[id]) > 0
 	})
 	if len(lost) == 0 {
 		return
 	}
-	holders, bearers, namesakes := map[string][]string{}, map[string][]string{}, map[string]int{}
+	holders, bearers := map[string][]string{}, map[string][]string{}
 	for _, id := range besides("", slices.AppendSeq(slices.Collect(maps.Keys(x.marks)), maps.Keys(x.files))) {
 		holders[x.marks[id]], bearers[stem(id)] = append(holders[x.marks[id]], id), append(bearers[stem(id)], id)
 	}
-	for id := range x.before {
-		if x.wasHere(id) {
-			namesakes[stem(id)]++
-		}
-	}
-	for id, doc := range x.stored {
-		if !isVacant(doc) {
-			namesakes[stem(id)]++
-		}
-	}
 	for _, from := range lost {
 		entry := x.before[from]
-		found := slices.DeleteFunc(slices.Clone(holders[entry.Mark]), func(id string) bool {
-			return x.isCommon[entry.Mark] || entry.Copy && !x.before[id].Copy // which is then its original
-		})
-		if len(holders[entry.Mark]) == 0 && !x.isHere(from) && namesakes[stem(from)] == 2 {
-			found = slices.DeleteFunc(slices.Clone(bearers[stem(from)]), func(id string) bool { return slices.Contains(entry.Late.Older, id) })
+		found := holders[entry.Mark]
+		if len(found) == 0 && !x.isHere(from) && len(bearers[stem(from)]) == 1 && !slices.Contains(entry.Late.Older, bearers[stem(from)][0]) {
+			found = bearers[stem(from)]
 		}
 		for _, to := range found {
-			if x.mayHaveMissed(entry.Late, to) {
-				x.carry(from, to, false)
+			if len(found) < manyFiles && x.mayHaveMissed(entry.Late, to) {
+				x.follow(x.suspect(from, to, closes, movedText))
 			}
 		}
 	}

@@ -5,184 +5,238 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/traces"
 	"larkmoor.example/picket/internal/validate"
 )
 
-// Every way of matching files adds to one list of links, each from a stored document to a file that has some of
-// its text. All that a plan passes from one to another is derived from that list, here.
+// Every rule adds to one list of links, each from a giver to a file that may have come from it. All that a plan passes
+// from one file to another is derived from that list, here.
 
-// A bond is what is known of a link. Every link passes on holds, and is recorded for later imports.
+// A bond is what a link passes on. Every link passes on holds, and its traces are recorded for later imports.
 type bond uint8
 
 const (
-	// quotes passes on the marks of retracted text.
+	// quotes passes on expiry and the marks of retracted text.
 	quotes bond = 1 << iota
-	// derives says that the file is made from the document. It passes on marks, expiry and a retraction of the whole.
+	// closes passes on walls, level and revocations.
+	closes
+	// derives passes on a retraction of the whole.
 	derives
-	// left says that the text has left the document's file. It passes on marks, expiry, walls and level.
+	// left records that the traces are no longer in the giver's file.
 	left
-	// succeeds says that the file has taken over from the document, which is withdrawn.
+	// succeeds withdraws the giver in the file's favour.
 	succeeds
-	// mayHaveLeft says that the document's file is on another host. It passes on what left does, but is recorded as a copy.
-	mayHaveLeft
+
+	// moved is for some text that has gone to the file, and wholly for a file that may be the giver's.
+	moved  = quotes | closes | left
+	wholly = moved | derives
 )
 
 type link struct {
 	Move
-	bond bond
-	// passages is the sentences that went over it, where the two files' own don't tell.
-	passages fingerprint.Passages
-	// predates is the Carry's.
-	predates time.Time
-	// restores is what undoesMove has found.
-	restores bool
+	bond   bond
+	traces []traces.Trace
+	// isSure says that rule 1 has made it, and byIdentity that the file's inode agrees. Any other link is a question.
+	isSure, byIdentity bool
+	// reason, name and folder are the question's.
+	reason       picketv1.Suspicion_Reason
+	name, folder string
+	// withholds says that the file is an old edition, and counts that the giver is among those that can make it wait.
+	withholds, counts bool
+	// isHome says that an import has seen the text go to the giver, from a file of which this one is an edition.
+	isHome bool
+	// isBequest says that the file is an heir of one without text, which tells nothing of their folders.
+	isBequest bool
 }
 
 func (l *link) is(b bond) bool { return l.bond&b == b }
 
-// link adds to what is known of two files.
-func (m *matcher) link(from, to string, b bond) *link {
+func (l *link) count(isRestricted bool) { l.counts = l.counts || isRestricted }
+
+// link adds to what is known of two files. A pair that a person has released stays unlinked.
+func (m *matcher) link(from, to string, b bond, shared ...traces.Trace) *link {
+	if m.Verdicts[Move{"doc:" + from, "doc:" + to}] == picketv1.Verdict_VERDICT_RELEASE && m.linked[Move{from, to}] == nil {
+		return &link{}
+	}
+	return m.addLink(from, to, b, shared)
+}
+
+func (m *matcher) addLink(from, to string, b bond, shared []traces.Trace) *link {
 	l := m.linked[Move{from, to}]
 	if l == nil {
 		l = &link{Move: Move{from, to}}
-		m.linked[l.Move], m.links, m.linksFrom[from] = l, append(m.links, l), append(m.linksFrom[from], l)
+		m.linked[l.Move], m.links = l, append(m.links, l)
+		m.linksFrom[from], m.linksTo[to] = append(m.linksFrom[from], l), append(m.linksTo[to], l)
 	}
-	l.bond |= b
+	l.bond, l.traces = l.bond|b, append(l.traces, shared...)
+	if l.is(succeeds) && m.stored[from] != nil {
+		m.movedTo[from] = cmp.Or(m.movedTo[from], to)
+	}
 	return l
 }
 
-func (m *matcher) move(from, to string) {
-	if f := m.files[to]; f != nil {
-		f.succeeds = append(f.succeeds, from)
+// move is for rule 1.
+func (m *matcher) move(from, to string) *link { return m.addLink(from, to, wholly|succeeds, nil) }
+
+// suspect is for rules 2 and 3. The question has the first reason that passes on walls, if any does.
+func (m *matcher) suspect(from, to string, b bond, reason picketv1.Suspicion_Reason, shared ...traces.Trace) *link {
+	known := m.linked[Move{from, to}]
+	isStronger := known == nil || known.bond == 0 || !known.is(closes) && b&closes != 0
+	l := m.link(from, to, b, shared...)
+	if isStronger {
+		l.reason = reason
 	}
-	m.link(from, to, derives|left|succeeds)
-	m.movedTo[from] = cmp.Or(m.movedTo[from], to)
+	return l
 }
 
-// formerName returns the document whose file an arrival is, unchanged, or "" if there is none.
-func (m *matcher) formerName(id string) string {
-	if !m.hasText(id) {
-		return ""
-	}
-	for _, from := range m.files[id].succeeds {
-		doc := m.stored[from]
-		if (!isVacant(doc) || doc.GetMovedTo() == id && isVacant(m.stored[id])) && m.files[id].sketch == sketchOf(doc) {
-			return from
+const (
+	// mostGivers is how many restricted files may give to one. With more, it has stock text that nobody has declared.
+	mostGivers = 16
+	// mostListed bounds the givers that are sought for a file that waits. Those of a whole share would be too many to answer.
+	mostListed = 1000
+)
+
+// mustWait reports whether a file has too many restricted givers to be loaded. Those that it is known to come from don't count.
+func (m *matcher) mustWait(id string) bool {
+	givers := 0
+	for _, l := range m.linksTo[id] {
+		isKept := m.Verdicts[Move{"doc:" + l.From, "doc:" + id}] == picketv1.Verdict_VERDICT_KEEP
+		if l.counts && !l.isSure && !l.is(succeeds) && !isKept {
+			givers++
 		}
 	}
-	return ""
+	return givers > mostGivers && m.hasText(id)
 }
 
-// takePart links a document to an arrival that is made from text which it has lost.
-func (m *matcher) takePart(from, to string) {
-	if m.gone[from] && m.stored[from].GetMovedTo() == "" {
-		m.move(from, to)
-	} else {
-		m.link(from, to, derives|left)
-	}
-}
-
-// isExact reports whether a document's very text has left its place, and is at a vacant id.
+// isExact reports whether a document's very text has left its place, and is at a vacant id. Only such a move may grant.
 func (m *matcher) isExact(l *link) bool {
-	hasMoved := l.is(succeeds) || l.is(left) && isVacant(m.stored[l.From])
-	return hasMoved && m.hasText(l.To) && isVacant(m.stored[l.To]) && m.files[l.To].sketch == sketchOf(m.stored[l.From])
+	return l.isSure && isVacant(m.stored[l.To]) && m.hasTextOf(l.To, m.stored[l.From])
 }
 
 // derive fills in what a plan has from the links.
 func (m *matcher) derive(plan *Plan) error {
-	givers := map[string][]*link{}
-	for _, l := range m.links {
-		if l.bond&(left|mayHaveLeft) != 0 {
-			plan.Moves = append(plan.Moves, m.carryOf(l))
-		}
-		if l.bond != 0 {
-			givers[l.To] = append(givers[l.To], l)
-		}
-		if transfer := m.transferOf(l); len(transfer.GetPassages()) > 0 {
-			plan.Transfers = append(plan.Transfers, transfer)
-		}
-		if l.bond != 0 && !m.isExact(l) {
-			plan.Guesses = append(plan.Guesses, Guess{Move: l.Move, Expires: m.shortensExpiry(l)})
+	waits := map[string]bool{}
+	for _, id := range m.arrivals {
+		if waits[id] = m.mustWait(id); waits[id] {
+			plan.Waiting = append(plan.Waiting, id)
 		}
 	}
-	m.recordCuts(plan) // last, since a cut can tell a later import that all is done
+	givers := map[string][]*link{}
+	for _, l := range m.links {
+		isDropped := waits[l.To] && l.counts && !l.isSure && !l.is(succeeds)
+		if !l.isSure && l.bond != 0 {
+			plan.Suspicions = append(plan.Suspicions, m.suspicionOf(l, isDropped))
+		}
+		if isDropped {
+			continue
+		}
+		if l.is(closes) && (l.isSure || !m.IsByPath(l.From, l.To)) {
+			plan.Moves = append(plan.Moves, m.carryOf(l))
+		}
+		if m.stored[l.From] == nil {
+			continue
+		}
+		if l.bond&(quotes|derives) != 0 && m.hasText(l.To) {
+			givers[l.To] = append(givers[l.To], l)
+		}
+		if transfer := m.transferOf(l); transfer != nil {
+			plan.Transfers = append(plan.Transfers, transfer)
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(givers)) {
 		if err := m.nameGivers(plan, id, givers[id]); err != nil {
 			return err
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(m.stored)) {
-		if m.movedTo[id] != "" {
-			plan.Withdrawals = append(plan.Withdrawals, m.withdrawalsOf(id)...)
-		}
+	for _, id := range slices.Sorted(maps.Keys(m.movedTo)) {
+		plan.Withdrawals = append(plan.Withdrawals, m.withdrawalsOf(id)...)
 	}
 	return nil
 }
 
+func (m *matcher) suspicionOf(l *link, waits bool) *picketv1.Suspicion {
+	s := &picketv1.Suspicion{Giver: "doc:" + l.From, Taker: "doc:" + l.To, Reason: l.reason, Name: l.name, Folder: l.folder, Waits: waits}
+	shared := traces.NewSet(l.traces...)
+	for _, t := range shared[:min(len(shared), validate.MaxItems)] {
+		files := 1
+		if w := m.whereabouts[t]; w != nil {
+			files = max(files, len(w.keepers)+len(w.losers)+len(w.formerLosers))
+		}
+		s.Traces = append(s.Traces, &picketv1.SharedTrace{Hash: uint64(t), Files: uint32(files)})
+	}
+	return s
+}
+
 func (m *matcher) carryOf(l *link) Carry {
-	c := Carry{Move: l.Move, Exact: m.isExact(l), Vacated: m.HasLeft(l.From), Succeeds: l.is(succeeds)}
-	c.Regains, c.Predates = l.restores || m.regains(l), l.predates
-	c.Joins = !c.Exact && c.Vacated && m.joins(l.Move)
-	if c.Succeeds && !c.Vacated && m.hasText(l.From) {
+	c := Carry{
+		Move: l.Move, Exact: m.isExact(l), Provisional: !l.isSure, Succeeds: l.is(succeeds), Withholds: l.withholds,
+		Vacated: m.isVacated(l.From),
+	}
+	if former := m.formerName(l.To); !c.Exact && c.Vacated && m.stored[l.To] == nil {
+		c.Joins = former != "" && former != l.From
+	}
+	if c.Succeeds && m.hasText(l.From) {
 		c.RefilledAfter = m.stored[l.From].GetVersion()
 	}
 	return c
 }
 
-// joins reports whether text goes to a new id that another document's file is only renamed to.
-func (m *matcher) joins(move Move) bool {
-	former := m.formerName(move.To)
-	return m.stored[move.To] == nil && former != "" && former != move.From
+// isVacated reports whether an id has no file now, with or without text.
+func (m *matcher) isVacated(id string) bool {
+	if m.stored[id] == nil {
+		return !m.Has(id) && m.unsupported[id] == "" && (m.vanishedElsewhere[id] || m.isOffDisk(id))
+	}
+	return m.HasLeft(id)
 }
 
 // transferOf returns nil for a rename, whose withdrawal says all. Over another file, a transfer would reach that one.
 func (m *matcher) transferOf(l *link) *picketv1.Transfer {
-	isRename := m.movedTo[l.From] == l.To && m.isRenamed(l.From)
-	if isRename && !isVacant(m.stored[l.To]) || m.isExact(l) && !m.hasText(l.From) {
+	isRename := l.is(succeeds) && l.isSure && m.hasTextOf(l.To, m.stored[l.From])
+	if isRename && (!isVacant(m.stored[l.To]) || !m.hasText(l.From)) {
 		return nil
 	}
-	passages := l.passages
+	shared := traces.NewSet(l.traces...)
 	if l.is(derives) {
-		passages = passages.Union(m.has(l.To).Among(m.had(l.From).all))
+		shared = shared.Union(m.has(l.To).Among(m.had(l.From)))
 	}
-	return &picketv1.Transfer{From: l.From, To: l.To, Passages: passages, Left: l.is(left), Outright: m.isOutright(l, passages)}
+	if l.isHome { // it may only be getting them in this import
+		shared = shared.Among(m.had(l.From))
+	}
+	if len(shared) == 0 {
+		return nil
+	}
+	transfer := shared.Transfer(l.From, l.To)
+	transfer.Left, transfer.LostAt = l.is(left), timestamppb.New(m.Now)
+	return transfer
 }
 
-// isOutright reports whether most of a link's sentences that leave the giver's id are new to the taker under any name.
-func (m *matcher) isOutright(l *link, passages fingerprint.Passages) bool {
-	if !m.hasText(l.To) {
-		return false
-	}
-	gone := passages.Without(m.has(l.From))
-	if !isVacant(m.stored[l.From]) {
-		gone = gone.Among(m.had(l.From).all)
-	}
-	moved := gone
-	if !isVacant(m.stored[l.To]) {
-		moved = moved.Without(m.had(l.To).all)
-	}
-	for _, from := range m.files[l.To].succeeds {
-		if from != l.From {
-			moved = moved.Without(m.had(from).all)
+// recordCuts comes after the other transfers, since a cut can tell a later import that all is done.
+func (m *matcher) recordCuts(plan *Plan) {
+	for _, id := range slices.Sorted(maps.Keys(m.lost)) {
+		cut := m.lost[id].Transfer(id, "")
+		cut.LostAt = timestamppb.New(m.Now)
+		if plan.Transfers = append(plan.Transfers, cut); len(m.tracesOf(id).Cut.Without(m.lost[id])) > keys.EarlierCuts {
+			plan.Forgetful = append(plan.Forgetful, id)
 		}
 	}
-	return 2*len(moved) > len(gone)
+	// Releases before 0.2.0 recorded no cut of a deleted file. A hold may have kept its text, and may end.
+	for _, id := range m.uncut {
+		if s := m.tracesOf(id); !s.Sampled && !s.Unread && len(s.latest) > 0 {
+			plan.Transfers = append(plan.Transfers, s.latest.Transfer(id, ""))
+		}
+	}
 }
 
 // isMovedFrom says which list of a file's put names the giver. One that is wholly retracted needs to pass on no
 // expiry with a clause, since its marks hold back all of its text.
 func (m *matcher) isMovedFrom(l *link) bool {
 	doc := m.stored[l.From]
-	return l.is(derives) || m.shortensExpiry(l) && (!doc.GetRetracted() || doc.GetWithdrawn())
-}
-
-func (m *matcher) shortensExpiry(l *link) bool {
-	theirs, own := m.stored[l.From].GetExpiresAt(), m.stored[l.To].GetExpiresAt()
-	return l.bond&(derives|left|mayHaveLeft) != 0 && theirs != nil && (own == nil || theirs.AsTime().Before(own.AsTime()))
+	return l.is(derives) || m.expiresSooner(l.From, l.To) && (!doc.GetRetracted() || doc.GetWithdrawn())
 }
 
 // nameGivers fills in a file's Inherits and TextFrom. If they are too many, it needs only those with a restriction.
@@ -203,6 +257,9 @@ func (m *matcher) nameGivers(plan *Plan, id string, givers []*link) error {
 			plan.TextFrom[id] = append(plan.TextFrom[id], l.From)
 		}
 	}
+	if slices.ContainsFunc(givers, func(l *link) bool { return !l.isSure && m.expiresSooner(l.From, id) }) {
+		plan.Expiring = append(plan.Expiring, id)
+	}
 	return nil
 }
 
@@ -211,7 +268,7 @@ func (m *matcher) withdrawalsOf(id string) (files []*picketv1.WithdrawFilesReque
 	var others []string
 	guessed := false
 	for _, l := range m.linksFrom[id] {
-		if !l.is(derives | left) {
+		if !l.is(succeeds) {
 			continue
 		}
 		if guessed = guessed || !m.isExact(l); l.To != m.movedTo[id] {

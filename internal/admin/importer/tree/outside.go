@@ -10,6 +10,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/source"
 	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/traces"
 )
 
 // Text also moves between the files of an import and those outside it. Which is imported first must not matter.
@@ -24,11 +25,37 @@ func (t *Tree) pathOf(id string) (_ string, isLocal bool) {
 	return filepath.Join(r.path, below), true
 }
 
-// readOutside returns what a file holds now, though it may be outside the import. That is nil if it is gone, has no text or is damaged.
-func (t *Tree) readOutside(id string) (doc *picketv1.Document, isDamaged bool) {
+func (t *Tree) isOnOtherHost(id string) bool {
+	name, _, _ := strings.Cut(id, "/")
+	r := t.roots.named(name)
+	return r != nil && !r.isLocal(t.roots.host)
+}
+
+// An outsideFile is what a file holds now, though the import may not cover it. One that is gone holds nothing.
+type outsideFile struct {
+	traces traces.Set
+	// isStored says that it has its document's text.
+	isStored bool
+	// isUnreadable says that it is damaged, or on another host.
+	isUnreadable bool
+}
+
+func (m *matcher) readOutside(id string) *outsideFile {
+	if m.outside[id] == nil {
+		doc, isDamaged := m.decode(id)
+		f := &file{}
+		f.read(doc)
+		isStored := doc != nil && (f.sketch == sketchOf(m.stored[id]) || f.earlierSketch == sketchOf(m.stored[id]))
+		m.outside[id] = &outsideFile{traces: f.text.All, isStored: isStored, isUnreadable: isDamaged || m.isOnOtherHost(id)}
+	}
+	return m.outside[id]
+}
+
+// decode returns nil if a file is gone, has no text or is damaged.
+func (t *Tree) decode(id string) (doc *picketv1.Document, isDamaged bool) {
 	name, _ := t.pathOf(id)
 	info, err := os.Stat(name)
-	if err != nil || !info.Mode().IsRegular() {
+	if err != nil || !info.Mode().IsRegular() || t.isOffDisk(id) {
 		return nil, os.IsPermission(err)
 	}
 	files := source.Texts([]source.TextFile{{Path: name, ID: id, Size: info.Size()}}, source.Options{})
@@ -38,79 +65,54 @@ func (t *Tree) readOutside(id string) (doc *picketv1.Document, isDamaged bool) {
 	return doc, false
 }
 
-// findDropped looks whether the files outside the import still have the sentences that those in it gain.
-// One that is damaged has lost none.
-func (m *matcher) findDropped() {
-	var all fingerprint.Passages
-	for _, passages := range m.gains() {
-		all = append(all, passages...)
+// recoverUnread returns the traces of a document whose shard is down, as far as its file or its record has them.
+func (m *matcher) recoverUnread(id string) traces.Set {
+	s, record := m.tracesOf(id), m.stored[id].GetSketch()
+	switch file := m.readOutside(id); {
+	case file.isStored:
+		s.Unread, s.latest = false, file.traces
+	case len(record) > 0 && !fingerprint.ParsePassages(record).MayBeSample():
+		s.Unread = false
+	default:
+		m.unread = append(m.unread, id)
 	}
-	all = all.Union(nil)
-	shared, holders := map[string]fingerprint.Passages{}, map[uint32]int{}
-	for id := range m.stored {
-		if _, isLocal := m.pathOf(id); isLocal && !m.isCovered(id) && !isVacant(m.stored[id]) {
-			shared[id] = m.had(id).all.Among(all)
-			for _, hash := range shared[id] {
-				holders[hash]++
-			}
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(shared)) {
-		isRare := slices.ContainsFunc(shared[id], func(hash uint32) bool { return holders[hash] <= manyFiles })
-		if !isRare || m.HasLeft(id) {
+	m.traces[id] = s
+	return s.latest.Without(s.Retracted)
+}
+
+// findUnread fills in the plan's Unread and Uncompared.
+func (m *matcher) findUnread(plan *Plan) {
+	takers := slices.DeleteFunc(m.newTexts(), func(id string) bool { return len(m.gainedAt(id)) == 0 })
+	for _, id := range besides("", m.unread) {
+		if m.isRenamed(id) {
 			continue
 		}
-		if doc, isDamaged := m.readOutside(id); isDamaged {
-			m.damagedOutside = append(m.damagedOutside, id)
+		mayHaveGiven := slices.ContainsFunc(takers, func(taker string) bool { return taker != id })
+		if mayHaveGiven && !m.readOutside(id).isUnreadable {
+			plan.Unread = append(plan.Unread, id)
 		} else {
-			_, has := m.outline(doc)
-			m.dropped[id] = shared[id].Without(has)
+			plan.Uncompared = append(plan.Uncompared, id)
 		}
 	}
-}
-
-// findWaiting fills in the plan's Waiting.
-func (m *matcher) findWaiting(plan *Plan) {
-	for _, id := range m.damagedOutside {
-		for _, l := range m.linksFrom[id] {
-			if m.hasText(l.To) {
-				plan.Waiting = append(plan.Waiting, l.Move)
-			}
-		}
-	}
-}
-
-// hasChangedOutside reports whether a file outside the import is known to differ from its document.
-func (t *Tree) hasChangedOutside(id string) bool {
-	doc, _ := t.readOutside(id)
-	if doc == nil || sketchOf(t.stored[id]) == (fingerprint.Sketch{}) {
-		return false
-	}
-	sketch, _ := t.outline(doc)
-	return sketch != sketchOf(t.stored[id])
 }
 
 // retractOutside fills in the plan's Retractions and Unreached. A file in the import needs neither, as its put applies marks.
 func (m *matcher) retractOutside(plan *Plan) {
-	owed := map[string]fingerprint.Passages{}
+	owed := map[string]traces.Set{}
 	for _, l := range m.links {
-		giver := m.stored[l.From]
 		if !l.is(left) || m.isCovered(l.To) || !isServed(m.stored[l.To]) {
 			continue
 		}
-		retracted := fingerprint.RetractedPassages(giver.GetSketch())
-		if giver.GetRetracted() && !giver.GetWithdrawn() {
-			retracted = m.had(l.From).all
-		}
+		retracted := m.tracesOf(l.From).Retracted
 		if !l.is(derives) { // the two may share a footer besides what has moved
-			retracted = retracted.Among(l.passages)
+			retracted = retracted.Among(traces.NewSet(l.traces...))
 		}
-		if served := retracted.Among(m.had(l.To).kept); len(served) > 0 {
+		if served := m.tracesOf(l.To).Served.Among(retracted); len(served) > 0 {
 			owed[l.To] = owed[l.To].Union(served)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(owed)) {
-		doc, _ := m.readOutside(id)
+		doc, _ := m.decode(id)
 		stored, chunks := m.stored[id], doc.GetChunks()
 		if len(chunks) != int(stored.GetChunks()) || fingerprint.SketchOf(chunks) != sketchOf(stored) {
 			plan.Unreached = append(plan.Unreached, id)
@@ -118,7 +120,7 @@ func (m *matcher) retractOutside(plan *Plan) {
 		}
 		r := &picketv1.Retraction{DocumentId: id, ExpectedVersion: new(stored.GetVersion())}
 		for i := range chunks {
-			if _, has := fingerprint.Outline(chunks[i : i+1]); owed[id].Count(has) > 0 {
+			if owed[id].Count(traces.OfText(chunks[i:i+1]).All) > 0 {
 				r.Chunks = append(r.Chunks, uint32(i))
 			}
 		}

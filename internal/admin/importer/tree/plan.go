@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/age"
+	"larkmoor.example/picket/internal/traces"
 )
 
 // A Plan is what must be written, besides the files, for the cluster to mirror them.
@@ -30,8 +33,8 @@ type Plan struct {
 	Inherits, TextFrom map[string][]string
 	// Transfers is the text that has gone from one file to another, or to none.
 	Transfers []*picketv1.Transfer
-	// Guesses is the links that pass on restrictions, and are no plain renames.
-	Guesses []Guess
+	// Suspicions is the links that rules 2 to 4 have made. They must be recorded before anything passes over them.
+	Suspicions []*picketv1.Suspicion
 	// Retractions is the chunks of documents outside the import that have retracted text which has left its file.
 	// Unreached is the documents with such text whose files are changed or elsewhere, so that its positions aren't known.
 	Retractions []*picketv1.Retraction
@@ -40,16 +43,18 @@ type Plan struct {
 	// Unread is the documents that may have lost text to another file, and that can't be read. With any, the plan
 	// may lack links, and must not be carried out. Uncompared is the others that can't be read.
 	Unread, Uncompared []string
-	// Waiting is the text that files have gained from a damaged one outside the import. Nothing tells whether it was
-	// copied or moved, so they must not be put.
-	Waiting []Move
-	// Templated is the files with text that others lose, and that so many have or had that it links none of them.
-	Templated []string
+	// Waiting is the files that share text with so many restricted ones that they must not be put until a person answers.
+	Waiting []string
+	// Expiring is the files that get an earlier expiry with some text, other than by a rename.
+	Expiring []string
 	// Forgetful is the files that have lost so much text that the store forgets the earliest.
 	Forgetful []string
 
 	// Register is the changes to the register of files without text. A nil deletes an entry.
 	Register map[string]*Textless
+
+	// matcher is what Doubts and Deletions need.
+	matcher *matcher
 }
 
 // A Move is the old and the new id of a file or folder.
@@ -58,74 +63,121 @@ type Move struct{ From, To string }
 // A Carry takes walls and a level from one id to another.
 type Carry struct {
 	Move
-	// Exact says that the move is certain. Any other is a guess, which may only close access.
+	// Exact says that the new id has just the old one's file or folder, unchanged. Only such a move may grant.
 	Exact bool
+	// Provisional says that the move is a question, and that one answer undoes what it brings.
+	Provisional bool
 	// Vacated says that nothing has the old id now.
 	Vacated bool
 	// Succeeds says that the old id's document is withdrawn in favour of the new one.
 	Succeeds bool
 	// Joins says that the new id is that of a third file, which is only renamed and so has a place of its own.
 	Joins bool
-	// Regains says that the new id gains text which was cut out of it or moved away, and which the old id's file keeps.
-	Regains bool
-	// Predates, unless it is zero, says that the new id is an earlier edition of a file which lost text then, and that the
-	// old id's file keeps that text.
-	Predates time.Time
+	// Withholds says that the new id is an old edition, which must have no reader that the old id lacks.
+	Withholds bool
 	// RefilledAfter, unless it is 0, is the version of the old id that has left it to another file.
 	RefilledAfter uint64
 	// Empty says that the new id is a folder without files, which has no parent yet.
 	Empty bool
 	// CanWait says that the new id has no text, and that the register can keep the move for a later import.
 	CanWait bool
-	// Hosted says that a folder goes into one that keeps served files of its own.
-	Hosted bool
 }
 
-// A Guess is a link that the text of two files suggests.
-type Guess struct {
-	Move
-	// Expires says that it brings an expiry forward.
-	Expires bool
+// Circumstances is what a plan depends on besides the files and the cluster's records.
+type Circumstances struct {
+	Now time.Time
+	// AsOf, unless it is zero, is the date that the operator has given the files.
+	AsOf time.Time
+	// HistoryOf returns a root's history, by its name as RootOf gives it.
+	HistoryOf func(ctx context.Context, root string) (age.History, error)
+	// Stock is what people have said links no files.
+	Stock Stock
+	// Answered has the documents and files without text whose questions people have answered.
+	Answered map[string]Answer
+	// Verdicts has the answers that are known to cover pairs of this import. The ids begin with their types.
+	Verdicts map[Move]picketv1.Verdict
+}
+
+// Stock is traces, names as stem gives them, and folders' ids.
+type Stock struct {
+	Traces         traces.Set
+	Names, Folders map[string]bool
+}
+
+// An Answer is when a giver's question was answered, and the version that it had.
+type Answer struct {
+	Version uint64
+	At      time.Time
+}
+
+// isAnswered reports whether a person has answered for a file since it vanished. An earlier answer was about something else.
+func (c Circumstances) isAnswered(id string, version uint64, vanished time.Time) bool {
+	answer, ok := c.Answered[id]
+	return ok && answer.Version == version && !answer.At.Before(vanished)
 }
 
 // Plan must come after Note has been called for every file with text.
-func (t *Tree) Plan(ctx context.Context, historyOf Dater) (plan *Plan, err error) {
-	plan = &Plan{Inherits: map[string][]string{}, TextFrom: map[string][]string{}}
+func (t *Tree) Plan(ctx context.Context, c Circumstances) (plan *Plan, err error) {
+	m := t.newMatcher(ctx, c)
+	plan = &Plan{Inherits: map[string][]string{}, TextFrom: map[string][]string{}, matcher: m}
 	if plan.Roots, err = t.changedRoots(ctx); err != nil {
 		return nil, err
 	}
-	m := t.newMatcher()
-	if err := m.findLinks(ctx, plan); err != nil {
+	if err := m.matchTexts(ctx); err != nil {
 		return nil, err
 	}
-	if err := m.matchOldEditions(ctx, historyOf); err != nil {
-		return nil, err
-	}
-	textless, err := m.matchTextless(ctx)
+	x, err := m.readRegister(ctx)
 	if err != nil {
 		return nil, err
 	}
+	x.matchIdentities()
+	x.matchBytes()
+	x.matchPages()
+	x.matchLate()
+	x.noteNewFolders()
+	m.findMissing()
+	x.findMissing()
+	plan.FolderMoves = x.folderMoves()
+	x.followFolders(plan.FolderMoves)
+	for _, id := range m.arrivals {
+		x.linkOrigins(x.originsOf(id), id)
+	}
+	x.updateRegister(plan)
+	x.inherit()
+	x.repeatOwed()
+
 	if err := m.derive(plan); err != nil {
 		return nil, err
 	}
+	m.askOfFolders(plan)
+	x.noteOwed(plan.Moves)
+	x.noteCompared()
+	plan.Register = x.changes
 	m.retractOutside(plan)
 	if err := t.withdrawDuplicates(ctx, m.gone, plan); err != nil {
 		return nil, err
 	}
-	plan.FolderMoves = m.folderMoves(plan, textless)
-	textless.followFolders(plan.FolderMoves)
-	textless.finish(plan)
 	leftBehind := m.findLeftBehind(plan.FolderMoves)
-	for _, id := range slices.Sorted(maps.Keys(t.stored)) {
-		if doc := t.stored[id]; (m.gone[id] || leftBehind[id] != "") && isServed(doc) && m.movedTo[id] == "" {
-			plan.Removed = append(plan.Removed, id)
-			plan.Withdrawals = append(plan.Withdrawals,
-				&picketv1.WithdrawFilesRequest_File{DocumentId: id, Version: doc.GetVersion()})
+	m.withdrawRemoved(plan, leftBehind)
+	m.recordCuts(plan)
+	m.findUnread(plan)
+	m.findReused(plan, x.before)
+	return plan, cmp.Or(m.err, t.guard(plan, leftBehind))
+}
+
+// withdrawRemoved withdraws the documents whose files are found nowhere.
+func (m *matcher) withdrawRemoved(plan *Plan, leftBehind map[string]string) {
+	for _, id := range besides("", slices.AppendSeq(slices.Collect(maps.Keys(m.gone)), maps.Keys(leftBehind))) {
+		doc := m.stored[id]
+		if !isServed(doc) || m.movedTo[id] != "" {
+			continue
+		}
+		plan.Removed = append(plan.Removed, id)
+		plan.Withdrawals = append(plan.Withdrawals, &picketv1.WithdrawFilesRequest_File{DocumentId: id, Version: doc.GetVersion()})
+		if !m.gone[id] && len(m.had(id)) > 0 {
+			m.lost[id] = m.had(id)
 		}
 	}
-	t.findReused(plan, m.isNewcomer, textless.before)
-	m.findDeletions(plan)
-	return plan, t.guard(plan, leftBehind)
 }
 
 // covering returns the scope that each id lies in, as a function.
@@ -144,8 +196,8 @@ func (t *Tree) covering() func(id string) (scope, bool) {
 	}
 }
 
-// gone returns the stored documents that the import covers, and has no text for.
-func (t *Tree) gone() map[string]bool {
+// findGone returns the stored documents that the import covers, and has no text for.
+func (t *Tree) findGone() map[string]bool {
 	gone, scopeOf := map[string]bool{}, t.covering()
 	for id := range t.stored {
 		if t.hasText(id) || t.damaged[id] && !t.Has(id) {
@@ -161,7 +213,8 @@ func (t *Tree) gone() map[string]bool {
 }
 
 // findReused fills in the plan's Reused, Replaced, Unrelated and ReusedFolders.
-func (t *Tree) findReused(plan *Plan, isNewcomer func(id string) bool, register map[string]Textless) {
+func (m *matcher) findReused(plan *Plan, register map[string]Textless) {
+	t := m.Tree
 	vacated := map[string]bool{}
 	for id, entry := range register {
 		if entry.Moved {
@@ -193,7 +246,7 @@ func (t *Tree) findReused(plan *Plan, isNewcomer func(id string) bool, register 
 		case doc.GetMovedTo() != "":
 			plan.Reused = append(plan.Reused, f.ID)
 		case !doc.GetWithdrawn() || sketchOf(doc) == t.files[f.ID].sketch:
-		case isNewcomer(f.ID):
+		case m.isUnrelated(f.ID):
 			plan.Unrelated = append(plan.Unrelated, f.ID)
 		default:
 			plan.Replaced = append(plan.Replaced, f.ID)
@@ -205,6 +258,11 @@ func (t *Tree) findReused(plan *Plan, isNewcomer func(id string) bool, register 
 			}
 		}
 	}
+}
+
+// isUnrelated reports whether a file is known to have no trace of the one that had its id before.
+func (m *matcher) isUnrelated(id string) bool {
+	return len(m.had(id)) > 0 && !m.tracesOf(id).Sampled && len(m.has(id)) > 0 && m.has(id).Count(m.had(id)) == 0
 }
 
 // addFoldersOf puts all the folders above an id in a set.

@@ -3,7 +3,6 @@ package tree
 import (
 	"context"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
@@ -12,6 +11,9 @@ import (
 )
 
 // This file deals with what release 0.1.0 left behind.
+
+// duplicateLikeness is how much text a document must share with the file that its id names, which may have been edited since.
+const duplicateLikeness = 0.35
 
 // withdrawDuplicates finds the second documents that the release made of a file, when a subfolder or the
 // file alone was imported too: "home/v.md" and "v.md" beside "hb/home/v.md". Each counts as moved to the file's id.
@@ -42,7 +44,7 @@ func (t *Tree) withdrawDuplicates(ctx context.Context, gone map[string]bool, pla
 		return err
 	}
 	for _, doc := range found {
-		original, best := "", alike
+		original, best := "", duplicateLikeness
 		for _, id := range originals[doc.GetId()] {
 			if likeness := t.likenessOf(doc, id); likeness >= best {
 				original, best = id, likeness
@@ -73,23 +75,16 @@ func (t *Tree) withdrawDuplicate(doc *picketv1.StoredDocument, original string, 
 	plan.Withdrawals, plan.Duplicates = append(plan.Withdrawals, file), append(plan.Duplicates, doc.GetId())
 }
 
-// suspects returns the new files that may be a document that the release retracted, and whose text it erased.
-// Only the number of its chunks is left. Later imports than a root's first look only in the document's folder.
-func (m *matcher) suspects(doc *picketv1.StoredDocument) (ids []string) {
-	name, _, _ := strings.Cut(doc.GetId(), "/")
-	r := m.roots.named(name)
-	anywhere := r != nil && r.recorded == nil
-	for _, f := range m.Files {
-		if m.stored[f.ID] != nil || !m.hasText(f.ID) || !anywhere && path.Dir(f.ID) != path.Dir(doc.GetId()) {
-			continue
-		}
-		file := m.files[f.ID]
-		if file.releaseChunks == 0 {
-			file.releaseChunks = source.ReleaseChunks(f.Path)
-		}
-		if chunks := int(doc.GetChunks()); file.releaseChunks == chunks || file.chunks == chunks {
-			ids = append(ids, f.ID)
-		}
+// mayBeErased reports whether a new file has as many chunks as a document that the release retracted, and whose text it
+// erased. That counts only in a root's first import by a later release.
+func (m *matcher) mayBeErased(from, to string) bool {
+	name, _, _ := strings.Cut(from, "/")
+	if r := m.roots.named(name); r == nil || r.recorded != nil {
+		return false
 	}
-	return ids
+	file, chunks := m.files[to], int(m.stored[from].GetChunks())
+	if file.releaseChunks == 0 {
+		file.releaseChunks = source.ReleaseChunks(file.path)
+	}
+	return file.releaseChunks == chunks || file.chunks == chunks
 }

@@ -70,6 +70,8 @@ func upward(path string) []string {
 type root struct {
 	name, path, typed string
 	isFile            bool
+	// byPath says that its source owns its access lists.
+	byPath bool
 	// recorded is what the cluster has under the name, or nil. used says that the import has files in the root.
 	recorded *picketv1.Root
 	used     bool
@@ -106,7 +108,7 @@ func newRoots(recorded []*picketv1.Root) *roots {
 	for _, stored := range recorded {
 		r := &root{
 			name: stored.GetName(), path: string(stored.GetPath()), typed: string(stored.GetTypedPath()),
-			isFile: stored.GetIsFile(), recorded: stored,
+			isFile: stored.GetIsFile(), byPath: stored.GetByPath(), recorded: stored,
 		}
 		rs.byName[norm.NFC.String(r.name)], rs.byPath[r.path], rs.byTyped[r.typed], rs.byLoosePath[loose(r.path)] = r, r, r, r
 	}
@@ -116,6 +118,13 @@ func newRoots(recorded []*picketv1.Root) *roots {
 func loose(path string) string { return strings.ToLower(norm.NFC.String(path)) }
 
 func (rs *roots) named(name string) *root { return rs.byName[norm.NFC.String(name)] }
+
+// isByPath takes the id of a file or folder.
+func (rs *roots) isByPath(id string) bool {
+	name, _, _ := strings.Cut(id, "/")
+	r := rs.named(name)
+	return r != nil && r.byPath
+}
 
 // holding returns the innermost root that is, or holds, a real path.
 func (rs *roots) holding(real string) *root {
@@ -261,9 +270,13 @@ func (t *Tree) changedRoots(ctx context.Context) (changes []*picketv1.SaveRootsR
 				return nil, cmp.Or(err, nameTaken(r.recorded, r.path))
 			}
 		}
-		if r.used && (r.recorded == nil || relocated || r.recorded.GetHost() != t.roots.host) {
+		if r.used && t.options.ByPath != nil {
+			r.byPath = *t.options.ByPath
+		}
+		if r.used && (r.recorded == nil || relocated || r.recorded.GetHost() != t.roots.host || r.recorded.GetByPath() != r.byPath) {
 			changes = append(changes, &picketv1.SaveRootsRequest_Change{Expected: r.recorded, Root: &picketv1.Root{
 				Name: r.name, Path: []byte(r.path), TypedPath: []byte(r.typed), Host: t.roots.host, IsFile: r.isFile,
+				ByPath: r.byPath,
 			}})
 		}
 	}
@@ -294,7 +307,7 @@ func (t *Tree) isSameRoot(ctx context.Context, r *root) (bool, error) {
 			continue
 		}
 		if docs++; t.hasText(id) &&
-			t.files[id].sketch.Likeness(fingerprint.ParseSketch(doc.GetSketch())) >= mostlyAlike {
+			t.files[id].sketch.Likeness(fingerprint.ParseSketch(doc.GetSketch())) >= 0.5 {
 			alike++
 		}
 	}

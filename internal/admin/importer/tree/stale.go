@@ -1,19 +1,16 @@
 package tree
 
 import (
-	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/age"
 	"larkmoor.example/picket/internal/fingerprint"
 )
 
-// Likeness and transfers miss some of the ways in which a clause can go from one file to another. So a stale file may
-// bring no text that another document has, unless the plan gives it that document's restrictions.
+// Two files may both have had a sentence before any import saw them, so that nothing records its way from one to the other.
+// So a stale file may bring no text that another document has, unless the plan knows that the text has come from that.
 
 // Changes is what an import does to the files of one root, as package age needs it. A file's name there is its id.
 type Changes struct {
@@ -33,7 +30,7 @@ func (t *Tree) Changes(plan *Plan) map[string]*Changes {
 		}
 		return all[root]
 	}
-	gone := t.gone()
+	gone := plan.matcher.gone
 	for _, f := range t.Files {
 		if !t.hasText(f.ID) {
 			continue
@@ -57,7 +54,7 @@ func (t *Tree) Changes(plan *Plan) map[string]*Changes {
 		}
 	}
 	for _, transfer := range plan.Transfers {
-		if from := transfer.GetFrom(); transfer.GetLeft() || transfer.GetOutright() {
+		if from := transfer.GetFrom(); transfer.GetLeft() {
 			of(from).Replaced = append(of(from).Replaced, Move{from, transfer.GetTo()}.Digest())
 		}
 	}
@@ -78,151 +75,55 @@ func versionDigest(id string, sketch fingerprint.Sketch) age.Digest {
 func (t *Tree) PathOf(id string) string { return t.files[id].path }
 
 // Doubts says, for each of some stale files that could lift a restriction, why it could.
-func (t *Tree) Doubts(ctx context.Context, plan *Plan, stale []string) (map[string]string, error) {
-	sources := map[string][]string{}
-	for _, move := range plan.Moves {
-		// A file on another host may be unchanged, and closed by grants alone. A guess that it has moved excuses nothing.
-		if move.Vacated || !t.isOnOtherHost(move.From) {
-			sources[move.To] = append(sources[move.To], move.From)
-		}
-	}
-	// A file that is as it was stored, here or at the place that it moves from, brings no text.
-	stale = slices.DeleteFunc(slices.Clone(stale), func(id string) bool {
-		return slices.ContainsFunc(append(sources[id], id), func(place string) bool {
-			return !isVacant(t.stored[place]) && sketchOf(t.stored[place]) == t.files[id].sketch
-		})
-	})
-	if len(stale) == 0 {
-		return nil, nil
-	}
-	stored, unread, err := t.readAllPassages(ctx)
-	if err != nil {
-		return nil, err
-	}
-	gained, holders := map[string]fingerprint.Passages{}, map[uint32][]string{}
+func (p *Plan) Doubts(stale []string) (map[string]string, error) {
+	m, doubts := p.matcher, map[string]string{}
 	for _, id := range stale {
-		gained[id] = t.files[id].passages
-		for _, place := range sources[id] {
-			gained[id] = gained[id].Without(stored[place])
-		}
-		if !isVacant(t.stored[id]) {
-			gained[id] = gained[id].Without(stored[id])
-		}
-		for _, hash := range gained[id] {
-			holders[hash] = nil
-		}
-	}
-	fillHolders(holders, stored)
-	doubts := map[string]string{}
-	for id, passages := range gained {
-		// A file that is back as it left has stood beside the others before, and the plan has what took its text since.
-		isBack := t.stored[id].GetMovedTo() == "" && sketchOf(t.stored[id]) == t.files[id].sketch
-		for _, hash := range passages {
-			others := slices.DeleteFunc(slices.Clone(holders[hash]), func(holder string) bool {
-				return holder == id || isBack && !hasRetracted(t.stored[holder], hash)
-			})
-			if len(others) > 0 && !t.isBoilerplate(holders[hash], id) {
-				doubts[id] = fmt.Sprintf("it brings back text that is in %q, which may be restricted", others[0])
-				for _, other := range others {
-					delete(t.deletions, other) // the next import must find all of its sentences too
-				}
-			}
-		}
-		i := slices.IndexFunc(unread, func(other string) bool { return other != id && !slices.Contains(sources[id], other) })
-		if i >= 0 && len(passages) > 0 && !isBack && doubts[id] == "" {
-			doubts[id] = fmt.Sprintf("it brings back text that may be in %q, whose shard didn't answer", unread[i])
-		}
-	}
-	return doubts, nil
-}
-
-// fillHolders names a few of the documents that have each sentence in holders.
-func fillHolders(holders map[uint32][]string, stored map[string]fingerprint.Passages) {
-	for _, id := range slices.Sorted(maps.Keys(stored)) {
-		for _, hash := range stored[id] {
-			if known, sought := holders[hash]; sought && len(known) < manyFiles {
-				holders[hash] = append(known, id)
-			}
-		}
-	}
-}
-
-// hasRetracted takes a sentence that the document has.
-func hasRetracted(doc *picketv1.StoredDocument, hash uint32) bool {
-	return doc.GetRetracted() && !doc.GetWithdrawn() || fingerprint.RetractedPassages(doc.GetSketch()).Has(hash) ||
-		doc.GetHasRetractions() && fingerprint.RetractedPassages(doc.GetRetractedSketch()).Has(hash)
-}
-
-// A deletion withdraws a document whose file has gone, and has left nothing for another to inherit.
-type deletion struct {
-	file *picketv1.WithdrawFilesRequest_File
-	cut  *picketv1.Transfer
-}
-
-// findDeletions passes over a root that is in a new place, and the files of a folder that may be.
-func (m *matcher) findDeletions(plan *Plan) {
-	m.deletions = map[string]deletion{}
-	if len(plan.Roots) > 0 {
-		return
-	}
-	for _, file := range plan.Withdrawals {
-		id := file.GetDocumentId()
-		_, isRemoved := slices.BinarySearch(plan.Removed, id)
-		if isRemoved && len(m.linksFrom[id]) == 0 && !m.unread[id] &&
-			!slices.ContainsFunc(plan.FolderMoves, func(folder Carry) bool { return isWithin(id, folder.From) }) {
-			m.deletions[id] = deletion{file: file}
-		}
-	}
-	for _, cut := range plan.Transfers {
-		if d, ok := m.deletions[cut.GetFrom()]; ok {
-			m.deletions[cut.GetFrom()] = deletion{d.file, cut}
-		}
-	}
-}
-
-// Deletions returns the part of the plan that is safe even if Doubts refuses the rest.
-func (t *Tree) Deletions() *Plan {
-	plan := &Plan{}
-	for _, id := range slices.Sorted(maps.Keys(t.deletions)) {
-		d := t.deletions[id]
-		if plan.Withdrawals = append(plan.Withdrawals, d.file); d.cut != nil {
-			plan.Transfers = append(plan.Transfers, d.cut)
-		}
-	}
-	return plan
-}
-
-// readAllPassages returns the sentences of the documents of every root, retracted ones included. It leaves out the old
-// places of moved files. unread lists the documents of which it has only a sample, though they are served.
-func (t *Tree) readAllPassages(ctx context.Context) (all map[string]fingerprint.Passages, unread []string, err error) {
-	if err := t.readOtherRoots(ctx); err != nil {
-		return nil, nil, err
-	}
-	all = map[string]fingerprint.Passages{}
-	var sampled []string
-	for id, doc := range t.stored {
-		if t.stored[doc.GetMovedTo()] != nil {
+		if !isVacant(m.stored[id]) && m.isUnchanged(id) || m.formerName(id) != "" || m.whereabouts == nil {
 			continue
 		}
-		sample := fingerprint.ParsePassages(doc.GetSketch())
-		all[id] = sample.Union(fingerprint.RetractedPassages(doc.GetSketch()))
-		if doc.GetHasRetractions() {
-			all[id] = all[id].Union(fingerprint.RetractedPassages(doc.GetRetractedSketch()))
+		// A file that is back as it left has stood beside the others before, and the plan has what took its text since.
+		isBack := m.stored[id].GetMovedTo() == "" && m.isUnchanged(id)
+		gained := m.gainedAt(id)
+		for _, l := range m.linksTo[id] {
+			if l.is(left) || l.isHome {
+				gained = gained.Without(m.had(l.From))
+			}
 		}
-		switch {
-		case t.hasText(id) && t.files[id].sketch == sketchOf(doc):
-			all[id] = all[id].Union(t.files[id].passages)
-		case isServed(doc) && (len(doc.GetSketch()) == 0 || sample.MayBeSample()):
-			sampled = append(sampled, id)
+		for _, t := range gained {
+			w := m.whereabouts[t]
+			others := slices.DeleteFunc(slices.Clone(w.keepers), func(other string) bool { return other == id || isBack && !w.retractors[other] })
+			if len(others) > 0 && (len(w.keepers) <= fewHolders || !m.isOpen(t, id, "")) {
+				doubts[id] = fmt.Sprintf("it brings back text that is in %q, which may be restricted", others[0])
+			}
+		}
+		if unread := besides(id, m.unread); len(unread) > 0 && len(gained) > 0 && !isBack && doubts[id] == "" {
+			doubts[id] = fmt.Sprintf("it brings back text that may be in %q, whose shard didn't answer", unread[0])
 		}
 	}
-	docs, err := t.catalog.WholeSketches(ctx, sampled)
-	for _, doc := range docs {
-		all[doc.GetId()] = all[doc.GetId()].Union(fingerprint.ParsePassages(doc.GetSketch()))
-		if doc.GetUnread() {
-			unread = append(unread, doc.GetId())
+	return doubts, m.err
+}
+
+// fewHolders is how many files may have a sentence that makes a stale file doubtful, though it is open now.
+const fewHolders = 2
+
+// Deletions returns the part of a plan that is safe even if Doubts refuses the rest: the files that have gone, and have left
+// nothing for another to inherit. It passes over a root that is in a new place, and the files of a folder that may be.
+func (p *Plan) Deletions() *Plan {
+	m, safe := p.matcher, &Plan{}
+	isSafe := func(id string) bool {
+		_, isRemoved := slices.BinarySearch(p.Removed, id)
+		return isRemoved && len(p.Roots) == 0 && len(m.linksFrom[id]) == 0 && !m.tracesOf(id).Unread &&
+			!slices.ContainsFunc(p.FolderMoves, func(folder Carry) bool { return isWithin(id, folder.From) })
+	}
+	for _, file := range p.Withdrawals {
+		if isSafe(file.GetDocumentId()) {
+			safe.Withdrawals = append(safe.Withdrawals, file)
 		}
 	}
-	slices.Sort(unread)
-	return all, unread, err
+	for _, cut := range p.Transfers {
+		if isSafe(cut.GetFrom()) {
+			safe.Transfers = append(safe.Transfers, cut)
+		}
+	}
+	return safe
 }

@@ -1,110 +1,23 @@
 package tree
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"io"
 	"maps"
-	"math"
-	"os"
 	"path"
+	"runtime"
 	"slices"
 
-	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
-	"larkmoor.example/picket/internal/admin/importer/extract"
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/source"
-	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/traces"
 )
 
-// A scan, or a locked, empty or unsupported file, has no document, but its id can have restrictions. So imports keep a
-// register of such files, and follow them by their bytes and names as they follow others by their text.
+// These are the first three rules for files without text, whose traces are their bytes and the pictures of their pages.
+// OCR gives a scan other bytes, and often another name, but mostly leaves the pictures.
 
-// A Textless is what the register has of one id.
-type Textless struct {
-	// Mark stands for the file's bytes. It is empty if they couldn't be read.
-	Mark string `json:"mark,omitempty"`
-	// Identity is the one that the file has on disk, if any. A folder's entry has nothing else.
-	Identity string `json:"identity,omitempty"`
-	// Pages has the hashes of some of a scan's pages.
-	Pages []uint64 `json:"pages,omitempty"`
-	// Version is that of the id's document, if it had one. Any later version makes the entry void.
-	Version uint64 `json:"version,omitempty"`
-	// Origins is the documents that the file was while it had text.
-	Origins []string `json:"origins,omitempty"`
-	// Copy says that another file had the mark when this one came.
-	Copy bool `json:"copy,omitempty"`
-	// Heirs is the files that seem to be made from this one. They get its restrictions when it goes.
-	Heirs []string `json:"heirs,omitempty"`
-	// Presumed has the heirs in other folders that only a trait speaks for, by that trait. They lapse if it becomes common.
-	Presumed map[string][]string `json:"presumed,omitempty"`
-	// Owed is the earlier ids whose restrictions have yet to be carried here, since an import's key could not.
-	Owed []string `json:"owed,omitempty"`
-	// Gone says that the file has left the id, and Moved that it was found elsewhere.
-	Gone  bool `json:"gone,omitempty"`
-	Moved bool `json:"moved,omitempty"`
-	// Sought says that what was found is only made from the file, so that more heirs may come.
-	Sought bool `json:"sought,omitempty"`
-	// Folders is the names that the file's folder has got since it went.
-	Folders []string `json:"folders,omitempty"`
-	// Late is set if a catch-up brought the entry after imports had run without it.
-	Late *Late `json:"late,omitempty"`
-}
-
-// markSize is how much of each end of a file its mark covers.
-const markSize = 64 << 10
-
-// markOf goes by the date of a file that has no bytes.
-func markOf(name string) string {
-	file, err := os.Open(name)
-	if err != nil {
-		return ""
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return ""
-	}
-	size, hash := info.Size(), xxh3.New()
-	if size == 0 {
-		return fmt.Sprintf("0:%x", info.ModTime().UnixNano())
-	}
-	ends := io.MultiReader(io.NewSectionReader(file, 0, markSize), io.NewSectionReader(file, max(markSize, size-markSize), markSize))
-	if _, err := io.Copy(hash, ends); err != nil {
-		return ""
-	}
-	return fmt.Sprintf("%x:%x", size, hash.Sum64())
-}
-
-// isConvertible reports whether a file that no import reads is a document or a picture, and not a link.
-func isConvertible(name string) bool {
-	if !isPicture(name) && !isEditable(name) {
-		return false
-	}
-	info, err := os.Lstat(name)
-	return err == nil && info.Mode().IsRegular()
-}
-
-// Convertible returns the files that no import reads, and that could be turned into documents.
-func (t *Tree) Convertible() (files []source.TextFile) {
-	for _, id := range slices.Sorted(maps.Keys(t.unsupported)) {
-		files = append(files, source.TextFile{ID: id, Path: t.unsupported[id]})
-	}
-	return files
-}
-
-func isPicture(name string) bool {
-	return slices.Contains([]string{".tif", ".tiff", ".jpg", ".jpeg", ".png"}, loose(path.Ext(name)))
-}
-
-// isEditable reports whether a file without text is a workbook, or a document of a kind that isn't read.
-func isEditable(name string) bool {
-	documents, _ := source.NameUnread([]string{name})
-	return len(documents) > 0 || slices.Contains([]string{".xls", ".xlsx"}, loose(path.Ext(name)))
-}
-
-func isValidID(id string) bool { return validate.ID("id", id) == nil }
+const movedText = picketv1.Suspicion_REASON_MOVED_TEXT
 
 // A textlessMatcher pairs the register's entries with files.
 type textlessMatcher struct {
@@ -112,46 +25,32 @@ type textlessMatcher struct {
 	// before is the register without its void entries, and changes what the import makes of it. A nil deletes an entry.
 	before  map[string]Textless
 	changes map[string]*Textless
-	// marks has the import's files without text.
+	// marks has the import's files without text, and pages the scanned pages of the files that have changed.
 	marks map[string]string
-	// isCommon is what findCommon returns.
-	isCommon map[string]bool
-	// pages has all scanned pages of the files that have changed. converted is what findConverted returns.
-	pages     map[string]extract.Scans
-	converted map[string][]string
-	// left is what findLeft returns. renamedTo has the new ids of those that have kept their bytes.
-	left      []string
-	renamedTo map[string][]string
-	// renamedFolders has the folders that have kept their identity under another id.
-	renamedFolders map[Move]bool
-	// isReceiver is the files that have the bytes of one that has left.
-	isReceiver map[string]bool
-	// bequests is the moves to heirs and from other hosts, which tell nothing of folders.
-	bequests []Carry
-	// carries is the moves that are found. givers has them by their new ids, and hasMoved has their old ones.
-	carries  []Carry
-	givers   map[string][]string
-	hasMoved map[string]bool
-	// linkedTo is the files that have taken over from a stored document.
-	linkedTo map[string]bool
-	scopeOf  func(id string) (scope, bool)
+	pages map[string][]uint64
+	// left is the entries whose bytes are no longer at their ids, in order.
+	left []string
+	// became has the files that each of those is taken to be now, and cameFrom is the reverse.
+	became, cameFrom map[string][]string
+	// sameFolders has the folders that have kept their identity under another id. newFolders has all that rule 4 finds, by old id.
+	sameFolders map[Move]bool
+	newFolders  map[string][]string
+	scopeOf     func(id string) (scope, bool)
 }
 
-// findTextlessMoves finds the files without text that have moved on this host. It leaves the matcher as it is.
-func (m *matcher) findTextlessMoves(ctx context.Context) (_ *textlessMatcher, err error) {
-	var register map[string]Textless
+// readRegister compares the register with the disk.
+func (m *matcher) readRegister(ctx context.Context) (_ *textlessMatcher, err error) {
+	x := &textlessMatcher{
+		matcher: m, changes: map[string]*Textless{}, marks: map[string]string{}, pages: map[string][]uint64{},
+		became: map[string][]string{}, cameFrom: map[string][]string{}, sameFolders: map[Move]bool{}, scopeOf: m.covering(),
+	}
 	if len(m.scopes) > 0 { // a key for permissions alone may not ask
-		if register, err = m.catalog.Register(ctx); err != nil {
+		if x.before, err = m.catalog.Register(ctx); err != nil {
 			return nil, err
 		}
 	}
-	x := &textlessMatcher{
-		matcher: m, before: register, changes: map[string]*Textless{}, marks: map[string]string{}, pages: map[string]extract.Scans{},
-		givers: map[string][]string{}, hasMoved: map[string]bool{}, linkedTo: map[string]bool{}, scopeOf: m.covering(),
-		renamedTo: map[string][]string{}, isReceiver: map[string]bool{}, renamedFolders: map[Move]bool{},
-	}
 	x.identifyFolders()
-	for id, entry := range register {
+	for id, entry := range x.before {
 		if m.stored[id].GetVersion() > entry.Version {
 			delete(x.before, id)
 			x.changes[id] = nil
@@ -165,38 +64,25 @@ func (m *matcher) findTextlessMoves(ctx context.Context) (_ *textlessMatcher, er
 	}
 	for id, name := range paths {
 		if isValidID(id) {
-			x.marks[id] = markOf(name)
+			x.marks[id] = source.Mark(name)
 		}
 	}
-	for _, l := range m.links {
-		x.linkedTo[l.To] = x.linkedTo[l.To] || l.is(succeeds)
+	for _, id := range slices.Sorted(maps.Keys(x.before)) {
+		if entry := x.before[id]; (!entry.Moved || entry.Sought && !x.isHere(id)) && x.hasLeft(id) {
+			x.left = append(x.left, id)
+		}
 	}
 	x.readPages()
-	x.converted = x.findConverted(x.before, math.MaxInt)
-	x.left = x.findLeft()
-	x.isCommon = x.findCommon()
-	x.matchByMarkAndName()
-	x.matchByPages(x.left)
-	x.matchByIdentity()
-	x.matchLate()
 	return x, nil
 }
 
-// matchTextless must come after findLinks.
-func (m *matcher) matchTextless(ctx context.Context) (*textlessMatcher, error) {
-	x, err := m.findTextlessMoves(ctx)
-	if err != nil {
-		return nil, err
+func (x *textlessMatcher) hasLeft(id string) bool {
+	entry := x.before[id]
+	if x.isHere(id) {
+		return x.marks[id] != entry.Mark
 	}
-	x.matchOtherHosts()
-	for _, id := range x.left {
-		if entry := x.before[id]; !x.isHere(id) && (!entry.Gone || x.hasMoved[id]) && (x.hasMoved[id] || x.covers(id)) {
-			entry.Gone, entry.Moved, entry.Sought = true, x.hasMoved[id], x.hasMoved[id] && x.renamedTo[id] == nil
-			x.changes[id] = &entry
-		}
-	}
-	x.linkOrigins()
-	return x, nil
+	x.vanishedElsewhere[id] = entry.Gone && x.isOnOtherHost(id)
+	return x.vanishedElsewhere[id] || x.isOffDisk(id)
 }
 
 func (x *textlessMatcher) covers(id string) bool {
@@ -220,151 +106,239 @@ func (x *textlessMatcher) hasChanged(id string) bool {
 	return !x.wasHere(id) || x.before[id].Mark != x.marks[id]
 }
 
-// isNew reports whether the last import found no file at an id, and nothing is known to have moved there.
-func (x *textlessMatcher) isNew(id string) bool {
-	return !x.wasHere(id) && isVacant(x.stored[id]) && !x.linkedTo[id] && x.givers[id] == nil
+// changedFiles returns the files without text for which hasChanged holds, and the arrivals, in order.
+func (x *textlessMatcher) changedFiles() []string {
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(x.marks)), func(id string) bool { return !x.hasChanged(id) })
+	return besides("", append(ids, x.arrivals...))
 }
 
-// isFirstSeen is like isNew, but allows a file that is only guessed to be made from another.
-func (x *textlessMatcher) isFirstSeen(id string) bool {
-	return x.isHere(id) && !x.wasHere(id) && isVacant(x.stored[id]) && !x.linkedTo[id] && !x.isReceiver[id]
+// newFiles returns the files, with or without text, whose ids had none, and that succeed no other.
+func (x *textlessMatcher) newFiles() []string {
+	return slices.DeleteFunc(x.changedFiles(), func(id string) bool { return x.wasHere(id) || x.cameFrom[id] != nil || !x.isNew(id) })
 }
 
-// findLeft returns the entries whose bytes are no longer at their ids, and haven't been found at another.
-func (x *textlessMatcher) findLeft() (ids []string) {
-	for id, entry := range x.before {
-		if (!entry.Moved || entry.Sought && !x.isHere(id)) && (x.isHere(id) && x.marks[id] != entry.Mark || !x.isHere(id) && (entry.Gone && x.isOnOtherHost(id) || x.isOffDisk(id))) {
-			ids = append(ids, id)
+// isSure reports whether rule 1 has found an entry's file.
+func (x *textlessMatcher) isSure(id string) bool {
+	return slices.ContainsFunc(x.linksFrom[id], func(l *link) bool { return l.isSure })
+}
+
+// readPages fills in pages for the files without text that have changed, and for the arrivals if any scan is known.
+func (x *textlessMatcher) readPages() {
+	read := func(ids []string) (anyScan bool) {
+		pages := make([][]uint64, len(ids))
+		var readers errgroup.Group
+		readers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+		for i, id := range ids {
+			readers.Go(func() error { pages[i] = source.ScannedPages(x.files[id].path).Hashes; return nil })
+		}
+		_ = readers.Wait() // none fails
+		for i, id := range ids {
+			x.pages[id], anyScan = pages[i], anyScan || len(pages[i]) > 0
+		}
+		return anyScan
+	}
+	anyScan := read(slices.DeleteFunc(x.changedFiles(), func(id string) bool { return !x.Has(id) || x.hasText(id) }))
+	for _, entry := range x.before {
+		anyScan = anyScan || len(entry.Pages) > 0 && (!entry.Moved || entry.Sought)
+	}
+	if anyScan {
+		read(append(x.newTexts(), x.missedTexts()...))
+	}
+}
+
+// mostPages is how many hashes an entry keeps, so that it fits in a page of the register. They are the lowest.
+const mostPages = 4096
+
+// pagesOf returns the Pages of a file's entry.
+func (x *textlessMatcher) pagesOf(id string) []uint64 {
+	if pages, hasChanged := x.pages[id]; hasChanged {
+		return pages[:min(len(pages), mostPages)]
+	}
+	return x.before[id].Pages
+}
+
+// follow notes that an entry's file has become another, unless a person has said that it hasn't.
+func (x *textlessMatcher) follow(l *link) {
+	if l.From != "" && !slices.Contains(x.became[l.From], l.To) {
+		x.became[l.From], x.cameFrom[l.To] = append(x.became[l.From], l.To), append(x.cameFrom[l.To], l.From)
+	}
+}
+
+// matchIdentities is rule 1 for the files that have no text before their move, or none after it.
+func (x *textlessMatcher) matchIdentities() {
+	leavers := x.byIdentity()
+	maps.DeleteFunc(leavers, func(_ uint64, ids []string) bool { return x.movedTo[ids[0]] != "" })
+	for _, id := range x.left {
+		if identity := traces.Identity(x.before[id].Identity); identity != 0 && !x.isOnOtherHost(id) {
+			leavers[identity] = append(leavers[identity], id)
 		}
 	}
-	slices.Sort(ids)
-	return ids
-}
-
-func (x *textlessMatcher) carry(from, to string, exact bool) {
-	x.carries = append(x.carries, Carry{Move: Move{from, to}, Exact: exact, Vacated: !x.isHere(from)})
-	x.givers[to], x.hasMoved[from] = append(x.givers[to], from), true
-}
-
-// matchByMarkAndName begins with the rare marks, which show what has become of the folders.
-func (x *textlessMatcher) matchByMarkAndName() {
-	if len(x.left) == 0 {
+	if len(leavers) == 0 {
 		return
 	}
-	var rare, common []string
-	for _, id := range x.left {
-		if x.isCommon[x.before[id].Mark] {
-			common = append(common, id)
-		} else {
-			rare = append(rare, id)
+	for _, to := range x.changedFiles() {
+		for _, from := range besides(to, leavers[traces.Identity(x.identityOf(to))]) {
+			if _, isEntry := x.before[from]; isEntry || !x.hasText(to) && !x.wasRenamed(from) {
+				l := x.addLink(from, to, closes, nil)
+				l.isSure, l.byIdentity = true, true
+				x.follow(l)
+			}
 		}
 	}
-	x.matchByMark(rare, func(Move) bool { return false })
-	folders := x.newTurnover()
-	x.matchByMark(common, folders.isChance)
-	x.matchByName(x.left, folders)
 }
 
-// matchByMark finds the files that are only renamed, or were copied before an earlier import. That is always a guess,
-// since unrelated files have the bytes of one logo or blank form.
-func (x *textlessMatcher) matchByMark(left []string, isChance func(Move) bool) {
-	arrivals, copies := map[string][]string{}, map[string][]string{}
-	for _, id := range slices.Sorted(maps.Keys(x.marks)) {
-		switch mark := x.marks[id]; {
-		case mark == "":
-		case x.hasChanged(id):
+// matchBytes is the rest of rule 1. Unrelated files have the bytes of one logo or blank form. So it is a question if
+// other files have them too, or if they have been away for an import.
+func (x *textlessMatcher) matchBytes() {
+	arrivals, leavers, holders := map[string][]string{}, map[string][]string{}, map[string]int{}
+	for _, id := range x.changedFiles() {
+		if mark := x.marks[id]; mark != "" && len(x.Stock.Traces.Among(traces.OfBytes(mark, nil))) == 0 {
 			arrivals[mark] = append(arrivals[mark], id)
-		case x.before[id].Copy:
-			copies[mark] = append(copies[mark], id)
 		}
 	}
-	leavers, wasHeld := map[string]int{}, map[string]bool{}
 	for _, entry := range x.before {
-		wasHeld[entry.Mark] = wasHeld[entry.Mark] || !entry.Gone
-	}
-	for _, from := range left {
-		if x.wasHere(from) {
-			leavers[x.before[from].Mark]++
+		if !entry.Moved {
+			holders[entry.Mark]++
 		}
 	}
-	for _, from := range left {
+	for _, id := range x.left {
+		if entry := x.before[id]; !entry.Moved && arrivals[entry.Mark] != nil {
+			leavers[entry.Mark] = append(leavers[entry.Mark], id)
+		}
+	}
+	for _, mark := range slices.Sorted(maps.Keys(leavers)) {
+		shared := traces.OfBytes(mark, nil)
+		x.pairUp(leavers[mark], arrivals[mark], func(from, to string, isNearest bool) {
+			switch {
+			case isNearest && holders[mark] == 1 && !x.before[from].Gone:
+				l := x.addLink(from, to, closes, nil)
+				l.isSure = true
+				x.follow(l)
+			case isNearest:
+				x.follow(x.suspect(from, to, closes, movedText, shared...))
+			case x.mayRestrict(from, to):
+				x.suspect(from, to, closes, movedText, shared...)
+			}
+		})
+	}
+}
+
+// byTrace returns the changed files by their bytes and pages.
+func (x *textlessMatcher) byTrace() map[traces.Trace][]string {
+	files := map[traces.Trace][]string{}
+	for _, id := range besides("", slices.AppendSeq(x.changedFiles(), maps.Keys(x.pages))) {
+		for _, t := range traces.OfBytes(x.marks[id], x.pages[id]).Without(x.Stock.Traces) {
+			files[t] = append(files[t], id)
+		}
+	}
+	return files
+}
+
+// matchPages is rule 2: a file with a page of a scan that has left, or with a trace of one on another host, may be that scan.
+func (x *textlessMatcher) matchPages() {
+	files, holders := x.byTrace(), x.countHolders()
+	for _, from := range slices.Sorted(maps.Keys(x.before)) {
 		entry := x.before[from]
-		if entry.Moved && wasHeld[entry.Mark] { // a copy has taken over
+		_, hasLeft := slices.BinarySearch(x.left, from)
+		isUnchecked := !entry.Gone && x.isOnOtherHost(from)
+		if !isUnchecked && (!hasLeft || x.stays(from) || x.isSure(from) && len(x.renamedTo(from)) > 0) {
 			continue
 		}
-		for _, to := range nearestTo(from, arrivals[entry.Mark]) {
-			if isChance(Move{from, to}) {
-				continue
-			}
-			x.carry(from, to, false)
-			x.isReceiver[to] = true
-			if spare := len(arrivals[entry.Mark]) - leavers[entry.Mark]; spare > 0 || spare == 0 && !entry.Gone { // or else it may be one that is deleted
-				x.renamedTo[from] = append(x.renamedTo[from], to)
-			}
-		}
-		if !x.hasMoved[from] && !entry.Gone && !entry.Copy && !x.isHere(from) && len(copies[entry.Mark]) < manyFiles {
-			for _, to := range copies[entry.Mark] {
-				x.carry(from, to, false)
+		for _, t := range traces.OfBytes(entry.Mark, entry.Pages) {
+			for _, to := range besides(from, files[t]) {
+				switch {
+				case isUnchecked && x.mayRestrict(from, to):
+					x.suspect(from, to, closes, picketv1.Suspicion_REASON_UNCHECKED_FILE, t).count(x.isStricter(from, to))
+				case isUnchecked, x.marks[to] == entry.Mark && !entry.Moved: // matchBytes has seen to it
+				case entry.Gone && slices.Contains(entry.Heirs, to), entry.Moved && x.marks[to] == entry.Mark && holders[t] > 0:
+					// It has had the restrictions, or is a copy of the file that has.
+				case holders[t] <= 1:
+					x.follow(x.suspect(from, to, closes, movedText, t))
+				case x.mayRestrict(from, to):
+					x.suspect(from, to, closes, movedText, t).count(x.isStricter(from, to))
+				}
 			}
 		}
 	}
 }
 
-// matchByName finds the files that were changed as they moved, such as by OCR. The name must tell as in score.
-func (x *textlessMatcher) matchByName(left []string, folders *turnover) {
-	left = slices.DeleteFunc(slices.Clone(left), func(id string) bool { return x.hasMoved[id] || x.before[id].Gone || x.isHere(id) })
-	if len(left) == 0 {
+// countHolders counts the entries with each trace, but for those whose files are known to be others.
+func (x *textlessMatcher) countHolders() map[traces.Trace]int {
+	holders := map[traces.Trace]int{}
+	for _, entry := range x.before {
+		if !entry.Moved {
+			for _, t := range traces.OfBytes(entry.Mark, entry.Pages) {
+				holders[t]++
+			}
+		}
+	}
+	return holders
+}
+
+// stays reports whether an entry's file is still at its id. With other bytes it is if it keeps its pages, if it is of
+// a kind that people edit, or if it was no scan and can now be read. Any other may have been overwritten.
+func (x *textlessMatcher) stays(id string) bool {
+	if _, hasLeft := slices.BinarySearch(x.left, id); !x.wasHere(id) || !hasLeft {
+		return x.wasHere(id)
+	}
+	pages := traces.OfBytes("", x.before[id].Pages)
+	keepsPages := len(pages) > 0 && len(pages.Without(traces.OfBytes("", x.pages[id]))) == 0
+	return x.isHere(id) && !x.isSure(id) && (keepsPages || isEditable(id) || x.hasText(id) && len(pages) == 0)
+}
+
+// foldersOf returns a file's folder, under all the names that it has had since the file was last seen.
+func (x *textlessMatcher) foldersOf(id string) []string {
+	folders := append([]string{path.Dir(id)}, x.before[id].Folders...)
+	for _, folder := range folders {
+		folders = append(folders, x.newFolders[folder]...)
+	}
+	return folders
+}
+
+// findMissing is rule 3. A conversion may have nothing of its original, so a new file in its folder counts too.
+// Its name counts even once it has a successor by rule 2, which may be another conversion or a copy.
+func (x *textlessMatcher) findMissing() {
+	byName, byFolder := map[string][]string{}, map[string][]string{}
+	newFiles := x.newFiles()
+	for _, id := range newFiles {
+		byName[stem(id)], byFolder[path.Dir(id)] = append(byName[stem(id)], id), append(byFolder[path.Dir(id)], id)
+	}
+	missing := slices.DeleteFunc(slices.Clone(x.left), func(id string) bool {
+		entry := x.before[id]
+		return x.isHere(id) || x.isSure(id) || entry.Gone && x.isAnswered(id, entry.Version, entry.GoneAt)
+	})
+	if len(missing) == 0 || len(newFiles) == 0 {
 		return
 	}
-	arrivals, namesakes := map[string][]string{}, map[string]int{}
-	for _, id := range x.newFiles() {
-		arrivals[stem(id)] = append(arrivals[stem(id)], id)
-	}
-	for id := range x.before {
-		if x.wasHere(id) {
-			namesakes[stem(id)]++
+	x.readAccess(slices.Concat(missing, newFiles))
+	for _, from := range missing {
+		found := map[string]evidence{}
+		for _, folder := range x.foldersOf(from) {
+			for _, to := range byFolder[folder] {
+				if !x.Stock.Folders[folder] && !x.before[from].Moved && len(x.became[from]) == 0 {
+					found[to] = evidence{folder: folder}
+				}
+			}
 		}
-	}
-	mayBeRenamed := x.mayBeRenamed()
-	for _, from := range left {
-		beside := x.inRenamedFolder(from, arrivals[stem(from)], mayBeRenamed)
-		for _, to := range nearestTo(from, arrivals[stem(from)]) {
-			if x.isCommon[sharedName(from, to)] && !folders.goesWithFolder(Move{from, to}) {
-				continue
+		for _, to := range byName[stem(from)] {
+			if !x.Stock.Names[stem(from)] {
+				found[to] = evidence{name: stem(from)}
 			}
-			if namesakes[stem(from)]+x.namesakes[stem(from)] == 1 || commonEnd(from, to) > 1 || slices.Contains(beside, to) {
-				x.carry(from, to, false)
+		}
+		for _, to := range slices.Sorted(maps.Keys(found)) {
+			if x.mayRestrict(from, to) {
+				x.suspectOfMissing(from, to, closes, found[to])
 			}
+			x.linkOrigins(x.originsOf(from), to)
 		}
 	}
 }
 
-func (x *textlessMatcher) newFiles() []string {
-	ids := slices.AppendSeq(x.arrivals(), maps.Keys(x.marks))
-	slices.Sort(ids)
-	return slices.DeleteFunc(ids, func(id string) bool { return !x.isNew(id) })
-}
-
-// originsOf returns the documents that a file has been, as far as the register tells.
-func (x *textlessMatcher) originsOf(id string) (origins []string) {
-	for _, place := range append([]string{id}, x.givers[id]...) {
-		if entry := x.before[place]; place != id || !entry.Moved && !x.hasMoved[id] {
-			origins = append(origins, entry.Origins...)
-		}
-		if doc := x.stored[place]; doc != nil && doc.GetMovedTo() == "" && x.movedTo[place] == "" {
-			origins = append(origins, place)
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(origins)))
-}
-
-// linkOrigins gives a file that has text again the holds, retractions and expiry of what it was under earlier ids.
-func (x *textlessMatcher) linkOrigins() {
-	for _, id := range x.arrivals() {
-		for _, from := range x.originsOf(id) {
-			if doc := x.stored[from]; from != id && doc != nil && doc.GetMovedTo() == "" && !isServed(doc) && !x.hasText(from) {
-				x.link(from, id, derives)
-			}
+// linkOrigins gives a file that has text the holds, retractions and expiry of the documents that it may once have been.
+func (x *textlessMatcher) linkOrigins(origins []string, to string) {
+	for _, from := range besides(to, origins) {
+		if doc := x.stored[from]; doc != nil && doc.GetMovedTo() == "" && !isServed(doc) && !x.hasText(from) && x.hasText(to) {
+			x.suspect(from, to, quotes|derives, picketv1.Suspicion_REASON_MISSING_FILE)
 		}
 	}
 }
@@ -372,116 +346,17 @@ func (x *textlessMatcher) linkOrigins() {
 // followFolders takes a new file in a moved folder for the one that had its name there. That needs no entry, which a
 // file lacks if no import of this release has seen it.
 func (x *textlessMatcher) followFolders(folderMoves []Carry) {
-	if len(folderMoves) == 0 {
-		return
-	}
-	into := map[string][]Carry{}
+	into := map[string][]string{}
 	for _, carry := range folderMoves {
-		into[carry.To] = append(into[carry.To], carry)
+		into[carry.To] = append(into[carry.To], carry.From)
 	}
 	for _, id := range x.newFiles() {
 		for _, folder := range into[path.Dir(id)] {
-			from := folder.From + "/" + path.Base(id)
-			doc := x.stored[from]
-			isElsewhere := x.hasMoved[from] || x.before[from].Moved || x.movedTo[from] != "" || doc.GetMovedTo() != ""
-			if isValidID(from) && !isElsewhere && (doc == nil || !x.hasText(id) || x.isInRenamedFolder(Move{from, id})) && x.isOffDisk(from) {
-				x.carry(from, id, folder.Exact)
-				x.changes[from] = &Textless{Version: doc.GetVersion(), Gone: true, Moved: true}
+			from := folder + "/" + path.Base(id)
+			_, isKnown := x.before[from]
+			if isValidID(from) && !isKnown && x.stored[from] == nil && x.isOffDisk(from) && x.mayRestrict(from, id) {
+				x.suspectOfMissing(from, id, closes, evidence{name: stem(id)})
 			}
 		}
 	}
 }
-
-// finish adds the moves to a plan, and what the register must learn.
-func (x *textlessMatcher) finish(plan *Plan) {
-	for _, carry := range x.carries {
-		if x.hasText(carry.To) { // it may fail to be put
-			x.changes[carry.To] = &Textless{Version: x.stored[carry.To].GetVersion(), Origins: x.originsOf(carry.To)}
-		}
-	}
-	known := map[string]bool{}
-	for id, entry := range x.before {
-		known[entry.Mark] = known[entry.Mark] || !entry.Gone && !x.hasMoved[id]
-		if (entry.Moved || entry.Gone && len(entry.Heirs) > 0) && x.isHere(id) {
-			plan.Reused = append(plan.Reused, id)
-			x.changes[id] = cmp.Or(x.changes[id], &Textless{Version: x.stored[id].GetVersion()})
-		}
-	}
-	for id, mark := range x.marks {
-		old, next := x.before[id], Textless{Mark: mark, Pages: x.pagesToStore(id), Version: x.stored[id].GetVersion(), Origins: x.originsOf(id)}
-		isSame := !x.hasChanged(id)
-		if next.Copy = x.givers[id] == nil && (isSame && old.Copy || !isSame && known[mark]); !isSame || x.givers[id] != nil {
-			x.changes[id] = &next
-		}
-		if identity := x.identityOf(id); x.changes[id] != nil || identity != old.Identity {
-			x.change(id).Identity = identity
-		}
-	}
-	x.inherit(plan.FolderMoves)
-	for _, carry := range slices.Concat(x.owedMoves(), x.carries, x.bequests) {
-		carry.Exact = carry.Exact && len(x.givers[carry.To]) == 1
-		x.noteOwed(&carry)
-		if plan.Moves = append(plan.Moves, carry); !carry.Exact {
-			plan.Guesses = append(plan.Guesses, Guess{Move: carry.Move})
-		}
-	}
-	x.noteCompared()
-	plan.Register = x.changes
-}
-
-// census adds the files without text to the others'. One that an earlier import found gone speaks only for a folder of the same name.
-func (x *textlessMatcher) census(texts folderCensus) folderCensus {
-	c := folderCensus{before: maps.Clone(texts.before), after: maps.Clone(texts.after), moved: maps.Clone(texts.moved), exact: texts.exact}
-	for id, entry := range x.before {
-		if !entry.Gone || x.hasMoved[id] {
-			x.count(id, c.before)
-		}
-		if !entry.Gone && !x.Has(id) && !x.hasMoved[id] && !x.covers(id) {
-			x.count(id, c.after)
-		}
-	}
-	for id := range x.unsupported {
-		x.count(id, c.after)
-	}
-	x.countMoves(texts, c.moved)
-	return c
-}
-
-// countMoves passes over bytes that stay beside other text, as a template's, if the folder had text and none of that has
-// moved. They count if the new folder is named after the old, or if there are several files that only one other place has.
-func (x *textlessMatcher) countMoves(texts folderCensus, moved map[Move]int) {
-	keepers := map[string]int{}
-	for id, entry := range x.before {
-		if x.wasHere(id) && !x.hasMoved[id] && texts.before[path.Dir(id)] > 0 {
-			keepers[entry.Mark]++
-		}
-	}
-	rare, counted := map[Move]int{}, map[Move]bool{}
-	for _, carry := range x.carries {
-		kept := keepers[x.before[carry.From].Mark]
-		for _, pair := range x.above(carry.Move) {
-			if x.before[carry.From].Gone && stem(pair.From) != stem(pair.To) && !x.keepsName(pair) {
-				continue
-			}
-			leaving, entering := Move{carry.From, pair.To}, Move{pair.From, carry.To}
-			if counted[leaving] || counted[entering] { // files with the same bytes are each paired with all
-				continue
-			}
-			counted[leaving], counted[entering] = true, true
-			switch {
-			case kept == 0 || texts.before[pair.From] == 0 || texts.moved[pair] > 0 || x.keepsName(pair):
-				moved[pair]++
-			case kept == 1:
-				rare[pair]++
-			}
-		}
-	}
-	for pair, files := range rare {
-		if files > templateFiles {
-			moved[pair] += files
-		}
-	}
-}
-
-// templateFiles is how many files without text two folders may share by chance: a logo and a blank form.
-const templateFiles = 2

@@ -6,40 +6,37 @@
 package tree
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/admin/importer/source"
 	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/traces"
 )
 
 // A Catalog reads the records of a cluster's documents.
 type Catalog interface {
 	Lookups
+	Lookups
 	// Confirm closes a root to the puts of imports that have ended.
 	Confirm(ctx context.Context, root *picketv1.Root) error
 	// Describe leaves out the ids that were never stored.
 	Describe(ctx context.Context, ids []string, makeSketches bool) ([]*picketv1.StoredDocument, error)
-	// WholeSketches is Describe, but a sketch has all of its document's sentences if the text can be read.
-	WholeSketches(ctx context.Context, ids []string) ([]*picketv1.StoredDocument, error)
 	// List returns the documents whose ids begin with a prefix.
 	List(ctx context.Context, prefix string) ([]*picketv1.StoredDocument, error)
 	// Register returns what earlier imports have recorded of files without text, by id.
 	Register(ctx context.Context) (map[string]Textless, error)
-	// KeepsGrants reports whether a moved file is known to inherit every grant of its old place.
-	KeepsGrants(ctx context.Context, move Move) (bool, error)
 }
 
 // Options answer the questions that the files can't.
@@ -50,6 +47,8 @@ type Options struct {
 	Moved bool
 	// MaxRemovals replaces the guard against a missing mount.
 	MaxRemovals *int
+	// ByPath, if set, says from now on whether the source of the import's roots owns their access lists.
+	ByPath *bool
 }
 
 // A Tree is the text files of one import, beside what the cluster holds of them.
@@ -66,15 +65,10 @@ type Tree struct {
 	files   map[string]*file
 	// unsupported has, by id, the paths of those among Others that could be turned into documents.
 	unsupported map[string]string
-	// deletions is what Deletions needs of the plan.
-	deletions map[string]deletion
 	// damaged has the ids of the files that can't be decoded. Those with a document are not among files.
 	damaged map[string]bool
 	// stored has the records that have been read, of documents that are or may be files.
 	stored map[string]*picketv1.StoredDocument
-	// sketches is those of the records that Open read, by their bands.
-	sketches      map[uint32][]fingerprint.Sketch
-	indexSketches sync.Once
 }
 
 // A scope is a file or folder that the import covers wholly.
@@ -86,16 +80,13 @@ type scope struct {
 type file struct {
 	path     string
 	modified time.Time
-	// succeeds is the documents that the plan finds it to have taken over from.
-	succeeds []string
 	// The rest is set by Note, unless the file has no text.
-	chunks   int
-	sketch   fingerprint.Sketch
-	passages fingerprint.Passages
-	// phrases is the short ones among them, and numbered those with a clause's number, if the file has changed.
-	phrases  phrases
-	numbered fingerprint.Passages
-	digest   []byte
+	chunks int
+	digest []byte
+	// sketch is that of its text, and earlierSketch that of what an earlier release would have read.
+	sketch, earlierSketch fingerprint.Sketch
+	// text is empty if the file is as it is stored.
+	text traces.Text
 	// releaseChunks is how many release 0.1.0 would have made. It is 0 until it is needed.
 	releaseChunks int
 }
@@ -223,6 +214,23 @@ func (t *Tree) list(ctx context.Context, r *root) error {
 	return err
 }
 
+// readAllRecords reads the documents of every root, since a file may have come from any.
+func (t *Tree) readAllRecords(ctx context.Context) error {
+	docs, err := t.catalog.Files(ctx)
+	if err != nil {
+		return err
+	}
+	t.keep(slices.DeleteFunc(slices.Clone(docs), func(doc *picketv1.StoredDocument) bool { return t.stored[doc.GetId()] != nil }))
+	return t.makeSketches(ctx, slices.Collect(maps.Keys(t.stored)))
+}
+
+// makeSketches asks for the sketches that release 0.1.0 didn't store.
+func (t *Tree) makeSketches(ctx context.Context, ids []string) error {
+	return t.describe(ctx, slices.DeleteFunc(ids, func(id string) bool {
+		return !isServed(t.stored[id]) || len(t.stored[id].GetSketch()) > 0
+	}), true)
+}
+
 func (t *Tree) describe(ctx context.Context, ids []string, makeSketches bool) error {
 	docs, err := t.catalog.Describe(ctx, ids, makeSketches)
 	t.keep(docs)
@@ -290,55 +298,6 @@ func (t *Tree) Keeps(id string) bool {
 // HasLeft reports whether a document's place has no file now.
 func (t *Tree) HasLeft(id string) bool {
 	return !t.hasText(id) && (t.Has(id) || t.stored[id] == nil || isVacant(t.stored[id]) || t.isOffDisk(id))
-}
-
-// Note takes in what a file holds. It may be called for several files at once.
-func (t *Tree) Note(doc *picketv1.Document) {
-	if f := t.files[doc.GetId()]; f != nil {
-		f.chunks, f.digest = len(doc.GetChunks()), fingerprint.Digest(doc)
-		if len(t.stored) > 0 || t.roots.anyRecorded { // or else there is nothing to compare it with
-			f.sketch, f.passages = t.outline(doc)
-			if stored := t.stored[doc.GetId()]; isVacant(stored) || sketchOf(stored) != f.sketch {
-				f.phrases, f.numbered = phrasesOf(doc.GetChunks())
-			}
-		}
-	}
-}
-
-// IsAsNoted reports whether a file still holds what the plan was made for.
-func (t *Tree) IsAsNoted(doc *picketv1.Document) bool {
-	return bytes.Equal(t.files[doc.GetId()].digest, fingerprint.Digest(doc))
-}
-
-// outline goes by a file's earlier reading if that is more like a record, so that the file is known under any name.
-func (t *Tree) outline(doc *picketv1.Document) (fingerprint.Sketch, fingerprint.Passages) {
-	sketch, passages := fingerprint.Outline(doc.GetChunks())
-	var earlier []*picketv1.Chunk
-	for _, passage := range doc.GetEarlierReading().GetPassages() {
-		earlier = append(earlier, &picketv1.Chunk{Text: passage.GetText()})
-	}
-	if len(earlier) > 0 && t.bestLikeness(fingerprint.SketchOf(earlier)) > t.bestLikeness(sketch) {
-		return fingerprint.Outline(earlier)
-	}
-	return sketch, passages
-}
-
-// bestLikeness returns how like a text the most like of the records is.
-func (t *Tree) bestLikeness(sketch fingerprint.Sketch) (best float64) {
-	t.indexSketches.Do(func() {
-		t.sketches = map[uint32][]fingerprint.Sketch{}
-		for _, stored := range t.stored {
-			for _, band := range sketchOf(stored).Bands() {
-				t.sketches[band] = append(t.sketches[band], sketchOf(stored))
-			}
-		}
-	})
-	for _, band := range sketch.Bands() {
-		for _, other := range t.sketches[band] {
-			best = max(best, sketch.Likeness(other))
-		}
-	}
-	return best
 }
 
 // hasText reports whether the import has a document for the id.
