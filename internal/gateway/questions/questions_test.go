@@ -363,8 +363,12 @@ func TestTheGuessesOfEarlierReleasesAreQuestions(t *testing.T) {
 	require.Equal(t, picketv1.Suspicion_REASON_EARLIER_GUESS, held.Suspicion.Reason)
 	require.True(t, held.Withheld && held.Level == 3 && slices.Equal(held.KeptOut, []string{"user:ben"}), held)
 
+	c.suspect("doc:a", "doc:b") // whose restrictions lie over the guesses
+	c.suspect("doc:c", "doc:d")
 	c.answer("doc:b", release)
 	c.answer(listed[1].Name, keep)
+	c.answer(questions.NameOf("doc:c"), release)
+	c.has("doc:d")
 	c.has("doc:b", "parent folder:open")
 	c.has("doc:c", "blocked user:ben", "level 3")
 	require.Empty(t, c.list())

@@ -43,21 +43,25 @@ type entry struct {
 
 func (s Service) readQueue(ctx context.Context) (*queue, error) {
 	q := &queue{moved: map[string]bool{}, renamedFrom: map[string][]string{}}
-	var guesses []entry
-	hasRecord := map[string]bool{}
+	pins := map[string][]entry{} // the guesses in each
+	note := func(key, pin []byte) (err error) {
+		pins[string(key)], err = guessIn(key, pin)
+		return err
+	}
 	err := s.Backend.Scan(ctx, token.Permissions, keys.NewSet(keys.Pinned, keys.Provisional), func(op *wire.Op) error {
 		if key, ok := keys.CutProvisionalKey(op.Key); ok {
-			hasRecord[string(key)] = true
-			return q.addFact(key, op.Value)
+			ownPin, err := q.addFact(key, op.Value)
+			return cmp.Or(err, note(key, ownPin)) // it comes after the pin that readers get, and replaces that
 		}
-		guess, err := guessIn(keys.Name(op.Key), op.Value)
-		guesses = append(guesses, guess...)
-		return err
+		return note(keys.Name(op.Key), op.Value)
 	})
 	if err != nil {
 		return nil, err
 	}
-	guesses = slices.DeleteFunc(guesses, func(e entry) bool { return hasRecord[string(e.guess)] })
+	var guesses []entry
+	for _, key := range slices.Sorted(maps.Keys(pins)) {
+		guesses = append(guesses, pins[key]...)
+	}
 	if err := s.readLevels(ctx, guesses); err != nil {
 		return nil, err
 	}
@@ -68,17 +72,18 @@ func (s Service) readQueue(ctx context.Context) (*queue, error) {
 	return q, s.findMoved(ctx, q)
 }
 
-func (q *queue) addFact(key, value []byte) error {
+// addFact returns the pin that the fact would have without its provisional restrictions.
+func (q *queue) addFact(key, value []byte) (pin []byte, _ error) {
 	var record wire.ProvisionalFact
 	fact, err := keys.ParseFact(key, nil)
 	if err = cmp.Or(err, record.UnmarshalVT(value)); err != nil {
-		return fmt.Errorf("the provisional restrictions under %q: %w", key, err)
+		return nil, fmt.Errorf("the provisional restrictions under %q: %w", key, err)
 	}
 	inEffect, err := permissions.InEffect(key, &record)
 	for _, r := range record.Restrictions {
 		q.entries = append(q.entries, entry{Restriction: r, object: fact.Name(), principal: string(fact.Target), inEffect: inEffect.Find(r) != nil})
 	}
-	return err
+	return record.Pin, err
 }
 
 func (q *queue) addVersion(op *wire.Op) error {
@@ -175,13 +180,21 @@ func (e entry) hops() (all []provisional.Hop) {
 	return all
 }
 
+// nameOfHop keeps a document's doubts about itself apart from what it has given to others, since one answer shouldn't cover both.
+func nameOfHop(hop provisional.Hop) string {
+	if hop.Giver == hop.Taker {
+		return NameOf("itself " + hop.Giver)
+	}
+	return NameOf(hop.Giver)
+}
+
 // isListed reports whether an entry appears under a hop when a name is asked for. An empty name asks for all.
 func (q *queue) isListed(e entry, hop provisional.Hop, name string) bool {
 	switch {
 	case !e.inEffect || hop.Kind == wire.Hop_KIND_SURE:
 		return false
 	case name == "" || isQuestionName(name):
-		return !q.moved[e.object] && (name == "" || name == NameOf(hop.Giver))
+		return !q.moved[e.object] && (name == "" || name == nameOfHop(hop))
 	}
 	return name == e.object
 }
@@ -192,16 +205,17 @@ func (q *queue) questions(name string) []*picketv1.Question {
 		hop    provisional.Hop
 		object string
 	}
-	byGiver, items := map[string]*picketv1.Question{}, map[item]*picketv1.HeldItem{}
+	byName, items := map[string]*picketv1.Question{}, map[item]*picketv1.HeldItem{}
 	for _, e := range q.entries {
 		for _, hop := range e.hops() {
 			if !q.isListed(e, hop, name) {
 				continue
 			}
-			if byGiver[hop.Giver] == nil {
-				byGiver[hop.Giver] = &picketv1.Question{Name: NameOf(hop.Giver), Giver: hop.Giver}
+			id := nameOfHop(hop)
+			if byName[id] == nil {
+				byName[id] = &picketv1.Question{Name: id, Giver: hop.Giver}
 			}
-			question, held := byGiver[hop.Giver], items[item{hop, e.object}]
+			question, held := byName[id], items[item{hop, e.object}]
 			if held == nil {
 				held = &picketv1.HeldItem{Object: e.object, Suspicion: &picketv1.Suspicion{Giver: hop.Giver, Taker: hop.Taker, Reason: reasons[hop.Kind]}}
 				items[item{hop, e.object}], question.Held = held, append(question.Held, held)
@@ -212,13 +226,13 @@ func (q *queue) questions(name string) []*picketv1.Question {
 			}
 		}
 	}
-	for _, question := range byGiver {
+	for _, question := range byName {
 		slices.SortStableFunc(question.Held, func(a, b *picketv1.HeldItem) int {
 			return cmp.Or(cmp.Compare(a.Object, b.Object), cmp.Compare(a.Suspicion.Taker, b.Suspicion.Taker))
 		})
 	}
-	return slices.SortedFunc(maps.Values(byGiver), func(a, b *picketv1.Question) int {
-		return cmp.Or(a.Opened.AsTime().Compare(b.Opened.AsTime()), cmp.Compare(a.Giver, b.Giver))
+	return slices.SortedFunc(maps.Values(byName), func(a, b *picketv1.Question) int {
+		return cmp.Or(a.Opened.AsTime().Compare(b.Opened.AsTime()), cmp.Compare(a.Giver, b.Giver), cmp.Compare(a.Name, b.Name))
 	})
 }
 
