@@ -42,6 +42,9 @@ func split(text string) []string {
 	return strings.FieldsFunc(strings.ToLower(text), between)
 }
 
+// A lone word keeps these shares of its score where only the title has it, and where it stands only in another form.
+const titleAloneShare, otherFormShare = 0.2, 0.2
+
 // timesIn counts the places at which the query matches.
 func (q *wordQuery) timesIn(words []string) (times float64) {
 	for i, word := range words {
@@ -69,7 +72,17 @@ func (s *search) scoreTitled(v *version, title string, position int, room float6
 	text := split(v.Chunks[position].GetText())
 	inTitle := min(1, s.words.timesIn(split(title)))
 	times := inTitle + s.words.timesIn(text)
-	score = (times/(times+k1*(1-b+b*float64(len(text))/usualLength)) + titleShare*inTitle) / mostScore
+	score = times / (times + k1*(1-b+b*float64(len(text))/usualLength))
+	matched := text
+	if times == inTitle {
+		score, matched = titleAloneShare*score, split(title)
+	} else {
+		score += titleShare * inTitle
+	}
+	if !slices.ContainsFunc(matched, func(word string) bool { return slices.Contains(s.words.words, word) }) {
+		score *= otherFormShare
+	}
+	score /= mostScore
 	if !s.isHybrid() {
 		return score, times > 0
 	}
