@@ -15,7 +15,7 @@ Two questions add the same wall. A person or a feed sets it since. The holder is
 
 A restriction passes in hops, each sure or a question. A provisional one stores every path of hops by which it came.
 
-> It stands while one path has no released hop. It is permanent once one path has no open question.
+> It stands while one path has no released hop. It is permanent once one path has no open question after its last kept hop.
 
 A question is not a record. It is the view, by giver, of the paths in both stores. So no order of failures leaves something closed and
 unlisted: an answer that reached one store leaves the other's part listed, and a repeat finishes it.
@@ -61,6 +61,9 @@ Fifteen tests of single cases passed at the first run, and missed all of these:
 
 After those, 3,000 seeds of the first and 1,000 of the second pass. A third checks 1,500 seeds of a feed's syncs beneath an overlay against a store without one.
 It matters because a sync sends only what differs from the rows that it can list: a hidden grant is shown as the feed's request, or a release would bring back one that the feed has ended.
+
+A wrong guess: keeping a question at first only made its own hop sure, so that releasing an earlier one still removed the wall. That is the history without the giver. But the twin of
+whole imports failed on it in 2 of 800 seeds, and rightly: a person had been shown the wall, and told that it was now permanent. A keep now confirms the whole path up to its hop.
 
 Reading found two more. Releasing a renamed holder by its new id left the retraction on the old one, from which the next import would have taken it again.
 And a catch-up copies every record that it doesn't know, so it would have called a restriction provisional that the other history had kept. Records that differ are now dropped, which makes them permanent.

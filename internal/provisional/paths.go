@@ -4,7 +4,7 @@
 // provisional restriction records every path of hops by which it has come, and the rule is:
 //
 //	A restriction stands as long as one of its paths has no released hop.
-//	It is permanent once one of them has no open question.
+//	It is permanent once one of them has no open question after its last kept hop.
 //
 // So a release undoes all that has come over its hops, however far that has passed on, and nothing that also came another way.
 package provisional
@@ -174,18 +174,13 @@ func (a Answer) Apply(paths Paths) (_ Paths, stands bool) {
 	return normalize(rest), len(rest) > 0
 }
 
-// keep makes a path's answered hops sure. If a whole holder is kept, it no longer matters how anything came to that.
+// keep returns the rest of a path after its last answered hop. The person has confirmed the restriction that far,
+// however it came. The questions after it are about other takers, and stay open.
 func (a Answer) keep(path *wire.Path) *wire.Path {
-	kept := &wire.Path{}
-	for _, hop := range path.Hops {
-		switch {
-		case !a.covers(hop):
-			kept.Hops = append(kept.Hops, hop)
-		case a.WholeTaker:
-			kept.Hops = nil
-		default:
-			kept.Hops = append(kept.Hops, Sure(hop.Giver, hop.Taker).Wire())
+	for i, hop := range slices.Backward(path.Hops) {
+		if a.covers(hop) {
+			return &wire.Path{Hops: path.Hops[i+1:]}
 		}
 	}
-	return kept
+	return path
 }

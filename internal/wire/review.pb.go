@@ -615,8 +615,6 @@ type Answer struct {
 	Giver string `protobuf:"bytes,5,opt,name=giver,proto3" json:"giver,omitempty"`
 	// For the permission store: the keys of facts whose pins have a guess of an earlier release.
 	Guesses [][]byte `protobuf:"bytes,6,rep,name=guesses,proto3" json:"guesses,omitempty"`
-	// The hops are all that lead to one taker. To keep them also makes permanent what earlier questions have passed to it.
-	WholeTaker bool `protobuf:"varint,7,opt,name=whole_taker,json=wholeTaker,proto3" json:"whole_taker,omitempty"`
 	// The name that the person gave.
 	Name string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
 	// For the version store: encoded picket.v1.Suspicions, each with a holder that its restrictions had passed on to as
@@ -698,13 +696,6 @@ func (x *Answer) GetGuesses() [][]byte {
 	return nil
 }
 
-func (x *Answer) GetWholeTaker() bool {
-	if x != nil {
-		return x.WholeTaker
-	}
-	return false
-}
-
 func (x *Answer) GetName() string {
 	if x != nil {
 		return x.Name
@@ -776,18 +767,16 @@ const file_picket_wire_review_proto_rawDesc = "" +
 	"\tsuspicion\x18\x01 \x01(\fR\tsuspicion\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\rR\averdict\x12\x1a\n" +
 	"\breleased\x18\x03 \x03(\x06R\breleased\x12\x12\n" +
-	"\x04kept\x18\x04 \x03(\x06R\x04kept\"\xfa\x01\n" +
+	"\x04kept\x18\x04 \x03(\x06R\x04kept\"\xdf\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\bR\arelease\x12$\n" +
 	"\x04hops\x18\x02 \x03(\v2\x10.picket.wire.HopR\x04hops\x12\x18\n" +
 	"\aobjects\x18\x03 \x03(\tR\aobjects\x12\x14\n" +
 	"\x05stock\x18\x04 \x01(\fR\x05stock\x12\x14\n" +
 	"\x05giver\x18\x05 \x01(\tR\x05giver\x12\x18\n" +
-	"\aguesses\x18\x06 \x03(\fR\aguesses\x12\x1f\n" +
-	"\vwhole_taker\x18\a \x01(\bR\n" +
-	"wholeTaker\x12\x12\n" +
+	"\aguesses\x18\x06 \x03(\fR\aguesses\x12\x12\n" +
 	"\x04name\x18\b \x01(\tR\x04name\x12\x1b\n" +
-	"\tpassed_on\x18\t \x03(\fR\bpassedOnB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
+	"\tpassed_on\x18\t \x03(\fR\bpassedOnJ\x04\b\a\x10\bB'Z%larkmoor.example/picket/internal/wireb\x06proto3"
 
 var (
 	file_picket_wire_review_proto_rawDescOnce sync.Once

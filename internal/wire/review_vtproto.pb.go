@@ -474,16 +474,6 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.WholeTaker {
-		i--
-		if m.WholeTaker {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
 	if len(m.Guesses) > 0 {
 		for iNdEx := len(m.Guesses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Guesses[iNdEx])
@@ -733,9 +723,6 @@ func (m *Answer) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.WholeTaker {
-		n += 2
 	}
 	l = len(m.Name)
 	if l > 0 {
@@ -1972,26 +1959,6 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			m.Guesses = append(m.Guesses, make([]byte, postIndex-iNdEx))
 			copy(m.Guesses[len(m.Guesses)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WholeTaker", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WholeTaker = bool(v != 0)
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)

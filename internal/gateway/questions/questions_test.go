@@ -506,3 +506,19 @@ func TestAStrictCopyThatIsNotProvisionalAsksOnlyAboutItsFolder(t *testing.T) {
 	c.answer("doc:b", release)
 	c.has("doc:b", "blocked user:ben", "level 2", "parent folder:open")
 }
+
+func TestKeepConfirmsWhatAnEarlierQuestionPassedOn(t *testing.T) {
+	c := newCluster(t)
+	c.write("", "doc:a blocked user:ben")
+	c.suspect("doc:a", "doc:b")
+	c.suspect("doc:b", "doc:c")
+	c.suspect("doc:c", "doc:d")
+	c.answer(questions.NameOf("doc:b"), keep)
+	c.answer(questions.NameOf("doc:a"), release)
+	c.has("doc:b")
+	c.has("doc:c", "blocked user:ben")
+	c.has("doc:d", "blocked user:ben")
+	c.answer(questions.NameOf("doc:c"), release)
+	c.has("doc:d")
+	require.Empty(t, c.list())
+}

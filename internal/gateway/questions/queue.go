@@ -266,15 +266,15 @@ func (e entry) addTo(held *picketv1.HeldItem) {
 // answerTo returns the hops that a name stands for, and all that has come over them, whether or not that is in effect.
 // A question stands for the hops that it lists, and a holder for all that lead to it under any of its ids.
 func (q *queue) answerTo(name string) *wire.Answer {
-	answer, hops := &wire.Answer{Name: name, WholeTaker: !isQuestionName(name)}, map[provisional.Hop]bool{}
+	answer, hops, isHolder := &wire.Answer{Name: name}, map[provisional.Hop]bool{}, !isQuestionName(name)
 	ids := q.idsOf(name)
 	for _, e := range q.entries {
 		for _, hop := range e.hops() {
-			if hops[hop] || !slices.Contains(ids, hop.Taker) && (answer.WholeTaker || !q.isListed(e, hop, name)) {
+			if hops[hop] || !slices.Contains(ids, hop.Taker) && (isHolder || !q.isListed(e, hop, name)) {
 				continue
 			}
 			hops[hop], answer.Hops = true, append(answer.Hops, hop.Wire())
-			if id, ok := strings.CutPrefix(hop.Giver, "doc:"); ok && !answer.WholeTaker && hop.Giver != hop.Taker {
+			if id, ok := strings.CutPrefix(hop.Giver, "doc:"); ok && !isHolder && hop.Giver != hop.Taker {
 				answer.Giver = id
 			}
 		}

@@ -118,6 +118,9 @@ func (h *history[T]) answerOne(verdict picketv1.Verdict) (found bool) {
 	}
 	q := listed[h.IntN(len(listed))]
 	require.NotEqual(h.t, picketv1.Suspicion_REASON_EARLIER_GUESS, q.Held[0].Suspicion.Reason)
+	if verdict == keep && hasEarlierQuestion(q, listed) {
+		return true
+	}
 	h.answer(q.Name, verdict)
 	for _, held := range q.Held {
 		for _, a := range h.acts {
@@ -128,6 +131,20 @@ func (h *history[T]) answerOne(verdict picketv1.Verdict) (found bool) {
 	}
 	h.note(func(T) {}, verdict, q.Giver)
 	return true
+}
+
+// hasEarlierQuestion reports whether another question may have passed something through to a question's holders.
+// To keep that confirms it, which no history without a giver shows. TestKeepConfirmsWhatAnEarlierQuestionPassedOn is for that.
+func hasEarlierQuestion(q *picketv1.Question, listed []*picketv1.Question) bool {
+	for _, other := range listed {
+		for _, passed := range other.Held {
+			if passed.Suspicion.Taker != passed.Object &&
+				slices.ContainsFunc(q.Held, func(held *picketv1.HeldItem) bool { return held != passed && held.Object == passed.Object }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 type permissionsHistory struct {
