@@ -265,6 +265,15 @@ func (l *Load) haveBothChanged(from, to string) bool {
 	return (m.FromChanged || l.lines[from].Changes) && (m.ToChanged || l.lines[to].Changes)
 }
 
+// MayBringMore returns the old ids that a line repeats without a time while its document changes, and that had more than
+// they gave. The change may be an edit, or more of their text. Restrictions have reached the new id either way.
+func (l *Load) MayBringMore(to string) []string {
+	return slices.DeleteFunc(l.OldIDs(to), func(from string) bool {
+		line := l.lines[to]
+		return line.At != Undated || !line.Changes || l.StatusOf(from, to) != Applied || l.applied[[2]string{from, to}][0].Whole
+	})
+}
+
 // ambiguous returns nil if there is nothing to list.
 func ambiguous(both, repeats []string) error {
 	var why string
@@ -278,12 +287,12 @@ func ambiguous(both, repeats []string) error {
 	default:
 		return nil
 	}
-	return &AmbiguousError{why}
+	return &AmbiguousError{Why: why}
 }
 
 // An AmbiguousError refuses a load. Whoever returns it must have applied the load's other restrictions.
-type AmbiguousError struct{ why string }
+type AmbiguousError struct{ Why string }
 
 func (e *AmbiguousError) Error() string {
-	return e.why + ". No document was loaded and nothing was opened, but the load's other restrictions apply"
+	return e.Why + ". No document was loaded and nothing was opened, but the load's other restrictions apply"
 }

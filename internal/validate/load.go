@@ -106,10 +106,6 @@ func DescribeDocuments(req *picketv1.DescribeDocumentsRequest) error {
 		return invalid(checkText("changed_since", req.GetChangedSince(), MaxID))
 	case req.GetWithTraces() && len(req.GetDocumentIds()) == 0:
 		return invalid(errors.New("with_traces needs document_ids"))
-	case req.GetSample() && (req.GetPrefix() != "" || len(req.GetDocumentIds()) > 0):
-		return invalid(errors.New("sample goes with neither document_ids nor prefix"))
-	case req.GetSample():
-		return invalid(checkKnown(req))
 	case req.GetPrefix() == "":
 		return invalid(checkKnown(req), checkDocumentIDs(req.GetDocumentIds()))
 	case len(req.GetDocumentIds()) > 0 || req.GetMakeSketches() || req.GetWholeSketches():

@@ -2071,8 +2071,10 @@ type DeclaredMoves struct {
 	// In the order in which they were applied.
 	Moves []*DeclaredMoves_Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The two documents as the last move found and left them, with only number and digest.
-	From          *Version `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            *Version `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	From *Version `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To   *Version `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	// They were the same.
+	Whole         bool `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2126,6 +2128,13 @@ func (x *DeclaredMoves) GetTo() *Version {
 		return x.To
 	}
 	return nil
+}
+
+func (x *DeclaredMoves) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 type BackupRecord struct {
@@ -3718,11 +3727,12 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"KIND_NAMED\x10\x04\x12\x10\n" +
 	"\fKIND_DERIVED\x10\x05\x12\r\n" +
-	"\tKIND_PART\x10\x06\"\x88\x02\n" +
+	"\tKIND_PART\x10\x06\"\x9e\x02\n" +
 	"\rDeclaredMoves\x125\n" +
 	"\x05moves\x18\x01 \x03(\v2\x1f.picket.wire.DeclaredMoves.MoveR\x05moves\x12(\n" +
 	"\x04from\x18\x02 \x01(\v2\x14.picket.wire.VersionR\x04from\x12$\n" +
-	"\x02to\x18\x03 \x01(\v2\x14.picket.wire.VersionR\x02to\x1ap\n" +
+	"\x02to\x18\x03 \x01(\v2\x14.picket.wire.VersionR\x02to\x12\x14\n" +
+	"\x05whole\x18\x04 \x01(\bR\x05whole\x1ap\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x12\n" +

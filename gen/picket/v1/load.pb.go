@@ -392,7 +392,7 @@ func (x *SaveRootsResponse) GetToken() string {
 
 type DescribeDocumentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Exactly one of document_ids (1 to 10,000), prefix, sample and changed_since.
+	// Exactly one of document_ids (1 to 10,000), prefix and changed_since.
 	DocumentIds []string `protobuf:"bytes,1,rep,name=document_ids,json=documentIds,proto3" json:"document_ids,omitempty"`
 	Prefix      string   `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// With prefix: 0, and then the last response's next_page.
@@ -402,8 +402,6 @@ type DescribeDocumentsRequest struct {
 	// With document_ids: reads the text of served documents and of deleted files on hold, and gives each a sketch with all of its
 	// sentences, not a sample. A document whose text can't be read within seconds keeps its own.
 	WholeSketches bool `protobuf:"varint,5,opt,name=whole_sketches,json=wholeSketches,proto3" json:"whole_sketches,omitempty"`
-	// Up to 1,000 documents, whatever their ids.
-	Sample bool `protobuf:"varint,20,opt,name=sample,proto3" json:"sample,omitempty"`
 	// With document_ids: also returns the moves that feeds have declared from them.
 	Moves bool `protobuf:"varint,90,opt,name=moves,proto3" json:"moves,omitempty"`
 	// With document_ids: reads the same text as whole_sketches, and gives its traces.
@@ -476,13 +474,6 @@ func (x *DescribeDocumentsRequest) GetMakeSketches() bool {
 func (x *DescribeDocumentsRequest) GetWholeSketches() bool {
 	if x != nil {
 		return x.WholeSketches
-	}
-	return false
-}
-
-func (x *DescribeDocumentsRequest) GetSample() bool {
-	if x != nil {
-		return x.Sample
 	}
 	return false
 }
@@ -847,7 +838,7 @@ func (x *ObjectAccess) GetProvisional() bool {
 	return false
 }
 
-// A move that a feed has declared with moved_from, and that has been applied. This is a stored format.
+// A move that a feed has declared with moved_from, and that has been applied.
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -862,8 +853,10 @@ type Move struct {
 	// The old id had no document yet.
 	Awaited bool `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// The old id's and the new id's documents have changed since the last move between the two.
-	FromChanged   bool `protobuf:"varint,8,opt,name=from_changed,json=fromChanged,proto3" json:"from_changed,omitempty"`
-	ToChanged     bool `protobuf:"varint,9,opt,name=to_changed,json=toChanged,proto3" json:"to_changed,omitempty"`
+	FromChanged bool `protobuf:"varint,8,opt,name=from_changed,json=fromChanged,proto3" json:"from_changed,omitempty"`
+	ToChanged   bool `protobuf:"varint,9,opt,name=to_changed,json=toChanged,proto3" json:"to_changed,omitempty"`
+	// That move brought just what the old id had.
+	Whole         bool `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +950,13 @@ func (x *Move) GetFromChanged() bool {
 func (x *Move) GetToChanged() bool {
 	if x != nil {
 		return x.ToChanged
+	}
+	return false
+}
+
+func (x *Move) GetWhole() bool {
+	if x != nil {
+		return x.Whole
 	}
 	return false
 }
@@ -1313,19 +1313,18 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\v2\x0f.picket.v1.RootR\x04root\x12+\n" +
 	"\bexpected\x18\x02 \x01(\v2\x0f.picket.v1.RootR\bexpected\")\n" +
 	"\x11SaveRootsResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xc0\x02\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xae\x02\n" +
 	"\x18DescribeDocumentsRequest\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\rR\x04page\x12#\n" +
 	"\rmake_sketches\x18\x04 \x01(\bR\fmakeSketches\x12%\n" +
-	"\x0ewhole_sketches\x18\x05 \x01(\bR\rwholeSketches\x12\x16\n" +
-	"\x06sample\x18\x14 \x01(\bR\x06sample\x12\x14\n" +
+	"\x0ewhole_sketches\x18\x05 \x01(\bR\rwholeSketches\x12\x14\n" +
 	"\x05moves\x18Z \x01(\bR\x05moves\x12\x1f\n" +
 	"\vwith_traces\x18\x1e \x01(\bR\n" +
 	"withTraces\x12(\n" +
 	"\rchanged_since\x18\x1f \x01(\tH\x00R\fchangedSince\x88\x01\x01B\x10\n" +
-	"\x0e_changed_since\"\x90\x02\n" +
+	"\x0e_changed_sinceJ\x04\b\x14\x10\x15\"\x90\x02\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\rR\bnextPage\x12%\n" +
@@ -1354,7 +1353,7 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\x12#\n" +
 	"\rparent_chosen\x18\n" +
 	" \x01(\bR\fparentChosen\x12 \n" +
-	"\vprovisional\x18\v \x01(\bR\vprovisional\"\xd6\x01\n" +
+	"\vprovisional\x18\v \x01(\bR\vprovisional\"\xec\x01\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +
@@ -1365,7 +1364,9 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\aawaited\x18\a \x01(\bR\aawaited\x12!\n" +
 	"\ffrom_changed\x18\b \x01(\bR\vfromChanged\x12\x1d\n" +
 	"\n" +
-	"to_changed\x18\t \x01(\bR\ttoChanged\"\xc1\x02\n" +
+	"to_changed\x18\t \x01(\bR\ttoChanged\x12\x14\n" +
+	"\x05whole\x18\n" +
+	" \x01(\bR\x05whole\"\xc1\x02\n" +
 	"\x14WithdrawFilesRequest\x12:\n" +
 	"\x05files\x18\x01 \x03(\v2$.picket.v1.WithdrawFilesRequest.FileR\x05files\x12\x1d\n" +
 	"\n" +

@@ -470,18 +470,6 @@ func (m *DescribeDocumentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.Sample {
-		i--
-		if m.Sample {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.WholeSketches {
 		i--
 		if m.WholeSketches {
@@ -899,6 +887,16 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Whole {
+		i--
+		if m.Whole {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ToChanged {
 		i--
@@ -1390,9 +1388,6 @@ func (m *DescribeDocumentsRequest) SizeVT() (n int) {
 	if m.WholeSketches {
 		n += 2
 	}
-	if m.Sample {
-		n += 3
-	}
 	if m.WithTraces {
 		n += 3
 	}
@@ -1573,6 +1568,9 @@ func (m *Move) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ToChanged {
+		n += 2
+	}
+	if m.Whole {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2794,26 +2792,6 @@ func (m *DescribeDocumentsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WholeSketches = bool(v != 0)
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sample", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Sample = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WithTraces", wireType)
@@ -3918,6 +3896,26 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ToChanged = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Whole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Whole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

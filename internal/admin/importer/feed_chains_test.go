@@ -144,3 +144,23 @@ func TestWhatAMoveItselfCarriesIsNoQuestion(t *testing.T) {
 		require.Empty(t, s.heldByGiver(), way)
 	}
 }
+
+// A leaflet has a part of a bundle that fewer may read. An edit that names the bundle again may bring it the rest.
+func TestAnUndatedRepeatOpensNoMoreOfItsOldID(t *testing.T) {
+	for viewer, isRefused := range map[string]bool{"ana": true, "lee": false} {
+		s := newSite(t)
+		s.syncRows("doc:bundle,viewer,user:lee\ndoc:leaflet,viewer,user:" + viewer + "\n")
+		s.importRecords("", record{id: "bundle", text: list("public", "advice")})
+		leaflet := record{id: "leaflet", text: list("public"), from: list("bundle")}
+		for range 2 {
+			s.importRecords("", leaflet)
+		}
+		leaflet.text = list("public", "advice")
+		err := s.tryRecords(leaflet)
+		require.Equal(t, isRefused, err != nil, err)
+		require.Equal(t, !isRefused, slices.Contains(s.paragraphs(), "leaflet advice"))
+		leaflet.day = 1
+		s.importRecords("", leaflet)
+		require.NotContains(t, s.readersOf("leaflet"), "ana")
+	}
+}

@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/feedmoves"
 	"larkmoor.example/picket/internal/fingerprint"
+	"larkmoor.example/picket/internal/refusal"
 )
 
 // Package feedmoves has the rule for a feed's moved_from and moved_at. This file gives it the input, and what the cluster knows.
@@ -117,6 +119,35 @@ func (l *loader) digestsOfOldIDs(ctx context.Context, applied []*picketv1.Move) 
 		}
 		return nil
 	})
+}
+
+// checkReaders refuses a repeat that may bring more of an old id's text to viewers whom that id lacks. Only a new move takes
+// them away. An old id without any viewer is left out, since its feed has gone over to the new one.
+func (l *loader) checkReaders(ctx context.Context, d *declared) (ambiguous, _ error) {
+	var objects []string
+	for to := range l.input.movedFrom {
+		for _, from := range d.MayBringMore(to) {
+			objects = append(objects, "doc:"+from, "doc:"+to)
+		}
+	}
+	access, err := catalog{l.session}.Access(ctx, objects, nil)
+	if err != nil {
+		return nil, err
+	}
+	var widening []string
+	for i := 0; i < len(objects); i += 2 {
+		old, next := access[objects[i]], access[objects[i+1]]
+		isNew := func(viewer string) bool { return !slices.Contains(old.Viewers, viewer) }
+		if old.Hidden || len(old.Viewers) > 0 && slices.ContainsFunc(next.Viewers, isNew) {
+			widening = append(widening, fmt.Sprintf("%q to %q", objects[i][len("doc:"):], objects[i+1][len("doc:"):]))
+		}
+	}
+	if slices.Sort(widening); len(widening) > 0 {
+		ambiguous = &feedmoves.AmbiguousError{Why: "these moves have been loaded before, and their documents change, which may bring more " +
+			"of the old id's text to viewers whom that id lacks: " + refusal.List(widening) +
+			". Give each a moved_at if it does, and leave out its moved_from if it does not"}
+	}
+	return ambiguous, nil
 }
 
 // has reports whether the input has a document with an id that its moves lead to or from.

@@ -49,15 +49,17 @@ func (l *loader) findRenumbered(ctx context.Context) (found []renumbering, err e
 	if err != nil {
 		return nil, err
 	}
-	if l.ambiguous = d.Check(); l.ambiguous != nil {
-		return nil, nil
+	if l.ambiguous = d.Check(); l.ambiguous == nil {
+		l.ambiguous, err = l.checkReaders(ctx, d)
+	}
+	if l.ambiguous != nil || err != nil {
+		return nil, err
 	}
 	l.unnamed = map[string][]string{}
 	for _, to := range slices.Sorted(maps.Keys(l.input.digests)) {
 		found = append(found, l.movesTo(d, to)...)
 	}
 	l.turns = l.orderOf(d)
-	l.warnOfRepeats(d)
 	// An id passes on its earlier ids before another document brings its own.
 	rank := func(r renumbering) int {
 		if r.until != feedmoves.Undated {
@@ -147,17 +149,6 @@ func (l *loader) findUnnamed(d *declared, unapplied []string, to string) (found 
 	return found
 }
 
-// warnOfRepeats names the documents that change while they repeat a move without a time, which can't say that more has come.
-func (l *loader) warnOfRepeats(d *declared) {
-	var repeats []string
-	for _, to := range slices.Sorted(maps.Keys(l.input.movedFrom)) {
-		if line := d.lines[to]; line.Changes && line.At == feedmoves.Undated && len(d.UnappliedFrom(to)) < len(d.OldIDs(to)) {
-			repeats = append(repeats, to)
-		}
-	}
-	l.warn("these documents have changed, and repeat a moved_from that has been applied; if more of the old id's text "+
-		"has come to them, say so with a moved_at", repeats)
-}
 
 // closeHostsOfRefiled follows the rows that restrict, among which are all changes of folders, and comes before any text.
 func (l *loader) closeHostsOfRefiled(ctx context.Context, written []rules.Step) error {

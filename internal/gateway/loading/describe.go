@@ -3,8 +3,6 @@ package loading
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -51,9 +49,7 @@ func (s Service) DescribeDocuments(
 	}
 	var found records
 	resp := &picketv1.DescribeDocumentsResponse{}
-	if req.GetSample() {
-		found.of, err = s.readSample(ctx)
-	} else if req.GetPrefix() != "" {
+	if req.GetPrefix() != "" {
 		found.of, resp.NextPage, err = s.readPage(ctx, req.GetPrefix(), req.GetPage())
 	} else if found, err = s.readDocuments(ctx, req.GetDocumentIds()); err == nil && req.GetMakeSketches() {
 		_, err = s.makeSketches(ctx, found)
@@ -138,27 +134,6 @@ func (s Service) readPage(ctx context.Context, prefix string, first uint32) (map
 	return found, next % keys.Partitions, nil
 }
 
-// readSample returns the first records by partition, which a hash of the id chooses.
-func (s Service) readSample(ctx context.Context) (map[string]*wire.Version, error) {
-	const most, step = 1000, 8
-	found := map[string]*wire.Version{}
-	for next := uint32(0); next < keys.Partitions && len(found) < most; {
-		req := &wire.GetRequest{}
-		for end := min(2*next+step, keys.Partitions); next < end; next++ {
-			req.Prefixes = append(req.Prefixes, keys.Bucket(next).Key(""))
-		}
-		part, err := s.readRecords(ctx, req)
-		if err != nil {
-			return nil, err
-		}
-		for _, id := range slices.Sorted(maps.Keys(part.of)) {
-			if len(found) < most && !keys.IsCopy(id) {
-				found[id] = part.of[id]
-			}
-		}
-	}
-	return found, nil
-}
 
 // A hashedText is the hashes of a document's content.
 type hashedText struct {

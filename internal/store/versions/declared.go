@@ -67,6 +67,7 @@ func (d declaredMoves) addLinks(ops []*wire.Op) error {
 		if link.Kind == named {
 			record := cmp.Or(d[idPair{from, to}], &wire.DeclaredMoves{})
 			record.Moves = append(record.Moves, &wire.DeclaredMoves_Move{Last: link.Last, First: first, Awaited: link.Belated})
+			record.Whole = !link.Doubted
 			record.From, record.To, d[idPair{from, to}] = &wire.Version{Number: link.Last}, &wire.Version{Number: first}, record
 		}
 	}
@@ -101,7 +102,7 @@ func ReadMoves(get Getter, ids []string, records func(ids []string) (map[string]
 		isReused := !slices.ContainsFunc(found[p].Moves, func(m *wire.DeclaredMoves_Move) bool { return m.Until == 0 })
 		for _, m := range found[p].Moves {
 			moves = append(moves, &picketv1.Move{
-				From: p.from, To: p.to, At: m.At, Until: m.Until, Last: m.Last, First: m.First, Awaited: m.Awaited,
+				From: p.from, To: p.to, At: m.At, Until: m.Until, Last: m.Last, First: m.First, Awaited: m.Awaited, Whole: found[p].Whole,
 				FromChanged: isReused || hasChanged(found[p].From, latest[p.from]), ToChanged: hasChanged(found[p].To, latest[p.to]),
 			})
 		}
@@ -230,6 +231,7 @@ func (w *writer) declare(p *wire.VersionCommand_Put) {
 			record.Moves = append(slices.DeleteFunc(record.Moves, isRepeated), move)
 			record.From = &wire.Version{Number: left.Number, Digest: left.Digest}
 			record.To = &wire.Version{Number: arrived.Number, Digest: arrived.Digest}
+			record.Whole = isSameDigest(left, arrived)
 		}
 		w.declaredFrom(m.From)[ids] = record
 		w.setMessage(keys.DeclaredKey(m.From, p.Id), record)

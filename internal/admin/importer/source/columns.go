@@ -65,7 +65,7 @@ func findColumns(table *parquet.File, options Options) ([]column, error) {
 		}
 		switch {
 		case takes == "":
-			c = onlyNulls(fmt.Errorf("the column %q is unknown; pass --ignore-column %[1]q, "+
+			c = onlyNulls(fmt.Errorf("the column %q is unknown; unless it ends or restricts any document, pass --ignore-column %[1]q, "+
 				"or keep it with --metadata or --chunk-metadata", path[0]))
 		case counts[path[0]] || isInterval(leaf.Node.Type()):
 			c = onlyNulls(fmt.Errorf("the column %q holds periods or durations; store them as strings, or as numbers of a known unit", path[0]))
