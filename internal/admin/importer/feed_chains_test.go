@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/lab/questionstest"
 )
 
 // Each id is merged into the next, a line a night in any order, and some are edited in between. Id 0 is closed in some way.
@@ -61,7 +60,7 @@ func TestMergesInAnyOrderChain(t *testing.T) {
 
 // heldByGiver returns what the review queue holds, by giver.
 func (s *site) heldByGiver() map[string][]string {
-	listed, err := questionstest.New(s.permissions, s.Store).ListQuestions(s.t.Context(), &picketv1.ListQuestionsRequest{})
+	listed, err := s.ListQuestions(s.t.Context(), &picketv1.ListQuestionsRequest{})
 	require.NoError(s.t, err)
 	held := map[string][]string{}
 	for _, q := range listed.GetQuestions() {
@@ -73,7 +72,7 @@ func (s *site) heldByGiver() map[string][]string {
 }
 
 func (s *site) releaseDocument(id string) {
-	_, err := questionstest.New(s.permissions, s.Store).AnswerQuestion(s.t.Context(),
+	_, err := s.AnswerQuestion(s.t.Context(),
 		&picketv1.AnswerQuestionRequest{Name: "doc:" + id, Verdict: picketv1.Verdict_VERDICT_RELEASE})
 	require.NoError(s.t, err)
 }

@@ -235,6 +235,7 @@ func TestAShiftThatIsNamedANightLateMovesEachWallOnePlace(t *testing.T) {
 	f.claims = upTo(10)
 	f.night(importer.Options{}, shifted...)
 	require.ElementsMatch(t, due, f.wallRows())
+	require.Empty(t, f.heldByGiver())
 }
 
 // A file has given a summary its facts, and later gives it advice that five letters quote.

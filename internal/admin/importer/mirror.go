@@ -69,7 +69,7 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 		return err
 	}
 	if l.ambiguous != nil {
-		l.plannedMoves, l.refused = &tree.Plan{}, []age.Stale{{Why: "its moves are ambiguous"}}
+		l.plannedMoves, l.deletions, l.refused = &tree.Plan{}, plan.Deletions(), []age.Stale{{Why: "its moves are ambiguous"}}
 		return nil
 	}
 	for changes := range slices.Chunk(plan.Roots, validate.MaxItems) {

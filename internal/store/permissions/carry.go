@@ -213,7 +213,7 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 	case relation == keys.Parent:
 		w.carryParentAsProtocol3(original, before, after)
 	}
-	if w.isGuessing(link) || original.guess() != nil {
+	if w.isGuessing(link) && (!original.fact.Restricts() || !w.isDeclared(w.copying)) || original.guess() != nil {
 		after.listAsGuessed(before)
 	}
 	return w.saveCarried(before, after, source)

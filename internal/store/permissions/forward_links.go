@@ -368,8 +368,7 @@ func (w *writer) makeDepartures() {
 	isSure := map[string]bool{}
 	for _, change := range w.req.Changes {
 		if c := change.GetCopyRestrictions(); departs(c) && len(w.linksFrom(departureOf(c))) == 0 {
-			isDeclared := c.ShiftedVersion != 0 && w.tx.Protocol() >= 5 // a feed has said that the id is another's
-			leaving, isSure[c.From] = append(leaving, c), isSure[c.From] || !c.Guessed || isDeclared
+			leaving, isSure[c.From] = append(leaving, c), isSure[c.From] || !c.Guessed || c.ShiftedVersion != 0 && w.isDeclared(c)
 		}
 	}
 	for _, c := range leaving {
