@@ -9,6 +9,7 @@ have all of its traces.
 """
 
 import collections
+import functools
 import json
 import os
 import random
@@ -22,6 +23,7 @@ from lib import PICKET, ROOT, Cluster, add, port, say
 GIT, SHARE, IS_ATTENDED = sys.argv[1], float(sys.argv[2]), sys.argv[3] == "daily"
 rand = random.Random(int(sys.argv[4]) if len(sys.argv) > 4 else 0)
 MOST_NIGHTS = int(os.environ.get("NIGHTS", 10_000))
+FRONT_MATTER = re.compile(r"\A---\s*\n.*?\n---\s*\n", re.DOTALL)  # some is malformed, and none is text
 EMPTY_TREE = "4b825dc642cb6eb9a060e54bf8d69288fbee4904"
 
 
@@ -50,7 +52,8 @@ def read_nights():
             if status[0] in "RD" and is_document(old):
                 deleted.append("share/" + old)
             if status[0] != "D" and is_document(new) and mode.startswith("100"):
-                written["share/" + new] = git("cat-file", "blob", blob).decode(errors="replace").replace("\0", "")
+                text = git("cat-file", "blob", blob).decode(errors="replace").replace("\0", "")
+                written["share/" + new] = FRONT_MATTER.sub("", text)
                 if status[0] == "R" and is_document(old):
                     renames.append(("share/" + old, "share/" + new))
         if written or deleted:
@@ -121,13 +124,15 @@ def load():
         print(result.text[-300:], file=sys.stderr)
 
 
+@functools.cache
+def cells_of(path, _night):
+    printed = json.loads(subprocess.check_output([PICKET, "explain", "--json", "--traces", path]))
+    return {int(t["trace"], 16) for t in printed if t["kind"] == "cell"}
+
+
 def is_only_by_cells(suspicion):
     path, shared = os.path.join(ROOT, suspicion["taker"][4:]), suspicion.get("traces", [])
-    if not shared or not os.path.isfile(path):
-        return False
-    printed = json.loads(subprocess.check_output([PICKET, "explain", "--json", "--traces", path]))
-    cells = {int(t["trace"], 16) for t in printed if t["kind"] == "cell"}
-    return all(int(t["hash"]) in cells for t in shared)
+    return bool(shared) and os.path.isfile(path) and all(int(t["hash"]) in cells_of(path, night) for t in shared)
 
 
 def review(related):
@@ -232,7 +237,9 @@ for night, (written, deleted, renames) in enumerate(nights):
             if folder_sizes[folder] < len(every_id) / 5 and rand.random() < SHARE:
                 restrict("folder:" + folder, rand.choice(["wall", "wall", "level"]))
     for (id,), kind in due.pop(night, []):
-        if id and restrictions([id]) is not None and id in loaded:
+        if id:
+            restrictions([id])
+        if id in loaded:
             restrict("doc:" + id, kind)
 
 loaded.clear()
