@@ -89,6 +89,13 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		defer advance(len(b.items))
 		var offers []tracecache.Offer
 		for i, item := range b.items {
+			if id := in.readings.knownUnchanged(item); id != "" {
+				in.tree.NoteUnchanged(id)
+				if err := c.add(&picketv1.Document{Id: id}, place{b.first + i, item.At}); err != nil {
+					return err
+				}
+				continue
+			}
 			doc, err := s.decode(ctx, item)
 			if item.IsFile && errors.As(err, new(badItem)) {
 				c.addTextless(item.At.File, err)

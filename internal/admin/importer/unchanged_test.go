@@ -51,14 +51,19 @@ func (s *cachingSite) save(name, text string) {
 	require.NoError(s.t, os.WriteFile(s.pathOf(name), []byte(text), 0o600))
 }
 
-// requirePuts imports the share, and checks which files were sent.
-func (s *cachingSite) requirePuts(names ...string) *importer.Report {
-	s.t.Helper()
+func (s *cachingSite) load() *importer.Report {
 	s.put = nil
 	report, err := importer.Import(s.t.Context(), s, []string{filepath.Join(s.dir, "share")}, importer.Options{Folders: true, CacheDir: s.cacheDir})
 	require.NoError(s.t, err)
-	require.Equal(s.t, names, slices.Sorted(slices.Values(s.put)))
 	require.Equal(s.t, 3, report.Added+report.Replaced+report.Unchanged+report.Retracted)
+	return report
+}
+
+// requirePuts imports the share, and checks which files were sent.
+func (s *cachingSite) requirePuts(names ...string) *importer.Report {
+	s.t.Helper()
+	report := s.load()
+	require.Equal(s.t, names, slices.Sorted(slices.Values(s.put)))
 	return report
 }
 
@@ -109,6 +114,29 @@ func TestAFileThatKeepsItsSizeAndDateIsStillSeenToChange(t *testing.T) {
 	s.save("a", "The limit of this cover is 900 pounds.")
 	require.NoError(t, os.Chtimes(s.pathOf("a"), time.Time{}, before.ModTime()))
 	require.Equal(t, 1, s.requirePuts("a.md").Replaced)
+}
+
+func TestAnUnreadFileStillGivesItsWallAndIsStillSeenToGo(t *testing.T) {
+	t.Parallel()
+	const clause = "Quillon has agreed to pay all of the costs of the fire himself."
+	s := newCachingSite(t)
+	s.save("a", "The walled file has a sentence of its own, which stays.\n\n"+clause)
+	time.Sleep(1100 * time.Millisecond)
+	s.requirePuts("a.md", "b.md", "c.md")
+	s.relate("doc:share/a.md", "blocked", "user:ben")
+
+	s.save("b", "The open file copies a clause. "+clause)
+	s.requirePuts("a.md", "b.md") // the giver's record gains a transfer
+	require.Empty(t, s.restrictionsOf("doc:share/b.md"))
+	time.Sleep(1100 * time.Millisecond)
+	s.load()
+	s.requirePuts()
+
+	require.NoError(t, os.Rename(s.pathOf("c"), s.pathOf("d")))
+	s.save("a", "The walled file has a sentence of its own, which stays.")
+	require.Equal(t, 1, s.load().Moved)
+	s.requireWalled("share/b.md")
+	require.Empty(t, s.restrictionsOf("doc:share/d.md"))
 }
 
 func TestTheCacheOfAnotherClusterSparesNoFile(t *testing.T) {
