@@ -40,7 +40,7 @@ find `POL-2026-HOME`. My first rule took any word of three letters for a label, 
 
 ## Held by
 
-`TestWhateverIsCopiedFromAChunkFindsIt` puts 37 kinds of item in 16 surroundings and 8 encodings. Its twin copies stretches of the 8,134 real
+`TestWhateverIsCopiedFromAChunkFindsIt` puts 40 kinds of item in 16 surroundings and 8 encodings. Its twin copies stretches of the 8,134 real
 clauses. On a running cluster, 3,918 stretches of the three sample sets, plain and quoted, each found their chunk.
 
 Two tests said that an identifier with a suffix is not found: a case of `TestWhatDoesNotMatch`, and `TestAnIdentifierOfAnyLengthIsFoundInANameOrALink`.

@@ -46,16 +46,19 @@ Timings on the busy machine varied by half, so each search's time is its least o
 | µs a search | 0.2.0 | now |
 | --- | --- | --- |
 | One shard of the typed workload, 500,000 rows | 131, 162, 129 | 168, 136, 137 |
-| Its queries of one to three words, as their share of that | 50, 61, 49 | 71, 57, 57 |
+| The same on another machine, as a plain mean, before a lone word's loss was raised | 146, 159, 226 | 185, 173, 209 |
+| The first row's queries of one to three words, as their share of it | 50, 61, 49 | 71, 57, 57 |
 | 200,000 rows of real clauses, all visible: one word | 111, 114 | **220, 213** |
 | Two words | 225, 224 | 327, 305 |
 | Three words | 255, 260 | 256, 365 |
 | Eight words | 185, 194 | 150, 207 |
 | The CPU of a whole cluster with the 8,134 clauses | 4,954, 4,831, 5,570 | 4,880, 4,833, 5,568 |
 
-So the typed workload pays about 5% in the shard, but **one real word costs a shard twice as much.** If the typed form is rare and its stem is common,
+So the typed workload pays about 5% in the shard by the least times, and 16% by the noisier means, but **one real word costs a shard twice as much.** If the typed form is rare and its stem is common,
 every visible row of the stem has its wording read: the slowest such search went from 0.45 to 2.8 ms. A third of that is checksums. Bounds for blocks won't
 help it, though a bit for each form among a row's pairs might.
 
 Hybrid search at first lost 30%, since it offers many rows and each now had its wording read. It now estimates their similarities first, and is
 within the noise of 0.2.0.
+
+The fault checker works out a lone word's score by a formula of its own, and so it objected at once. It now has the two new shares, and the same tolerance.
