@@ -79,13 +79,11 @@ func (g *gateway) addCopies(
 		ids[i] = put.Id
 	}
 	held, err := g.heldAmong(ctx, ids)
+	if err == nil && replanned {
+		err = g.addHeirs(ctx, cmd, held)
+	}
 	if err != nil {
 		return nil, err
-	}
-	if replanned {
-		if err := g.addHeirs(ctx, cmd, held); err != nil {
-			return nil, err
-		}
 	}
 	toKeep := slices.Collect(maps.Keys(held))
 	if keepsSuperseded {
@@ -96,9 +94,7 @@ func (g *gateway) addCopies(
 		return nil, err
 	}
 	var minute uint64
-	supersedes := func(put *wire.VersionCommand_Put) bool {
-		return put.Version != nil && !held[put.Id] && stored[put.Id] != nil && !stored[put.Id].Retracted
-	}
+	supersedes := func(put *wire.VersionCommand_Put) bool { return !held[put.Id] && replacesLive(put, stored[put.Id]) }
 	if keepsSuperseded && slices.ContainsFunc(cmd.Puts, supersedes) {
 		if minute, err = g.vouchedMinute(ctx); err != nil {
 			return nil, err
@@ -136,6 +132,11 @@ func (g *gateway) addCopies(
 	}
 	old, err := g.copyAll(ctx, wanted)
 	return appendCopies(cmd, slices.Clone(docs), append(copies, old...)), err
+}
+
+// replacesLive reports whether a put makes a new version over one that is not retracted.
+func replacesLive(put *wire.VersionCommand_Put, stored *wire.Version) bool {
+	return put.Version != nil && stored != nil && !stored.Retracted
 }
 
 // addHeirs adds to the held documents those that a load would bring a hold to, from the documents that it names.

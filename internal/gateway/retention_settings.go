@@ -57,7 +57,8 @@ func (g *gateway) retentionOver(ctx context.Context, s token.Store, stored []byt
 func (g *gateway) firstRetention(ctx context.Context, s token.Store) (longest cluster.Retention, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, askSettingsTimeout)
 	defer cancel()
-	replicas := g.Cluster.Config().ByRole([2]cluster.Role{token.Permissions: cluster.Permissions, token.Versions: cluster.Versions}[s])
+	roles := [2]cluster.Role{token.Permissions: cluster.Permissions, token.Versions: cluster.Versions}
+	replicas := g.Cluster.Config().ByRole(roles[s])
 	answers := make(chan *wire.Retention, len(replicas))
 	for _, replica := range replicas {
 		go func() {

@@ -28,9 +28,10 @@ func chooseThreads(config *cluster.Config, self cluster.Node) {
 	if alike > 1 { // idle threads spin and wake each other, which costs more than a search
 		threads = min(cores, max(leastShare, cores/2/alike))
 	}
-	if self.Role == cluster.Index {
+	switch self.Role {
+	case cluster.Index:
 		threads = max(threads, index.LeastThreads)
-	} else if self.Role == cluster.Gateway {
+	case cluster.Gateway:
 		threads = max(threads, admission.LeastThreads)
 	}
 	if threads != cores { // setting it stops Go from following the cgroup's limit

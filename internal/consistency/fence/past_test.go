@@ -28,7 +28,9 @@ func newClockWorld() *clockWorld {
 			clock := (w.elapsed + w.skews[s][replica]).Microseconds()
 			done(&wire.PollResponse{Point: &wire.Point{History: 1, Revision: 1}, Clock: clock, TimeFloor: w.floors[s]}, nil)
 		},
-		Now:   func() Instant { return Instant{Wall: (w.elapsed + w.gateway).Microseconds(), Elapsed: w.elapsed - 99*time.Hour} },
+		Now: func() Instant {
+			return Instant{Wall: (w.elapsed + w.gateway).Microseconds(), Elapsed: w.elapsed - 99*time.Hour}
+		},
 		After: func(time.Duration, func()) {},
 	})
 	return w
