@@ -65,6 +65,9 @@ It matters because a sync sends only what differs from the rows that it can list
 A wrong guess: keeping a question at first only made its own hop sure, so that releasing an earlier one still removed the wall. That is the history without the giver. But the twin of
 whole imports failed on it in 2 of 800 seeds, and rightly: a person had been shown the wall, and told that it was now permanent. A keep now confirms the whole path up to its hop.
 
+That twin also found that two files which swap names in one put each saw the other's restriction as unexplained, and so made it permanent and unlisted (1 of 800 seeds).
+A command with such a cycle is now accounted for in rounds.
+
 Reading found two more. Releasing a renamed holder by its new id left the retraction on the old one, from which the next import would have taken it again.
 And a catch-up copies every record that it doesn't know, so it would have called a restriction provisional that the other history had kept. Records that differ are now dropped, which makes them permanent.
 

@@ -522,3 +522,33 @@ func TestKeepConfirmsWhatAnEarlierQuestionPassedOn(t *testing.T) {
 	c.has("doc:d")
 	require.Empty(t, c.list())
 }
+
+func TestARevokedFolderThatEntersAnotherIsWithheld(t *testing.T) {
+	c := newCluster(t)
+	c.write(keys.FolderSource, "folder:hr/pay parent folder:hr", "folder:hr2/pay parent folder:hr2", "folder:all/pay parent folder:all")
+	c.write("", "folder:hr/pay viewer user:ana", "-folder:hr/pay viewer user:ana")
+	for _, move := range [][2]string{{"hr", "hr2"}, {"hr/pay", "hr2/pay"}, {"hr2/pay", "all/pay"}} {
+		c.copy(&picketv1.CopyRestrictions{From: "folder:" + move[0], To: "folder:" + move[1], Placed: true, Vacated: true, Strict: true})
+	}
+	c.has("folder:hr2/pay", "parent folder:hr2")
+	c.has("folder:all/pay", withheldIn+"folder:all")
+	c.answer("folder:all/pay", release)
+	c.has("folder:all/pay", "parent folder:all")
+}
+
+func TestWhatPassesRoundASwapStaysProvisional(t *testing.T) {
+	c := newCluster(t)
+	c.load(&picketv1.Document{Id: "giver"}, clause, other)
+	require.NoError(t, c.versions.Retract("giver", 0))
+	c.load(&picketv1.Document{Id: "a"}, "This is the first of the two files whose names are going to be swapped.")
+	c.load(&picketv1.Document{Id: "b"}, clause)
+	c.ask(suspicion("doc:giver", "doc:a", 1))
+	_, err := c.versions.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Load: &picketv1.Load{Files: true}, Documents: []*picketv1.Document{
+		{Id: "a", MovedFrom: []string{"b"}, TextFrom: []string{"giver"}, Chunks: []*picketv1.Chunk{{Text: clause}}},
+		{Id: "b", MovedFrom: []string{"a"}, Chunks: []*picketv1.Chunk{{Text: other}}},
+	}})
+	require.NoError(t, err)
+	require.NotEmpty(t, c.record("a").RetractedChunks)
+	c.answer(questions.NameOf("doc:giver"), release)
+	require.Empty(t, c.load(&picketv1.Document{Id: "a"}, clause).HeldChunks)
+}

@@ -158,31 +158,64 @@ func (w *writer) withholdLeaver(c *picketv1.CopyRestrictions, heard hearing) (ch
 	if !c.Placed || c.Unchanged || c.Provisional && !isDocument(c.To) || !c.Strict && !w.anyProvisional() {
 		return false
 	}
-	from := w.folderOf(c.From)
-	add := func(paths provisional.Paths) {
-		changed = w.restrict(parentKey(c.To), provisional.With(withheldOutside(folderID(from.name)), paths)) || changed
+	from, to := w.folderOf(c.From), w.folderOf(c.To)
+	withheld := withheldOutside(nil)
+	if from != nil {
+		withheld = withheldOutside(folderID(from.name))
 	}
+	for _, left := range slices.Concat(w.foldersLeftBehind(from, to), w.takenAlong(c, from, to)) {
+		if heard == repeated && w.has(keys.PairKey(left.name, c.To)) {
+			continue
+		}
+		for _, paths := range w.revocationsOf(left, c) {
+			changed = w.restrict(parentKey(c.To), provisional.With(withheld, paths)) || changed
+		}
+	}
+	return changed
+}
+
+// revocationsOf returns the paths by which a folder's revocations withhold a copy's new id.
+func (w *writer) revocationsOf(f *folder, c *picketv1.CopyRestrictions) (all []provisional.Paths) {
 	var question provisional.Paths
 	if c.Provisional {
 		question = questionOf(c)
 	}
-	for _, left := range w.foldersLeftBehind(from, w.folderOf(c.To)) {
-		if heard == repeated && w.has(keys.PairKey(left.name, c.To)) {
-			continue
-		}
-		if c.Strict && w.hasPins(left) && (w.isFiledAway(left) || len(w.revokedFrom(left).viewers) > 0) {
-			add(question.Then(provisional.Hop{Giver: left.name, Taker: c.To, Kind: wire.Hop_KIND_REVOKED_FOLDER}))
-			w.tx.Closes(keys.PairKey(left.name, c.To))
-		}
-		for _, s := range w.provisionalSlots(left.name) {
-			for _, r := range s.provisional {
-				if !s.fact.Restricts() && (r.Kind == wire.Restriction_KIND_REVOCATION || s.isClosedFurtherBy(r)) {
-					add(provisional.Paths(r.Paths).Along(question).Then(provisional.Sure(left.name, c.To)))
-				}
+	if c.Strict && w.hasPins(f) && (w.isFiledAway(f) || len(w.revokedFrom(f).viewers) > 0) {
+		all = append(all, question.Then(provisional.Hop{Giver: f.name, Taker: c.To, Kind: wire.Hop_KIND_REVOKED_FOLDER}))
+		w.tx.Closes(keys.PairKey(f.name, c.To))
+	}
+	for _, s := range w.provisionalSlots(f.name) {
+		for _, r := range s.provisional {
+			if !s.fact.Restricts() && (r.Kind == wire.Restriction_KIND_REVOCATION || s.isClosedFurtherBy(r)) {
+				all = append(all, provisional.Paths(r.Paths).Along(question).Then(provisional.Sure(f.name, c.To)))
 			}
 		}
 	}
-	return changed
+	return all
+}
+
+// takenAlong returns a folder with a revoked viewer if it has itself moved below one that was not above it before.
+// Its revocation goes with it, but doesn't keep that viewer from the grants of the folder that it has entered.
+func (w *writer) takenAlong(c *picketv1.CopyRestrictions, from, to *folder) []*folder {
+	if !c.Strict || isDocument(c.From) {
+		return nil
+	}
+	moved := w.tree.folder(folderID(c.From))
+	if !w.hasPins(moved) || len(w.revokedFrom(moved).viewers) == 0 {
+		return nil
+	}
+	wasAbove := map[string]bool{}
+	for f := range w.tree.chain(from) {
+		for _, later := range w.reach(f.name) {
+			wasAbove[later.name] = wasAbove[later.name] || later.link == exactLink
+		}
+	}
+	for f := range w.tree.chain(to) {
+		if !wasAbove[f.name] {
+			return []*folder{moved}
+		}
+	}
+	return nil
 }
 
 // foldersLeftBehind returns the folders at and above one place that are not above another, under any exact name.

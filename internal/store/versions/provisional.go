@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/provisional"
@@ -44,6 +46,13 @@ type review struct {
 	// offered and arriving are what the methods of those names have found.
 	offered  map[string]provisional.Restrictions
 	arriving map[string][]arrival
+	// open has the documents whose accounts are being worked out. If one is reached again, the command is cyclic,
+	// and the document offers what it did in the last round.
+	open              map[string]bool
+	lastOffered       map[string]provisional.Restrictions
+	isCyclic, isTrial bool
+	// changed has the accounts to store.
+	changed map[string]*wire.ProvisionalVersion
 }
 
 // acts is what a command says of one document.
@@ -136,7 +145,7 @@ func (w *writer) beginReview(cmd *wire.VersionCommand) *review {
 		Txn: w.tx, cmd: cmd, confirmed: map[string]bool{},
 		before: map[string][]byte{}, pages: map[string]map[string]bool{}, now: cmd.Time, acts: map[string]*acts{},
 		suspicions: w.parseSuspicions(cmd.Suspicions), verdicts: make([]uint32, len(cmd.Suspicions)),
-		isPurge: cmd.Retention.GetPurge() != nil, offered: map[string]provisional.Restrictions{}, arriving: map[string][]arrival{},
+		isPurge: cmd.Retention.GetPurge() != nil,
 	}
 	for i, s := range r.suspicions {
 		if s.Reason != picketv1.Suspicion_REASON_OLD_ID {
@@ -232,10 +241,35 @@ func (w *writer) accountForAll(r *review) {
 	for _, id := range slices.Sorted(maps.Keys(r.confirmed)) {
 		r.due[id] = r.due[id] || r.confirmed[id] && w.loadRestrictions(id) != nil
 	}
-	for _, id := range slices.Sorted(maps.Keys(r.due)) {
-		if r.due[id] {
-			w.account(r, id)
+	maps.DeleteFunc(r.due, func(_ string, isDue bool) bool { return !isDue })
+	if w.accountOnce(r, false); r.isCyclic {
+		// Documents that take from each other would each find the other's restrictions unexplained. So what the
+		// givers offer is first passed round until it settles.
+		r.lastOffered = nil
+		for range mostRounds {
+			w.accountOnce(r, true)
+			isSettled := maps.EqualFunc(r.offered, r.lastOffered, provisional.Restrictions.Equal)
+			if r.lastOffered = r.offered; isSettled {
+				break
+			}
 		}
+		w.accountOnce(r, false)
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.changed)) {
+		w.saveRestrictions(id, r.changed[id])
+		w.tx.Closes(keys.ProvisionalVersionKey(id))
+	}
+}
+
+// mostRounds bounds the work on a command's cycles. What is unexplained after that is permanent.
+const mostRounds = 8
+
+// accountOnce works out every account that is due. A trial makes nothing permanent for being unexplained.
+func (w *writer) accountOnce(r *review, isTrial bool) {
+	r.offered, r.arriving, r.open = map[string]provisional.Restrictions{}, map[string][]arrival{}, map[string]bool{}
+	r.changed, r.isTrial = map[string]*wire.ProvisionalVersion{}, isTrial
+	for _, id := range slices.Sorted(maps.Keys(r.due)) {
+		w.account(r, id)
 	}
 }
 
@@ -276,6 +310,7 @@ func restrictionsIn(v *wire.Version) (all provisional.Restrictions) {
 // account brings a document's account up to date, once, and returns all that it has had during the command.
 func (w *writer) account(r *review, id string) provisional.Restrictions {
 	if list, done := r.offered[id]; done {
+		r.isCyclic = r.isCyclic || r.open[id]
 		return list
 	}
 	v, stored := w.load(id), w.loadRestrictions(id)
@@ -294,13 +329,20 @@ func (w *writer) account(r *review, id string) provisional.Restrictions {
 			had = had.Add(own, 0)
 		}
 	}
-	r.offered[id] = had // for a giver that has also taken from it
+	if r.offered[id] = had; r.lastOffered[id] != nil {
+		r.offered[id] = r.lastOffered[id]
+	}
 	a := cmp.Or(r.acts[id], &acts{})
 	if !r.due[id] {
 		return had
 	}
+	r.open[id] = true
 	list := w.withArrivals(r, id, v, had)
+	delete(r.open, id)
 	list = a.addOwn(list, before, record, r.isPurge)
+	if a.setsExpiry && v.Expires != nil {
+		list = list.Add(expiryAt(*v.Expires), 0)
+	}
 	if v.Number != before.Number {
 		list = list.Without(func(x *wire.Restriction) bool {
 			return x.Kind == wire.Restriction_KIND_WAITING || x.Kind == wire.Restriction_KIND_DOUBTED_TEXT && a.asked.Find(x) == nil
@@ -310,12 +352,14 @@ func (w *writer) account(r *review, id string) provisional.Restrictions {
 		list = list.Add(asked, r.now)
 	}
 	list = w.matchRecord(id, v, list)
-	record.Restrictions = list
-	if stored != nil || len(list.Without(provisional.IsPermanent)) > 0 {
-		w.saveRestrictions(id, record)
-		if !list.Equal(stored.GetRestrictions()) {
-			w.tx.Closes(keys.ProvisionalVersionKey(id))
+	for _, x := range restrictionsIn(v) {
+		if !r.isTrial && list.Find(x) == nil {
+			list = list.Add(x, 0)
 		}
+	}
+	record.Restrictions = list
+	if (stored != nil || len(list.Without(provisional.IsPermanent)) > 0) && !proto.Equal(record, stored) {
+		r.changed[id] = record
 	}
 	r.offered[id] = slices.Concat(list, had.Without(func(x *wire.Restriction) bool { return list.Find(x) != nil }))
 	return r.offered[id]
@@ -419,7 +463,7 @@ func (a *acts) addOwn(list provisional.Restrictions, before *wire.Version, recor
 	switch {
 	case a.setsExpiry:
 		record.ExpirySource, record.ExpiryShortened = "", false
-		return list.Without(isKind(wire.Restriction_KIND_EXPIRY)) // matchRecord adds the new one
+		return list.Without(isKind(wire.Restriction_KIND_EXPIRY))
 	case a.put == nil:
 		return list
 	}
@@ -435,13 +479,15 @@ func (a *acts) addOwn(list provisional.Restrictions, before *wire.Version, recor
 	return list.Add(expiryAt(*a.put.NamedExpiry), 0)
 }
 
-// matchRecord drops from an account what the record doesn't have, and adds as permanent what nothing explains.
+// matchRecord drops from an account what the record doesn't have, and the expiries after a permanent one.
 func (w *writer) matchRecord(id string, v *wire.Version, list provisional.Restrictions) provisional.Restrictions {
 	present := restrictionsIn(v)
-	list = list.Without(func(x *wire.Restriction) bool {
+	return list.Without(func(x *wire.Restriction) bool {
 		switch x.Kind {
 		case wire.Restriction_KIND_EXPIRY:
-			return v.Expires == nil || x.Number < *v.Expires
+			return v.Expires == nil || x.Number < *v.Expires || slices.ContainsFunc(list, func(own *wire.Restriction) bool {
+				return own.Kind == x.Kind && provisional.IsPermanent(own) && *v.Expires <= own.Number && own.Number < x.Number
+			})
 		case wire.Restriction_KIND_MARKS:
 			_, exists := w.get(append(keys.MarksPrefix(id), x.Value...))
 			return !exists || provisional.IsPermanent(x)
@@ -451,10 +497,4 @@ func (w *writer) matchRecord(id string, v *wire.Version, list provisional.Restri
 			return false
 		}
 	})
-	for _, x := range present {
-		if list.Find(x) == nil {
-			list = list.Add(x, 0)
-		}
-	}
-	return list
 }
