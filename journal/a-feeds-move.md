@@ -1,5 +1,7 @@
 # A feed's move
 
+The first two choices, which compared texts, have been [replaced](feeds-declare-moves.md). The other two stand, but a new `moved_at` now says that text has come.
+
 `moved_from` leaves the old id in service, and may name a new id that is in service too.
 
 ## Which dates follow it

@@ -5,4 +5,4 @@
   One wall hid 7 of the 13 others in a week.
 - **Cause.** From reading: each record gains, word for word, a sentence that its old id had. `Stays` (internal/succession/stays.go:53) then
   fails, though every name stays at its id.
-- **Open.** Discount a gained sentence that differs only in figures from one that the taker had, if both ids keep their own prose.
+- **Ended** when [feeds began to declare their moves](../feeds-declare-moves.md), which names the test that has taken its script's place.

@@ -6,4 +6,4 @@
 - **Tried.** Closing a taker whose sketch has three pairs of words that a's has and b's lacked. That passed the script.
   But on documents of 1, 3 and 10 real contract clauses, it found an edited clause in 98%, 75% and 20% of 1,000 trials, and matched 0.8%, 2.1% and 3.3% of innocent takers.
   Those are far commoner, so it was undone.
-- **Not fixed.** A sketch is too small for this. The gateway has the texts, and would have to compare them and tell the importer.
+- **Ended** when [feeds began to declare their moves](../feeds-declare-moves.md), which names the test that has taken its script's place.

@@ -5,4 +5,4 @@
 - **Cause.** `takersOfWholes` asks for nearly all of a, since it can't tell a part from a footer.
 - **Tried.** Asking for half. That passed the script, but retracted a whole innocent document that had only a's footer, as
   `TestARetractionOrExpiryFollowsMergesInReverseThatAreNamedLate` showed. It was undone.
-- **Not fixed.** It needs to be known which sentences b had when c named it.
+- **Ended** when [feeds began to declare their moves](../feeds-declare-moves.md), which names the test that has taken its script's place.

@@ -7,3 +7,4 @@ Open.
 - **Cause.** Lower-case words after a last comma are taken for a note on the same document.
 - **Tried.** Counting words such as "flat", "annex" and "building" as names. An independent check, which a model ran, then had an expired policy served,
   once its old id gained ", annex 3", or ", Cancellation 2020" after "building". That is worse, so it was undone.
+- **Ended** when [feeds began to declare their moves](../feeds-declare-moves.md), which names the test that has taken its script's place.

@@ -3,4 +3,4 @@
 - **Found by** a check of a related fix, which a model ran.
 - **It shows** in its script. Closed advice that a feed merges into a renumbered document from its reused old id is served if five other documents quote it.
 - **Cause.** A sentence that five documents have counts as stock.
-- **Open.** It is what [that work](quoted-advice-of-split-file-counts-as-stock.md) left.
+- **Ended** when [feeds began to declare their moves](../feeds-declare-moves.md), which names the test that has taken its script's place.

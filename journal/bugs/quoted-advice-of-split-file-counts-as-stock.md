@@ -8,4 +8,4 @@ Open.
 - **Tried.** Counting every sentence [closed innocent claims](stock-sentence-closes-renumbered-claim.md). By text and readers the two histories are alike.
   Sparing only hosts that were renumbered failed too, since a merge's host also gets a `first_id`. Nor would it be enough:
   the advice is served just the same from a host that was renumbered, which is the innocent claim's very history.
-- **Script.** `quoted-advice-merged-into-renumbered-host` shows what is left.
+- **Ended** when [feeds began to declare their moves](../feeds-declare-moves.md), which names the test that has taken its script's place.

@@ -6,4 +6,4 @@
 - **Cause.** From reading: a retracted chunk makes its record unread, so `mayGainWithheld` (internal/succession/stays.go:78) takes its
   neighbour's new figures for a possible move. `TestARepeatedShiftMovesNothingAndALaterOneMovesAll` ignores the walls of all ids that may
   close, even if they stay open.
-- **Open.** Trust the stored digests of prose, if both ids keep theirs and those differ.
+- **Ended** when [feeds began to declare their moves](../feeds-declare-moves.md), which names the test that has taken its script's place.

@@ -6,4 +6,4 @@
 - **Cause.** From reading: the footer's mark retracts the next record's chunk too, and `mayGainWithheld` (internal/succession/stays.go:78)
   and `IsOver` (parted.go:36) no longer let an edited record beside unread text count as staying. The moves are made again, apparently as
   one chain. `TestARepeatedShiftMovesNothingAndALaterOneMovesAll` skips its check of walls for this case.
-- **Open.** End a chain at the first move whose two texts can be read and are seen to stay.
+- **Ended** when [feeds began to declare their moves](../feeds-declare-moves.md), which names the test that has taken its script's place.

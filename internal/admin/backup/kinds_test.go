@@ -43,6 +43,7 @@ var kinds = []struct {
 	{"LinksToPrefix LinksBetweenPrefix", token.Versions, keys.LinksToPrefix("d"), asItIs},
 	{"AllMovesPrefix MovesPrefix", token.Versions, keys.MovesPrefix("d"), asItIs},
 	{"AllExpectedPrefix ExpectedPrefix ExpectedByPrefix ExpectedKey", token.Versions, keys.ExpectedKey("d", "e", 1), asItIs},
+	{"DeclaredFromPrefix DeclaredKey", token.Versions, keys.DeclaredKey("d", "e"), asItIs},
 	{"IsExpectedKey", token.Versions, keys.IsExpectedKey("d"), asItIs},
 	{"EndsPrefix EndKey", token.Versions, keys.EndKey("d", 1), asItIs},
 	{"Questions AllPairsPrefix PairsPrefix PairKey AnsweredPrefix AnsweredNamePrefix", token.Versions, keys.PairKey("doc:d", "doc:e"), asItIs},

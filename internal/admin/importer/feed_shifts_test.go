@@ -304,3 +304,26 @@ func TestAShiftOfSeveralRequestsMovesEachRestrictionOnePlace(t *testing.T) {
 		}
 	}
 }
+
+// A record gains a sentence that has been retracted from the next document at its old id.
+func TestANewMoveHoldsBackTheRetractedTextOfItsOldID(t *testing.T) {
+	for _, how := range list("retraction", "chunk") {
+		offer := 4
+		f := newQueueFeed(t, func(claim, place, _ int) string {
+			if place == 4 {
+				return prose(fmt.Sprint("offer", offer))
+			}
+			return prose(fmt.Sprint("offer", place))
+		}, upTo(6)[1:]...)
+		f.night(importer.Options{}, upTo(6)...)
+		f.close(how, 3)
+		offer = 77
+		f.night(importer.Options{}, upTo(6)...)
+		require.Equal(t, []int{3}, f.hidden(), how)
+		offer = 3
+		f.refusesIfChanged()
+		f.days[4] = f.nights + 1
+		f.night(importer.Options{}, upTo(6)...)
+		require.Equal(t, []int{3, 4}, f.hidden(), how)
+	}
+}

@@ -149,7 +149,6 @@ func (l *loader) findUnnamed(d *declared, unapplied []string, to string) (found 
 	return found
 }
 
-
 // closeHostsOfRefiled follows the rows that restrict, among which are all changes of folders, and comes before any text.
 func (l *loader) closeHostsOfRefiled(ctx context.Context, written []rules.Step) error {
 	copies := l.copiesToLeftBehind(written)

@@ -134,7 +134,6 @@ func (s Service) readPage(ctx context.Context, prefix string, first uint32) (map
 	return found, next % keys.Partitions, nil
 }
 
-
 // A hashedText is the hashes of a document's content.
 type hashedText struct {
 	isUnread        bool

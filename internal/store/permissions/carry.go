@@ -213,10 +213,15 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 	case relation == keys.Parent:
 		w.carryParentAsProtocol3(original, before, after)
 	}
-	if w.isGuessing(link) && (!original.fact.Restricts() || !w.isDeclared(w.copying)) || original.guess() != nil {
+	if w.mayNotBelong(original, link) {
 		after.listAsGuessed(before)
 	}
 	return w.saveCarried(before, after, source)
+}
+
+// mayNotBelong reports whether a slot that is carried over a link is to be listed as a guess.
+func (w *writer) mayNotBelong(original *slot, link linkKind) bool {
+	return w.isGuessing(link) && (!original.fact.Restricts() || !w.isDeclared(w.copying)) || original.guess() != nil
 }
 
 // isGuessing reports whether what is carried over a link may not belong at its end. A strict copy that isn't provisional

@@ -1,0 +1,72 @@
+# Feeds declare their moves
+
+## The problem
+
+`moved_from` said that a document had once had an id. It didn't say whether a repeat was the old move or a new one, nor whether c, naming b,
+had taken b's old text or the text that the same load brought there. Release 0.2.0 [judged both from the texts](a-feeds-move.md), in
+`internal/succession` and seven files of the importer and the gateway. Sixteen open scripts showed it wrong in both directions. A countdown
+that reached its neighbour's last figure moved a wall every night. A claim that did move, on a night with new figures, left its wall behind.
+Those are the same bytes to any comparison, so no threshold could mend both.
+
+## The rule
+
+It is in `internal/feedmoves`, which the importer and the gateway share, and which never sees text. [The manual](../docs/feeds.md) has it in full.
+A move is (from, to, `moved_at`) and applies once. The new id gets what the old one had just before that time, and keeps what it had.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Where "once" is recorded | A record for each pair of ids, with its times | In the links between versions. A release deletes those, and the next night's repeat would close the document again. Two shifts between retracted ids would also share one key |
+| Where an id's past ends | A `moved_at` that reuses an id always makes a version | A time filter in every walk over links. Purges, holds and catch-ups all walk by versions. The cost is one new version for a document whose text is unchanged |
+| The newcomer at the head of a shift | `moved_at` without `moved_from` | Taking any other text for a newcomer, which is a comparison. Without the time, its closings reach the document that left, as a question |
+| A merge into an id that has been split | It lists its own id | Never ending an id's links at a merge. A shift looks the same |
+| What stays behind in a shift, in the permission store | The notes of 0.2.0, numbered by the time of reuse | Version numbers, as before. They change between the parts of an interrupted import, and an id without a document has none |
+| A move that comes late | It closes every id on the document's later way, as it would have in time | Only the ids that have the document now: see below |
+| An undated move | It chains, in any order of arrival | Taking a later arrival for reuse, as 0.2.0 did when the texts differed. That is the leak of `edited-advice-taken-early-sheds-wall` |
+| A time for a move that was loaded without one | Only recorded, if the document is unchanged | A new move. Adding `moved_at` after the upgrade would have spread every wall by one id |
+| An ambiguous request to the API | Its expiries are committed, and the refusal is kept in its receipt | Refusing in the gateway alone. A retry could then have succeeded without writing anything |
+
+## What the twins found
+
+`feed_twin_test.go` has two. One makes shifts, rings, merges, splits, renames and reuses, restricts present and former ids in five ways, repeats old
+lines, and interrupts imports at any write. Every id must have exactly the twin's restrictions, and have them before its text. The other delivers
+the same days in any order, some a line at a time, and checks that no text lacks a restriction of its first id.
+
+- **First run: 20 of 60 and 8 of 120 histories failed.** A shift dropped provisional walls and levels, since the notes of what stays behind knew only permanent ones.
+- **My wrong guess** was that a late move should spare an id that its document had left. But a second late move may still take from that id, and
+  then got none of the first one's restrictions. Three narrower mends left 4 of 120 failing. Giving every id on the way what it would have had in time ended that, and removed code.
+- A document may leave an id before it was ever loaded there, and the id be reused. Version 0 now stands for it.
+- A ring was taken for a feed that had skipped an id. An id that is reused as its document leaves can't have been skipped.
+
+With 500 and 1,200 seeds, three more failed, all in the twin: it sent a later merge along an earlier split. The suite runs 60 and 120.
+
+## One refusal more than the design had
+
+A leaflet is split off a closed bundle, and the feed repeats that without a time. One night the leaflet gains the bundle's advice. Only one document has changed, so the
+design lets the load through. Walls reach the leaflet anyway, but 0.2.0 also took away the readers that the bundle lacks, and now nothing would have.
+A warning opens the text all the same. Closing at each edit can't be released for good without ending the link. So an import refuses that repeat,
+only if the move wasn't of the whole document and the new id has a viewer that the old one lacks.
+
+## What it costs
+
+- A feed that shifts ids without times is refused until it gives them.
+- Without times, a late merge closes all later ids, also those that took none of its text. 0.2.0 spared those.
+- A record that repeats an old time, and gains retracted text of the newcomer at its old id, is served: the feed has moved text without saying so. 0.2.0 held that back, and with it every record that shared a retracted footer.
+- An id keeps its restrictions when it is reused. A wall that shifts n times leaves n ids walled, as before.
+- A move that arrives after its old id has been reused takes the newcomer's expiry, retractions and holds too. An import orders its requests to avoid that, which fails only once in a ring of over 1,000 ids.
+- A shift of 20,000 one-line documents took 6.4 s and then 7.4 s, and their first load 0.9 s, with one node of each kind on 4 busy cores. That is one run, and 0.2.0 wasn't timed.
+- `internal/wording` stays, only to replay the entries of protocol 4.
+
+## The scripts
+
+| script | now |
+| --- | --- |
+| `edited-advice-taken-early-sheds-wall`, `late-named-merge-misses-taker-of-part`, `expiry-of-old-id-with-other-name-misses-new-id` | Passed unchanged. `TestMergesInAnyOrderChain` and `TestADateOnAnOldIDFollowsUntilTheIDIsReused` keep them |
+| `quoted-advice-of-split-file-counts-as-stock`, `quoted-advice-merged-into-renumbered-host` | `TestAdviceThatIsMergedAgainNeedsATime` |
+| `countdown-spreads-wall-night-by-night`, `repeated-shift-spreads-retraction-night-by-night`, `repeated-shift-retracts-edit-after-omitted-record`, `retracted-chunk-gives-wall-to-next-record`, `retracted-footer-spreads-wall-to-all-later-records`, `shift-of-very-long-numbered-records-sheds-wall` | `TestARepeatedShiftMovesNothingAndALaterOneMovesAll` |
+| `named-claim-moved-one-place-sheds-wall`, `expired-claim-that-another-cites-is-served` | `TestRestrictionsFollowOneClaimThatMovesOnePlace` |
+| `shift-named-a-night-late-spreads-walls` | `TestAShiftThatIsNamedANightLateMovesEachWallOnePlace` |
+| `wall-stays-behind-between-retracted-ids` | `TestAWallPassesThroughRetractedIDs` |
+| `newcomer-with-lower-case-flat-expires-moved-policy` | `TestWhatClosesAnOldIDIsListedAndOneReleaseEndsIt` |
+
+The twelve in the middle rows first demand a refusal that changes nothing, and then make the script's check with `moved_at`. The tests of comparisons in
+`belated_test.go`, `leftover_test.go`, `repeated_shifts_test.go` and `numbered_shifts_test.go` gave way to those and the twins. The others got times.
