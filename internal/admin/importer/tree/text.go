@@ -64,8 +64,10 @@ func (m *matcher) followGained(to string) {
 			continue
 		}
 		siblings := m.resumeTransfers(t, to)
-		if !slices.ContainsFunc(predecessors, func(id string) bool { return m.isOwn(t, id, to) }) {
+		if i := slices.IndexFunc(predecessors, func(id string) bool { return m.isOwn(t, id, to) }); i < 0 {
 			m.followTrace(t, to, siblings)
+		} else if !m.vouchesFor(predecessors[i], to) && !m.isOpen(t, to, "") {
+			m.linkLosers(slices.Concat(m.whereabouts[t].losers, m.whereabouts[t].formerLosers), t, to)
 		}
 		if len(m.linksTo[to]) > mostListed && m.mustWait(to) {
 			return
@@ -102,6 +104,16 @@ func (m *matcher) isOwn(t traces.Trace, predecessor, id string) bool {
 			return transfer.GetTo() == predecessor || h.ID == predecessor && transfer.GetLeft() && transfer.GetTo() != id
 		})
 	})
+}
+
+// vouchesFor reports whether what others have lost of a predecessor's text is nothing new in a file: it is that very
+// file, or all of its readers were the predecessor's until now.
+func (m *matcher) vouchesFor(predecessor, id string) bool {
+	if l := m.linked[Move{predecessor, id}]; l != nil && l.isSure || predecessor == id && m.isUnchanged(id) {
+		return true
+	}
+	doc := m.stored[predecessor]
+	return (isServed(doc) || doc.GetMovedTo() == id) && isSubset(besides("", m.viewersToCome(id)), m.accessOf(predecessor).Viewers)
 }
 
 // resumeTransfers makes the links again that an interrupted import recorded for a file that it didn't put. It returns
