@@ -12,13 +12,14 @@ import (
 
 // Export writes the permissions of one revision, sorted, as Import and Sync read them. It leaves out the walls-only
 // parents that only mirror the place of a file that nobody can read: in a feed, such a row would keep it closed once it has text.
+// One with a viewer of its own needs its folder's walls, and gets a row that says whose it is.
 func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
 	s := newSession(cluster, nil)
 	current, err := s.readPermissions(ctx, withSources)
 	if err != nil {
 		return err
 	}
-	unread := current.OnlyMirrored()
+	unread, viewed := current.OnlyMirrored()
 	// An export needs neither the version store nor a key for documents. A file without a viewer is closed with no row too.
 	ctx, cancel := context.WithTimeout(ctx, versionsPatience)
 	defer cancel()
@@ -28,8 +29,8 @@ func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
 	}
 	return writeExport(out, current, slices.DeleteFunc(current.Sorted(), func(r rules.Rule) bool {
 		id, isFile := strings.CutPrefix(r.Object, "doc:")
-		return isFile && r.Relation == rules.Parent && unread[id]
-	}))
+		return isFile && r.Relation == rules.Parent && unread[id] && !viewed[id]
+	}), unread)
 }
 
 // ExportSource is Export for the permissions that one source has.
@@ -40,9 +41,16 @@ func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Wr
 	}
 	own := current.From(source)
 	slices.SortFunc(own, rules.CompareRules)
-	return writeExport(out, current, own)
+	return writeExport(out, current, own, nil)
 }
 
-func writeExport(out io.Writer, current *rules.State, sorted []rules.Rule) error {
-	return rules.WriteCSV(out, slices.Insert(sorted, 0, current.KnownRows(sorted)...))
+// writeExport keeps a row's source only for the files in unserved.
+func writeExport(out io.Writer, current *rules.State, sorted []rules.Rule, unserved map[string]bool) error {
+	rows := slices.Concat(current.KnownRows(sorted), sorted)
+	for i, r := range rows {
+		if id, isFile := strings.CutPrefix(r.Object, "doc:"); !isFile || !unserved[id] {
+			rows[i].Source = ""
+		}
+	}
+	return rules.WriteCSV(out, rows)
 }

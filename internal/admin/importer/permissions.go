@@ -131,7 +131,7 @@ func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set, inSteps boo
 		return stale, l.saveNote(ctx, current, note, "")
 	}
 	// Imports of one source may run side by side, so their ids share a beginning, which the source's next sync ends.
-	note, l.series = note.WithImportedEnds(wanted, now).WithImport(wanted, inSteps)
+	note, l.series = note.WithImportedEnds(wanted, now).WithImport(wanted, inSteps, l.input.tree.Scopes())
 	l.exportID = fmt.Sprintf("after %d/%d#%s", note.Syncs, l.series.Number, load.Digest)
 	note.History = note.After(load, now)
 	return stale, l.saveNote(ctx, current, note, "")

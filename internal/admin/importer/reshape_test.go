@@ -29,7 +29,8 @@ func (s *site) setLevel(object string, level uint32) {
 func (s *site) restrictionsOf(object string) []string {
 	id, isDocument := strings.CutPrefix(object, "doc:")
 	return slices.DeleteFunc(s.rows(), func(row string) bool {
-		mirrors := row == object+",known,true" || row == object+",parent_walls,folder:"+path.Dir(id)
+		mirrors := row == object+",known,true" || row == object+",parent_walls,folder:"+path.Dir(id) ||
+			row == object+",parent_unserved,folder:"+path.Dir(id)
 		return !strings.HasPrefix(row, object+",") || strings.Contains(row, ",parent,") || mirrors && isDocument && s.live()[id] == nil
 	})
 }

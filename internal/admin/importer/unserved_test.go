@@ -106,6 +106,27 @@ func TestAnExportKeepsTheWallsOfAFileThatMayBeRead(t *testing.T) {
 		if hasViewer {
 			s.relate("doc:hb/pay.md", "viewer", "user:ben")
 		}
-		require.Equal(t, isServed || hasViewer, slices.Contains(s.rows(), "doc:hb/pay.md,parent_walls,folder:hb"), way)
+		require.Equal(t, isServed, slices.Contains(s.rows(), "doc:hb/pay.md,parent_walls,folder:hb"), way)
+		require.Equal(t, !isServed && hasViewer, slices.Contains(s.rows(), "doc:hb/pay.md,parent_unserved,folder:hb"), way)
 	}
+}
+
+func TestAnExportOfAScanWithAViewerKeepsItsWallsAndClosesNothing(t *testing.T) {
+	s := newSite(t)
+	s.write("hb/index.md", "index")
+	s.scan("hb/report.html", "page")
+	s.loadBesideScans("hb")
+	s.relate("folder:hb", "viewer", "user:ana")
+	s.relate("folder:hb", "blocked", "user:ben")
+	s.relate("doc:hb/report.html", "viewer", "user:ben")
+	export := strings.Join(s.rows(), "\n") + "\n"
+
+	other := newSite(t)
+	other.importRecords(export)
+	require.Contains(t, other.rows(), "doc:hb/report.html,parent_unserved,folder:hb")
+	s.importRecords(export)
+	require.NotContains(t, s.readersOf("hb/report.html"), "ana")
+	s.ocr("hb/report.html", "report")
+	s.load("hb")
+	require.Contains(t, s.readersOf("hb/report.html"), "ana")
 }

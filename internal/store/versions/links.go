@@ -245,9 +245,9 @@ func (w *writer) receive(told link, arrived *wire.Version) {
 			w.settle(l, told.First, arrived)
 		}
 	}
-	// An import gives a file under a vacant name the restrictions of that name's last file, in case it is back.
+	// Imports of release 0.2.0 gave a file under a vacant name the restrictions of that name's last file, in case it was back.
 	isNamesake := isVacant(taker) && cmp.Or(giver.FirstId, from) == cmp.Or(taker.FirstId, to) && isUnrelated(giver, arrived)
-	if kind == derived && isNamesake && !known {
+	if w.protocol4 && kind == derived && isNamesake && !known {
 		return
 	}
 	if !known {

@@ -93,6 +93,9 @@ func parseRule(object, relation, last string) (r Rule, err error) {
 	if r.Relation, r.Value, err = parseRelation(relation); err != nil {
 		return r, err
 	}
+	if strings.EqualFold(relation, parentUnserved) {
+		r.Source = FolderSource
+	}
 	var objectErr error
 	r.Object, objectErr = parseName(object)
 	switch r.Relation {

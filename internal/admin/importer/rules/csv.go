@@ -38,7 +38,11 @@ func WriteCSV(w io.Writer, rules []Rule) error {
 		return err
 	}
 	for _, r := range rules {
-		if err := out.Write([]string{escape(r.Object), r.middleColumn(), escape(r.lastColumn())}); err != nil {
+		relation := r.middleColumn()
+		if r.mirrorsUnserved() {
+			relation = parentUnserved
+		}
+		if err := out.Write([]string{escape(r.Object), relation, escape(r.lastColumn())}); err != nil {
 			return err
 		}
 	}

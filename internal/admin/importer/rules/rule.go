@@ -50,7 +50,11 @@ type Rule struct {
 // wallsOnly is the Value of a membership or parent that grants nothing.
 const wallsOnly = 1
 
-var wallsOnlyRelations = map[string]Relation{keys.MemberWalls: Member, keys.ParentWalls: Parent}
+// parentUnserved is how a file spells the walls-only parent that only mirrors the place of a file without text. Loaded as
+// parent_walls it would be a feed's word, and keep the file closed once it has text.
+const parentUnserved = "parent_unserved"
+
+var wallsOnlyRelations = map[string]Relation{keys.MemberWalls: Member, keys.ParentWalls: Parent, parentUnserved: Parent}
 
 func (r Rule) isWallsOnly() bool { return r.Subject != "" && r.Value == wallsOnly }
 

@@ -111,9 +111,10 @@ func (s *State) Has(r Rule) bool {
 	return stored && now.same(r)
 }
 
-// OnlyMirrored returns the ids of the files that have no viewer, and a walls-only parent that nobody but --folders has a say in.
-func (s *State) OnlyMirrored() map[string]bool {
-	ids := map[string]bool{}
+// OnlyMirrored returns the ids of the files with a walls-only parent that nobody but --folders has a say in, and those
+// of them that have a viewer.
+func (s *State) OnlyMirrored() (ids, viewed map[string]bool) {
+	ids, viewed = map[string]bool{}, map[string]bool{}
 	for r := range s.All() {
 		if id, ok := strings.CutPrefix(r.Object, "doc:"); ok && r.mirrorsUnserved() {
 			if _, isClosed := s.wish(r, FolderSource); !isClosed {
@@ -122,11 +123,11 @@ func (s *State) OnlyMirrored() map[string]bool {
 		}
 	}
 	for r := range s.All() {
-		if id, ok := strings.CutPrefix(r.Object, "doc:"); ok && r.Relation == Viewer {
-			delete(ids, id)
+		if id, ok := strings.CutPrefix(r.Object, "doc:"); ok && r.Relation == Viewer && ids[id] {
+			viewed[id] = true
 		}
 	}
-	return ids
+	return ids, viewed
 }
 
 // From returns the rules that a source has.

@@ -284,6 +284,14 @@ func (t *Tree) Parent(id string) string {
 	return ""
 }
 
+// Scopes returns the ids of the files and folders that the import covers, in order.
+func (t *Tree) Scopes() (ids []string) {
+	for _, s := range t.scopes {
+		ids = append(ids, s.id)
+	}
+	return besides("", ids)
+}
+
 // Has reports whether a document comes from one of the files.
 func (t *Tree) Has(id string) bool { return t.files[id] != nil }
 
