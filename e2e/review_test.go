@@ -66,7 +66,7 @@ func TestReview(t *testing.T) {
 	c, s := start(t, smallClusterWith(cluster.Embedding{}))
 	fillWithQuestions(s)
 	review := func(args ...string) string { return picket(t, append([]string{"review", "--dir", c.Dir}, args...)...) }
-	for _, want := range []string{"keeps out user:ana", "expires ", "in 2 files", formSentence, "Open questions: 2"} {
+	for _, want := range []string{"\n    keeps out user:ana", "expires ", "in 2 files", formSentence, "Open questions: 2"} {
 		require.Contains(t, review(), want)
 	}
 	require.NotEmpty(t, s.whoSaw("one").Showings, "the trail must have who was shown the sentence")

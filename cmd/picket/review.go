@@ -171,7 +171,7 @@ func (r *review) suggestStock() error {
 		return display.JSON(out, common)
 	}
 	for _, trace := range common {
-		fmt.Fprintln(out, display.Safe(trace.String()))
+		fmt.Fprintln(out, trace)
 	}
 	fmt.Fprintf(out, "Sentences that %d or more documents have: %d. Declare those that hide nothing with --release --stock trace:HASH...\n",
 		r.leastFiles, len(common))

@@ -42,10 +42,10 @@ func Overview(questions []Question) (moreHeld map[string]int) {
 	return moreHeld
 }
 
-// Write prints questions for a person.
+// Write prints questions for a person. Ids and sentences are quoted, so none can steer a terminal.
 func Write(to io.Writer, questions []Question, moreHeld map[string]int) error {
 	out := bufio.NewWriter(to)
-	line := func(format string, args ...any) { fmt.Fprintln(out, display.Safe(fmt.Sprintf(format, args...))) }
+	line := func(format string, args ...any) { fmt.Fprintf(out, format+"\n", args...) }
 	for _, q := range questions {
 		since := ""
 		if !q.Opened.IsZero() {
@@ -82,6 +82,9 @@ func Write(to io.Writer, questions []Question, moreHeld map[string]int) error {
 
 func (t Trace) String() string {
 	text := fmt.Sprintf("%s, in %d files", t.Hash, t.Files)
+	if t.Files == 1 {
+		text = strings.TrimSuffix(text, "s")
+	}
 	if t.Text != "" {
 		text += fmt.Sprintf(": %q", t.Text)
 	}
@@ -96,7 +99,7 @@ func (h Held) effects() []string {
 		return fmt.Sprintf(format, args...)
 	}
 	return slices.DeleteFunc([]string{
-		when(len(h.KeptOut) > 0, "keeps out %s", strings.Join(h.KeptOut, ", ")),
+		when(len(h.KeptOut) > 0, "keeps out %s", display.Safe(strings.Join(h.KeptOut, ", "))),
 		when(h.Level > 0, "needs level %d", h.Level),
 		when(h.Withheld, "withheld from its folder's readers"),
 		when(!h.ExpiresAt.IsZero(), "expires %s", h.ExpiresAt.Format(time.RFC3339)),
