@@ -37,13 +37,6 @@ func TestTheConsoleSaysOnlyWhatIsTrue(t *testing.T) {
 			test(t, b)
 		})
 	}
-	ask := func(b tab, question, field, value string) {
-		b.click("#tab-audit")
-		b.enter("#question", question)
-		b.eval(`document.querySelector("#question").dispatchEvent(new Event("input", {bubbles: true}))`)
-		b.enter(field, value)
-		b.click("#ask")
-	}
 	exclude := func(b tab, key, value string) {
 		b.eval(`document.querySelector("#filtering").open = true`)
 		b.enter("#filter-key", key)
@@ -55,7 +48,7 @@ func TestTheConsoleSaysOnlyWhatIsTrue(t *testing.T) {
 	run("a download that is incomplete", func(t *testing.T, b tab) {
 		c.Pause(other)
 		defer c.Resume(other)
-		ask(b, "Who was shown what?", "#audit-user", "ana")
+		b.askAuditor("Who was shown what?", "#audit-user", "ana")
 		b.mentions("#answer .warn", "This may be incomplete")
 		b.eval(`URL.createObjectURL = (blob) => (blob.text().then((text) => document.querySelector("h1").append(text)), "#audit")`)
 		b.eval(`HTMLAnchorElement.prototype.click = function () { document.querySelector("h1").append(this.download) }`)
@@ -67,9 +60,12 @@ func TestTheConsoleSaysOnlyWhatIsTrue(t *testing.T) {
 	})
 
 	run("signing out at a paused gateway", func(t *testing.T, b tab) {
-		c.Pause(here)
-		defer c.Resume(here)
-		require.NotContains(t, b.eval(`(document.querySelector("#sign-out").click(), document.body.textContent)`), "flood damage")
+		func() {
+			c.Pause(here)
+			defer c.Resume(here)
+			require.NotContains(t, b.eval(`(document.querySelector("#sign-out").click(), document.body.textContent)`), "flood damage")
+		}()
+		b.shows("#sign-in h2", "Sign in")
 	})
 
 	run("a reload in an outage", func(t *testing.T, b tab) {
@@ -127,7 +123,7 @@ func TestTheConsoleSaysOnlyWhatIsTrue(t *testing.T) {
 
 	run("a browser with a wrong clock", func(t *testing.T, b tab) {
 		b.eval(`Date.now = () => Date.UTC(2200, 0)`)
-		ask(b, "Who may see a document?", "#audit-doc", "claim1")
+		b.askAuditor("Who may see a document?", "#audit-doc", "claim1")
 		b.mentions("#answer .count", "1 row as of")
 		require.NotContains(t, b.eval(`document.querySelector("#answer .count").textContent`), "2200-")
 	})
@@ -147,7 +143,7 @@ func TestTheConsoleSaysOnlyWhatIsTrue(t *testing.T) {
 			grants = append(grants, changes("folder:wide viewer "+user).GetChanges()...)
 		}
 		require.NoError(t, errorOf(admin.WritePermissions(admin.ctx(), &pb.WritePermissionsRequest{Changes: grants})))
-		ask(b, "Who changed what?", "#audit-name", "folder:wide")
+		b.askAuditor("Who changed what?", "#audit-name", "folder:wide")
 		b.mentions("#answer .count", "1,000 rows")
 		b.shows("#answer .count b", "1,000 rows")
 	})

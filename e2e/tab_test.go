@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -19,8 +21,8 @@ import (
 // findBrowser skips the test if there is none.
 func findBrowser(t *testing.T) string {
 	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
+		if found, err := exec.LookPath(name); err == nil {
+			return found
 		}
 	}
 	t.Skip("the console's tests need chromium on the PATH")
@@ -52,7 +54,8 @@ func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	require.NoError(b.t, chromedp.Do(ctx, steps...))
 }
 
-// visit loads the page anew, even if only the fragment differs.
+// visit loads the page anew, even if only the fragment differs. The page must have no navigation of its own under
+// way, since one would abort the other: after a step that reloads, wait for what the new page shows.
 func (b tab) visit(url string) {
 	b.t.Helper()
 	b.do(chromedp.Navigate("about:blank"), chromedp.Navigate(url))
@@ -65,6 +68,25 @@ func (b tab) click(selector string) {
 		clicked, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool](visible(selector)+`.slice(0, 1).map(e => e.click()).length > 0`))
 		return clicked
 	})
+}
+
+// doubleClick presses the mouse twice at one point, whatever comes to be there.
+func (b tab) doubleClick(selector string) {
+	b.t.Helper()
+	at, err := chromedp.Run(b.ctx, chromedp.Evaluate[struct{ X, Y float64 }](visible(selector)+`[0].getBoundingClientRect().toJSON()`))
+	require.NoError(b.t, err)
+	b.do(chromedp.MouseClickXY(at.X+8, at.Y+8), chromedp.MouseClickXY(at.X+8, at.Y+8, chromedp.ClickCount(2)))
+}
+
+// screenshot saves a picture, named for the test, in the folder that PICKET_SCREENSHOTS names, if any.
+func (b tab) screenshot() {
+	folder := os.Getenv("PICKET_SCREENSHOTS")
+	if folder == "" {
+		return
+	}
+	picture, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+	require.NoError(b.t, err)
+	require.NoError(b.t, os.WriteFile(filepath.Join(folder, path.Base(b.t.Name())+".png"), picture, 0o600))
 }
 
 func (b tab) enter(selector, text string) {

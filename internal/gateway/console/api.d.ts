@@ -12,17 +12,24 @@ type Result = {
 type Condition = { eq?: string; oneOf?: string[]; gte?: string; lte?: string; not?: Condition };
 type Query = { user: string; text: string; limit: number; where: Record<string, Condition>; within?: { folders: string[] } };
 type Found = { results?: Result[]; snapshot: string; partial?: boolean; interpreted?: string; nextPageToken?: string };
-type Whole = { document: { id: string; title?: string; chunks?: { text?: string }[] }; version: string };
+type Whole = { document: { id: string; title?: string; chunks?: { text?: string }[] }; version: string; titleWithheld?: boolean; metadataWithheld?: boolean };
 type Paged = { nextPageToken?: string };
 type Listing = Paged & { total?: string; snapshot: string };
-type Showing = { time: string; user?: string; documentId: string; version: string; call: string; caller: string; application?: string };
+type Showing = {
+  time: string; user?: string; documentId: string; version?: string; chunks?: number[];
+  call: string; caller: string; application?: string; responseId: string; snapshot?: string;
+};
 type TrailProblem = { gateway?: string; message: string };
-type RecordedChange = { time: string; author: string; action: string; object: string; subject?: string; detail?: string; sources?: string[]; source?: string };
+type RecordedChange = {
+  time: string; author?: string; action: string; object: string; subject?: string; version?: string; detail?: string; sources?: string[]; source?: string;
+};
+type LostTime = { store: string; from: string; to: string };
 type Preview = {
   peopleGaining?: string; documentsGained?: string; peopleLosing?: string; documentsLost?: string;
   places?: { place: string; peopleGaining?: number; walled?: boolean; level?: number }[];
 };
-type Write = { changes: ({ add: Relationship } | { remove: Relationship })[]; keepWalls: boolean; requestId?: string };
+type Write = { changes: ({ add: Relationship } | { remove: Relationship })[]; keepWalls: boolean; checkEffect?: boolean; requestId?: string };
+type Saved = { token: string; changed: boolean[]; held?: object[]; stillAllowed?: Relationship[] };
 type Login = { clientId: string; authUrl: string; tokenUrl: string };
 type Decoded = { permissionRevision?: string; versionRevision?: string; time?: string };
 type AccessPath = { principals: string[]; objects: string[] };
@@ -57,17 +64,17 @@ type Procedures = {
   "SearchService/GetDocument": [{ user: string; documentId: string }, Whole];
   "PermissionService/CheckNames": [{ names: string[] }, { unknown?: { name: string; similar?: string }[] }];
   "AccessService/WhoCan": [{ documentId: string } | { pageToken: string }, Listing & { users?: string[] }];
-  "AccessService/CanSee": [{ user: string } | { pageToken: string }, Listing & { documents?: { documentId: string; version: string }[] }];
+  "AccessService/CanSee": [{ user: string } | { pageToken: string }, Listing & { documents?: { documentId: string; version: string; chunks?: number }[] }];
   "AccessService/Preview": [{ write: Write }, Preview];
   "AuditService/WhoSaw": [
     { user: string; documentId: string; from?: string; limit: number; pageToken: string },
     Paged & { showings?: Showing[]; problems?: TrailProblem[]; uncertain?: TrailProblem[] },
   ];
-  "AuditService/ListChanges": [{ name: string; from?: string; pageToken: string }, Paged & { changes?: RecordedChange[]; snapshot?: string; keptSince?: string }];
+  "AuditService/ListChanges": [{ name: string; from?: string; pageToken: string }, Paged & { changes?: RecordedChange[]; snapshot?: string; keptSince?: string; lost?: LostTime[] }];
   "RetentionService/ListKept": [{}, { holds?: { documentId: string; reason: string; author: string; time: string }[] }];
   "TokenService/DecodeToken": [{ token: string }, Decoded];
   "AuditService/Explain": [{ user: string; documentId: string; snapshot: string }, Explanation];
-  "PermissionService/WritePermissions": [Write, { token: string; changed: boolean[] }];
+  "PermissionService/WritePermissions": [Write, Saved];
   "ReviewService/ListQuestions": [{}, { questions?: Question[] }];
   "ReviewService/QuoteTraces": [{ documentId: string; traces: string[] }, { quotes?: { trace: string; text: string }[] }];
   "ReviewService/AnswerQuestion": [Answer, { answered?: Question[] }];

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	"larkmoor.example/picket/internal/gateway/credential"
 )
 
@@ -31,8 +33,12 @@ func Mount(
 	mux.HandleFunc("GET "+Path+"provider", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		found, err := login(r.Context())
+		if connect.CodeOf(err) == connect.CodeUnauthenticated {
+			http.Error(w, "staff sign-in is not set up", http.StatusNotFound)
+			return
+		}
 		if err != nil {
-			http.Error(w, "staff sign-in is not set up, or its provider doesn't answer", http.StatusNotFound)
+			http.Error(w, "the sign-in provider, or the store that names it, doesn't answer", http.StatusServiceUnavailable)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")

@@ -2,7 +2,7 @@
 
 import { call, may, misspelt } from "./api.js";
 import { confirmChange, onChange } from "./changes.js";
-import { button, byId, count, el, field, fill, onSubmit, plural } from "./dom.js";
+import { button, byId, count, el, field, fill, onSubmit, plural, reveal } from "./dom.js";
 import { live } from "./live.js";
 import { decode, inFull } from "./snapshot.js";
 
@@ -18,6 +18,13 @@ export function startAccess(caller) {
   mayRevoke = may(caller, "permissions");
   onSubmit("explain-form", () => explain(field("explain-user").value, field("explain-doc").value, field("explain-at").value.trim()));
   onChange(explanation.repeat);
+  forgetExplanation();
+}
+
+export function forgetExplanation() {
+  explanation.ask();
+  for (const id of ["explain-user", "explain-doc", "explain-at"]) field(id).value = "";
+  fill("explanation", el("p.empty", "Press “Why?” on a result, or name any document."));
 }
 
 /**
@@ -33,6 +40,7 @@ export async function explain(user, documentId, snapshot) {
   /** It is empty once both names are known, which they then stay. @type {string | undefined} */
   let doubt;
   let verdict = "";
+  reveal("explanation");
   await explanation.ask(async () => {
     const found = await call("AuditService/Explain", { user, documentId, snapshot });
     const at = await decode(found.snapshot);
@@ -42,7 +50,7 @@ export async function explain(user, documentId, snapshot) {
     doubt = found.allowed || doubt === "" ? "" : await misspelt(`user:${user}`, `doc:${documentId}`);
     return () => fill("explanation", el("div", !!doubt && el("p.notice.warn", doubt)), ...draw(`user:${user}`, found, isPast), el("p.faint", inFull(at)));
   });
-  byId("access").scrollIntoView({ block: "nearest" });
+  if (document.activeElement === byId("explanation")) byId("access").scrollIntoView({ block: "nearest" }); // it has grown
 }
 
 /**

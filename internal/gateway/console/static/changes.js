@@ -1,10 +1,11 @@
 // Grants and revokes, and lists this session's changes so that each can be undone.
 
-import { call, may, misspelt, Unanswered } from "./api.js";
-import { button, byId, el, failure, field, fill, name, onSubmit, plural, waiting } from "./dom.js";
+import { call, gatewayTime, may, misspelt, Unanswered } from "./api.js";
+import { button, byId, el, failure, field, fill, name, onSubmit, plural, reveal, waiting } from "./dom.js";
 
 /** @typedef {"add" | "remove"} Verb */
-/** @typedef {{verb: Verb, relationship: Relationship, changed?: boolean, time: string}} Change changed is unset if no answer came */
+/** @typedef {{changed?: boolean, isHeld?: boolean, stillAllowed?: Relationship[]}} Outcome changed is unset if no answer came */
+/** @typedef {{verb: Verb, relationship: Relationship, time: string} & Outcome} Change */
 
 const logItem = "picket.changes";
 const mostLogged = 50;
@@ -83,7 +84,7 @@ async function foresee(verb, relationship) {
  * Repeats with one id are applied once, and all get the first answer.
  * @param {Write} write
  * @param {number} left
- * @returns {Promise<Procedures["PermissionService/WritePermissions"][1]>}
+ * @returns {Promise<Saved>}
  */
 const send = (write, left) => call("PermissionService/WritePermissions", write)
   .catch((error) => (error instanceof Unanswered && left > 1 ? send(write, left - 1) : Promise.reject(error)));
@@ -94,40 +95,63 @@ const send = (write, left) => call("PermissionService/WritePermissions", write)
  */
 async function change(verb, relationship) {
   fill("change-error", waiting("Saving…"));
-  const log = (/** @type {boolean | undefined} */ changed) => {
-    const made = { verb, relationship, changed, time: new Date().toISOString().slice(11, 19) };
+  const log = (/** @type {Outcome} */ outcome) => {
+    const made = { verb, relationship, ...outcome, time: gatewayTime().toISOString().slice(11, 19) };
     sessionStorage.setItem(logItem, JSON.stringify([made, ...readLog()].slice(0, mostLogged)));
   };
   let grant;
   try {
-    const saved = await send({ ...writeOf(verb, relationship), requestId: crypto.getRandomValues(new Uint32Array(4)).join("-") }, attempts);
-    log(saved.changed[0]);
+    const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
+    const saved = await send({ ...writeOf(verb, relationship), checkEffect: verb === "remove", requestId }, attempts);
+    log({ changed: saved.changed[0], isHeld: Boolean(saved.held), stillAllowed: saved.stillAllowed });
     fill("change-error");
     if (verb === "add") grant = saved.token;
   } catch (error) {
-    if (error instanceof Unanswered) log(undefined);
+    if (error instanceof Unanswered) log({});
     fill("change-error", failure(error));
   }
   showLog();
-  byId("made").scrollIntoView({ block: "nearest" });
+  byId("change-log").scrollTop = 0;
+  reveal("made");
   for (const listener of listeners) listener(grant);
 }
 
 /** @returns {Change[]} newest first */
 const readLog = () => JSON.parse(sessionStorage.getItem(logItem) ?? "[]");
 
+/** Says what happened, which may not be what was asked for. @param {Change} change */
+function heading({ verb, changed, isHeld }) {
+  const done = verb === "add" ? "granted" : "revoked";
+  if (changed === undefined) return `Perhaps ${done} `;
+  if (changed) return verb === "add" ? "Granted " : "Revoked ";
+  if (isHeld) return `Not ${done}, but held back: `;
+  return verb === "add" ? "Already granted: " : "Nothing to revoke: ";
+}
+
+/**
+ * @param {Change} change
+ * @param {boolean} isLatest since a later change may have ended it
+ */
+function remainingAccess({ relationship: { subject, relation, object }, stillAllowed = [] }, isLatest) {
+  const [present, past] = relation === "member" ? [" is still in ", " was still in "] : [" can still read ", " could still read "];
+  return stillAllowed.length > 0 && el("div.notice.warn.still",
+    el("p", name(subject), el("strong", isLatest ? present : past), name(object), ", through:"),
+    ...stillAllowed.map((way) => el("p", inWords(way), " ", isLatest && button("link.danger", "Revoke", () => confirmChange("remove", way)))));
+}
+
 /** Only a relationship's latest real change can be undone. */
 function showLog() {
   const superseded = new Set();
-  fill("change-log", ...readLog().map(({ verb, relationship, changed, time }) => {
+  fill("change-log", ...readLog().map((change, i) => {
+    const { verb, relationship, changed, isHeld, time } = change;
     const key = JSON.stringify([relationship.subject, relationship.relation, relationship.object]);
     const undoable = changed !== false && !superseded.has(key);
     if (changed !== false) superseded.add(key);
-    const done = verb === "add" ? "Granted " : "Revoked ";
     return el("li",
-      el("div", el("b", changed === undefined ? `Perhaps ${done.toLowerCase()}` : done), inWords(relationship),
-        el("span.faint", ` ${time} UTC${changed === false ? ", which changed nothing" : ""}`)),
+      el("div", el("b", heading(change)), inWords(relationship), el("span.faint", ` ${time} UTC`),
+        isHeld && el("p.faint", changed ? "The walls and level that came with it stay, until picket lift ends them." : "picket lift lists it, with the reason.")),
       undoable && changed === undefined && button("undo.again", "Send again", () => confirmChange(verb, relationship)),
-      undoable && button("undo", verb === "add" ? "Revoke" : "Grant back", () => confirmChange(verb === "add" ? "remove" : "add", relationship)));
+      undoable && button("undo", verb === "add" ? "Revoke" : "Grant back", () => confirmChange(verb === "add" ? "remove" : "add", relationship)),
+      remainingAccess(change, i === 0));
   }));
 }

@@ -55,6 +55,21 @@ function update(shown, wanted) {
  */
 export const button = (classes, label, press) => Object.assign(el(`button.${classes}`, label), { onclick: press });
 
+/** A press redraws the page, so the second click of a double click would press whichever button has come under the pointer. */
+export function ignoreSecondClicks() {
+  document.addEventListener("click", (event) => {
+    if (event.detail < 2 || !(event.target instanceof Element && event.target.closest("button"))) return;
+    event.preventDefault();
+    event.stopPropagation();
+  }, { capture: true });
+}
+
+/** Brings a part of the page into view, and the focus with it, so that Tab goes on from there. @param {string} id */
+export function reveal(id) {
+  byId(id).focus({ preventScroll: true });
+  byId(id).scrollIntoView({ block: "nearest" });
+}
+
 /**
  * @param {string} id of a form
  * @param {(event: SubmitEvent) => void} handle

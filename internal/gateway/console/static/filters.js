@@ -1,4 +1,4 @@
-// The filters on a search, which last until they are removed or the session ends.
+// The filters on a search, which last until they are removed, or the user or the session changes.
 
 import { button, byId, el, field, fill, onSubmit, titled } from "./dom.js";
 
@@ -33,6 +33,14 @@ export function addFilter(filter) {
   const replaces = (/** @type {Filter} */ { key, test, value }) =>
     key === filter.key && test === filter.test && (test !== "is not" || value === filter.value);
   set([...filters().filter((other) => !replaces(other)), filter]);
+}
+
+/** Filters and suggested fields come from one user's results, so they go with that user. */
+export function forgetFilters() {
+  sessionStorage.removeItem(item);
+  show();
+  suggestFields([]);
+  for (const id of ["filter-key", "filter-value", "folder"]) field(id).value = "";
 }
 
 /** @param {Filter[]} wanted */

@@ -1,11 +1,11 @@
 // Signs in, and shows the parts of the page that the credential may use. The gateway enforces the scopes.
 
 import { explain, startAccess } from "./access.js";
-import { call, hasKey, may, provider, redeem, setKey, signOut, Unanswered, whySignedOut } from "./api.js";
+import { call, endSession, hasKey, hasToken, may, provider, redeem, reload, setKey, signOut, staffSignedOut, Unanswered, whySignedOut } from "./api.js";
 import { startAudit } from "./audit.js";
 import { startChanges } from "./changes.js";
 import { startCluster } from "./cluster.js";
-import { byId, el, failure, field, fill, onSubmit } from "./dom.js";
+import { byId, el, failure, field, fill, ignoreSecondClicks, onSubmit } from "./dom.js";
 import { startReview } from "./review.js";
 import { startSearch } from "./search.js";
 
@@ -32,7 +32,10 @@ function askForKey(why) {
   byId("sign-in").hidden = false;
   fill("sign-in-error", Boolean(why) && failure(why));
   field("key").focus();
-  provider().then((login) => (byId("log-in").hidden = !login));
+  provider().then((login) => (byId("log-in").hidden = !login), (error) => {
+    byId("log-in").hidden = false;
+    fill("log-in-state", `That may fail just now: ${error.message}.`);
+  });
 }
 
 /** @param {Caller} caller */
@@ -85,19 +88,26 @@ function resume(link) {
     fill("session-error");
     start(caller, link);
   }, (error) => {
-    if (!hasKey()) return; // it was refused, and has signed out
     byId("session").hidden = false;
     fill("session-error", failure(error), el("p.faint", "This tab is still signed in."));
     if (error instanceof Unanswered) setTimeout(resume, retryMs, link);
   });
 }
 
-addEventListener("pageshow", ({ persisted }) => persisted && location.reload()); // the Back button brings no old answer
-byId("sign-out").addEventListener("click", () => signOut(""));
+ignoreSecondClicks();
+addEventListener("pageshow", ({ persisted }) => persisted && reload("Loading…")); // the Back button brings no old answer
+byId("sign-out").addEventListener("click", () => {
+  if (hasToken()) staffSignedOut.set();
+  signOut("");
+});
 onSubmit("sign-in", () => {
   setKey(field("key").value);
-  location.reload();
+  reload("Signing in…");
 });
-addEventListener("hashchange", () => signsIn(new URLSearchParams(location.hash.slice(1))) && location.reload());
+addEventListener("hashchange", () => {
+  if (!signsIn(new URLSearchParams(location.hash.slice(1)))) return;
+  endSession("");
+  reload("Signing in…");
+});
 
 takeLink().then((link) => (hasKey() ? resume(link) : askForKey(whySignedOut())), askForKey);

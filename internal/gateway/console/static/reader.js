@@ -16,17 +16,30 @@ dialog.addEventListener("close", () => dialog.open || reader.ask());
  * @param {string} user
  * @param {Result} result
  */
-export async function read(user, { documentId, version, chunk = 0, matches }) {
+export async function read(user, { documentId, version, chunk = 0, matches, text: found, title }) {
   dialog.showModal();
+  let agreed = true;
+  /** Has the search asked again when the document first contradicts its result. @param {boolean} agrees */
+  const compare = (agrees) => {
+    if (agreed && !agrees) dispatchEvent(new Event("verdict"));
+    agreed = agrees;
+  };
   await reader.ask(async () => {
-    const whole = await call("SearchService/GetDocument", { user, documentId });
+    const whole = await call("SearchService/GetDocument", { user, documentId }).catch((error) => {
+      compare(false);
+      throw error;
+    });
+    compare(whole.version === version && whole.document.title === title && whole.document.chunks?.[chunk]?.text === found && !whole.metadataWithheld);
     const passages = (whole.document.chunks ?? []).map(({ text }, i) => {
       if (!text) return el("p.faint", "A passage here has been retracted, or has no text.");
       return whole.version === version && i === chunk ? el("p.text.found", ...marked(text, matches)) : el("p.text", text);
     });
     return () => {
       fill("reader-title", el("bdi", whole.document.title || documentId), " ", el("span.tag", `version ${whole.version}`));
-      fill("reader-text", whole.version !== version && el("p.notice.warn", `The search found version ${version}, which this replaces.`), ...passages);
+      fill("reader-text",
+        whole.version !== version && el("p.notice.warn", `The search found version ${version}, which this replaces.`),
+        whole.titleWithheld && el("p.faint", "The title is withheld, since it may repeat retracted text."),
+        ...passages);
     };
   });
   dialog.querySelector(".found")?.scrollIntoView({ block: "center" });

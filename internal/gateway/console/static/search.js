@@ -1,10 +1,10 @@
 // Searches as a user. The page shows text only from the latest response: of a result that went, just its id stays.
 
-import { explain } from "./access.js";
-import { call, may } from "./api.js";
+import { explain, forgetExplanation } from "./access.js";
+import { call, may, misspelt } from "./api.js";
 import { onChange } from "./changes.js";
 import { button, byId, duration, el, field, fill, name, onSubmit, plural, titled } from "./dom.js";
-import { addFilter, conditions, startFilters, suggestFields } from "./filters.js";
+import { addFilter, conditions, forgetFilters, startFilters, suggestFields } from "./filters.js";
 import { live } from "./live.js";
 import { marked, read } from "./reader.js";
 import { decode, inFull, revisions } from "./snapshot.js";
@@ -24,6 +24,10 @@ const results = live((notice) => {
   fill("results", notice);
 }, () => (field("watch").checked ? 1000 : 60_000));
 let mayExplain = false;
+let mayCheckNames = false;
+let isStaff = false;
+/** The user of the latest search, whose results, filters and explanation may be on the page. */
+let shownUser = "";
 
 /**
  * Takes up the link's search, or the one from before a reload.
@@ -32,11 +36,15 @@ let mayExplain = false;
  */
 export function startSearch(caller, link) {
   mayExplain = may(caller, "audit");
+  mayCheckNames = mayExplain || may(caller, "permissions");
+  isStaff = caller.user !== undefined;
   const before = JSON.parse(sessionStorage.getItem(formItem) ?? "{}");
   const values = { user: caller.user ?? link.get("user") ?? before.user, query: link.get("q") ?? before.query, limit: before.limit ?? "10" };
   for (const [id, value] of Object.entries(values)) field(id).value = value ?? "";
-  field("user").readOnly = caller.user !== undefined;
+  field("user").readOnly = isStaff;
+  field("user").addEventListener("input", forgetOtherUser);
   field(values.user ? "query" : "user").focus();
+  shownUser = field("user").value;
   startFilters(search);
   onSubmit("search-form", search);
   onChange(results.repeat);
@@ -45,12 +53,26 @@ export function startSearch(caller, link) {
   search();
 }
 
+function showNoSearch() {
+  results.ask();
+  fill("results", el("p.empty", "A search shows exactly what that user may see, at one snapshot."));
+}
+
+/** Nothing that was shown for one user stays beside the name of another. */
+function forgetOtherUser() {
+  if (!shownUser || field("user").value === shownUser) return;
+  shownUser = "";
+  sessionStorage.removeItem(formItem);
+  showNoSearch();
+  forgetFilters();
+  forgetExplanation();
+}
+
 function search() {
+  forgetOtherUser();
   const [user, text, limit] = formFields.map((id) => field(id).value);
-  if (!user || !text) {
-    results.ask();
-    return fill("results", el("p.empty", "A search shows exactly what that user may see, at one snapshot."));
-  }
+  if (!user || !text) return showNoSearch();
+  shownUser = user;
   sessionStorage.setItem(formItem, JSON.stringify({ user, query: text, limit }));
   return turnTo({ user, text, limit: Number(limit), ...conditions() }, []);
 }
@@ -67,8 +89,24 @@ function turnTo(query, tokens) {
       { ...query, pageToken: tokens.at(-1) ?? "", atLeast: grant ? [grant] : [], waitForIndex: Boolean(grant) });
     const took = (performance.now() - began) / 1000;
     const snapshot = await decode(found.snapshot);
-    return () => show(page, found, snapshot, took);
+    const doubt = found.results || tokens.length > 0 ? "" : await doubtNames(query);
+    return () => show(page, found, snapshot, took, doubt);
   });
+}
+
+/** Says if an empty answer is about a user or folder that doesn't exist. @param {Query} query */
+function doubtNames({ user, within }) {
+  const folders = (within?.folders ?? []).map((folder) => `folder:${folder.replace(/^folder:/, "")}`);
+  return mayCheckNames ? misspelt(`user:${user}`, ...folders) : "";
+}
+
+/**
+ * @param {Page} page
+ * @param {boolean | undefined} partial
+ */
+function nothingFound({ query, tokens }, partial) {
+  return el("p.empty", "Nothing ", tokens.length > 0 && "more ", "that “", name(query.user), "” may see matches", partial ? " in the rest of the index." : ".",
+    !mayCheckNames && !isStaff && tokens.length === 0 && " This key can't check that the name exists. It must be exact, in case and spaces, and without “user:”.");
 }
 
 /**
@@ -76,8 +114,10 @@ function turnTo(query, tokens) {
  * @param {Found} found
  * @param {Snapshot} snapshot
  * @param {number} took
+ * @param {string} doubt about the query's names
  */
-function show({ query, tokens, seen }, { results = [], partial, interpreted, nextPageToken }, snapshot, took) {
+function show(page, { results = [], partial, interpreted, nextPageToken }, snapshot, took, doubt) {
+  const { query, tokens, seen } = page;
   const { user } = query;
   for (const result of results) seen.set(result.documentId, result.snapshot);
   const shown = new Set(results.map((result) => result.documentId));
@@ -93,7 +133,7 @@ function show({ query, tokens, seen }, { results = [], partial, interpreted, nex
   fill("results",
     el("div", partial && el("p.notice.warn", "Part of the index could not be searched, so better results may be missing. These were checked all the same.")),
     !!interpreted && el("p.notice.warn", interpreted),
-    results.length === 0 && el("p.empty", "Nothing ", tokens.length > 0 && "more ", "that ", name(user), " may see matches."),
+    results.length === 0 && (doubt ? el("p.notice.warn", doubt) : nothingFound(page, partial)),
     results.length > 0 && el("ol.card", ...results.map((result) => resultItem(user, result, snapshot))),
     el("div.pair.pages",
       tokens.length > 0 && button("previous", "Previous page", () => turn(tokens.slice(0, -1))),
