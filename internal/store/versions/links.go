@@ -245,9 +245,12 @@ func (w *writer) receive(told link, arrived *wire.Version) {
 			w.settle(l, told.First, arrived)
 		}
 	}
-	// Imports of release 0.2.0 gave a file under a vacant name the restrictions of that name's last file, in case it was back.
+	// An import gives a file under a vacant name the restrictions of that name's last file, in case it is back. That makes no link.
 	isNamesake := isVacant(taker) && cmp.Or(giver.FirstId, from) == cmp.Or(taker.FirstId, to) && isUnrelated(giver, arrived)
-	if w.protocol4 && kind == derived && isNamesake && !known {
+	if kind == derived && isNamesake && !known {
+		if !w.protocol4 {
+			w.holdOver(told, w.holds(from))
+		}
 		return
 	}
 	if !known {
