@@ -37,7 +37,9 @@ the same days in any order, some a line at a time, and checks that no text lacks
 - A document may leave an id before it was ever loaded there, and the id be reused. Version 0 now stands for it.
 - A ring was taken for a feed that had skipped an id. An id that is reused as its document leaves can't have been skipped.
 
-With 500 and 1,200 seeds, three more failed, all in the twin: it sent a later merge along an earlier split. The suite runs 60 and 120.
+With 500 and 1,200 seeds, three more failed, all in the twin: it sent a later merge along an earlier split. Once that was mended, 1 of 400 showed that the
+permission store does the same, since its links have no times. A later wall on the merged old id then also reaches the earlier part, as a question. That
+only closes, so it stays. The suite runs 60 and 120 seeds.
 
 ## One refusal more than the design had
 
@@ -68,5 +70,6 @@ only if the move wasn't of the whole document and the new id has a viewer that t
 | `wall-stays-behind-between-retracted-ids` | `TestAWallPassesThroughRetractedIDs` |
 | `newcomer-with-lower-case-flat-expires-moved-policy` | `TestWhatClosesAnOldIDIsListedAndOneReleaseEndsIt` |
 
-The twelve in the middle rows first demand a refusal that changes nothing, and then make the script's check with `moved_at`. The tests of comparisons in
+The twelve in the middle rows first demand a refusal that changes nothing, and then make the script's check with `moved_at`. The scripts themselves also passed, once each, with
+`moved_at` added to their lines that name a move. The tests of comparisons in
 `belated_test.go`, `leftover_test.go`, `repeated_shifts_test.go` and `numbered_shifts_test.go` gave way to those and the twins. The others got times.
