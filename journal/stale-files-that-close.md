@@ -23,5 +23,19 @@ Feeds of documents don't have the fault: they are stale only by date.
 
 An `expires_at` column was refused with the advice to ignore it, and ignoring it made a grant of 2020 permanent.
 Dropping the rows that have ended would still leave future ends unkept, unless a sync happened to follow each. A warning fixes no leak.
-So a row that opens access and has such a cell is a bad row, whatever is ignored. Unless its day is plainly still to come, a sync also removes the stored rule. The heading decides, since `created_at` holds the same dates and is rightly ignored.
-A heading in another language isn't known, so the advice for any unknown column now says what ignoring it does. Once grants have an `until`, the column should be loaded as that.
+So a row that opens access and has such a cell is a bad row, whatever is ignored. Unless its day is plainly still to come, a sync also removes the stored rule.
+
+At first the heading alone decided, since `created_at` holds the same dates and is rightly ignored. That failed open: `gültig_bis`, `exp` and `leaving` were
+passed over, and so was every column of a Parquet file, where an ignored `valid_until` served a document for good.
+
+| option | why not |
+| --- | --- |
+| More headings, in more languages | It fails open for the next one |
+| Refuse every ignored date | Nearly every export has a `created_at`, so nearly every user would pass the override by habit |
+| **A date may be an end, unless its heading is one for a past event, or the operator writes `NAME=no-end`** | Chosen. A heading that the list lacks now costs a refusal, not a leak |
+
+A date that is still to come is in doubt under any heading, since `valid_from` would grant early. A row that is merely in doubt keeps its stored rule, and the load grants nothing
+and fails: removing it would revoke a whole feed for an `erstellt_am`. English words that negate a row, such as `revoked`, count as an end that has come.
+That is still a list, and a date within prose, or a spreadsheet's count of days, still passes. Once grants have an `until`, the column should be loaded as that.
+
+More than ten rows that had ended were also taken for a damaged export, so that none was removed. They no longer count as unreadable.

@@ -55,5 +55,6 @@ func (f *clientFlags) dial() (*client.Client, error) {
 }
 
 func ignoreColumnFlag(cmd *cobra.Command, names *[]string) {
-	cmd.Flags().StringArrayVar(names, "ignore-column", nil, "a column to pass over; repeat the flag for more")
+	cmd.Flags().StringArrayVar(names, "ignore-column", nil,
+		"a column to pass over, as NAME, or as NAME=no-end if it has dates that end nothing; repeat the flag for more")
 }

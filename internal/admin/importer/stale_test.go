@@ -154,6 +154,22 @@ func TestASyncRemovesAGrantWhoseEndHasCome(t *testing.T) {
 	}
 }
 
+func TestASyncRemovesManyGrantsWhoseEndHasCome(t *testing.T) {
+	w := newWorld(t)
+	sync := func(end string) error {
+		rows := list("object,relation,subject,expires_at")
+		for i := range 400 {
+			rows = append(rows, fmt.Sprintf("doc:a,viewer,user:u%d,%s", i, map[bool]string{true: end}[i%30 == 0]))
+		}
+		_, err := importer.Sync(t.Context(), w, list(w.named("hr.csv", 0, rows...)), importer.SyncOptions{Source: "hr", IgnoredColumns: list("expires_at")})
+		return err
+	}
+	require.NoError(t, sync(""))
+	require.Error(t, sync("2020-01-01"))
+	require.False(t, w.has("doc:a,viewer,user:u30"))
+	require.True(t, w.has("doc:a,viewer,user:u31"))
+}
+
 func TestACopyOfAnImportedFileUndoesNoLaterImport(t *testing.T) {
 	for _, first := range list("sync", "import") {
 		w := newWorld(t)

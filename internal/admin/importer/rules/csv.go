@@ -8,10 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"larkmoor.example/picket/internal/admin/importer/textfile"
 )
@@ -19,13 +17,6 @@ import (
 var (
 	columnNames = []string{"object", "relation", "subject"}
 	separators  = []rune{',', ';', '\t', '|'}
-	rowNumber   = regexp.MustCompile(`^\d+$`)
-	// endHeading matches, in lower case and with spaces between its words, a heading for the time at which a row ends.
-	endHeading = regexp.MustCompile(`expir|terminat|revok|lapse|\b(un)?till?\b|\b(end|ends|ended|ending|ttl|duration|thru|through)\b|` +
-		`^to$|\bto ?date\b|\b(valid|effective|active|date) ?(to|until|thru|through)\b|\bend ?(date|time)|\bnot ?after\b`)
-	// noEnd matches what such a column has for a row that lasts.
-	noEnd     = regexp.MustCompile(`(?i)^(|-|never|none|null|n/a|no|false|\\N)$|\b9999\b`)
-	wordBreak = regexp.MustCompile(`(\p{Ll})(\p{Lu})|[^\pL]+`)
 )
 
 // headSize is how far into a file its first row is looked for.
@@ -201,8 +192,7 @@ type table struct {
 	header  []string
 	columns [3]int // of object, relation and subject
 	ignored []string
-	// endColumns are those whose headings say that they hold the time at which a row ends.
-	endColumns []int
+	extras  []extraColumn
 	// number is the last row number in a column with no heading.
 	number string
 }
@@ -236,12 +226,7 @@ func (t *table) readHeader(cells []string) bool {
 			return false
 		}
 	}
-	t.header, t.columns, t.number, t.endColumns = slices.Clone(cells), columns, "", nil
-	for i, heading := range cells {
-		if endHeading.MatchString(strings.ToLower(wordBreak.ReplaceAllString(heading, "$1 $2"))) {
-			t.endColumns = append(t.endColumns, i)
-		}
-	}
+	t.header, t.columns, t.number, t.extras = slices.Clone(cells), columns, "", nil
 	return true
 }
 
@@ -302,43 +287,4 @@ func (t *table) checkQuotes(cells []string) error {
 		}
 	}
 	return nil
-}
-
-// checkEnd refuses a cell that says when its row ends, even in an ignored column: the row would outlast that time.
-func (t *table) checkEnd(column int, cell string) error {
-	if !slices.Contains(t.endColumns, column) || noEnd.MatchString(cell) {
-		return nil
-	}
-	err := fmt.Errorf("the column %q says that this row ends (%.40q), but Picket's grants last until they are removed, "+
-		"so it can't be ignored; export only the rows that are in force, without that column, and load each new export with picket sync",
-		t.header[column], cell)
-	if day, unread := time.Parse(time.DateOnly, cell[:min(len(cell), len(time.DateOnly))]); unread == nil && day.After(time.Now()) {
-		return err
-	}
-	return endedError{err}
-}
-
-// An endedError is about a row that may have ended already. It doesn't stand for a stored rule, as other bad rows do.
-type endedError struct{ error }
-
-func (t *table) checkExtra(column int, cell string) error {
-	var name string
-	if column < len(t.header) {
-		name = t.header[column]
-	}
-	isIgnored := slices.ContainsFunc(t.ignored, func(ignored string) bool { return strings.EqualFold(ignored, name) })
-	switch {
-	case cell == "", isIgnored && (name != "" || column < slices.Min(t.columns[:])):
-		return nil
-	case name == "" && column == 0 && rowNumber.MatchString(cell) && cell != t.number:
-		t.number = cell
-		return nil
-	case name == "" && column < slices.Min(t.columns[:]):
-		return fmt.Errorf(`%q stands in column %d, which has no heading and doesn't number the rows; `+
-			`remove the column, or pass --ignore-column ""`, cell, column+1)
-	case name == "":
-		return fmt.Errorf("%q stands in column %d, which has no heading; quote a name that holds %q", cell, column+1, t.separator)
-	}
-	return fmt.Errorf("the column %q is unknown; if it neither ends, limits nor negates any row, remove it or pass --ignore-column %[1]q: "+
-		"every row then holds as it stands, for good", name)
 }

@@ -87,9 +87,30 @@ func TestAColumnThatEndsAGrantCannotBeIgnored(t *testing.T) {
 		}
 		require.NoError(t, read(heading, "doc:1,blocked,user:a", "2020-01-01"), heading)
 	}
-	for _, heading := range []string{"created_at", "vendor", "weekend", "assigned_to", "sender", "utility"} {
-		require.NoError(t, read(heading, opening[0], "2020-01-01"), heading)
+	require.NoError(t, read("created_at", opening[0], "2020-01-01"))
+	for _, heading := range []string{"vendor", "weekend", "assigned_to", "sender", "utility"} {
+		require.NoError(t, read(heading, opening[0], "Aldous"), heading)
 	}
+	for _, heading := range []string{"gültig_bis", "date_fin", "有効期限", "leaving"} {
+		require.ErrorContains(t, read(heading, opening[0], "31.01.2020"), heading+"=no-end")
+		require.NoError(t, read(heading, "doc:1,blocked,user:a", "31.01.2020"), heading)
+	}
+	require.ErrorContains(t, read("valid_from", opening[0], "2999-01-01"), "has a date")
+	for heading, cell := range map[string]string{"status": "Revoked", "effect": "deny", "is_active": "FALSE", "deleted": "1"} {
+		require.ErrorContains(t, read(heading, opening[0], cell), "not in force", heading)
+	}
+	for heading, cell := range map[string]string{"status": "active", "is_active": "true", "deleted": "0", "revoked": "0"} {
+		require.NoError(t, read(heading, opening[0], cell), heading)
+	}
+}
+
+func TestOnlyAColumnInDoubtCanBeVouchedFor(t *testing.T) {
+	read := func(heading string) error {
+		text := "object,relation,subject," + heading + "\ndoc:1,viewer,user:a,2020-01-01\n"
+		return (&Set{}).ReadCSV("f.csv", strings.NewReader(text), []string{heading + "=no-end"})
+	}
+	require.NoError(t, read("erstellt_am"))
+	require.ErrorContains(t, read("expires_at"), "can't be ignored")
 }
 
 func TestTheMembersOfAGroupAreTheGroup(t *testing.T) {

@@ -23,6 +23,8 @@ type badRow struct {
 	err error
 	// cells has what stands in the columns object, relation and subject.
 	cells [3]string
+	// hasEnded says that the row could be read, and may no longer be in force.
+	hasEnded bool
 }
 
 // ReadExport is ReadCSV, but leaves out the bad rows, which Malformed then names.
@@ -45,8 +47,8 @@ func (s *Set) Malformed() (problems []string) {
 func (s *Set) IsEmpty() bool { return s.Len()+len(s.malformed) == 0 }
 
 func (t *table) badRow(err error, cells []string) badRow {
-	bad := badRow{err: err}
-	if errors.As(err, new(endedError)) {
+	bad := badRow{err: err, hasEnded: errors.As(err, new(endedError))}
+	if bad.hasEnded {
 		return bad
 	}
 	for i, column := range t.columns {
@@ -160,7 +162,12 @@ func (s *Set) WithoutFolderMoves(current *State, source string) *Set {
 
 // Damaged returns an error if so many of the wanted rows can't be read that they may be the ones that seem to have left.
 func (d *Diff) Damaged() error {
-	bad, removals := len(d.wanted.malformed), len(d.Removals())
+	bad, removals := 0, len(d.Removals())
+	for _, row := range d.wanted.malformed {
+		if !row.hasEnded {
+			bad++
+		}
+	}
 	if min(bad, removals) > min(mostLostToDamage, d.wanted.Len()) {
 		return fmt.Errorf("the export seems to be damaged: %d rows can't be read, and %d are missing", bad, removals)
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/importer/ignored"
 )
 
 // A row is one row of a Parquet file. Its doc has no chunks.
@@ -23,7 +24,7 @@ type row struct {
 	metadata, chunkMetadata pairs
 }
 
-// A column copies one leaf column's values into a row. It is nil for an ignored one.
+// A column copies one leaf column's values into a row. It is nil for one that need not be read.
 type column func(r *row, values []parquet.Value) error
 
 var columnAliases = map[string]string{"document_id": "id", "embedding": "vector"}
@@ -43,8 +44,13 @@ func findColumns(table *parquet.File, options Options) ([]column, error) {
 	for _, path := range schema.Columns() {
 		name := strings.ToLower(path[0])
 		named := func(given string) bool { return strings.EqualFold(given, name) }
-		if name == "__index_level_0__" || slices.ContainsFunc(options.IgnoredColumns, named) {
+		if name == "__index_level_0__" {
 			columns = append(columns, nil)
+			continue
+		}
+		leaf, _ := schema.Lookup(path...)
+		if about := ignored.Find(options.IgnoredColumns, path[0], path[1:]...); about.IsIgnored {
+			columns = append(columns, ignoredColumn(about, path, leaf.Node.Type()))
 			continue
 		}
 		if namesakes[path[0]] > 1 {
@@ -55,7 +61,6 @@ func findColumns(table *parquet.File, options Options) ([]column, error) {
 			return nil, fmt.Errorf("the columns %q and %q both give the %s; pass --ignore-column for one", other, path[0], name)
 		}
 		source[name] = path[0]
-		leaf, _ := schema.Lookup(path...)
 		leaf.Path = path // Lookup keeps only its last part
 		c, takes := columnFor(name, leaf, options.Zone)
 		if i := slices.IndexFunc(options.Metadata, named); i >= 0 && takes == "" {

@@ -1,0 +1,87 @@
+// Package ignored decides what --ignore-column may pass over.
+//
+// A column that says when its row ends can't be ignored, since the row would then last for good. No list has the heading
+// of every such column, so the values decide: a date is taken for a possible end, unless its heading or the operator
+// says that it is something else. The lists of headings only spare the operator that, or make a refusal firmer.
+package ignored
+
+import (
+	"regexp"
+	"strings"
+	"time"
+)
+
+// NoEnd follows a column's name where the operator says that its values end nothing.
+const NoEnd = "=no-end"
+
+// These match a heading in lower case, with spaces between its words.
+var (
+	endHeading = regexp.MustCompile(`expir|terminat|revok|lapse|\b(un)?till?\b|\b(end|ends|ended|ending|ttl|duration|thru|through)\b|` +
+		`^to$|\bto ?date\b|\b(valid|effective|active|date) ?(to|until|thru|through)\b|\bend ?(date|time)|\bnot ?after\b`)
+	// pastHeading is for the time at which a row was made or began.
+	pastHeading = regexp.MustCompile(`\b(creat|updat|modif|chang|edit|export|extract|import|load|ingest|index|sync|add|grant|assign|approv|` +
+		`join|hir|start|publish|issu|receiv|upload|record|fetch|crawl)(e|ed|ied|ion|ication)?(at|on|date|time)?\b|\b(sent|since|from|timestamp|[cm]time)\b`)
+	numberHeading = regexp.MustCompile(`\b(id|no|nr|number|key|phone|size|count|hash)$`)
+	wordBreak     = regexp.MustCompile(`(\p{Ll})(\p{Lu})|[^\pL]+`)
+)
+
+// These match a cell.
+var (
+	// never is how tables say that a row lasts.
+	never = regexp.MustCompile(`(?i)^(|-|0|never|none|null|n/a|no|false|\\N)$|\b9999\b`)
+	// date has a day's parts in any usual order, perhaps after a word and before a time.
+	date = regexp.MustCompile(`^(\pL+\.?,? )?(\d{4} ?[-/.年년] ?\d\d?(\D|$)|\d\d?[-/.]((19|20)\d\d|\d\d?[-/.] ?(\d\d){1,2})([ T,]|$)|` +
+		`(\d\d?\pL{0,2}[-/. ]+(de )?\pL{3,}|\pL{3,}\.? \d\d?\pL{0,2})[-/., ]+(de )?(\d\d){1,2}\b)`)
+	// numericDate is 20270131, perhaps with a time, or a count of seconds, or of their parts, since 1970.
+	numericDate = regexp.MustCompile(`^((19|20)\d\d(0[1-9]|1[0-2])[0-3]\d(T?\d{4,6}(\.\d+)?Z?)?|[12]\d{9}(\d{3}){0,3}(\.\d+)?)$`)
+	year        = regexp.MustCompile(`^2\d{3}|\b2\d{3}\b`)
+)
+
+// longestDate is enough for a weekday, a month's name, a time and a zone. Anything longer is prose.
+const longestDate = 64
+
+// A Column is what is known of a column from its heading and the operator's flags.
+type Column struct {
+	// IsIgnored says that --ignore-column names it.
+	IsIgnored bool
+	// NamesEnd says that its heading is one for the time at which a row ends.
+	NamesEnd bool
+
+	isVouchedFor, namesPast, namesNumber bool
+}
+
+// Find describes a column. Flags name it by its heading, and a nested one has the rest of its path after that.
+func Find(flags []string, heading string, path ...string) Column {
+	words := strings.Join(append([]string{heading}, path...), " ")
+	words = strings.TrimSpace(strings.ToLower(wordBreak.ReplaceAllString(words, "$1 $2")))
+	c := Column{NamesEnd: endHeading.MatchString(words), namesPast: pastHeading.MatchString(words), namesNumber: numberHeading.MatchString(words)}
+	for _, flag := range flags {
+		c.isVouchedFor = c.isVouchedFor || strings.EqualFold(flag, heading+NoEnd)
+		c.IsIgnored = c.IsIgnored || c.isVouchedFor || strings.EqualFold(flag, heading)
+	}
+	return c
+}
+
+// MayEnd reports whether a cell may be the time at which its row ends, or a start that is still to come.
+func (c Column) MayEnd(cell string, now time.Time) bool {
+	switch {
+	case c.isVouchedFor || len(cell) > longestDate || !strings.ContainsAny(cell, "123456789") || IsNever(cell):
+		return false
+	case c.NamesEnd && cell[0] >= '0' && cell[0] <= '9': // such as a number of days
+		return true
+	case !date.MatchString(cell) && (c.namesNumber || !numericDate.MatchString(cell)):
+		return false
+	}
+	return c.NamesEnd || !c.namesPast || IsToCome(cell, now.AddDate(0, 0, 1)) // another zone's day may be ahead of ours
+}
+
+// IsNever reports whether a cell says that its row has no end.
+func IsNever(cell string) bool { return never.MatchString(cell) }
+
+// IsToCome reports whether a cell plainly has a later day. Where the day and the month could be either way round, the year must show it.
+func IsToCome(cell string, now time.Time) bool {
+	if day, err := time.Parse(time.DateOnly, cell[:min(len(cell), len(time.DateOnly))]); err == nil {
+		return day.After(now)
+	}
+	return date.MatchString(cell) && year.FindString(cell) > now.Format("2006")
+}
