@@ -126,12 +126,13 @@ func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set, inSteps boo
 	}
 	stale := append(note.Judge(load, now), undigested...)
 	if load = load.Without(stale); len(load.Files) == 0 && len(stale) == 0 {
+		l.series = rules.MirrorOf(l.input.tree.Scopes())
 		return nil, nil
 	} else if len(load.Files) == 0 { // they may yet turn out to be repeats, whose rows the note confirms
 		return stale, l.saveNote(ctx, current, note, "")
 	}
 	// Imports of one source may run side by side, so their ids share a beginning, which the source's next sync ends.
-	note, l.series = note.WithImportedEnds(wanted, now).WithImport(wanted, inSteps, l.input.tree.Scopes())
+	note, l.series = note.WithImportedEnds(wanted, now).WithImport(wanted, inSteps)
 	l.exportID = fmt.Sprintf("after %d/%d#%s", note.Syncs, l.series.Number, load.Digest)
 	note.History = note.After(load, now)
 	return stale, l.saveNote(ctx, current, note, "")

@@ -348,25 +348,63 @@ func TestARootThatIsImportedByPathKeepsWallsToWholeFiles(t *testing.T) {
 	require.False(t, s.isServedToAna("share/later.md"))
 }
 
+func TestASwapThatIsInterruptedShedsNoWallWhateverBecomesOfItsFiles(t *testing.T) {
+	for cut := range 12 {
+		s := openSite(t)
+		s.write("share/a.md", "secret", "a")
+		s.write("share/b.md", "b")
+		s.night()
+		s.wall("doc:share/a.md")
+		s.write("share/a.md", "b")
+		s.write("share/b.md", "secret", "a")
+		s.nightUntil(cut)
+		s.rewrite("share/b.md", "share/c.md", "secret", "c")
+		s.night()
+		require.False(t, s.isServedToAna("share/c.md"), cut)
+	}
+}
+
+func TestAHoldFollowsACopyThatOnlyOtherReadersHadUnheld(t *testing.T) {
+	s := openSite(t)
+	s.write("share/held.md", "clause", "held")
+	s.write("legal/other.md", "clause", "other")
+	s.night()
+	require.NoError(t, s.Hold("share/held.md"))
+	s.write("share/copy.md", "clause", "copy")
+	s.night()
+	require.True(t, s.IsHeld("share/copy.md"))
+}
+
+// nightUntil is an import that is cut off after some writes.
+func (s *site) nightUntil(writes int) {
+	s.around = func(write func() error) error {
+		if writes--; writes < 0 {
+			return errors.New("cut off")
+		}
+		return write()
+	}
+	_, _ = s.try(importer.Options{}, "share", "legal")
+	s.around = nil
+}
+
 func TestTheNextImportOfAFolderEndsTheTemporaryWallsOfOneThatWasInterrupted(t *testing.T) {
+	anyLeft := false
 	for cut := range 8 {
 		s := openSite(t)
-		s.night()
+		for _, text := range []string{prose("back"), ""} { // its parent must change under a temporary wall
+			s.writeText("share/back.md", text)
+			s.night()
+		}
+		s.write("share/back.md", "back")
 		s.write("share/news.md", "more news")
 		for i := range 20 {
 			s.write(fmt.Sprintf("share/a/%d.md", i), fmt.Sprint("a", i))
 		}
-		writes := 0
-		s.around = func(write func() error) error {
-			if writes++; writes > cut {
-				return errors.New("cut off")
-			}
-			return write()
-		}
-		_, _ = s.try(importer.Options{}, "share", "legal")
-		s.around = nil
+		s.nightUntil(cut)
+		anyLeft = anyLeft || strings.Contains(strings.Join(s.rows(), "\n"), "picket-hold")
 		require.NoError(t, os.Rename(s.path("share/a"), s.path("share/b")))
 		s.night()
 		require.NotContains(t, strings.Join(s.rows(), "\n"), "picket-hold", cut)
 	}
+	require.True(t, anyLeft)
 }

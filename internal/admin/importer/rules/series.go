@@ -23,12 +23,13 @@ type Series struct {
 	Holds string `json:"holds"`
 	// Sample has the digests of some rows of the latest edition. A file with half of them is the next.
 	Sample []uint32 `json:"sample"`
-	// Mirrors stands for the folders of an import that has no rows but theirs. Their next import is the next edition, whatever
-	// has become of their files.
-	Mirrors string `json:"mirrors,omitempty"`
 	// InSteps says that an edition may have put up temporary walls.
 	InSteps bool `json:"in_steps,omitempty"`
 }
+
+// MirrorOf returns the series of the imports that have no rows but those that mirror some folders. The next import of those
+// is the next edition, whatever has become of their files.
+func MirrorOf(folders []string) Series { return Series{Holds: holdPrefix + string(age.DigestOf(folders))} }
 
 func rowDigest(r Rule) uint32 { return uint32(digestOf([]Rule{r})) }
 
@@ -62,10 +63,7 @@ func (s *Set) shares(samples [][]uint32) (shares []float64) {
 }
 
 // seriesOf returns the place of the series that the set is most like, or -1 if it is an edition of none.
-func (n Note) seriesOf(wanted *Set, mirrors string) (best int) {
-	if i := slices.IndexFunc(n.Series, func(s Series) bool { return s.Mirrors == mirrors }); i >= 0 && mirrors != "" {
-		return i
-	}
+func (n Note) seriesOf(wanted *Set) (best int) {
 	var samples [][]uint32
 	for _, series := range n.Series {
 		samples = append(samples, series.Sample)
@@ -80,21 +78,16 @@ func (n Note) seriesOf(wanted *Set, mirrors string) (best int) {
 }
 
 // WithImport returns the note with an import as the latest edition of its series, and that series.
-// folders is the ids of the files and folders that it covers.
-func (n Note) WithImport(wanted *Set, inSteps bool, folders []string) (Note, Series) {
-	var mirrors string
-	if !slices.ContainsFunc(wanted.rules, func(r Rule) bool { return r.Source != FolderSource }) {
-		mirrors = string(age.DigestOf(folders))
-	}
+func (n Note) WithImport(wanted *Set, inSteps bool) (Note, Series) {
 	series := Series{Number: len(n.Series), Holds: holdNameFor(wanted)}
 	n.Series = slices.Clone(n.Series)
-	if i := n.seriesOf(wanted, mirrors); i >= 0 {
+	if i := n.seriesOf(wanted); i >= 0 {
 		series = n.Series[i]
 		n.Series = slices.Delete(n.Series, i, i+1)
 	} else if len(n.Series) >= mostSeries {
 		series.Number, n.Series = n.Series[0].Number, n.Series[1:]
 	}
-	series.Sample, series.Mirrors, series.InSteps = wanted.sample(), mirrors, series.InSteps || inSteps
+	series.Sample, series.InSteps = wanted.sample(), series.InSteps || inSteps
 	n.Series = append(n.Series, series)
 	return n, series
 }

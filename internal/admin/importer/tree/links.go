@@ -224,6 +224,12 @@ func (m *matcher) recordCuts(plan *Plan) {
 			plan.Forgetful = append(plan.Forgetful, id)
 		}
 	}
+	// Where a file goes to an id that has a record, no later import could tell whether this one got as far as putting it there.
+	for _, id := range slices.Sorted(maps.Keys(m.movedTo)) {
+		if to := m.movedTo[id]; m.isRenamed(id) && !isVacant(m.stored[id]) && m.stored[to] != nil && len(m.has(to)) > 0 {
+			plan.Transfers = append(plan.Transfers, m.has(to).Transfer(id, ""))
+		}
+	}
 	// Releases before 0.2.0 recorded no cut of a deleted file. A hold may have kept its text, and may end.
 	for _, id := range m.uncut {
 		if s := m.tracesOf(id); !s.Sampled && !s.Unread && len(s.latest) > 0 {

@@ -183,11 +183,11 @@ func (m *matcher) isCovered(id string) bool { return m.hasText(id) || m.gone[id]
 // isRenamed reports whether a document's file goes to another id in this import, with the same text.
 func (m *matcher) isRenamed(id string) bool { return m.hasTextOf(m.movedTo[id], m.stored[id]) }
 
-// wasRenamed is isRenamed for earlier imports. Any other move leaves a transfer.
+// wasRenamed is isRenamed for earlier imports. Any other move leaves a transfer or a cut.
 func (t *Tree) wasRenamed(id string) bool {
 	doc := t.stored[id]
 	return t.stored[doc.GetMovedTo()] != nil && !slices.ContainsFunc(doc.GetTransfers(), func(transfer *picketv1.Transfer) bool {
-		return transfer.GetTo() == doc.GetMovedTo() && transfer.GetLeft()
+		return transfer.GetTo() == doc.GetMovedTo() && transfer.GetLeft() || isLastCut(doc, transfer)
 	})
 }
 
@@ -198,9 +198,13 @@ func (t *Tree) hadNoFile(id string) bool {
 	var hasTransfer, hasCut bool
 	for _, transfer := range doc.GetTransfers() {
 		hasTransfer = hasTransfer || transfer.GetTo() == doc.GetMovedTo() && transfer.GetLeft() && transfer.GetLostAt() != nil
-		hasCut = hasCut || transfer.GetTo() == "" && transfer.GetLastVersion() == doc.GetVersion()
+		hasCut = hasCut || isLastCut(doc, transfer)
 	}
 	return isVacant(doc) && (!hasTransfer || hasCut)
+}
+
+func isLastCut(doc *picketv1.StoredDocument, transfer *picketv1.Transfer) bool {
+	return transfer.GetTo() == "" && transfer.GetLastVersion() == doc.GetVersion()
 }
 
 // placesOf returns a document's id, and then each that earlier imports saw its file move to.

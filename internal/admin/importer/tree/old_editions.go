@@ -42,23 +42,20 @@ func (m *matcher) checkEdition(t traces.Trace, to string, isEdition map[Move]boo
 			continue
 		}
 		loser, homes := h.ID, m.homesOf(t, h.ID, to)
-		except := loser // it no longer serves the trace once the import is done
-		if m.has(loser).Has(t) {
-			except = ""
-		}
+		hasDropped := func(id string) bool { return id == loser && !m.has(loser).Has(t) }
 		for _, home := range homes {
 			move := Move{loser, home}
 			if _, isJudged := isEdition[move]; !isJudged {
 				isEdition[move] = loser == to || m.hasMoreOf(to, move) || m.predates(to, move)
 			}
-			if isEdition[move] && !m.isOpen(t, to, except) {
+			if isEdition[move] && !m.isOpen(t, to, hasDropped) {
 				m.withhold(home, to, m.dateOfLoss(move), t).isHome = true
 			} else if loser == to { // text that returns to a file brings the restrictions of where it has been
 				m.suspect(home, to, quotes|closes, picketv1.Suspicion_REASON_OLD_EDITION, t).isHome = true
 			}
 		}
 		// Two files may both have had it before the first import. Then nothing records that one has taken it from the other.
-		if loser == to && len(homes) == 0 && !isVacant(m.stored[to]) && len(w.keepers) > 0 && !m.isOpen(t, to, "") {
+		if loser == to && len(homes) == 0 && !isVacant(m.stored[to]) && len(w.keepers) > 0 && !m.isOpen(t, to, nil) {
 			for _, keeper := range besides(to, w.keepers[:min(len(w.keepers), manyFiles)]) {
 				m.withhold(keeper, to, m.files[to].modified, t)
 			}
@@ -177,7 +174,7 @@ func (m *matcher) checkBackup(old, to string) {
 		return
 	}
 	for _, t := range m.gainedAt(to) {
-		if m.keeps(move.To, t) && !m.isOpen(t, to, "") {
+		if m.keeps(move.To, t) && !m.isOpen(t, to, nil) {
 			m.withhold(move.To, to, date, t).isHome = true
 		}
 	}

@@ -48,8 +48,8 @@ func (t *Tree) IsByPath(from, to string) bool { return t.roots.isByPath(from) &&
 const witnessBatch = 32
 
 // isOpen reports whether everybody who will read a file can read one of its traces already: files with no restriction
-// that it lacks serve the trace, and between them have all of its viewers. One file may be left out.
-func (m *matcher) isOpen(t traces.Trace, to, except string) bool {
+// that it lacks serve the trace, and between them have all of its viewers. Those that skip picks don't count.
+func (m *matcher) isOpen(t traces.Trace, to string, skip func(id string) bool) bool {
 	unserved, servers := m.viewersToCome(to), m.whereabouts[t].servers
 	for size := witnessBatch; len(servers) > 0; size *= 4 {
 		batch := servers[:min(size, len(servers))]
@@ -57,7 +57,7 @@ func (m *matcher) isOpen(t traces.Trace, to, except string) bool {
 		m.readAccess(batch)
 		for _, id := range batch {
 			a := m.accessOf(id)
-			if id == to || id == except || a.Hidden || a.Unplaced && len(unserved) > 0 || m.isStricter(id, to) {
+			if id == to || skip != nil && skip(id) || a.Hidden || a.Unplaced && len(unserved) > 0 || m.isStricter(id, to) {
 				continue
 			}
 			if unserved = slices.DeleteFunc(unserved, func(viewer string) bool { return slices.Contains(a.Viewers, viewer) }); len(unserved) == 0 {

@@ -92,7 +92,7 @@ func (p *Plan) Doubts(stale []string) (map[string]string, error) {
 		for _, t := range gained {
 			w := m.whereabouts[t]
 			others := slices.DeleteFunc(slices.Clone(w.keepers), func(other string) bool { return other == id || isBack && !w.retractors[other] })
-			if len(others) > 0 && (len(w.keepers) <= fewHolders || !m.isOpen(t, id, "")) {
+			if len(others) > 0 && (len(w.keepers) <= fewHolders || !m.isOpen(t, id, nil)) {
 				doubts[id] = fmt.Sprintf("it brings back text that is in %q, which may be restricted", others[0])
 			}
 		}

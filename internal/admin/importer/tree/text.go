@@ -66,7 +66,7 @@ func (m *matcher) followGained(to string) {
 		siblings := m.resumeTransfers(t, to)
 		if i := slices.IndexFunc(predecessors, func(id string) bool { return m.isOwn(t, id, to) }); i < 0 {
 			m.followTrace(t, to, siblings)
-		} else if !m.vouchesFor(predecessors[i], to) && !m.isOpen(t, to, "") {
+		} else if !m.vouchesFor(predecessors[i], to) && !m.isOpen(t, to, nil) {
 			m.linkLosers(slices.Concat(m.whereabouts[t].losers, m.whereabouts[t].formerLosers), t, to)
 		}
 		if len(m.linksTo[to]) > mostListed && m.mustWait(to) {
@@ -148,7 +148,7 @@ func (m *matcher) resumeTransfers(t traces.Trace, to string) (siblings []string)
 
 // followTrace is rule 2 for one trace.
 func (m *matcher) followTrace(t traces.Trace, to string, siblings []string) {
-	w, isOpen, isShort := m.whereabouts[t], m.isOpen(t, to, ""), m.files[to].text.Short.Has(t)
+	w, isOpen, isShort := m.whereabouts[t], m.isOpen(t, to, nil), m.files[to].text.Short.Has(t)
 	isSole := len(w.keepers)+len(w.losers) == 1
 	if isSole || !isOpen && (w.isLost() || m.anyMayRestrict(w.keepers, to)) {
 		m.checkOutside(t)
@@ -168,12 +168,16 @@ func (m *matcher) followTrace(t traces.Trace, to string, siblings []string) {
 	if isShort && !w.isLost() {
 		return
 	}
-	givers := w.keepers
-	if isOpen {
-		if givers = m.heldGivers(w); isSole && !isShort && m.stored[w.servers[0]].GetHasRetractions() {
-			// Retracted text is known in more forms than a trace is, so a copy takes its marks.
-			m.suspect(w.servers[0], to, quotes, picketv1.Suspicion_REASON_COPIED_TEXT, t)
-		}
+	if isOpen && isSole && !isShort && m.stored[w.servers[0]].GetHasRetractions() {
+		// Retracted text is known in more forms than a trace is, so a copy takes its marks.
+		m.suspect(w.servers[0], to, quotes, picketv1.Suspicion_REASON_COPIED_TEXT, t)
+	}
+	if isOpen && m.isOpen(t, to, func(id string) bool { return m.accessOf(id).Held }) {
+		return
+	}
+	givers := slices.Concat(w.keepers, w.formerLosers)
+	if !isOpen {
+		givers = w.keepers // the others are linked
 	}
 	m.readAccess(givers)
 	for _, from := range givers {
@@ -186,14 +190,6 @@ func (m *matcher) followTrace(t traces.Trace, to string, siblings []string) {
 func (m *matcher) anyMayRestrict(ids []string, to string) bool {
 	m.readAccess(ids)
 	return slices.ContainsFunc(ids, func(id string) bool { return m.isRestricted(id, to) })
-}
-
-// heldGivers returns a trace's keepers if all that serve it are on hold, and otherwise none.
-func (m *matcher) heldGivers(w *whereabouts) []string {
-	if slices.ContainsFunc(w.servers, func(id string) bool { return !m.accessOf(id).Held }) {
-		return nil
-	}
-	return w.keepers
 }
 
 func (m *matcher) linkLosers(losers []string, t traces.Trace, to string) {
@@ -213,15 +209,13 @@ func (m *matcher) linkKeeper(from string, t traces.Trace, to string, isOpen, isS
 	w := m.whereabouts[t]
 	isRetracted, isUnchecked := w.retractors[from], slices.Contains(w.unchecked, from)
 	switch {
-	case isOpen:
-		m.link(from, to, 0, t) // only for its hold
-	case w.isLost() && (isRetracted || m.mayRestrict(from, to)):
+	case !isOpen && w.isLost() && (isRetracted || m.mayRestrict(from, to)):
 		reason := picketv1.Suspicion_REASON_MOVED_TEXT
 		if isUnchecked {
 			reason = picketv1.Suspicion_REASON_UNCHECKED_FILE
 		}
 		m.suspect(from, to, quotes|closes, reason, t).count(isRetracted || m.isStricter(from, to))
-	case isRetracted || m.expiresSooner(from, to) || isSole && m.stored[from].GetHasRetractions():
+	case !isOpen && (isRetracted || m.expiresSooner(from, to) || isSole && m.stored[from].GetHasRetractions()):
 		m.suspect(from, to, quotes, picketv1.Suspicion_REASON_COPIED_TEXT, t).count(true)
 	case m.accessOf(from).Held:
 		m.link(from, to, 0, t)
