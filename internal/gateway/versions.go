@@ -188,7 +188,7 @@ func (g *gateway) tryRetract(
 	for i, r := range retractions {
 		ids = append(ids, r.DocumentId)
 		cmd.Retracts = append(cmd.Retracts, &wire.VersionCommand_Retract{
-			Id: r.DocumentId, Chunks: r.Chunks, ExpectedVersion: r.ExpectedVersion, Implied: i >= len(req.Retractions),
+			Id: r.DocumentId, Chunks: r.Chunks, ExpectedVersion: r.ExpectedVersion, Implied: i >= len(req.Retractions), Inherited: r.Inherited,
 		})
 	}
 	brief, cancel := context.WithTimeout(ctx, markPatience)

@@ -3222,7 +3222,9 @@ type VersionCommand_Retract struct {
 	Chunks          []uint32               `protobuf:"varint,2,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
 	ExpectedVersion *uint64                `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// The gateway has added it for a document that has a part of another. If that has changed, it plans again.
-	Implied       bool `protobuf:"varint,4,opt,name=implied,proto3" json:"implied,omitempty"`
+	Implied bool `protobuf:"varint,4,opt,name=implied,proto3" json:"implied,omitempty"`
+	// As in picket.v1.Retraction.
+	Inherited     bool `protobuf:"varint,10,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3281,6 +3283,13 @@ func (x *VersionCommand_Retract) GetExpectedVersion() uint64 {
 func (x *VersionCommand_Retract) GetImplied() bool {
 	if x != nil {
 		return x.Implied
+	}
+	return false
+}
+
+func (x *VersionCommand_Retract) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
 	}
 	return false
 }
@@ -3547,7 +3556,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
 	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\"\xae\x18\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\xcc\x18\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -3648,12 +3657,14 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
 	"\bmoved_to\x18\x03 \x01(\tR\amovedTo\x12\"\n" +
 	"\ralso_moved_to\x18\x04 \x03(\tR\valsoMovedTo\x12\x18\n" +
-	"\aguessed\x18\x05 \x01(\bR\aguessed\x1a\x90\x01\n" +
+	"\aguessed\x18\x05 \x01(\bR\aguessed\x1a\xae\x01\n" +
 	"\aRetract\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06chunks\x18\x02 \x03(\rR\x06chunks\x12.\n" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x18\n" +
-	"\aimplied\x18\x04 \x01(\bR\aimpliedB\x13\n" +
+	"\aimplied\x18\x04 \x01(\bR\aimplied\x12\x1c\n" +
+	"\tinherited\x18\n" +
+	" \x01(\bR\tinheritedB\x13\n" +
 	"\x11_expected_version\x1aE\n" +
 	"\x06Expire\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x1d\n" +

@@ -2100,6 +2100,16 @@ func (m *VersionCommand_Retract) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Inherited {
+		i--
+		if m.Inherited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Implied {
 		i--
 		if m.Implied {
@@ -4063,6 +4073,9 @@ func (m *VersionCommand_Retract) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedVersion))
 	}
 	if m.Implied {
+		n += 2
+	}
+	if m.Inherited {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -10191,6 +10204,26 @@ func (m *VersionCommand_Retract) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Implied = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inherited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -539,8 +539,10 @@ type PairRecord struct {
 	// A picket.v1.Verdict.
 	Verdict uint32 `protobuf:"varint,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Sorted: the traces, and the hashes of the names and folders, that have been released. Then those that have been kept.
-	Released      []uint64 `protobuf:"fixed64,3,rep,packed,name=released,proto3" json:"released,omitempty"`
-	Kept          []uint64 `protobuf:"fixed64,4,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	Released []uint64 `protobuf:"fixed64,3,rep,packed,name=released,proto3" json:"released,omitempty"`
+	Kept     []uint64 `protobuf:"fixed64,4,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	// The taker's next version when the pair was last asked about. A link to a later one has come without a question.
+	Through       uint64 `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +603,13 @@ func (x *PairRecord) GetKept() []uint64 {
 		return x.Kept
 	}
 	return nil
+}
+
+func (x *PairRecord) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
 }
 
 // A person's answer, as either store gets it.
@@ -761,13 +770,14 @@ const file_picket_wire_review_proto_rawDesc = "" +
 	"\x12ProvisionalVersion\x12<\n" +
 	"\frestrictions\x18\x01 \x03(\v2\x18.picket.wire.RestrictionR\frestrictions\x12#\n" +
 	"\rexpiry_source\x18\x02 \x01(\tR\fexpirySource\x12)\n" +
-	"\x10expiry_shortened\x18\x03 \x01(\bR\x0fexpiryShortened\"t\n" +
+	"\x10expiry_shortened\x18\x03 \x01(\bR\x0fexpiryShortened\"\x8e\x01\n" +
 	"\n" +
 	"PairRecord\x12\x1c\n" +
 	"\tsuspicion\x18\x01 \x01(\fR\tsuspicion\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\rR\averdict\x12\x1a\n" +
 	"\breleased\x18\x03 \x03(\x06R\breleased\x12\x12\n" +
-	"\x04kept\x18\x04 \x03(\x06R\x04kept\"\xdf\x01\n" +
+	"\x04kept\x18\x04 \x03(\x06R\x04kept\x12\x18\n" +
+	"\athrough\x18\x05 \x01(\x04R\athrough\"\xdf\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\bR\arelease\x12$\n" +
 	"\x04hops\x18\x02 \x03(\v2\x10.picket.wire.HopR\x04hops\x12\x18\n" +

@@ -1863,8 +1863,11 @@ type Retraction struct {
 	Chunks []uint32 `protobuf:"varint,2,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
 	// As in Document. Required with chunks, whose positions belong to one version.
 	ExpectedVersion *uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For loaders: the chunks have text that was retracted from a document which has given them that. While all of this
+	// document's retracted text is in question, so is this retraction.
+	Inherited     bool `protobuf:"varint,10,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Retraction) Reset() {
@@ -1916,6 +1919,13 @@ func (x *Retraction) GetExpectedVersion() uint64 {
 		return *x.ExpectedVersion
 	}
 	return 0
+}
+
+func (x *Retraction) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
 }
 
 type RetractDocumentsResponse struct {
@@ -3453,13 +3463,15 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04also\x18\x03 \x03(\tR\x04also\x12\x14\n" +
-	"\x05spare\x18\x04 \x03(\tR\x05spare\"\x8a\x01\n" +
+	"\x05spare\x18\x04 \x03(\tR\x05spare\"\xa8\x01\n" +
 	"\n" +
 	"Retraction\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x16\n" +
 	"\x06chunks\x18\x02 \x03(\rR\x06chunks\x12.\n" +
-	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
+	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1c\n" +
+	"\tinherited\x18\n" +
+	" \x01(\bR\tinheritedB\x13\n" +
 	"\x11_expected_version\"Y\n" +
 	"\x18RetractDocumentsResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12'\n" +

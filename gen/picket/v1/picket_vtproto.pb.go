@@ -1744,6 +1744,16 @@ func (m *Retraction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Inherited {
+		i--
+		if m.Inherited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ExpectedVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedVersion))
 		i--
@@ -3779,6 +3789,9 @@ func (m *Retraction) SizeVT() (n int) {
 	}
 	if m.ExpectedVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedVersion))
+	}
+	if m.Inherited {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8965,6 +8978,26 @@ func (m *Retraction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExpectedVersion = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inherited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

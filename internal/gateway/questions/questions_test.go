@@ -552,3 +552,36 @@ func TestWhatPassesRoundASwapStaysProvisional(t *testing.T) {
 	c.answer(questions.NameOf("doc:giver"), release)
 	require.Empty(t, c.load(&picketv1.Document{Id: "a"}, clause).HeldChunks)
 }
+
+func TestALaterMoveBetweenTwoIDsIsNotTheirOldQuestions(t *testing.T) {
+	c := newCluster(t)
+	c.load(&picketv1.Document{Id: "a"}, clause, other)
+	require.NoError(t, c.versions.SetExpiry("a", new(int64(5))))
+	c.ask(suspicion("doc:a", "doc:b", 1))
+	c.load(&picketv1.Document{Id: "b", MovedFrom: []string{"a"}}, clause)
+	require.Len(t, c.list(), 1)
+	c.load(&picketv1.Document{Id: "a"}, other)
+	moved := &picketv1.WithdrawFilesRequest_File{DocumentId: "a", Version: 2, MovedTo: "b", Guessed: true}
+	_, err := c.versions.WithdrawFiles(t.Context(), &picketv1.WithdrawFilesRequest{Files: []*picketv1.WithdrawFilesRequest_File{moved}})
+	require.NoError(t, err)
+	c.load(&picketv1.Document{Id: "b", MovedFrom: []string{"a"}}, other)
+	require.Empty(t, c.list())
+	require.NotNil(t, c.record("b").Expires)
+}
+
+func TestAnInheritedRetractionBelongsToItsQuestion(t *testing.T) {
+	c := newCluster(t)
+	c.load(&picketv1.Document{Id: "a"}, clause, other)
+	c.load(&picketv1.Document{Id: "b"}, clause)
+	require.NoError(t, c.versions.Retract("a", 0))
+	c.ask(suspicion("doc:a", "doc:b", 1))
+	transfer := traces.NewSet(1).Transfer("a", "b")
+	transfer.Left = true
+	_, err := c.versions.WithdrawFiles(t.Context(), &picketv1.WithdrawFilesRequest{Transfers: []*picketv1.Transfer{transfer}})
+	require.NoError(t, err)
+	_, _, err = c.versions.Commit(&wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{{Id: "b", Chunks: []uint32{0}, Inherited: true}}})
+	require.NoError(t, err)
+	c.versions.PayDebts("b")
+	c.answer("doc:b", release)
+	require.Empty(t, c.load(&picketv1.Document{Id: "b"}, clause).HeldChunks)
+}

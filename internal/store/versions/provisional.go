@@ -176,7 +176,7 @@ func (r *review) noteQuestion(s *picketv1.Suspicion, verdict picketv1.Verdict) {
 // noteActs must see the command before the retractions that it implies are added.
 func (r *review) noteActs(cmd *wire.VersionCommand) {
 	for _, retract := range cmd.Retracts {
-		if !retract.Implied {
+		if !retract.Implied && (!retract.Inherited || len(retract.Chunks) == 0) {
 			a := r.actsOn(retract.Id)
 			a.chunks, a.whole = append(a.chunks, retract.Chunks...), a.whole || len(retract.Chunks) == 0
 		}
@@ -371,15 +371,18 @@ func (w *writer) withArrivals(r *review, id string, v *wire.Version, had provisi
 	if len(present) == 0 {
 		return had
 	}
-	list, offeredPages := had, map[string]bool{}
-	for _, a := range w.arrivals(r, id) {
+	list, offeredPages, arrivals := had, map[string]bool{}, w.arrivals(r, id)
+	isExplained := func(x *wire.Restriction) bool {
+		return had.Find(x) != nil || slices.ContainsFunc(arrivals, func(a arrival) bool { return a.passes && provisional.IsSame(a.Restriction, x) })
+	}
+	for _, a := range arrivals {
 		if a.Kind == wire.Restriction_KIND_MARKS {
 			// A page that was there without an entry goes on sharing the paths of all the document's retracted text.
 			if offeredPages[string(a.Value)] = true; !r.pages[id][string(a.Value)] && had.Find(a.Restriction) == nil {
 				continue
 			}
 		}
-		if a.passes || had.Find(a.Restriction) == nil && present.Find(a.Restriction) != nil {
+		if a.passes || present.Find(a.Restriction) != nil && !isExplained(a.Restriction) {
 			list = list.Add(a.Restriction, r.now)
 		}
 	}
@@ -408,7 +411,7 @@ func (w *writer) arrivals(r *review, id string) (all []arrival) {
 		givesAll, isNamed := named[from]
 		if _, isWritten := r.before[from]; !isWritten && !isNamed {
 			for _, a := range w.arrivals(r, from) {
-				all = append(all, arrival{Restriction: provisional.Passed(a.Restriction, hop)})
+				all = append(all, arrival{provisional.Passed(a.Restriction, hop), a.passes && links[from].isMove()})
 			}
 			continue
 		}
@@ -438,7 +441,7 @@ func (w *writer) offeredBy(r *review, id string) provisional.Restrictions {
 
 func (w *writer) hopOver(l link) provisional.Hop {
 	from, to := "doc:"+l.from, "doc:"+l.to
-	if p := w.loadPair(from, to); p.suspicion != nil && l.Kind != exact && !w.isDeclaring(l) && p.Verdict != uint32(picketv1.Verdict_VERDICT_KEEP) {
+	if p := w.loadPair(from, to); p.isAbout(l) && !w.isDeclaring(l) && p.Verdict != uint32(picketv1.Verdict_VERDICT_KEEP) {
 		return provisional.HopFor(p.suspicion)
 	}
 	return provisional.Sure(from, to)

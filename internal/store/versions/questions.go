@@ -21,6 +21,12 @@ type pair struct {
 	suspicion *picketv1.Suspicion
 }
 
+// isAbout reports whether a link between the two is in question. Ids are used again, and a file may later go from the one
+// to the other for certain.
+func (p pair) isAbout(l link) bool {
+	return p.suspicion != nil && l.Kind != exact && l.First <= p.Through
+}
+
 // loadPair takes names that are written "type:id". The suspicion is nil if the pair was never asked about.
 func (w *writer) loadPair(giver, taker string) pair {
 	p := pair{PairRecord: &wire.PairRecord{}}
@@ -57,6 +63,10 @@ func (w *writer) ask(s *picketv1.Suspicion) picketv1.Verdict {
 		p.suspicion, p.Verdict = s, 0
 	} else {
 		addEvidence(p.suspicion, s)
+	}
+	usedThrough, err := readNumber(w.tx, keys.VersionsUsedKey)
+	if w.err = cmp.Or(w.err, err); strings.HasPrefix(s.Taker, "doc:") {
+		p.Through = max(w.load(s.Taker[len("doc:"):]).Number, usedThrough) + 1
 	}
 	w.savePair(p)
 	w.tx.Closes(keys.PairKey(s.Giver, s.Taker))
@@ -124,21 +134,23 @@ func (w *writer) answerPair(a provisional.Answer, hop *wire.Hop) {
 	w.tx.Opens(key, hop.Taker)
 	from, isDocument := strings.CutPrefix(hop.Giver, "doc:")
 	if to := strings.TrimPrefix(hop.Taker, "doc:"); isDocument && from != to {
-		w.unlink(from, to)
+		w.unlink(p, from, to)
 	}
 }
 
 // unlink forgets that one document's text has gone to another, so that no later act on the first follows it there.
 // The giver's transfers stay, since they also say what it has lost.
-func (w *writer) unlink(from, to string) {
+func (w *writer) unlink(p pair, from, to string) {
 	links := w.linksBetween(from, to)
-	if slices.ContainsFunc(links, func(l link) bool { return l.Kind == exact && !l.Awaited }) {
-		return // the two have proved to be one since
-	}
 	for _, l := range links {
-		for _, key := range keys.LinkKeys(from, to, l.MoveRecord) {
-			w.delete(key)
+		if p.isAbout(l) {
+			for _, key := range keys.LinkKeys(from, to, l.MoveRecord) {
+				w.delete(key)
+			}
 		}
+	}
+	if len(links) > 0 && !p.isAbout(links[len(links)-1]) {
+		return // the two have proved to be one since
 	}
 	giver, taker := w.load(from), w.load(to)
 	if places := nextPlaces(giver); slices.Contains(places, to) {

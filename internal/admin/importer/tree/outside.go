@@ -118,7 +118,7 @@ func (m *matcher) retractOutside(plan *Plan) {
 			plan.Unreached = append(plan.Unreached, id)
 			continue
 		}
-		r := &picketv1.Retraction{DocumentId: id, ExpectedVersion: new(stored.GetVersion())}
+		r := &picketv1.Retraction{DocumentId: id, ExpectedVersion: new(stored.GetVersion()), Inherited: true}
 		for i := range chunks {
 			if owed[id].Count(traces.OfText(chunks[i:i+1]).All) > 0 {
 				r.Chunks = append(r.Chunks, uint32(i))
