@@ -68,6 +68,7 @@ whole imports failed on it in 2 of 800 seeds, and rightly: a person had been sho
 That twin also found that two files which swap names in one put each saw the other's restriction as unexplained, and so made it permanent and unlisted (1 of 800 seeds).
 A command with such a cycle is now accounted for in rounds. At 3,000 seeds it found a leak: a file moved for certain between two ids that had an open question about an earlier sentence,
 and the release lifted the expiry that came with it. A question now covers only the links up to the version that it was asked for.
+Then it found the worst: where links form a cycle, a document's own new marks came round to it as a giver's, so a release deleted a person's retraction. Marks made of a document's own text are now never a giver's.
 
 Reading found two more. Releasing a renamed holder by its new id left the retraction on the old one, from which the next import would have taken it again.
 And a catch-up copies every record that it doesn't know, so it would have called a restriction provisional that the other history had kept. Records that differ are now dropped, which makes them permanent.

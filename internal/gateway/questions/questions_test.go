@@ -585,3 +585,19 @@ func TestAnInheritedRetractionBelongsToItsQuestion(t *testing.T) {
 	c.answer("doc:b", release)
 	require.Empty(t, c.load(&picketv1.Document{Id: "b"}, clause).HeldChunks)
 }
+
+func TestADocumentsOwnRetractionDoesNotComeBackToItAsAQuestions(t *testing.T) {
+	c := newCluster(t)
+	c.load(&picketv1.Document{Id: "a"}, clause)
+	c.ask(suspicion("doc:a", "doc:b", 1))
+	c.load(&picketv1.Document{Id: "b", TextFrom: []string{"a"}}, clause, other)
+	c.ask(suspicion("doc:b", "doc:a", 2))
+	c.load(&picketv1.Document{Id: "a", TextFrom: []string{"b"}}, clause, other)
+	retracts := []*wire.VersionCommand_Retract{{Id: "a", Chunks: []uint32{0}}, {Id: "b", Chunks: []uint32{1}}}
+	notes := c.versions.MarkRetracted(t.Context(), []string{"a", "b"}, []*picketv1.Retraction{
+		{DocumentId: "a", Chunks: []uint32{0}}, {DocumentId: "b", Chunks: []uint32{1}},
+	})
+	_, _, err := c.versions.Commit(&wire.VersionCommand{Retracts: retracts, Notes: notes})
+	require.NoError(t, err)
+	require.Empty(t, c.list())
+}

@@ -122,7 +122,11 @@ func (w *writer) pages(id string) (pages []fingerprint.Marks) {
 // has added, and those that the last release kept there.
 func (w *writer) storeMarksApart(id string, v *wire.Version) {
 	if len(v.Marks) > 0 {
-		w.set(keys.MarksPage(id, v.Marks))
+		key, value := keys.MarksPage(id, v.Marks)
+		w.set(key, value)
+		if r, isWatched := w.tx.(*review); isWatched {
+			r.ownPages[string(key)] = true
+		}
 		v.Marks, v.MarkPages = nil, v.MarkPages+1
 	}
 }

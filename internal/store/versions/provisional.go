@@ -28,6 +28,8 @@ type review struct {
 	before map[string][]byte
 	// pages has, by document, the names of the pages of marks that were written, and whether each is new.
 	pages map[string]map[string]bool
+	// ownPages has the keys of those that were made from their document's own text.
+	ownPages map[string]bool
 
 	// confirmed has the documents whose records were found to be as the command wants them.
 	confirmed map[string]bool
@@ -75,6 +77,8 @@ type acts struct {
 type arrival struct {
 	*wire.Restriction
 	passes bool
+	// overPart says that a link on its way carries only some sentences.
+	overPart bool
 }
 
 func retraction() *wire.Restriction { return &wire.Restriction{Kind: wire.Restriction_KIND_RETRACTED} }
@@ -142,7 +146,7 @@ func (w *writer) beginReview(cmd *wire.VersionCommand) *review {
 		w.answer(provisional.AnswerOf(cmd.Answer), cmd.Time)
 	}
 	r := &review{
-		Txn: w.tx, cmd: cmd, confirmed: map[string]bool{},
+		Txn: w.tx, cmd: cmd, confirmed: map[string]bool{}, ownPages: map[string]bool{},
 		before: map[string][]byte{}, pages: map[string]map[string]bool{}, now: cmd.Time, acts: map[string]*acts{},
 		suspicions: w.parseSuspicions(cmd.Suspicions), verdicts: make([]uint32, len(cmd.Suspicions)),
 		isPurge: cmd.Retention.GetPurge() != nil,
@@ -372,8 +376,10 @@ func (w *writer) withArrivals(r *review, id string, v *wire.Version, had provisi
 		return had
 	}
 	list, offeredPages, arrivals := had, map[string]bool{}, w.arrivals(r, id)
-	isExplained := func(x *wire.Restriction) bool {
-		return had.Find(x) != nil || slices.ContainsFunc(arrivals, func(a arrival) bool { return a.passes && provisional.IsSame(a.Restriction, x) })
+	isExplained := func(a arrival) bool {
+		passesToo := func(other arrival) bool { return other.passes && provisional.IsSame(other.Restriction, a.Restriction) }
+		return had.Find(a.Restriction) != nil ||
+			a.overPart && a.Kind != wire.Restriction_KIND_RETRACTED_TEXT && slices.ContainsFunc(arrivals, passesToo)
 	}
 	for _, a := range arrivals {
 		if a.Kind == wire.Restriction_KIND_MARKS {
@@ -382,13 +388,14 @@ func (w *writer) withArrivals(r *review, id string, v *wire.Version, had provisi
 				continue
 			}
 		}
-		if a.passes || present.Find(a.Restriction) != nil && !isExplained(a.Restriction) {
+		if a.passes || present.Find(a.Restriction) != nil && !isExplained(a) {
 			list = list.Add(a.Restriction, r.now)
 		}
 	}
 	return list.Without(func(x *wire.Restriction) bool {
 		_, isWritten := r.pages[id][string(x.Value)]
-		return x.Kind == wire.Restriction_KIND_MARKS && isWritten && !offeredPages[string(x.Value)]
+		return x.Kind == wire.Restriction_KIND_MARKS && isWritten &&
+			(!offeredPages[string(x.Value)] || r.ownPages[string(keys.MarksPrefix(id))+string(x.Value)])
 	})
 }
 
@@ -411,13 +418,13 @@ func (w *writer) arrivals(r *review, id string) (all []arrival) {
 		givesAll, isNamed := named[from]
 		if _, isWritten := r.before[from]; !isWritten && !isNamed {
 			for _, a := range w.arrivals(r, from) {
-				all = append(all, arrival{provisional.Passed(a.Restriction, hop), a.passes && links[from].isMove()})
+				all = append(all, arrival{provisional.Passed(a.Restriction, hop), a.passes && links[from].isMove(), a.overPart || links[from].Kind == part})
 			}
 			continue
 		}
 		for _, offered := range w.offeredBy(r, from) {
 			isText := offered.Kind == wire.Restriction_KIND_MARKS || offered.Kind == wire.Restriction_KIND_RETRACTED_TEXT
-			all = append(all, arrival{provisional.Passed(offered, hop), isText || givesAll || links[from].isMove()})
+			all = append(all, arrival{provisional.Passed(offered, hop), isText || givesAll || links[from].isMove(), links[from].Kind == part})
 		}
 	}
 	r.arriving[id] = all
