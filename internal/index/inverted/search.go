@@ -1,6 +1,7 @@
 package inverted
 
 import (
+	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -60,6 +61,8 @@ type Searcher struct {
 	usual     keyword.Length
 	stretch   [len(kernel.NibbleTable{})]float32 // by class of length
 	cuts      kernel.Cuts
+	// lone has the posting that each sum stands for, if the index has only one of the terms and no other posting has that sum.
+	lone [math.MaxUint8 + 1]keyword.Posting
 
 	batch
 	postings  []keyword.Posting // by number in the query
@@ -249,6 +252,14 @@ func (s *Searcher) scale() {
 			t.table[p] = uint8(float32(t.atMost[p])/s.unit + 1)
 		}
 	}
+	if clear(s.lone[:]); len(s.terms) == 1 {
+		table := s.terms[0].table[:]
+		for p := 1; p < len(table); p++ {
+			if bytes.Count(table, table[p:p+1]) == 1 {
+				s.lone[table[p]] = keyword.Posting(p)
+			}
+		}
+	}
 	var cuts kernel.NibbleTable
 	for class, stretch := range s.stretch {
 		cuts[class] = uint8(max(float32(s.least)/s.unit/stretch, 1))
@@ -269,7 +280,9 @@ func (s *Searcher) offerPromising(reached []uint8) {
 	for _, i := range reached {
 		for mask := s.masks[i]; mask != 0; mask &= mask - 1 {
 			bit := uint32(bits.TrailingZeros64(mask)) % groupRows
-			s.promising = append(s.promising, s.promise(s.groups[i]*groupRows+bit, s.sums[i][bit]))
+			if p := s.promise(s.groups[i]*groupRows+bit, s.sums[i][bit]); p.bound() >= s.least {
+				s.promising = append(s.promising, p)
+			}
 		}
 	}
 	if len(s.promising) > rowsAtOnce && len(s.promising) <= mostSorted {
@@ -288,11 +301,14 @@ func (s *Searcher) offerPromising(reached []uint8) {
 	}
 }
 
-// promise bounds a row's points by its sum.
+// promise bounds a row's points by its sum and its own length, where step 2 knew only a class of lengths.
 func (s *Searcher) promise(row uint32, sum uint8) promisingRow {
 	bound := keyword.Points(math.MaxInt32) // a sum that has saturated bounds nothing
-	if sum < math.MaxUint8 {
-		bound = 1 + keyword.Points(float32(sum)*s.unit*s.stretch[s.cuts.Class(uint8(s.index.lengths[row]))])
+	switch length := s.index.lengths[row]; {
+	case s.lone[sum] != 0:
+		bound = s.scorer.AtMost(s.terms[0].number, s.lone[sum], length)
+	case sum < math.MaxUint8:
+		bound = 1 + keyword.Points(float32(sum)*s.unit*s.scorer.Stretch(s.usual, min(length, s.usual)))
 	}
 	return promisingRow(bound)<<32 | promisingRow(row)
 }

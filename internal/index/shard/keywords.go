@@ -83,9 +83,20 @@ func (q *searcher) wordSearcher() *inverted.Searcher {
 func (w wordSearch) best(limit int, least keyword.Points) matches {
 	best := make(matches, 0, limit)
 	w.postings.Prepare = w.filter.Prepare
-	defer func() { w.postings.Prepare = nil }()
+	defer func() { w.postings.Prepare, w.postings.Sift = nil, nil }()
 	for i := range w.view.parts {
 		w.part = &w.view.parts[i]
+		// Many rows tie with the last of the best. One that would lose the tie by its name needs no wording read.
+		w.postings.Sift = func(rows []uint32, atMost []keyword.Points) {
+			for j, row := range rows {
+				if len(best) < limit || atMost[j] != least {
+					continue
+				}
+				if m := w.matchAt(uint32(i), row, least); compareHits(&m.Hit, &best[0].Hit) > 0 {
+					atMost[j] = -1
+				}
+			}
+		}
 		w.searchRuns(w.planWords(), least, func(row uint32, points keyword.Points) keyword.Points {
 			m := w.matchAt(uint32(i), row, points)
 			full := len(best) == limit
