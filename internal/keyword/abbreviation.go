@@ -1,6 +1,10 @@
 package keyword
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
 
 // The letters of an abbreviation, as in P&I, U.S. or I/O, say nothing apart, and some are stop words. So each is one
 // term with the next, as the characters of a script without spaces are.
@@ -19,7 +23,25 @@ func abbreviationMark(text string, before, w *word) byte {
 	return 0
 }
 
-// abbreviation makes a word one term with the one before it.
-func abbreviation(ws []word, i int) occurrence {
-	return occurrence{term: Term(joined(ws[i-1].exact, ws[i].abbreviated, ws[i].exact)), first: int32(i - 1), last: int32(i)}
+// abbreviation makes a word one term with the one before it. A plural, as in T&Cs, is the term of its singular.
+func abbreviation(text string, ws []word, i int) occurrence {
+	w, exact := &ws[i], ws[i].exact
+	if w.abbreviated == '&' && w.end-w.start == 2 && text[w.end-1]|0x20 == 's' {
+		exact = xxh3.HashString(fold(text[w.start : w.end-1]))
+	}
+	return occurrence{term: Term(joined(ws[i-1].exact, w.abbreviated, exact)), first: int32(i - 1), last: int32(i)}
+}
+
+var codeOfAnd = code{stem: stopWords["and"]}
+
+// endsSpeltAmpersand reports whether a word is the last of two letters with "and" between them, as in "R and D".
+func endsSpeltAmpersand(text string, ws []word, i int) bool {
+	isLetter := func(w *word) bool { return w.letters == 1 && w.digits == 0 }
+	return i >= 2 && ws[i-1].code == codeOfAnd && isLetter(&ws[i]) && isLetter(&ws[i-2]) &&
+		ws[i].start-ws[i-2].end == int32(len(" and ")) && !strings.HasSuffix(text[:ws[i-2].start], "'")
+}
+
+// speltAmpersand makes those three words the term that they would be with an ampersand.
+func speltAmpersand(ws []word, i int) occurrence {
+	return occurrence{term: Term(joined(ws[i-2].exact, '&', ws[i].exact)), first: int32(i - 2), last: int32(i)}
 }

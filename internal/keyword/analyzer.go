@@ -32,7 +32,7 @@ type ties struct {
 	joiner byte
 	// abbreviated is the mark by which it and the word before are letters of an abbreviation, or 0.
 	abbreviated byte
-	// dashed says that its joiner is a hyphen that was written as a dash.
+	// dashed says that its joiner is a hyphen that was written as a dash, or that it stands between the ends of a range.
 	dashed bool
 	// mayBeAmount says that it would begin an amount if it stood alone.
 	mayBeAmount bool
@@ -105,6 +105,9 @@ func (r *reading) findOccurrences(text string) {
 	for i := range ws {
 		w, o := &ws[i], &occurrences[i]
 		o.term, o.first, o.last, o.partial = w.term, int32(i), int32(i), false
+		if w.letters == 1 && endsSpeltAmpersand(text, ws, i) {
+			occurrences = append(occurrences, speltAmpersand(ws, i))
+		}
 		if w.digits|w.joiner|w.abbreviated == 0 {
 			continue
 		}
@@ -113,7 +116,7 @@ func (r *reading) findOccurrences(text string) {
 			occurrences = appendUnsuffixed(occurrences, text, ws, i, i)
 		}
 		if ws[i].abbreviated != 0 {
-			occurrences = append(occurrences, abbreviation(ws, i))
+			occurrences = append(occurrences, abbreviation(text, ws, i))
 		}
 		switch {
 		case i == 0:

@@ -172,7 +172,44 @@ func TestAnIdentifierIsFoundWithoutItsLabelOrEnding(t *testing.T) {
 	})
 }
 
+func TestALabelIsKnownWhicheverMarkFollowsIt(t *testing.T) {
+	for _, mark := range strings.Fields("- _ / . :") {
+		requireFound(t, [][2]string{
+			{"Policy" + mark + "778812", "[778812]"}, {"ref" + mark + "778812", "[778812]"}, {"ID" + mark + "HP-778812", "[HP-778812]"},
+			{"Clause" + mark + "4.2", "[4.2]"},
+		})
+	}
+	requireFound(t, [][2]string{{"s.512(f)", "section [512(f)]"}, {"HP-778812(open)", "[HP-778812]"}})
+	requireMissed(t, [][2]string{{"REF-2026-17", "CLM-2026-17"}, {"S.512(f)", "512(f)"}, {"77881(iii)", "77881(ii)"}})
+}
+
+func TestEachEndOfARangeIsWholeInQueriesAndTexts(t *testing.T) {
+	for _, ends := range [][2]string{
+		{"2026-03-01", "2027-02-28"}, {"01/03/2026", "28/02/2027"}, {"01.03.2026", "28.02.2027"}, {"01-Mar-2026", "28-Feb-2027"},
+		{"09:00", "17:30"}, {"4.2", "4.7"}, {"1,000", "5,000"},
+	} {
+		for _, mark := range strings.Fields("- / – ― －") {
+			period := ends[0] + mark + ends[1]
+			requireFound(t, [][2]string{{period, "from [" + ends[0] + "] to [" + ends[1] + "]"}})
+			for _, end := range ends {
+				require.Greater(t, scoreOf(end, period), scoreOf(end, end+strings.Repeat(" and more", 20)), period)
+			}
+		}
+	}
+	requireFound(t, [][2]string{{"2026–2027", "[2026] and [2027]"}})
+	requireMissed(t, [][2]string{{"1234-5678-9012-3456", "1234-5678-0000-0000"}, {"555-1234", "555"}})
+}
+
+func TestOtherEncodingsOfAWordFindIt(t *testing.T) {
+	requireFound(t, [][2]string{
+		{"ガスパイプ", "[カ゛スハ゜イフ゜]"}, {"بیمه", "[بيمه]"}, {"03-1234-5678", "[０３―１２３４―５６７８]"}, {"damage", "flood\ufeff[damage]"},
+	})
+}
+
 func TestAnAbbreviationKeepsItsLetters(t *testing.T) {
+	requireFound(t, [][2]string{
+		{"R&D", "[R and D], and not R or D"}, {"P and I", "[P&I]"}, {"Q&A", "[Q&As]"}, {"T&Cs", "[T&C]"}, {"S&P", "Ana's and P's [S&P]"},
+	})
 	requireFound(t, [][2]string{{"P&I", "[P&I], [p & i] and P&C"}, {"U.S.", "[U.S]., [U. S]. and U.K."}, {"I&A", "[I&A]"}, {"I/O", "[I/O] or O"}})
 	requireFound(t, [][2]string{{"Johnson&Johnson", "[Johnson] and [Johnson]"}})
 }
@@ -181,6 +218,7 @@ func TestOnlyAMarkBeforeAWordOpensAPhrase(t *testing.T) {
 	for query, phrase := range map[string]bool{
 		`6” pipe or 8” drain`: false, `6″ or 8″`: false, `6 " pipe or 8 " drain`: false, `½” or ¾” bolts`: false,
 		`the end.” The “Company`: false, `“flood”`: true, `„Flut“`: true, `" flood "`: true, `他说“洪水”`: true, `＂flood＂`: true,
+		`6 ”pipe or 8 ”drain`: false, `form 6 "section 8" notice`: true, `Home » Claims » Flood`: false, `»Flut«`: true, `洪水」と「保険`: false,
 	} {
 		require.Equal(t, phrase, Parse(query).HasPhrases(), query)
 	}
@@ -190,6 +228,7 @@ func TestOperatorsAreReported(t *testing.T) {
 	for query, operators := range map[string]string{
 		"insurance NOT liability": "NOT", `"a b" OR "c d"`: "OR", `flood -"storm surge" +roof`: `-"…" +roof`, "ＡＮＤ": "AND",
 		"(flood OR subsid*) -cargo title:endorsement": "OR subsid* -cargo title:endorsement",
+		`"a b" or "c d"`: "or", `"a"OR"b"`: `"…"OR"b"`, "flood –roof NOT(x) a|b": "–roof NOT(x a|b", `CLM-2026-* "a b"~3 w/5`: `CLM-2026-* "…"~3 w/5`,
 		`"shall NOT pay"`: "", "flood and not fire - or -5": "", "Ref:CLM-2026-1 third-party 09:30 https://a.example": "",
 	} {
 		require.Equal(t, operators, strings.Join(Operators(query), " "), query)

@@ -22,6 +22,8 @@ const (
 	flagStop
 	flagCode
 	flagJoined
+	flagNamed
+	flagInSentence
 )
 
 var le = binary.LittleEndian
@@ -32,7 +34,7 @@ func (q *Query) Encode(weights Weights) []byte {
 	b := le.AppendUint16(append(make([]byte, 0, encodedHead+encodedTerm*len(kept.Terms)), weights[0]), uint16(len(kept.Terms)))
 	for i, t := range kept.Terms {
 		var flags byte
-		for bit, set := range [...]bool{t.Required, t.loose, t.stop, t.code, t.joined} {
+		for bit, set := range [...]bool{t.Required, t.loose, t.stop, t.code, t.joined, t.typed.named, t.inSentence} {
 			if set {
 				flags |= 1 << bit
 			}
@@ -68,7 +70,8 @@ func DecodeScorer(b []byte) *Scorer {
 			Term: Term(le.Uint64(own)), lastStem: own[12], nextStem: own[13],
 			Required: flags&flagRequired != 0, loose: flags&flagLoose != 0,
 			stop: flags&flagStop != 0, code: flags&flagCode != 0, joined: flags&flagJoined != 0,
-			typed: typedForm{word: code{own[14], own[15]}, before: own[16], after: own[17]},
+			inSentence: flags&flagInSentence != 0,
+			typed:      typedForm{word: code{own[14], own[15]}, before: own[16], after: own[17], named: flags&flagNamed != 0},
 		}
 		if 0 < follower && follower <= count {
 			q.Terms[i].follower = Term(le.Uint64(rest[(follower-1)*encodedTerm:]))

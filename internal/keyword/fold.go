@@ -31,6 +31,7 @@ var plainLetters = strings.NewReplacer(
 	"æ", "ae", "œ", "oe", "þ", "th", "ð", "d", "đ", "d", "ħ", "h", "ı", "i", "ȷ", "j", "ł", "l", "ø", "o", "ŧ", "t", "ŋ", "n",
 	"ĸ", "q", "ǥ", "g", "ƀ", "b", "ɓ", "b", "ɖ", "d", "ɗ", "d", "ə", "e", "ǝ", "e", "ɛ", "e", "ƒ", "f", "ɨ", "i", "ƙ", "k",
 	"ɲ", "n", "ɔ", "o", "ʉ", "u", "ƴ", "y", "ƶ", "z", "\u0671", "\u0627",
+	"\u06cc", "\u064a", "\u06a9", "\u0643", // Persian is typed with its own yeh and kaf, or with the Arabic ones
 )
 
 // isOptional reports whether a word is the same without the character. The marks of kana and of the scripts of India

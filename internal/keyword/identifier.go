@@ -107,15 +107,24 @@ func isVersion(ws []word) bool {
 }
 
 // extensions has the exact hashes of the usual ends of files' names, but for those of countries' domains.
-var extensions = func() map[uint64]bool {
-	hashes := map[uint64]bool{}
-	for extension := range strings.FieldsSeq(`pst ost olm nsf mbox mbx eml emlx msg vcf ics pdf doc docx rtf odt txt xls xlsx
+var extensions = hashesOf(`pst ost olm nsf mbox mbx eml emlx msg vcf ics pdf doc docx rtf odt txt xls xlsx
 		xlsm ods csv tsv ppt pptx odp htm html xml json jsonl yaml yml log dat bak tmp zip rar 7z tar gz tgz bz2 xz zst
-		png jpg jpeg gif svg tif tiff webp heic bmp mp3 mp4 wav pem crt cer key pub asc gpg p12 pfx`) {
-		hashes[meaningOf(extension, false).exact] = true
+		png jpg jpeg gif svg tif tiff webp heic bmp mp3 mp4 wav pem crt cer key pub asc gpg p12 pfx`)
+
+// labels has the exact hashes of the words that announce a number, whichever mark follows them.
+var labels = hashesOf(`ref reference id no nr num number claim claims policy invoice order account case file ticket
+		clause section article schedule page tel phone fax vin iban`)
+
+// shortLabels are labels only before a dot, and in small letters: s.512 is a section, but S.512 a bill.
+const shortLabels = "spv"
+
+func hashesOf(list string) map[uint64]bool {
+	hashes := map[uint64]bool{}
+	for word := range strings.FieldsSeq(list) {
+		hashes[meaningOf(word, false).exact] = true
 	}
 	return hashes
-}()
+}
 
 // continuesDomain reports whether the words after a domain belong to it. A file's extensions don't, and a last number is
 // a footnote's mark.
@@ -160,6 +169,32 @@ func markDumps(chain []word) {
 			start-- // only the mark has changed
 		}
 	}
+}
+
+// markRange sets dashed in the middle of a chain whose halves are written alike, as in 4.2-4.7 or 2026-03-01/2027-02-28.
+// If the halves have the same mark as the middle, they must be dates, since 1234-5678-9012-3456 is one number.
+func markRange(chain []word) {
+	from, to := chain[:len(chain)/2], chain[len(chain)/2:]
+	if len(from) != len(to) || !to[0].isJoinedBy("-/") {
+		return
+	}
+	for i := range from {
+		if (from[i].digits == 0) != (to[i].digits == 0) || i > 0 && from[i].joiner != to[i].joiner {
+			return
+		}
+	}
+	switch {
+	case len(from) == 1:
+		to[0].dashed = to[0].dashed || to[0].amount && from[0].letters == 0
+	case !hasJoiner(from, to[0].joiner), isDate(from) && isDate(to):
+		to[0].dashed = true
+	}
+}
+
+// isDate reports whether some words are a day, a month and a year of four digits, in any order.
+func isDate(ws []word) bool {
+	isYear := func(w word) bool { return w.digits == 4 && w.letters == 0 }
+	return len(ws) == 3 && ws[1].digits <= 2 && (isYear(ws[0]) && ws[2].digits <= 2 || ws[0].digits <= 2 && isYear(ws[2]))
 }
 
 // cutLineEnd returns the gap between two words without the line's end that it ends in, and whether there is one.
@@ -254,6 +289,7 @@ func appendIdentifiers(occurrences []occurrence, text string, ws []word, first, 
 		return occurrences
 	}
 	occurrences = append(occurrences, compound(ws, first, last))
+	markRange(chain)
 	if markDumps(chain); !ws[last].inDump {
 		occurrences = appendUnsuffixed(occurrences, text, ws, first, last)
 	}
@@ -291,13 +327,33 @@ func appendIdentifiers(occurrences []occurrence, text string, ws []word, first, 
 	return occurrences
 }
 
-// appendUnsuffixed appends a code without the one letter that follows its last digit, as in HP-778812A, if it has one.
+// cutSuffix takes a suffix from the end of a word: one letter after a digit, or after three digits up to three letters
+// and two digits, as in 778812R1. It returns how many letters and digits that has.
+func cutSuffix(word string) (letters, digits int) {
+	isLetter := func(r rune) bool { return r|0x20 >= 'a' && r|0x20 <= 'z' }
+	isDigit := func(r rune) bool { return '0' <= r && r <= '9' }
+	lettered := strings.TrimRightFunc(word, isDigit)
+	bare := strings.TrimRightFunc(lettered, isLetter)
+	letters, digits = len(lettered)-len(bare), len(word)-len(lettered)
+	switch serial := len(bare) - len(strings.TrimRightFunc(bare, isDigit)); {
+	case serial > 0 && letters == 1 && digits == 0, serial >= 3 && letters <= 3 && digits <= 2:
+		return letters, digits
+	}
+	return 0, 0
+}
+
+// appendUnsuffixed appends a code without the suffix that runs on from its number, as in HP-778812A, if it has one.
 func appendUnsuffixed(occurrences []occurrence, text string, ws []word, first, last int) []occurrence {
-	w := ws[last]
-	if w.letters == 0 || w.digits == 0 || w.end-w.start < 2 || text[w.end-2]-'0' > 9 || text[w.end-1]|0x20-'a' > 'z'-'a' {
+	if ws[last].letters == 0 || ws[last].digits == 0 {
 		return occurrences
 	}
-	ws[last].exact, ws[last].letters = xxh3.HashString(fold(text[w.start:w.end-1])), w.letters-1
+	w := ws[last]
+	letters, digits := cutSuffix(text[w.start:w.end])
+	if letters == 0 {
+		return occurrences
+	}
+	ws[last].exact = xxh3.HashString(fold(text[w.start : int(w.end)-letters-digits]))
+	ws[last].letters, ws[last].digits = w.letters-uint8(letters), w.digits-uint8(digits)
 	if isCode(ws[first:last+1]) && !hasJoiner(ws[first:last+1], '@') {
 		bare := compound(ws, first, last)
 		bare.partial = true
@@ -309,13 +365,14 @@ func appendUnsuffixed(occurrences []occurrence, text string, ws []word, first, l
 
 // coresOf returns what a query's identifier names, if that is less than all of it: each of its names, without a label and
 // an ending. A core is a first and a last word.
-func coresOf(chain []word) (cores [][2]int) {
+func coresOf(text string, chain []word) (cores [][2]int) {
 	markDumps(chain)
+	markRange(chain)
 	last := len(chain) - 1
 	for _, end := range namesIn(chain) {
 		from, to := end[0], end[1]
 		for i := end[0]; i < to && chain[i].digits == 0; i++ {
-			if isLabel(&chain[i], chain[i+1:to+1]) && isCore(chain, i+1, to) {
+			if isLabel(text, &chain[i], chain[i+1:to+1]) && isCore(chain, i+1, to) {
 				from = i + 1
 			}
 		}
@@ -336,7 +393,7 @@ func coresOf(chain []word) (cores [][2]int) {
 func namesIn(chain []word) (names [][2]int) {
 	last := len(chain) - 1
 	if at := slices.IndexFunc(chain, func(w word) bool { return w.dashed }); at > 0 &&
-		fitOf(chain, 0, at-1) == whole && fitOf(chain, at, last) == whole {
+		(last == 1 && chain[0].letters|chain[1].letters == 0 || fitOf(chain, 0, at-1) == whole && fitOf(chain, at, last) == whole) {
 		return [][2]int{{0, at - 1}, {at, last}}
 	}
 	for from, to := 0, 0; to <= last; to++ {
@@ -362,15 +419,18 @@ func isCore(chain []word, from, to int) bool {
 	case from == to:
 		return chain[from].digits > 0
 	}
-	return fitOf(chain, from, to) == whole
+	fit := fitOf(chain, from, to)
+	return fit == whole || fit == partial && from > 0 && labels[chain[from-1].exact]
 }
 
 // isLabel reports whether a word only says what follows it, as in Ref:7, No.7, claim-HP-7 or claims/7. The HP of HP-7 and
 // of HP/7, and the MOTOR of MOTOR/2026/7, are part of the identifier.
-func isLabel(w *word, rest []word) bool {
+func isLabel(text string, w *word, rest []word) bool {
 	switch mark := rest[0].joiner; {
-	case mark == ':', mark == '.' && w.letters > 1:
+	case mark == ':', mark == '.' && (w.letters > 1 || strings.Contains(shortLabels, text[w.start:w.end])):
 		return true
+	case labels[w.exact] && (mark != '-' || w.letters >= longerThanACode || rest[0].letters > 0 || len(rest) == 1):
+		return true // but the REF of REF-2026-17 tells one series from another
 	case rest[0].letters > 0 && len(rest) > 1:
 		return w.letters >= longerThanACode || w.isPlain() && (mark != '-' || rest[0].isPlain())
 	default:
@@ -382,6 +442,9 @@ func isLabel(w *word, rest []word) bool {
 func isEnding(before []word, w *word) bool {
 	if w.joiner == '.' && (extensions[w.exact] || hasJoiner(before, '@')) {
 		return extensions[w.exact]
+	}
+	if w.joiner == '(' && w.letters > 3 { // and not 512(iii)
+		return before[len(before)-1].digits >= longerThanACode
 	}
 	if w.joiner == '-' { // the HOME of POL-2026-HOME tells policies apart, but a serial number needs no help
 		return w.letters >= longerThanACode && before[len(before)-1].digits >= longerThanACode

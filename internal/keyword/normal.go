@@ -27,7 +27,8 @@ const (
 var plainMarks = func() map[rune]string {
 	marks := map[rune]string{}
 	for plain, others := range map[string]string{
-		"-": "‐‒−⁃˗֊־", "'": "‘’‚‛′ʼ´", `"`: "“”„‟″〝〞〟", "/": "⁄∕", ".": "٫", ",": "٬", "\n": "\u0085\u2028", "\n\n": "\u2029",
+		"-": "‐‒−⁃˗֊־", dash: "―", "'": "‘’‚‛′ʼ´", `"`: "“”„‟″〝〞〟", "/": "⁄∕", ".": "٫", ",": "٬",
+		"\n": "\u0085\u2028", "\n\n": "\u2029",
 	} {
 		for _, r := range others {
 			marks[r] = plain
@@ -36,12 +37,15 @@ var plainMarks = func() map[rune]string {
 	return marks
 }()
 
+// spacingVoiceMarks has the combining form of the marks that half-width kana leave beside them when they are widened one by one.
+var spacingVoiceMarks = strings.NewReplacer("゛", "\u3099", "゜", "\u309a")
+
 // A normalText is a text in its normal form, with the way back to the text as it was written.
 type normalText struct {
 	text  string
 	edits []edit
 	// seams are the places that may have been meant to part two words, though the normal form joins them: a zero-width
-	// space or non-joiner, and a space or wide comma between digits.
+	// space or non-joiner, the byte order mark between two files that were put together, and a space or wide comma between digits.
 	seams []int32
 	room  []byte
 }
@@ -55,6 +59,9 @@ func (n *normalText) normalize(written string) {
 	out, copied := n.room[:0], 0
 	for at := skipASCII(written, 0); at < len(written); at = skipASCII(written, at) {
 		end := at + norm.NFKC.NextBoundaryInString(written[at:], true)
+		if next := firstRune(written[end:]); (next == '゛' || next == '゜') && words.IsSpaceless(firstRune(written[at:])) {
+			end += utf8.RuneLen(next)
+		}
 		before := byte(0)
 		if copied < at {
 			before = written[at-1]
@@ -100,7 +107,7 @@ func normalForm(char string, before byte, after string) (normal string, seam boo
 	case r == '\u00ad' && strings.HasPrefix(strings.TrimLeft(after, " \t\r"), "\n"):
 		return "-", false // a soft hyphen shows at a line's end
 	case isInvisible(r):
-		return "", r == '\u200b' || r == '\u200c'
+		return "", r == '\u200b' || r == '\u200c' || r == '\ufeff' && before != 0
 	case isSuperscript(r), r == '™', r == '℠': // NFKC would make them part of the word before
 		return char, false
 	case unicode.IsDigit(r):
@@ -114,7 +121,10 @@ func normalForm(char string, before byte, after string) (normal string, seam boo
 	case plainMarks[r] != "":
 		return plainMarks[r], false
 	}
-	if normal = norm.NFKC.String(char); normal == char {
+	if normal = char; utf8.RuneLen(r) < len(char) { // most have no marks, and replacing is slow
+		normal = spacingVoiceMarks.Replace(char)
+	}
+	if normal = norm.NFKC.String(normal); normal == char {
 		return char, false
 	}
 	if !unicode.In(r, unicode.Letter, unicode.Mark, unicode.Nl, subscripts) && strings.ContainsFunc(normal, words.InWord) {

@@ -11,9 +11,13 @@ import (
 const maxOperators, maxOperatorBytes = 8, 80
 
 // operator matches a word that other search engines take for an operator, or that has one: NOT, -cargo, +"cargo,
-// subsid*, flood~ or title:flood. A negative number is none, nor is a label before a code, as in Ref:CLM-1.
+// subsid*, flood~, w/5 or title:flood. A phone turns the minus into a dash. A negative number is none, nor is a label before a code, as in Ref:CLM-1.
 var operator = regexp.MustCompile(
-	`^(AND|OR|NOT|NEAR(/\d+)?|&&|\|\||[-+!]["(\pL].*|\pL+(\*\pL*|~\d?)|\pL{2,}:(\pL+|["(].*))$`)
+	`^(("…")?(AND|OR|NOT|XOR|NEAR)([("].*)?|(?i:near|w|pre)/\d+|&&|\pL*\|\|?\pL*|[-+!` + dash + `]["(\pL].*|` +
+		`[\pL\pN][\pL\pN-]*\*\pL*|\*\pL+|(\pL+|"…")(~\d*|\^\d+)|\pL{2,}:(\pL[\pL.]*|["(].*))$`)
+
+// betweenPhrases matches what joins two phrases as an operator would, in small letters too.
+var betweenPhrases = regexp.MustCompile(`(?i)"…"\s*(or|not)\s*"…"`)
 
 // Operators returns the words of a query, outside its phrases, that look like operators. Parse reads them as plain
 // words, so whoever asked should be told.
@@ -27,13 +31,23 @@ func Operators(text string) (found []string) {
 		}
 		outside.WriteString(part)
 	}
+	add := func(word string) {
+		if len(found) < maxOperators && !slices.Contains(found, word) {
+			found = append(found, word)
+		}
+	}
 	for field := range strings.FieldsSeq(outside.String()) {
 		field = strings.TrimRight(strings.TrimLeft(field, "("), "),.?")
 		if strings.IndexFunc(field, func(r rune) bool { return !unicode.IsLower(r) }) < 0 {
 			continue // most words, and the pattern is slow
 		}
-		if len(found) < maxOperators && len(field) <= maxOperatorBytes && operator.MatchString(field) && !slices.Contains(found, field) {
-			found = append(found, field)
+		if len(field) <= maxOperatorBytes && operator.MatchString(field) {
+			add(field)
+		}
+	}
+	if strings.Contains(outside.String(), `"…"`) {
+		for _, m := range betweenPhrases.FindAllStringSubmatch(outside.String(), maxOperators) {
+			add(m[1])
 		}
 	}
 	return found

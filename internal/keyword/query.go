@@ -44,6 +44,8 @@ type QueryTerm struct {
 	// joined says that it is a code or a chain, and so may be a part of a longer one.
 	joined bool
 	typed  typedForm
+	// inSentence says that it stands among at least leastSentence words.
+	inSentence bool
 	// A decimal, such as 12.25, may be a clause or a quantity. A price is one with a currency sign.
 	decimal, price bool
 	// follower is the term after it, if there is one. They stand together where a wording has these two stems in turn.
@@ -186,7 +188,7 @@ func splitQuotes(text string) func(yield func(string, bool) bool) {
 			if !strings.ContainsRune(marks, r) {
 				continue
 			}
-			if !open && r == '"' && !opensPhrase(text[:at], text[at+1:]) {
+			if !open && !opensPhrase(text[:at], r, text[at+utf8.RuneLen(r):]) {
 				continue
 			}
 			if !yield(text[start:at], open) {
@@ -199,23 +201,38 @@ func splitQuotes(text string) func(yield func(string, bool) bool) {
 }
 
 // opensPhrase reports whether a quotation mark between two texts does. One that ends a word or a number is inches, as in
-// 6" pipe, or closes a quotation whose start was not copied.
-func opensPhrase(before, after string) bool {
+// 6" pipe, or closes a quotation whose start was not copied. So are two that each follow a number and a space.
+func opensPhrase(before string, mark rune, after string) bool {
 	last, _ := utf8.DecodeLastRuneInString(before)
-	if !unicode.IsSpace(firstRune(after)) {
-		return !words.InWord(last)
+	spaced := unicode.IsSpace(firstRune(after))
+	within, _, _ := strings.Cut(after, `"`)
+	switch {
+	case mark == '»': // it opens in German, but with a space it is a breadcrumb's arrow
+		return !spaced
+	case mark != '"':
+		return mark != '」' && mark != '』'
+	case endsInSpacedNumber(before) && (spaced || endsInSpacedNumber(within)):
+		return false
+	case spaced:
+		return before == "" || unicode.IsSpace(last)
 	}
-	visible, _ := utf8.DecodeLastRuneInString(strings.TrimRight(before, spaces))
-	return before == "" || unicode.IsSpace(last) && !unicode.IsDigit(visible)
+	return !words.InWord(last)
+}
+
+func endsInSpacedNumber(text string) bool {
+	trimmed := strings.TrimRight(text, spaces)
+	last, _ := utf8.DecodeLastRuneInString(trimmed)
+	return len(trimmed) < len(text) && unicode.IsDigit(last)
 }
 
 // appendQueryTerms appends the terms of one stretch of a query, in order.
 func appendQueryTerms(terms []QueryTerm, text string, all []word, quoted bool) []QueryTerm {
 	written := newSpelling(text, all)
+	isSentence := countChains(all) >= leastSentence
 	previous := -1 // the last term that is not a stop word
-	for _, o := range queryOccurrences(all, quoted) {
+	for _, o := range queryOccurrences(text, all, quoted) {
 		ws := all[o.first : o.last+1]
-		t := QueryTerm{Term: o.term, Required: quoted, loose: !quoted, code: isCode(ws)}
+		t := QueryTerm{Term: o.term, Required: quoted, loose: !quoted, code: isCode(ws), inSentence: isSentence}
 		t.joined = t.code || isIdentifier(ws)
 		t.identifier = !o.hasCores && (t.code || isIdentifier(ws) && !isSum(ws))
 		t.decimal = t.identifier && isDecimal(ws)
@@ -234,6 +251,16 @@ func appendQueryTerms(terms []QueryTerm, text string, all []word, quoted bool) [
 		terms = append(terms, t)
 	}
 	return terms
+}
+
+// countChains counts some words as a reader would, for whom an identifier is one.
+func countChains(ws []word) (count int) {
+	for i := range ws {
+		if ws[i].joiner == 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // stemsFrom returns the stems of the first word and of the next that is not a stop word, as a Wording has them.
@@ -255,13 +282,16 @@ type queryOccurrence struct {
 
 // queryOccurrences returns what to search for: identifiers and their cores, pairs of characters or of an abbreviation's
 // letters, and the other words.
-func queryOccurrences(ws []word, quoted bool) (list []queryOccurrence) {
+func queryOccurrences(text string, ws []word, quoted bool) (list []queryOccurrence) {
 	add := func(o occurrence) { list = append(list, queryOccurrence{occurrence: o}) }
 	addWords := func(first, last int) {
 		for i := first; i <= last; i++ {
+			if endsSpeltAmpersand(text, ws, i) {
+				add(speltAmpersand(ws, i))
+			}
 			switch {
 			case ws[i].abbreviated != 0:
-				add(abbreviation(ws, i))
+				add(abbreviation(text, ws, i))
 			case i+1 == len(ws) || ws[i+1].abbreviated == 0:
 				add(occurrence{term: ws[i].term, first: int32(i), last: int32(i)})
 			}
@@ -275,13 +305,13 @@ func queryOccurrences(ws []word, quoted bool) (list []queryOccurrence) {
 				add(compound(ws, i, i+1))
 			}
 		case isIdentifier(chain) && !isMeasure(chain):
-			cores := coresOf(chain)
+			cores := coresOf(text, chain)
 			if len(cores) == 0 || !quoted { // a phrase has the label among its words
 				list = append(list, queryOccurrence{compound(ws, first, last), len(cores) > 0})
 			}
 			for _, core := range cores {
 				if from, to := first+core[0], first+core[1]; from == to && !isCode(ws[from:to+1]) {
-					addWords(first, last) // a small number says too little without its label
+					addWords(first, last) // a small number says too little without its label or the other end of its range
 				} else {
 					add(compound(ws, from, to))
 				}

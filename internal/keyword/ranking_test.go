@@ -22,6 +22,16 @@ func TestTheWordAsTypedRanksFirst(t *testing.T) {
 	require.Greater(t, scoreOf("insurer", "insurer"+strings.Repeat(" and more", 150)), scoreOf("insurer", strings.Repeat("insured ", 20)))
 }
 
+func TestANameRanksAboveItsWordsApart(t *testing.T) {
+	const longer = " reported that a pipe had burst above the stock room on Sunday, and asked for the broker to call back"
+	for name, apart := range map[string]string{
+		"An He": "An owner said he", "Wei He": "Wei said he", "Moon Jae-in": "Moon Jae-ho", "So-yeon Kim": "Ji-yeon Kim",
+		"Nguyen The": "Nguyen Ha", "opt-in": "opt-out in", "Schedule A": "A schedule",
+	} {
+		require.Greater(t, scoreOf(name, name+longer+longer), scoreOf(name, apart+" paid"), name)
+	}
+}
+
 func TestTheFormsOfAStemAreToldApart(t *testing.T) {
 	for _, family := range []string{
 		"insure insures insured insureds insurer insurers insuring insurance insurances insurable insurability",
@@ -39,7 +49,7 @@ func TestTheFormsOfAStemAreToldApart(t *testing.T) {
 func TestAWholeIdentifierRanksAboveEveryPartOfOne(t *testing.T) {
 	long := strings.Repeat(" and more", 2000)
 	for _, id := range []string{"CLM-2026-004417", "778812", "HP778812", "AB/12/345"} {
-		for _, suffix := range []string{"-B", "-02", "/B", ".1", "(a)", "A", "_2"} {
+		for _, suffix := range []string{"-B", "-02", "/B", ".1", "(a)", "A", "_2", "AB", "v2"} {
 			part := scoreOf(id, strings.Repeat(id+suffix+" ", 9))
 			require.Positive(t, part, id+suffix)
 			require.Greater(t, scoreOf(id, id+long), part, id+suffix)
@@ -68,6 +78,9 @@ func TestATitleAloneRanksBelowTheWordInAText(t *testing.T) {
 		require.Greater(t, score(query, "Home", "Subsidence. "+strings.Repeat(other, times)), byTitle, query)
 	}
 	require.Greater(t, score("consulting", "Terms", "Consulting. "+other), score("consulting", "Consulting", "The consultant"))
+	for _, long := range []string{"subsidence heave landslip cover limits", "洪水保険約款"} {
+		require.Greater(t, score(long, "Home", long+". "+strings.Repeat(other, 5)), score(long, long, other), long)
+	}
 	const claim = "CLM-2026-004417"
 	require.Greater(t, score(claim, claim, other), score(claim, "Note", claim), "a claim's own document goes first")
 }

@@ -15,14 +15,17 @@ const (
 	titleShare = float32(0.2)
 	// titleAloneShare is the share of one occurrence that a term earns where only the title has it, for each term of a short
 	// query. A title says the same of all its document's chunks, so they would bury the one that has the word. In a long
-	// query the other words tell them apart, and the title counts in full.
-	titleAloneShare = float32(0.2)
+	// query the other words tell them apart, and the title counts in full. But a chunk whose text has none of them keeps
+	// only wordlessShare of its points.
+	titleAloneShare, wordlessShare = float32(0.2), float32(0.4)
 	// wholeShare is what an identifier earns besides by being whole. One that is only a part of another earns less than that.
 	wholeShare = float32(0.5)
 	// otherFormLoss is the share of its points that a term loses where a chunk lacks it as it was typed, divided among the
 	// terms of a short query. A long one is a question, whose answer is as likely to have another form. A lone term keeps
 	// only loneOtherForm, so that other forms come after the word itself however often they stand.
 	otherFormLoss, loneOtherForm = float32(0.5), float32(0.2)
+	// apartShare is the most that a word of a name keeps in a chunk that lacks the stop word beside it, as "Wei Lin" does.
+	apartShare = loneOtherForm
 	// adjacentShare is what two terms earn by standing together as they do in the query, as a share of the lesser.
 	adjacentShare = float32(0.2)
 	// identifierBoost puts the chunk with a claim's number ahead of those with the query's other words.
@@ -33,6 +36,9 @@ const (
 // tells a name from its parts. In longer queries that doesn't improve the ranking, and it is costly: see
 // journal/postings-without-decoding.md.
 const mostAdjacent = 4
+
+// leastSentence is the words, stop words included, from which a query of several terms is a question, and so is long.
+const leastSentence = 2*mostAdjacent + 1
 
 // Points measure a score in whole numbers, whose sum doesn't depend on the order of adding.
 type Points int32
@@ -55,6 +61,7 @@ type Scorer struct {
 	// typed has a bit for each term that has a typedForm, and keptByOtherForm is what it keeps in a chunk that lacks that.
 	typed           uint16
 	keptByOtherForm float32
+	short           bool
 	mean            Length
 	// damping is BM25's k1 × (1 - b + b × length / mean length), by Length.
 	damping [256]float32
@@ -144,13 +151,15 @@ func (s *Scorer) shareOut(weights []float32) {
 		return
 	}
 	var total float32
-	telling := 0
+	telling, isSentence := 0, false
 	for i, t := range s.Terms {
 		total += float32(weights[i] * (1 + t.titleShare() + t.wholeShare() + adjacentShare))
 		if !t.stop {
 			telling++
 		}
+		isSentence = isSentence || t.inSentence
 	}
+	s.short = telling <= 1 || telling <= mostAdjacent && !isSentence
 	unit := fullPoints / total
 	s.worth, s.keptByOtherForm = make([]worth, len(s.Terms)), 1-otherFormLoss/float32(max(1, telling))
 	if telling == 1 {
@@ -161,10 +170,10 @@ func (s *Scorer) shareOut(weights []float32) {
 		w.text = unit * weights[i]
 		w.title = Points(t.titleShare() * w.text)
 		w.whole = t.wholeShare() * w.text
-		if telling <= mostAdjacent && !t.code {
+		if s.short && !t.code {
 			w.titleAlone = titleAloneShare * float32(max(1, telling)) * w.text
 		}
-		if t.typed != (typedForm{}) && telling <= mostAdjacent && i < KeptTerms {
+		if t.typed != (typedForm{}) && s.short && i < KeptTerms {
 			s.typed |= 1 << i
 		}
 		s.likeness += likenessOf(t, w)
@@ -221,13 +230,18 @@ func (u Sum) AtMost() Points { return u.points + u.more }
 // Add sums up a chunk that has the given posting for each term, and reports whether it may match.
 func (s *Scorer) Add(postings []Posting, length Length) (sum Sum, ok bool) {
 	sum.length = length
+	wordless := !s.short
 	for i, p := range postings {
 		if p != 0 {
 			sum.points, ok = sum.points+s.earned(i, p, length), true
 			sum.typed |= uint64(p) * uint64(s.typed>>i&1) << (4 * i)
+			wordless = wordless && p == inTitle && !s.Terms[i].code
 		} else if s.Terms[i].Required {
 			return Sum{}, false
 		}
+	}
+	if wordless {
+		sum.points = Points(wordlessShare * float32(sum.points))
 	}
 	for i, p := range s.pairs {
 		if postings[p.first] != 0 && postings[p.second] != 0 {
@@ -266,9 +280,12 @@ func (s *Scorer) lostToOtherForms(term int, p Posting, length Length, w Wording)
 		w = w[bytes.IndexByte(w, 0)+1:]
 	}
 	earned := s.earned(term, p, length)
-	kept := earned
-	for range s.Terms[term].typed.lacksIn(w) {
-		kept = Points(s.keptByOtherForm * float32(kept))
+	kept, share, typed := earned, s.keptByOtherForm, s.Terms[term].typed
+	if typed.named {
+		share = min(share, apartShare)
+	}
+	for range typed.lacksIn(w) {
+		kept = Points(share * float32(kept))
 	}
 	return earned - kept
 }

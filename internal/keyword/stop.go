@@ -63,6 +63,17 @@ func (s spelling) mayBeName(i int) bool {
 	return s.brief
 }
 
+// areOneName reports whether a stop word surely makes one name with the word at a position beside it, as in "Wei He",
+// "Schedule A" or "opt-in".
+func (s spelling) areOneName(i, stop int) bool {
+	if stop < 0 || stop >= len(s.words) || !s.words[stop].stop || s.endsWord(stop) {
+		return false
+	}
+	first, second := &s.words[min(i, stop)], &s.words[max(i, stop)]
+	return second.joiner == '-' ||
+		s.text[first.end:second.start] == " " && unicode.IsUpper(firstRune(s.word(i))) && s.namesSomething(stop)
+}
+
 // endsWord reports whether the word at a position is only the end of one, as in "insurer's".
 func (s spelling) endsWord(i int) bool {
 	return s.words[i].letters == 1 && strings.HasSuffix(s.text[:s.words[i].start], "'")
@@ -96,16 +107,26 @@ func (s spelling) namesSomething(i int) bool {
 		return capital || slices.Contains(beforeNouns, strings.ToLower(s.word(i-1))) || leadingDigits(s.word(i+1)) > 0
 	case !capital || s.startsSentence(i):
 		return false
+	case s.endsName(i):
+		return true
 	case written == "I" || len(written) == 1 && s.titled:
 		return !s.words[i-1].stop && unicode.IsUpper(firstRune(s.word(i-1))) && s.text[s.words[i-1].end:s.words[i].start] == " "
 	}
 	return !s.titled
 }
 
-// isPartOfName reports whether the stop word at a position belongs to the word beside it, as in "Wei He" or "A-frame".
+// endsName reports whether the word at a position follows a name, and is the last of a few. No heading ends as "Kim In" does.
+func (s spelling) endsName(i int) bool {
+	return s.brief && !s.shouted && i == len(s.words)-1 && s.isName(i-1)
+}
+
+// isPartOfName reports whether the stop word at a position belongs to the word beside it, as in "Wei He", "Jae-in" or "A-frame".
 func (s spelling) isPartOfName(i int) bool {
 	if s.words[i].letters == 1 {
 		return i+1 < len(s.words) && s.words[i+1].joiner == '-' && !s.endsWord(i)
+	}
+	if s.words[i].joiner == '-' && s.isName(i-1) && !s.shouted || i+1 < len(s.words) && s.words[i+1].joiner == '-' && s.isName(i) {
+		return true
 	}
 	return s.isName(i) && (s.isName(i-1) || s.isName(i+1)) && (!s.shouted || len(s.words) <= mostAdjacent)
 }

@@ -11,19 +11,26 @@ type typedForm struct {
 	word code
 	// These are the stop words beside it that may belong to a name, or 0.
 	before, after byte
+	// named says that they surely do belong to one.
+	named bool
 }
 
 // typedForm returns that of the word at a position.
 func (s spelling) typedForm(i int) (f typedForm) {
 	w := &s.words[i]
-	if w.stop || w.spaceless || w.digits > 0 {
+	if w.spaceless || w.digits > 0 {
+		return f
+	}
+	namedBefore, namedAfter := s.areOneName(i, i-1), s.areOneName(i, i+1)
+	f.named = namedBefore || namedAfter
+	if w.stop && !f.named {
 		return f
 	}
 	f.word = w.code
-	if s.mayBeName(i - 1) {
+	if namedBefore || !f.named && s.mayBeName(i-1) {
 		f.before = s.words[i-1].code.stem
 	}
-	if s.mayBeName(i + 1) {
+	if namedAfter || !f.named && s.mayBeName(i+1) {
 		f.after = s.words[i+1].code.stem
 	}
 	return f
@@ -32,7 +39,11 @@ func (s spelling) typedForm(i int) (f typedForm) {
 // lacksIn counts what a wording lacks of the form at its best place: the word itself, and each neighbour.
 func (f typedForm) lacksIn(w Wording) int {
 	lacks := 1 + w.lacks(f.before, -1) + w.lacks(f.after, -1)
-	for at, word := 0, []byte{f.word.stem, f.word.form}; lacks > 0; at++ {
+	word := []byte{f.word.stem, f.word.form}
+	if f.word.form == 0 { // a stop word
+		word = word[:1]
+	}
+	for at := 0; lacks > 0; at++ {
 		skipped := bytes.Index(w[at:], word)
 		if skipped < 0 {
 			break
