@@ -1,10 +1,11 @@
 """Replays a git history of Markdown files through the importer, night by night, and prints the rate of questions.
 
-    PICKET=bin/picket PYTHONPATH=faults python3 internal/lab/imports/replay_history.py GIT_DIR SHARE daily|unattended [SEED]
+    export PICKET=bin/picket PYTHONPATH=faults
+    python3 internal/lab/imports/replay_history.py GIT_DIR SHARE daily|unattended [SEED]
 
 SHARE of the files, and of the smaller folders, get a restriction within 20 nights of their birth. No file keeps its
-inode. The truth is rough: git's renames (40% alike), and long sentences that one file alone had and that enter another as
-they leave it. Answered daily, a question is kept where that says so, and otherwise released, as stock if five files
+inode. The truth is rough: git's renames (40% alike), and long sentences that one file alone had and that enter another
+as they leave it. Answered daily, a question is kept where that says so, and otherwise released, as stock if five files
 have all of its traces.
 """
 
@@ -121,7 +122,8 @@ def load():
         result = c.cli(*command, "--as-of", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime()), check=False)
     if result.returncode:
         count["imports that failed"] += 1
-        print(result.text[-300:], file=sys.stderr)
+        if "waits until" not in result.text:
+            print(result.text[-300:], file=sys.stderr)
 
 
 @functools.cache
@@ -168,6 +170,19 @@ def review(related):
     count["held only by cells"] += len({taker for _, taker in held_tonight} - by_sentences)
 
 
+def summarize(so_far):
+    loaded.clear()
+    has = restrictions(sorted(live))
+    count["files at the end"] = len(live)
+    count["restricted beyond the truth at the end"] = sum(bool(has[id] - true_restrictions(id)) for id in live)
+    count["unloaded at the end"] = len(live.keys() - loaded)
+    say(f"{so_far} nights:", json.dumps(dict(sorted(count.items()))))
+    say(
+        "per 1,000 changed files:",
+        *(f"{k} {1000 * count[k] / count['changed files']:.1f};" for k in ("questions", "held", "held, unrelated")),
+    )
+
+
 nights = read_nights()
 every_id = {id for written, _, _ in nights for id in written}
 folder_sizes = collections.Counter(f for id in every_id for f in folders_of(id))
@@ -194,6 +209,7 @@ for night, (written, deleted, renames) in enumerate(nights):
         related.add(("doc:" + old, "doc:" + new))
         related.update(("folder:" + a, "folder:" + b) for a, b in zip(folders_of(old), folders_of(new), strict=False))
 
+    before = restrictions(sorted({old for old, _ in [*renames, *moves]}))  # an answer may have lifted what is true
     for id in [*deleted, *written]:
         if os.path.exists(path := os.path.join(ROOT, id)):
             os.remove(path)
@@ -207,7 +223,11 @@ for night, (written, deleted, renames) in enumerate(nights):
 
     loaded.clear()
     has = restrictions(sorted(written))
-    owed = [(kind, old, new, true_restrictions(old)) for kind, pairs in (("renames", renames), ("moves", moves)) for old, new in pairs]
+    owed = [
+        (kind, old, new, true_restrictions(old) & before[old])
+        for kind, pairs in (("renames", renames), ("moves", moves))
+        for old, new in pairs
+    ]
     for kind, old, new, labels in owed:
         if labels - true_restrictions(new):
             count[kind] += 1
@@ -241,11 +261,5 @@ for night, (written, deleted, renames) in enumerate(nights):
             restrictions([id])
         if id in loaded:
             restrict("doc:" + id, kind)
-
-loaded.clear()
-has = restrictions(sorted(live))
-count["files at the end"] = len(live)
-count["restricted beyond the truth at the end"] = sum(bool(has[id] - true_restrictions(id)) for id in live)
-count["unloaded at the end"] = len(live.keys() - loaded)
-say(f"{len(nights)} nights:", json.dumps(dict(sorted(count.items()))))
-say("per 1,000 changed files:", *(f"{k} {1000 * count[k] / count['changed files']:.1f};" for k in ("questions", "held", "held, unrelated")))
+    if (night + 1) % 200 == 0 or night + 1 == len(nights):
+        summarize(night + 1)
