@@ -59,7 +59,7 @@ func upgradeShare(t *testing.T, archive string) upgradedShare {
 
 func (s upgradedShare) night(flags ...string) (report struct{ Added, Replaced, Moved, Withdrawn int }) {
 	out := mustRun(s.t, append([]string{"import", "--dir", s.c.Dir, "--folders", "--json", s.dir}, flags...)...)
-	require.NoError(s.t, json.NewDecoder(strings.NewReader(out[strings.Index(out, "{"):])).Decode(&report))
+	require.NoError(s.t, json.NewDecoder(strings.NewReader(out)).Decode(&report))
 	return report
 }
 

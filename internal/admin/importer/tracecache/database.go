@@ -95,7 +95,9 @@ func (d *database) tables() string { return filepath.Join(d.dir, "tables") }
 func (d *database) open() (err error) {
 	d.failed = make(chan struct{})
 	options := &pebble.Options{
-		DisableWAL: true, MemTableSize: 64 << 20, CacheSize: 64 << 20, L0StopWritesThreshold: 1000, Logger: quiet{d},
+		DisableWAL: true, MemTableSize: 64 << 20, CacheSize: 64 << 20, Logger: quiet{d},
+		// Each import leaves a small table that spans all traces, and merging one rewrites much of the rest.
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 1000,
 		FormatMajorVersion: pebble.FormatNewest,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,

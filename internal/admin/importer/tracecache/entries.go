@@ -36,8 +36,8 @@ func (d *database) stampOf(doc *picketv1.StoredDocument) stamp {
 	if len(doc.GetDigest()) > 0 && len(doc.GetRetractedChunks()) == 0 {
 		return stampOfDigest(doc.GetDigest())
 	}
-	text := fmt.Sprint(d.state.Listing, doc.GetVersion(), doc.GetRetracted(), doc.GetWithdrawn(), doc.GetRetractedChunks(), doc.GetSketch())
-	return xxh3.HashString128(text).Bytes()
+	text := fmt.Append(nil, d.state.Listing, doc.GetVersion(), doc.GetRetracted(), doc.GetWithdrawn(), doc.GetRetractedChunks())
+	return xxh3.Hash128(append(text, doc.GetSketch()...)).Bytes()
 }
 
 func stampOfDigest(digest []byte) stamp { return xxh3.Hash128(digest).Bytes() }
