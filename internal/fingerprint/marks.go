@@ -219,7 +219,7 @@ func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bo
 				addSureParts(sure, spelt)
 			}
 		}
-		if sentences = append(sentences, setOf(own).list()...); len(sentences) > most {
+		if sentences = append(sentences, setOf(own).list()...); len(sentences)+len(clauses) > most {
 			sentences, clauses, complete = nil, nil, false
 		}
 	}
@@ -237,7 +237,10 @@ func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bo
 			all = append(all, m.as(doubtful))
 		}
 	}
-	return setOf(all), complete
+	if set := setOf(all); len(set)/markSize <= len(chunks)+most {
+		return set, complete
+	}
+	return setOf(chunks), false
 }
 
 // servedAmong returns the marks whose text some chunks have. Every retraction waits

@@ -140,6 +140,9 @@ func TestTooManySentencesLeaveOnlyTheMarksOfChunks(t *testing.T) {
 	require.Len(t, marks.list(), 2)
 	_, complete = markUpTo(4, retracted, nil)
 	require.True(t, complete)
+	marks, complete = markUpTo(4, texts("Ask Acme Ltd. for the sum, if you must have it."), nil)
+	require.False(t, complete, "parts in doubt count too")
+	require.Len(t, marks.list(), 1)
 }
 
 func TestARowThatTheLastReleaseMarkedGainsTheMarksOfItsCells(t *testing.T) {
