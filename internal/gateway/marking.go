@@ -7,14 +7,20 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
 
 const (
 	markEvery = 250 * time.Millisecond
-	markBatch = 256
+	// markBatch is small, so that marks are saved before a put of the same document has to work them out again.
+	markBatch = 32
+	// Each gateway marks its own share of the documents at once. It takes another's after leaveToOwner, since that may be down.
+	leaveToOwner = 3 * time.Second
 	// parallelMarkings is how many batches are worked on at once, so that a long document holds up only its own.
 	parallelMarkings = 4
 	// A document whose text can't be read is tried ever less often, since its shard may be away for long.
@@ -26,7 +32,7 @@ const (
 )
 
 // markRetracted pays debts. It marks the text that its retraction couldn't: the index was slow or down,
-// the retraction was large, or an earlier release wrote it. Gateways may race.
+// the retraction was large, or an earlier release wrote it. Gateways may race, which only wastes work.
 func (g *gateway) markRetracted(ctx context.Context) {
 	var (
 		debts   debtSchedule
@@ -38,7 +44,7 @@ func (g *gateway) markRetracted(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		g.markFault.Store(overdueFault(debts.update(m.Unmarked(), time.Now())))
+		g.markFault.Store(overdueFault(debts.update(m.Unmarked(), g.ownShare(), time.Now())))
 		for batch := debts.take(time.Now()); batch != nil; batch = debts.take(time.Now()) {
 			workers.Go(func() {
 				for batch := batch; batch != nil && ctx.Err() == nil; batch = debts.take(time.Now()) {
@@ -48,6 +54,13 @@ func (g *gateway) markRetracted(ctx context.Context) {
 			})
 		}
 	})
+}
+
+// ownShare returns a test of ids that exactly one gateway of the cluster passes.
+func (g *gateway) ownShare() func(id string) bool {
+	gateways := cluster.Names(g.Cluster.Config().ByRole(cluster.Gateway))
+	own := slices.Index(gateways, g.Node.Name)
+	return func(id string) bool { return own < 0 || xxh3.HashString(id)%uint64(len(gateways)) == uint64(own) }
 }
 
 func (g *gateway) markDocuments(ctx context.Context, ids []string, debts *debtSchedule) {
@@ -102,14 +115,16 @@ type attempts struct {
 }
 
 // update takes the documents that have debts now, and returns those that are overdue.
-func (s *debtSchedule) update(ids []string, now time.Time) (overdue []string) {
+func (s *debtSchedule) update(ids []string, isOwn func(id string) bool, now time.Time) (overdue []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	earlier := s.debts
 	s.debts = make(map[string]*attempts, len(ids))
 	for _, id := range ids {
 		if s.debts[id] = earlier[id]; s.debts[id] == nil {
-			s.debts[id] = &attempts{first: now}
+			if s.debts[id] = (&attempts{first: now}); !isOwn(id) {
+				s.debts[id].next = now.Add(leaveToOwner)
+			}
 		}
 		if now.Sub(s.debts[id].first) > markOverdue {
 			overdue = append(overdue, id)
