@@ -586,18 +586,15 @@ func TestAnInheritedRetractionBelongsToItsQuestion(t *testing.T) {
 	require.Empty(t, c.load(&picketv1.Document{Id: "b"}, clause).HeldChunks)
 }
 
-func TestADocumentsOwnRetractionDoesNotComeBackToItAsAQuestions(t *testing.T) {
+func TestADocumentsOwnRetractionDoesNotComeRoundAsAQuestion(t *testing.T) {
 	c := newCluster(t)
-	c.load(&picketv1.Document{Id: "a"}, clause)
-	c.ask(suspicion("doc:a", "doc:b", 1))
-	c.load(&picketv1.Document{Id: "b", TextFrom: []string{"a"}}, clause, other)
-	c.ask(suspicion("doc:b", "doc:a", 2))
-	c.load(&picketv1.Document{Id: "a", TextFrom: []string{"b"}}, clause, other)
-	retracts := []*wire.VersionCommand_Retract{{Id: "a", Chunks: []uint32{0}}, {Id: "b", Chunks: []uint32{1}}}
-	notes := c.versions.MarkRetracted(t.Context(), []string{"a", "b"}, []*picketv1.Retraction{
-		{DocumentId: "a", Chunks: []uint32{0}}, {DocumentId: "b", Chunks: []uint32{1}},
-	})
-	_, _, err := c.versions.Commit(&wire.VersionCommand{Retracts: retracts, Notes: notes})
+	c.load(&picketv1.Document{Id: "old"}, clause, other)
+	moved := &picketv1.WithdrawFilesRequest_File{DocumentId: "old", Version: 1, MovedTo: "new"}
+	_, err := c.versions.WithdrawFiles(t.Context(), &picketv1.WithdrawFilesRequest{Files: []*picketv1.WithdrawFilesRequest_File{moved}})
 	require.NoError(t, err)
+	c.load(&picketv1.Document{Id: "new", MovedFrom: []string{"old"}}, clause, other)
+	c.ask(suspicion("doc:new", "doc:old", 1))
+	c.load(&picketv1.Document{Id: "old", TextFrom: []string{"new"}}, other)
+	require.NoError(t, c.versions.Retract("new", 0))
 	require.Empty(t, c.list())
 }
