@@ -5,16 +5,20 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/traces"
+	"larkmoor.example/picket/internal/validate"
 )
 
 // A Question is all that one giver has added to others.
@@ -122,34 +126,57 @@ type Quoter interface {
 // AddText gives the questions' traces the sentences that the held documents serve. It stops at the first refusal, and
 // returns a note that says why: the questions can be listed and answered without their text.
 func AddText(ctx context.Context, cluster Quoter, questions []Question) (note string) {
-	known := map[Hash]string{}
+	wanted := map[string][]uint64{}
 	for _, q := range questions {
 		for _, held := range q.Held {
-			id, isDocument := strings.CutPrefix(held.Object, "doc:")
-			req := &picketv1.QuoteTracesRequest{DocumentId: id}
-			for _, trace := range held.Traces {
-				if known[trace.Hash] == "" {
-					req.Traces = append(req.Traces, uint64(trace.Hash))
+			if id, isDocument := strings.CutPrefix(held.Object, "doc:"); isDocument && !held.Retracted && !held.Waits {
+				for _, trace := range held.Traces {
+					wanted[id] = append(wanted[id], uint64(trace.Hash))
 				}
-			}
-			if isDocument && len(req.Traces) > 0 {
-				resp, err := cluster.QuoteTraces(ctx, req)
-				if connect.CodeOf(err) == connect.CodePermissionDenied {
-					return "The shared sentences are shown only to a key with the scope admin."
-				} else if err != nil {
-					return "Some shared sentences can't be read now: " + err.Error()
-				}
-				for _, quote := range resp.Quotes {
-					known[Hash(quote.Trace)] = quote.Text
-					known[Hash(traces.Trace(quote.Trace).Inexact())] = quote.Text
-				}
-			}
-			for i, trace := range held.Traces {
-				held.Traces[i].Text = known[trace.Hash]
 			}
 		}
 	}
+	known, err := quote(ctx, cluster, wanted)
+	for _, q := range questions {
+		for _, held := range q.Held {
+			for i, trace := range held.Traces {
+				held.Traces[i].Text = known[uint64(trace.Hash)]
+			}
+		}
+	}
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		return "The shared sentences are shown only to a key with the scope admin."
+	} else if err != nil {
+		return "Some shared sentences can't be read now: " + err.Error()
+	}
 	return ""
+}
+
+// quote reads each document once at most, and none whose traces it has found in others.
+func quote(ctx context.Context, cluster Quoter, wanted map[string][]uint64) (map[uint64]string, error) {
+	const parallelCalls = 8
+	var mu sync.Mutex
+	known := map[uint64]string{}
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(parallelCalls)
+	for _, id := range slices.Sorted(maps.Keys(wanted)) {
+		mu.Lock()
+		hashes := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(wanted[id]))), func(hash uint64) bool { return known[hash] != "" })
+		mu.Unlock()
+		if len(hashes) == 0 || ctx.Err() != nil {
+			continue
+		}
+		calls.Go(func() error {
+			resp, err := cluster.QuoteTraces(ctx, &picketv1.QuoteTracesRequest{DocumentId: id, Traces: hashes[:min(len(hashes), validate.MaxItems)]})
+			mu.Lock()
+			defer mu.Unlock()
+			for _, found := range resp.GetQuotes() {
+				known[found.Trace], known[uint64(traces.Trace(found.Trace).Inexact())] = found.Text, found.Text
+			}
+			return err
+		})
+	}
+	return known, calls.Wait()
 }
 
 // A Corpus is the part of the API that SuggestStock reads.

@@ -5,6 +5,8 @@ import { button, byId, count, el, failure, fill, name, plural, utc, waiting } fr
 
 const mostQuestions = 100;
 const mostHeld = 20;
+/** A sentence is taken down after this long, since it may have been retracted. */
+const quoteMs = 60_000;
 
 /** @type {Record<string, string>} */
 const reasons = {
@@ -32,7 +34,6 @@ export function startReview(signedIn) {
   showIfCurrent();
 }
 
-/** Draws the queue anew, so that no sentence that was shown outlasts a retraction by more than one look. */
 async function list() {
   byId("questions").replaceChildren(waiting("Reading the queue…"));
   try {
@@ -52,7 +53,7 @@ function drawQuestion({ name: id, giver, opened, held }) {
     el("div.bar", el("h2", "From ", name(giver)), el("span.faint", el("code", id), !!opened && ` · since ${utc(opened)}`)),
     el("ul", ...held.slice(0, mostHeld).map((item) => drawHeld(item, held.length > 1))),
     more > 0 && el("p.faint", `and ${count(more)} more, which picket review ${id} lists`),
-    drawAnswers(id, held.length > 1 ? `all ${count(held.length)}` : ""));
+    drawAnswers(id, held.length > 1 ? ` all ${count(held.length)}` : ""));
 }
 
 /**
@@ -67,7 +68,7 @@ function drawHeld(item, hasOthers) {
     !!file && el("p.faint", "shares the name ", name(file)),
     !!folder && el("p.faint", "shares the folder ", name(folder)),
     reason !== "REASON_DOUBTED_TEXT" && drawTraces(item),
-    hasOthers && drawAnswers(object, "this one"));
+    hasOthers && drawAnswers(object, " this one"));
 }
 
 /** @param {HeldItem} item */
@@ -89,19 +90,27 @@ function effects({ keptOut = [], level, withheld, expiresAt, retracted, textHeld
 function drawTraces({ object, moreTraces = 0, suspicion: { traces = [] } }) {
   if (traces.length === 0) return false;
   const shown = el("div.traces");
-  const quote = () => call("ReviewService/QuoteTraces", { documentId: object.slice("doc:".length), traces: traces.map(({ hash }) => hash) })
-    .then(({ quotes = [] }) => shown.replaceChildren(...traces.map(({ hash, files }) =>
-      el("p", el("q", quotes.find(({ trace }) => trace === hash)?.text ?? "not served"), el("span.faint", ` in ${plural(files ?? 0, "file")}`)))))
-    .catch((error) => shown.replaceChildren(failure(error)));
-  shown.append(el("p.faint", `${plural(traces.length + moreTraces, "shared trace")}, the rarest in ${plural(traces[0].files ?? 0, "file")} `,
-    may(caller, "admin") && object.startsWith("doc:") && button("link.quote", "Show the text", quote)));
-  return shown;
+  const summary = el("p.faint", `${plural(traces.length + moreTraces, "shared trace")}, the rarest in ${plural(traces[0].files ?? 0, "file")} `,
+    may(caller, "admin") && object.startsWith("doc:") && button("link.quote", "Show the text", quote));
+  async function quote() {
+    try {
+      const { quotes = [] } = await call("ReviewService/QuoteTraces", { documentId: object.slice("doc:".length), traces: traces.map(({ hash }) => hash) });
+      shown.replaceChildren(...traces.map(({ hash, files }) =>
+        el("p", el("q", quotes.find(({ trace }) => trace === hash)?.text ?? "not served"), el("span.faint", ` in ${plural(files ?? 0, "file")}`))));
+    } catch (error) {
+      shown.replaceChildren(failure(error));
+    }
+    clearTimeout(takeDown);
+    takeDown = setTimeout(() => shown.replaceChildren(), quoteMs);
+  }
+  let takeDown = 0;
+  return el("div", summary, shown);
 }
 
 /**
  * An answer takes two presses, since it can't be taken back.
  * @param {string} id of a question or a holder
- * @param {string} what
+ * @param {string} what follows the verb in each label
  */
 function drawAnswers(id, what) {
   if (!may(caller, "permissions")) return false;
@@ -112,14 +121,20 @@ function drawAnswers(id, what) {
    * @param {string} effect
    * @param {Omit<Answer, "name">} answer
    */
-  const choice = (classes, label, effect, answer) => button(classes, `${label} ${what}`.trim(), () => row.replaceChildren(
-    el("span.faint", effect), button("quiet", "Cancel", offer), button("primary.confirm", "Confirm", () => send({ name: id, ...answer }))));
+  const choice = (classes, label, effect, answer) => button(classes, label, () => {
+    const cancel = button("quiet", "Cancel", () => {
+      offer();
+      row.querySelector("button")?.focus();
+    });
+    row.replaceChildren(el("span.faint", effect), cancel, button("primary.confirm", "Confirm", () => send({ name: id, ...answer })));
+    cancel.focus();
+  });
   function offer() {
-    row.replaceChildren(choice("keep", "Keep", "The restrictions become permanent.", { verdict: "VERDICT_KEEP" }));
+    row.replaceChildren(choice("keep", `Keep${what}`, "The restrictions become permanent.", { verdict: "VERDICT_KEEP" }));
     if (!may(caller, "lift")) return;
     row.append(
-      choice("danger.release", "Release", "Those who are kept out can read it again.", { verdict: "VERDICT_RELEASE" }),
-      choice("danger.stock", "Release as stock", "It opens, and what is shared links no files from now on.", { verdict: "VERDICT_RELEASE", stock: true }));
+      choice("danger.release", `Release${what}`, "Those who are kept out can read it again.", { verdict: "VERDICT_RELEASE" }),
+      choice("danger.stock", `Release${what} as stock`, "It opens, and what is shared links no files from now on.", { verdict: "VERDICT_RELEASE", stock: true }));
   }
   offer();
   return row;
@@ -137,4 +152,5 @@ async function send(answer) {
     fill("review-outcome", failure(error));
   }
   await list();
+  byId("review-refresh").focus();
 }
