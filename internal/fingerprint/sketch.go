@@ -1,12 +1,8 @@
 package fingerprint
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"math"
-	"regexp"
-	"slices"
-	"unicode"
 
 	"github.com/zeebo/xxh3"
 
@@ -47,8 +43,6 @@ func binOf(hash uint64) (bin int, value byte) {
 	return int(hash % sketchBins), 1 + byte(hash/sketchBins%math.MaxUint8)
 }
 
-func pairKey(bin int, value byte) uint32 { return uint32(bin)<<8 | uint32(value) }
-
 func (f *folded) eachPair(visit func(pair []byte)) {
 	previous, current := 0, 0 // where the last two words start
 	for end := 1; end < len(f.gaps); end++ {
@@ -58,22 +52,6 @@ func (f *folded) eachPair(visit func(pair []byte)) {
 		}
 	}
 }
-
-// PairsWithDigits returns the keys that a text's pairs of words with a digit would have among a sketch's Pairs.
-// long is those with four digits in a row.
-func PairsWithDigits(chunks []*picketv1.Chunk) (keys, long Passages) {
-	foldChunks(chunks).eachPair(func(pair []byte) {
-		if bytes.ContainsFunc(pair, unicode.IsDigit) {
-			key := pairKey(binOf(xxh3.Hash(pair)))
-			if keys = append(keys, key); longNumber.Match(pair) {
-				long = append(long, key)
-			}
-		}
-	})
-	return slices.Clone(keys.Union(nil)), long.Union(nil)
-}
-
-var longNumber = regexp.MustCompile(`\p{Nd}{4}`)
 
 // ParseSketch returns the sketch that begins a record, or else the zero Sketch.
 func ParseSketch(b []byte) Sketch {
@@ -101,16 +79,6 @@ func (s Sketch) Likeness(other Sketch) float64 {
 		}
 	}
 	return min(float64(same)/float64(max(used, 1)), 0.99)
-}
-
-// Pairs returns a key for each pair of words that the sketch has sampled.
-func (s Sketch) Pairs() (keys []uint32) {
-	for i, bin := range s.bins {
-		if bin != 0 {
-			keys = append(keys, pairKey(i, bin))
-		}
-	}
-	return keys
 }
 
 // Bands returns keys of which two sketches that are much alike almost surely share one.

@@ -11,3 +11,5 @@
 **Test.** `TestAnAbbreviationEndsNoSentence`, and for the other side `TestWhatMayEndASentenceDoes`.
 
 **Cost.** [Any other piece](retracted-sentence-returns-before-abbreviation.md) holds a correction back. "Ltd.", "St." and a lone initial can end a sentence, so they still do, and a correction after one is still held back. Marks that are stored stay as they are.
+
+This fix and its exceptions have since been replaced by [the rule for text in doubt](../text-in-doubt.md).

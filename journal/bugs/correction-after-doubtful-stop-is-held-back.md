@@ -1,6 +1,7 @@
 # correction-after-doubtful-stop-is-held-back
 
-- **Found by** a check of a related fix, which a model ran.
-- **It shows** in its script. A correction after "Ltd.", "Mr." or an ellipsis within a retracted sentence is held back until it is reinstated.
-- **Cause.** The sign may end a sentence, so what precedes it has a mark.
-- **Open.** It is what [that work](correction-after-abbreviation-is-held-back.md) left.
+- **Found by** a check of retractions, which a model ran.
+- **It showed** thus. A correction after "Ltd.", "Mr." or an ellipsis was held back until all of its file was reinstated.
+- **Cause.** The sign may end a sentence or a cell, so what precedes it has a mark.
+- **Fix.** It is still held back, but as a question, which one release answers: [the rule for text in doubt](../text-in-doubt.md).
+- **Test.** `TestTextThatMayBeRetractedIsListedAndServedForGoodAfterOneRelease`.

@@ -1,13 +1,7 @@
 # correction-after-list-or-hard-space-is-held-back
 
-**Found by** an independent check of retractions, which a model ran.
-
-**How it showed.** A corrected figure is held back if its retracted sentence has "A,B,C", "n=120, p=0.03", "Policy.PDF", "equip.," or an abbreviation before a no-break space. 0.1.2 served it.
-
-**Cause.** These signs are taken for the ends of cells or sentences, so the unchanged part has a mark of its own.
-
-**Fix.** None. Each exception would also fit a true row or end, such as cells of one letter, and let retracted text return.
-
-**Test.** Only the script of this name, which still shows it.
-
-**Cost.** Such a correction needs `--reinstate`.
+- **Found by** a check of retractions, which a model ran.
+- **It showed** thus. A corrected figure after "A,B,C", "n=120, p=0.03" or "Policy.PDF" was held back until all of its file was reinstated.
+- **Cause.** The sign may end a sentence or a cell, so what precedes it has a mark.
+- **Fix.** It is still held back, but as a question, which one release answers: [the rule for text in doubt](../text-in-doubt.md).
+- **Test.** `TestTextThatMayBeRetractedIsListedAndServedForGoodAfterOneRelease`.

@@ -1,9 +1,7 @@
-# A retracted figure returns in a changed row
+# retracted-figure-returns-in-changed-row
 
-Open.
-
-- **Found by** work on short retracted cells, which a model did.
-- **It showed** when a row of a key, a state and an amount was retracted, and the state then changed. The amount was served again.
-- **Cause.** Figures and states have no marks of their own, so the row counts as corrected.
-- **Why it stays.** A retraction doesn't say which cell was wrong. If it was the state, these very files are the correction, which must be served.
-  Holding back a line for its other figures [blocked corrections](corrected-rate-is-held-back.md), and was undone.
+- **Found by** a check of retractions, which a model ran.
+- **It showed** when a row of a key, a state and an amount was retracted, and the state changed.
+- **Cause.** Figures had no marks, since those [blocked corrections](corrected-rate-is-held-back.md).
+- **Fix.** A figure is marked with its key, and is a question: [the rule for text in doubt](../text-in-doubt.md).
+- **Test.** `TestWhatARowKeepsIsHeldBackHoweverItIsParted`.

@@ -1,6 +1,7 @@
 # short-snippet-is-served-in-metadata
 
-- **Found by** a check of a related fix, which a model ran.
-- **It shows** in its script. A metadata value that has under six words of a retracted sentence among others is served.
-- **Cause.** `quotes` needs a statement, so that stock phrases stay served.
-- **Open.** It is what [that work](quoted-snippet-is-served-in-metadata.md) left.
+- **Found by** a check of retractions, which a model ran.
+- **It showed** when a value had under six words of a retracted sentence among others.
+- **Cause.** `quotes` needed a statement.
+- **Fix.** Any 20 letters of whole words in a row count, and any phrase that punctuation sets apart: [the rule for text in doubt](../text-in-doubt.md).
+- **Test.** `TestAValueWithAFewRetractedWordsInARowIsWithheld`.

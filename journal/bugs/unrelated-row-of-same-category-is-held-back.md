@@ -9,3 +9,5 @@
 - **Test.** `TestAnotherPersonsRowMayShareAVagueKeyAndAWord`, and `TestARowWithANewHandlerIsStillTheSameRow` for the other side.
 - **Cost.** A flag of one word under a surname or a short number is served if the row's name and all its other own cells change at once.
   Rows without a name of two words or a figure, and a category with two capitals, are still held back, and listed.
+
+This fix and its exceptions have since been replaced by [the rule for text in doubt](../text-in-doubt.md).

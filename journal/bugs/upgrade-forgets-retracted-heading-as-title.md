@@ -1,15 +1,9 @@
 # upgrade-forgets-retracted-heading-as-title
 
-**Found by** an independent check of upgrades, which a model ran.
-
-**How it showed.** A heading that 0.1.2 retracted stays the title after its served twin goes, though a load brought the unchanged page after the upgrade. 0.1.2 does the same.
-
-**Cause.** By reading: `recallTitles` skips a title that 0.1.2 checked, and `screenTitle` remembers only one that it withholds.
-
-**Tried.** `recallTitles` judged the stored title again whenever its version had retracted chunks. The script still showed the bug, probably because the heading is erased by then.
-
-**Fix.** None. A load that makes no version would have to write the title's marks to the record.
-
-**Test.** Only the script of this name, which still shows it.
-
-**Cost.** Such a title is served until the source changes it.
+- **Found by** a check of retractions, which a model ran.
+- **It showed** when a heading that 0.1.2 retracted stayed the title after its served twin had gone.
+- **Cause.** That release cleared the title because a chunk had it, remembered nothing, and erased the heading.
+- **Tried.** Judging the stored title again, which fails since the heading is gone.
+- **Fix.** Beside an earlier release's marks, a title that a served chunk has is remembered as doubted, which withholds it once no chunk has it.
+- **Test.** `TestATitleThatAnEarlierReleaseClearedIsDoubtedOnceNoChunkHasIt`.
+- **Cost.** An innocent title in that case is withheld too, though not erased.
