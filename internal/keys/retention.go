@@ -76,5 +76,6 @@ func MinutePrefix(minute uint64) []byte {
 	return binary.BigEndian.AppendUint64(Retention.Key("t/"), minute)
 }
 
-// Minute counts from 1970, and rounds up.
-func Minute(t time.Time) uint64 { return uint64(t.Unix()/60 + 1) }
+// Minute counts from 1970, and rounds up. Any earlier time is in the first minute: the start of a period of retention
+// may be a century ago, and must not wrap around to the far future.
+func Minute(t time.Time) uint64 { return uint64(max(0, t.Unix())/60 + 1) }
