@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"io"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -102,4 +103,52 @@ func TestClocksThatGoBackTogetherReviveNothing(t *testing.T) {
 	require.Contains(t, picket(t, "reset-clock", "--dir", c.Dir), "has forgotten it")
 	c.WaitReady()
 	s.sees("ana", "policy", true)
+}
+
+func TestARestoreOntoClocksThatAreBehindRevivesNothing(t *testing.T) {
+	old, s := start(t, smallest)
+	s.share("ana", doc("policy", "flood"))
+	picket(t, "expire", "--dir", old.Dir, "--at", time.Now().Add(-time.Minute).Format(time.RFC3339), "policy")
+	backup := filepath.Join(t.TempDir(), "backup")
+	picket(t, "backup", "--dir", old.Dir, backup)
+
+	c := rig.Start(t, smallest)
+	c.Stop(c.All()...)
+	c.Wipe(c.All()...) // its stores may have recorded the right time
+	for _, name := range c.All() {
+		c.StartWith(name, "--clock-offset", "-1h")
+	}
+	c.WaitReady()
+	picket(t, "restore", "--dir", c.Dir, backup)
+	picket(t, "release", "--dir", c.Dir, "--accept-gap")
+	s = open(t, c, 0)
+	_, err := once(c, 0).GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "policy"})
+	refused(t, err, connect.CodeUnavailable, "the clocks have gone back")
+
+	c.Stop(c.All()...)
+	c.Start(c.All()...)
+	c.WaitReady()
+	s.sees("ana", "policy", false)
+}
+
+func TestReplacedVersionsCanBeKeptForACentury(t *testing.T) {
+	const century = 100 * 365 * 24 * time.Hour
+	options := smallest
+	options.Settings = cluster.Settings{HistoryKeep: century, KeepSuperseded: century, StagingEpoch: 200 * time.Millisecond}
+	c, s := start(t, options)
+	admin, err := operator.Open(t.Context(), c.Dir, io.Discard)
+	require.NoError(t, err)
+	defer admin.Close()
+	epoch := func() uint64 {
+		placed, err := admin.ReadPlacement(t.Context())
+		require.NoError(t, err)
+		return placed.Epoch
+	}
+	s.put(doc("memo", "first"))
+	s.put(doc("memo", "second"))
+	swept := epoch() + 5 // kept versions are swept once an epoch
+	rig.Eventually(t, "epochs pass", func() bool { return epoch() >= swept })
+	kept, err := admin.Read(t.Context(), token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.AllKeptPrefix}})
+	require.NoError(t, err)
+	require.Len(t, kept.Values, 1)
 }

@@ -29,4 +29,7 @@ majority of the store's replicas ask for, and until it exists nothing is dropped
 
 The price is that a typo can keep too much, until a command shortens it. `status` warns on every gateway whose file then says less.
 
+A second check set `keep_superseded` to a century, and the next sweep deleted every kept version. The start of that period is before 1970, and its number of minutes
+wrapped around to the far future. 0.2.0 does the same with any time over 57 years. Earlier times now count as the first minute.
+
 `TestKeptSinceClaimsWhatIsKeptAndNoMore` now uses entries of protocol 4. `TestOnlyTheStoresRecordDropsHistory` holds the new ones to the same results.

@@ -23,4 +23,10 @@ time is capped by the gateway's own clock, and is dropped when a fence finds tha
 
 ## What is left
 
-An idle cluster records the time once a staging epoch, so a step back of under a minute may go unseen there. A restored cluster starts with no floor.
+An idle cluster records the time once a staging epoch, so a step back of under a minute may go unseen there.
+
+A restored cluster had no floor at first, and on machines an hour behind it served a policy that had expired before the backup. A restore now records the time of
+its backup. That is by the clock of the machine that took it, which no majority vouches for. The stores' own floor would be better evidence, but no earlier backup has it,
+and a clock that was ahead costs only `picket reset-clock`.
+
+A gateway and one replica of each store, all a day ahead and taking writes, raised no floor.

@@ -264,7 +264,8 @@ func (m *Manifest) versionsUsedBy(now time.Time, highest uint64) uint64 {
 func (r *restore) finish(ctx context.Context) error {
 	entries := append(swap(keys.HoldKey, string(r.gate), restoredHold(r.manifest)), r.gate.open(),
 		(&origin{Backup: r.manifest}).entry()) // a later catch-up knows a survivor of this store by it
-	return r.gate.write(ctx, r.Session, token.Permissions, operator.Write{Entries: entries})
+	// New machines whose clocks are before the backup would serve what had expired by then.
+	return r.gate.write(ctx, r.Session, token.Permissions, operator.Write{Entries: entries, PastTime: r.manifest.Taken.UnixMicro()})
 }
 
 // load writes a store's chosen records in batches, several at a time. No key is in two.

@@ -24,6 +24,8 @@ type Write struct {
 	IfEmpty bool
 	// Author is the name in the store's history, if not cluster.Admin.
 	Author string
+	// PastTime, if set, is a time that is known to have passed, in microseconds since 1970. It raises the time floor.
+	PastTime int64
 	// resetsTimeFloor is for ResetTimeFloor.
 	resetsTimeFloor bool
 }
@@ -44,7 +46,7 @@ func (s *Session) Write(ctx context.Context, to token.Store, w Write) (*wire.Poi
 	return s.Send(ctx, to, w, body)
 }
 
-// Send is Write for any command of the store's state machine. It takes only the stamp, the author and Bulk from w.
+// Send is Write for any command of the store's state machine. It ignores w's entries, Epoch and IfEmpty.
 func (s *Session) Send(ctx context.Context, to token.Store, w Write, body transport.Message) (*wire.Point, error) {
 	encoded, err := body.MarshalVT()
 	if err != nil {
@@ -52,7 +54,8 @@ func (s *Session) Send(ctx context.Context, to token.Store, w Write, body transp
 	}
 	command := &wire.Command{
 		RequestId: rand.Text(), Author: cmp.Or(w.Author, cluster.Admin),
-		Stamp: cmp.Or(w.After, &wire.Point{}), Body: encoded, Bulk: w.Bulk, ResetTimeFloor: w.resetsTimeFloor,
+		Stamp: cmp.Or(w.After, &wire.Point{}), Body: encoded, Bulk: w.Bulk,
+		PastTime: w.PastTime, ResetTimeFloor: w.resetsTimeFloor,
 	}
 	var outcome *wire.Outcome
 	var final error
