@@ -41,6 +41,27 @@ func TestALostZoneTakesNoDocumentAndNoTrail(t *testing.T) {
 	}
 }
 
+func TestStatusWaitsForATrailToLeaveAZoneThatHasJustBeenNamed(t *testing.T) {
+	c, s := start(t, rig.Options{Options: cluster.Options{Hosts: cluster.Hosts{
+		cluster.Permissions: {hostC}, cluster.Versions: {hostC}, cluster.Index: {hostC}, cluster.Gateway: {hostA, hostB},
+	}}})
+	status := []string{"status", "--dir", c.Dir, "--wait", rig.Patience.String()}
+	c.Stop("gateway-0") // it starts last, and so chooses the other gateway as its keeper
+	c.Start("gateway-0")
+	picket(t, status...)
+	s.share("ana", doc("claim", "flood"))
+	s.get("ana", "claim")
+	awaitTwoCopies(t, c, "gateway-0", "gateway-1")
+
+	picket(t, "zones", "set", "--dir", c.Dir, hostA+"=x", hostB+"=x", hostC+"=y")
+	picket(t, status...)
+	c.Kill("gateway-0", "gateway-1")
+	c.Wipe("gateway-0", "gateway-1")
+	c.Start("gateway-0", "gateway-1")
+	c.WaitReady()
+	require.Len(t, s.whoSaw("claim").Showings, 1)
+}
+
 func TestStatusFailsOnALayoutThatOneZoneWouldBreak(t *testing.T) {
 	c, _ := start(t, rig.Options{Options: cluster.Options{Hosts: cluster.Hosts{
 		cluster.Permissions: {hostA}, cluster.Versions: {hostA}, cluster.Gateway: {hostA}, cluster.Index: {hostA, hostB, hostC},

@@ -38,6 +38,12 @@ what the gateways before it have chosen.
 - A host without a zone, among hosts that have one, counts as its own zone, and `status` names it. Taking all such hosts for one zone would
   fail a cluster halfway through being labelled.
 
+## The segment that is growing
+
+`status` counted the copies of a trail's closed segments, and left the growing one to its stream, which looks for a better keeper every 10 s. So it passed 0.2 s after
+`picket zones set`, with up to an hour of trail in one zone, and losing that zone then lost all 50 readings. `status` now fails while the stream's keeper is nearer than another
+node that answers, and has the stream look at once: it passed after 0.5 s, and none was lost.
+
 ## What it can't know
 
 Two names for one machine count as two hosts, except for case, spellings of an IP address and `localhost`. Without zones, nothing says that two

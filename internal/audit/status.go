@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ type tidyReport struct {
 	starts map[string]uint64
 	// config is the cluster as it was. A node that leaves takes its copies with it, and other zones need other copies.
 	config *cluster.Config
+	// tooNear has the nodes that share more of the gateway's fate than a keeper of its trail needs to.
+	tooNear []string
 }
 
 // Faults returns what picket status must fail for, although reads go on.
@@ -50,6 +53,9 @@ func (s *Service) Faults(ctx context.Context) (faults []string) {
 		faults = append(faults, "it is counting the copies of its audit trail")
 	} else if report.problem != "" {
 		faults = append(faults, "part of its audit trail is not yet on two nodes: "+report.problem)
+	} else if len(report.tooNear) > 0 && slices.Contains(report.tooNear, c.stream.Keeper()) {
+		c.stream.Review()
+		faults = append(faults, "the newest part of its audit trail is not yet in a second zone or on a second host")
 	}
 	return faults
 }

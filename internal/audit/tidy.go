@@ -89,7 +89,7 @@ func (t *tidier) tidy(ctx context.Context) (wait time.Duration, err error) {
 	silent := slices.Collect(maps.Keys(own.survey.Silent))
 	err = own.run(ctx)
 	report := own.report(open, err)
-	report.config = config
+	report.config, report.tooNear = config, own.survey.TooNear()
 	for _, gateway := range anchors.Gateways(cluster.Names(config.ByRole(cluster.Gateway))) {
 		if _, current := config.Node(gateway); !current {
 			other := t.newPass(ctx, anchors, gateway)

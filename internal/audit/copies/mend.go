@@ -15,7 +15,7 @@ import (
 // Lacking returns the nodes that should have a segment and have none of it: the gateway, and one other node. That
 // is as far from the gateway as any that answers. For a former gateway, the first copy takes its place.
 func (s *Survey) Lacking(of trail.Segment) (nodes []string) {
-	config, first := s.config, s.Gateway
+	first := s.Gateway
 	has := func(name string) bool {
 		return slices.ContainsFunc(s.copies[of], func(c Copy) bool { return c.Node == name })
 	}
@@ -24,19 +24,33 @@ func (s *Survey) Lacking(of trail.Segment) (nodes []string) {
 	} else if !has(first) {
 		nodes = append(nodes, first)
 	}
-	home, _ := config.Node(first)
-	others := slices.DeleteFunc(s.rank(first), func(n cluster.Node) bool { return s.Silent[n.Name] != nil })
-	if len(others) == 0 {
-		return nodes
-	}
-	crowding := func(n cluster.Node) cluster.Crowding {
-		return cluster.CrowdingAt(config.Zones.Site(n.Host()), []cluster.Site{config.Zones.Site(home.Host())}, 1)
-	}
-	suffices := func(n cluster.Node) bool { return has(n.Name) && crowding(n).Compare(crowding(others[0])) <= 0 }
-	if !slices.ContainsFunc(others, suffices) {
-		nodes = append(nodes, others[0].Name)
+	if far, _ := s.byDistance(first); len(far) > 0 && !slices.ContainsFunc(far, has) {
+		nodes = append(nodes, far[0])
 	}
 	return nodes
+}
+
+// TooNear returns the nodes that won't do for the second copy, since one that answers is farther from the gateway.
+func (s *Survey) TooNear() []string {
+	_, near := s.byDistance(s.Gateway)
+	return near
+}
+
+// byDistance parts the other nodes that answer into those farthest from a node, best first, and the rest.
+func (s *Survey) byDistance(from string) (far, near []string) {
+	home, _ := s.config.Node(from)
+	crowding := func(n cluster.Node) cluster.Crowding {
+		return cluster.CrowdingAt(s.config.Zones.Site(n.Host()), []cluster.Site{s.config.Zones.Site(home.Host())}, 1)
+	}
+	others := slices.DeleteFunc(s.rank(from), func(n cluster.Node) bool { return s.Silent[n.Name] != nil })
+	for _, n := range others {
+		if crowding(n).Compare(crowding(others[0])) <= 0 {
+			far = append(far, n.Name)
+		} else {
+			near = append(near, n.Name)
+		}
+	}
+	return far, near
 }
 
 // Mend gives each copy of a segment, and each of the further nodes, all that any copy has. It only ever writes

@@ -44,6 +44,8 @@ type Stream struct {
 
 	confirmed atomic.Pointer[confirmation]
 	problem   atomic.Pointer[error]
+	// reviewNow asks Run to look for a better keeper before that is due.
+	reviewNow atomic.Bool
 
 	// The rest belongs to Run and then to Finish. The keeper has the chain's segment-th segment up to offset.
 	keeper   string
@@ -56,8 +58,9 @@ type Stream struct {
 
 // A confirmation says that all that was on the gateway's disk at some time is on a keeper's too.
 type confirmation struct {
-	// at is zero at first.
-	at time.Time
+	// at and keeper are zero at first.
+	at     time.Time
+	keeper string
 	// outdated is closed by the next one.
 	outdated chan struct{}
 }
@@ -126,6 +129,12 @@ func (s *Stream) Ready() error {
 	return nil
 }
 
+// Keeper returns the node that has the second copy of the growing segment, or "" if none has had it yet.
+func (s *Stream) Keeper() string { return s.confirmed.Load().keeper }
+
+// Review has the stream look for a better keeper with its next write.
+func (s *Stream) Review() { s.reviewNow.Store(true) }
+
 func (s *Stream) lag() time.Duration { return time.Since(s.confirmed.Load().at) }
 
 func (s *Stream) errBehind() error {
@@ -143,7 +152,7 @@ func (s *Stream) catchUp(ctx context.Context) error {
 	switch {
 	case err == nil:
 		s.failures = 0
-		close(s.confirmed.Swap(&confirmation{at: began, outdated: make(chan struct{})}).outdated)
+		close(s.confirmed.Swap(&confirmation{at: began, keeper: s.keeper, outdated: make(chan struct{})}).outdated)
 	case ctx.Err() == nil:
 		s.failed[s.keeper], s.keeper = time.Now(), ""
 		s.failures++
@@ -183,7 +192,7 @@ func (s *Stream) send(ctx context.Context, timeout time.Duration) (done bool, er
 
 // review chooses a keeper if there is none, and now and then moves to a better one.
 func (s *Stream) review(ctx context.Context, timeout time.Duration) error {
-	if s.keeper != "" && time.Since(s.chosen) < reviewEvery {
+	if asked := s.reviewNow.Swap(false); !asked && s.keeper != "" && time.Since(s.chosen) < reviewEvery {
 		return nil
 	}
 	all := cluster.Names(rank(s.nodes.Config(), s.gateway))
