@@ -8,7 +8,6 @@ import (
 
 	"larkmoor.example/picket/internal/clock"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/transport"
 )
@@ -37,8 +36,8 @@ type Index struct {
 	outbox outbox
 	usage  usage
 	self   wakefulness
-	// due is what the stores had MaxLag ago, or nil.
-	due atomic.Pointer[token.Pair]
+	// due is nil unless WatchLag has been called.
+	due atomic.Pointer[dueReading]
 
 	mu sync.Mutex
 	// shards and replicas are those of the configuration listed.

@@ -16,34 +16,59 @@ const (
 	MaxLag = 30 * time.Second
 	// lagStep is how often the stores' revisions are noted.
 	lagStep = 250 * time.Millisecond
+	// readingLife is how long searches go by one reading. It outlasts two steps in which neither store answers.
+	readingLife = 6 * lagStep
 )
 
 // A Store says how far it had got. It is a store.Client.
 type Store interface {
 	// Newest returns the newest point that it has shown, or nil.
 	Newest() *wire.Point
-	// PointAt returns a point that it had applied by a recent time, or nil.
-	PointAt(ctx context.Context, at time.Time, beyond uint64) (*wire.Point, error)
+	// LastChangeAt returns the last change that it had applied by a recent time, or nil if it doesn't remember.
+	LastChangeAt(ctx context.Context, at time.Time) (*wire.Point, error)
+}
+
+// A dueReading is what the stores had MaxLag before some moment.
+type dueReading struct {
+	pair token.Pair
+	// at is zero until both stores have been heard.
+	at time.Time
+	// outdated is closed by the next reading.
+	outdated chan struct{}
 }
 
 // WatchLag keeps track of what the stores had MaxLag ago, until ctx ends. Without it, no replica counts as behind.
 func (x *Index) WatchLag(ctx context.Context, stores [2]Store) {
+	x.due.Store(&dueReading{outdated: make(chan struct{})})
+	defer func() { close(x.due.Load().outdated) }()
 	var timelines [2]timeline
 	clock.Every(ctx, lagStep, func() {
-		var due token.Pair
-		for _, s := range token.Stores {
-			due[s] = timelines[s].step(ctx, stores[s], time.Now())
+		next := &dueReading{outdated: make(chan struct{})}
+		if stores[0].Newest() != nil && stores[1].Newest() != nil {
+			next.at = time.Now()
 		}
-		x.due.Store(&due)
+		for _, s := range token.Stores {
+			next.pair[s] = timelines[s].step(ctx, stores[s], time.Now())
+		}
+		close(x.due.Swap(next).outdated)
 	})
 }
 
-// overdue returns what a replica must have, unless it is to count as behind.
-func (x *Index) overdue() token.Pair {
-	if due := x.due.Load(); due != nil {
-		return *due
+// overdue returns what a replica must have, unless it is to count as behind. In a gateway that has just started or
+// been paused, it waits for a new reading. That may be the second, since the pause may have come in the middle of one.
+func (x *Index) overdue(ctx context.Context) token.Pair {
+	due := x.due.Load()
+	if due == nil {
+		return token.Pair{}
 	}
-	return token.Pair{}
+	for waits := 0; waits < 2 && time.Since(due.at) > readingLife; waits++ {
+		select {
+		case <-due.outdated:
+		case <-ctx.Done():
+		}
+		due = x.due.Load()
+	}
+	return due.pair
 }
 
 // A timeline has when one store was seen at which points, oldest first. They are all of one history.
@@ -61,17 +86,19 @@ func (t *timeline) step(ctx context.Context, store Store, now time.Time) token.P
 		*t = nil // the store has gone back, and the replicas get as long to follow that as any other change
 	}
 	*t = append(*t, sighting{now, newest})
+	var due token.Point
 	if later := slices.IndexFunc(*t, func(s sighting) bool { return s.at.After(then) }); later > 0 {
 		*t = (*t)[later-1:]
-		return (*t)[0].point
+		due = (*t)[0].point
 	}
-	// This gateway has not been watching for that long, but the store may remember.
+	// This gateway may have been down, paused or cut off then. The store knows better, unless it has been too busy
+	// to remember or has restarted since.
 	ctx, cancel := context.WithTimeout(ctx, lagStep)
 	defer cancel()
-	if point, _ := store.PointAt(ctx, then, 0); point != nil && point.History == newest.History {
+	if point, _ := store.LastChangeAt(ctx, then); point.GetRevision() > due.Revision && point.History == newest.History {
 		return token.PointOf(point)
 	}
-	return token.Point{}
+	return due
 }
 
 // hasCurrent reports whether a replica that answers was last seen with all that is due.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,11 +28,11 @@ func (f *fakeStore) write() {
 }
 
 func (f *fakeStore) Newest() *wire.Point {
-	point, _ := f.PointAt(context.Background(), time.Now(), 0)
+	point, _ := f.LastChangeAt(context.Background(), time.Now())
 	return point
 }
 
-func (f *fakeStore) PointAt(_ context.Context, at time.Time, _ uint64) (*wire.Point, error) {
+func (f *fakeStore) LastChangeAt(_ context.Context, at time.Time) (*wire.Point, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	point := &wire.Point{History: f.history}
@@ -76,10 +77,10 @@ func TestAnAnswerIsCompleteOnlyFromAReplicaThatIsNotFarBehind(t *testing.T) {
 					continue
 				}
 				best, complete := max(s.nodes[0][0].revision, s.nodes[0][1].revision), found.Complete(NoMinScore)
-				if due, _ := store.PointAt(ctx, time.Now().Add(-MaxLag-lagStep), 0); best < due.Revision {
+				if due, _ := store.LastChangeAt(ctx, time.Now().Add(-MaxLag-lagStep)); best < due.Revision {
 					require.False(s.t, complete, "second %d", second)
 				}
-				if due, _ := store.PointAt(ctx, time.Now().Add(lagStep-MaxLag), 0); best >= due.Revision {
+				if due, _ := store.LastChangeAt(ctx, time.Now().Add(lagStep-MaxLag)); best >= due.Revision {
 					require.True(s.t, complete, "second %d", second)
 				}
 				require.Len(s.t, found.Rank().Take(10), 2, "what it does have is still found")
@@ -97,4 +98,41 @@ func TestReplicasGetTimeToFollowAStoreThatHasGoneBack(t *testing.T) {
 	require.Equal(t, token.Point{History: 1, Revision: 9}, line.step(t.Context(), store, now.Add(MaxLag)))
 	store = &fakeStore{history: 2}
 	require.Zero(t, line.step(t.Context(), store, now.Add(MaxLag+lagStep)).Revision)
+}
+
+func TestAGatewayThatWasPausedAsksTheStoreWhatItMissed(t *testing.T) {
+	var line timeline
+	store, now := &fakeStore{history: 1, applied: make([]time.Time, 3)}, time.Now()
+	line.step(t.Context(), store, now)
+	store.applied = append(store.applied, now.Add(time.Second), now.Add(2*MaxLag))
+	require.EqualValues(t, 4, line.step(t.Context(), store, now.Add(2*MaxLag)).Revision)
+}
+
+// A stallingStore holds up its caller once, as a pause of the gateway would.
+type stallingStore struct {
+	*fakeStore
+	stall chan time.Duration
+}
+
+func (s stallingStore) LastChangeAt(ctx context.Context, at time.Time) (*wire.Point, error) {
+	select {
+	case pause := <-s.stall:
+		time.Sleep(pause)
+	default:
+	}
+	return s.fakeStore.LastChangeAt(ctx, at)
+}
+
+func TestTheFirstSearchAfterAPauseGoesByANewReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var x Index
+		store := stallingStore{&fakeStore{history: 1}, make(chan time.Duration, 1)}
+		go x.WatchLag(t.Context(), [2]Store{store, store})
+		time.Sleep(time.Second)
+		store.stall <- 2 * MaxLag
+		time.Sleep(time.Second)
+		store.write()
+		time.Sleep(2*MaxLag - 2*time.Second)
+		require.Equal(t, token.Pair{{History: 1, Revision: 1}, {History: 1, Revision: 1}}, x.overdue(t.Context()))
+	})
 }

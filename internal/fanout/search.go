@@ -109,7 +109,7 @@ func passagesFor(mean float64) int {
 }
 
 func (x *Index) newSearch(ctx context.Context, of []*shard, query *wire.ShardSearchRequest, need token.Pair) *Search {
-	s := &Search{index: x, query: query, need: need, due: x.overdue(), sources: make([]source, len(of))}
+	s := &Search{index: x, query: query, need: need, due: x.overdue(ctx), sources: make([]source, len(of))}
 	s.caller, s.via = callerOf(ctx), heavyRoute
 	if query.Limit <= longReply {
 		s.via = x.usage.route(s.caller.Name)

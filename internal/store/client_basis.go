@@ -24,11 +24,23 @@ func (c *Client) Newest() *wire.Point {
 
 // PointAt returns a point that the store can show it had applied by a recent time, or nil. It asks the leader, and then
 // the others until one is beyond a revision: a new leader may have applied that later than the replicas which acknowledged it.
-func (c *Client) PointAt(ctx context.Context, at time.Time, beyond uint64) (shown *wire.Point, err error) {
+func (c *Client) PointAt(ctx context.Context, at time.Time, beyond uint64) (*wire.Point, error) {
+	return c.pointAt(ctx, at, beyond, (*wire.RevisionAge).GetRevision)
+}
+
+// LastChangeAt returns the point of the last change that the store can show it had applied by a recent time, or nil.
+// PointAt goes on through the revisions that changed nothing, however young those are.
+func (c *Client) LastChangeAt(ctx context.Context, at time.Time) (*wire.Point, error) {
+	return c.pointAt(ctx, at, 0, (*wire.RevisionAge).GetLastChange)
+}
+
+func (c *Client) pointAt(
+	ctx context.Context, at time.Time, beyond uint64, revisionOf func(*wire.RevisionAge) uint64,
+) (shown *wire.Point, err error) {
 	leader, _, _ := c.knownLeader()
 	for i := 0; i < c.Replicas() && shown.GetRevision() <= beyond; i++ {
 		var point *wire.Point
-		if point, err = c.replicaAt(ctx, (leader+i)%c.Replicas(), at); point.GetRevision() > shown.GetRevision() {
+		if point, err = c.replicaAt(ctx, (leader+i)%c.Replicas(), at, revisionOf); point.GetRevision() > shown.GetRevision() {
 			shown = point
 		}
 	}
@@ -40,7 +52,9 @@ func (c *Client) PointAt(ctx context.Context, at time.Time, beyond uint64) (show
 
 // replicaAt is PointAt for one replica. That says how old its revisions are, so no two clocks are compared.
 // A reply that is slow makes them look younger, and so can only make the point older.
-func (c *Client) replicaAt(ctx context.Context, replica int, at time.Time) (shown *wire.Point, _ error) {
+func (c *Client) replicaAt(
+	ctx context.Context, replica int, at time.Time, revisionOf func(*wire.RevisionAge) uint64,
+) (shown *wire.Point, _ error) {
 	for range pastTries {
 		var exact bool
 		point, err := awaitPoint(ctx, func(done func(*wire.Point, error)) {
@@ -51,7 +65,7 @@ func (c *Client) replicaAt(ctx context.Context, replica int, at time.Time) (show
 				if exact = i == 0 || len(ages) == 0; i < 0 {
 					done(nil, err)
 				} else {
-					done(&wire.Point{History: resp.Point.GetHistory(), Revision: ages[i].Revision}, nil)
+					done(&wire.Point{History: resp.Point.GetHistory(), Revision: revisionOf(ages[i])}, nil)
 				}
 			})
 		})

@@ -977,9 +977,11 @@ func (x *PollResponse) GetTimeFloor() int64 {
 
 // For how long a replica has had every change through a revision.
 type RevisionAge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	AgeUs         uint64                 `protobuf:"varint,2,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	AgeUs    uint64                 `protobuf:"varint,2,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	// The revision of the last of those changes. The later ones changed nothing, and may be younger.
+	LastChange    uint64 `protobuf:"varint,3,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1026,13 @@ func (x *RevisionAge) GetRevision() uint64 {
 func (x *RevisionAge) GetAgeUs() uint64 {
 	if x != nil {
 		return x.AgeUs
+	}
+	return 0
+}
+
+func (x *RevisionAge) GetLastChange() uint64 {
+	if x != nil {
+		return x.LastChange
 	}
 	return 0
 }
@@ -1665,10 +1674,12 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	" \x01(\rR\x06paceUs\x12,\n" +
 	"\x04ages\x18\v \x03(\v2\x18.picket.wire.RevisionAgeR\x04ages\x12\x1d\n" +
 	"\n" +
-	"time_floor\x18\f \x01(\x03R\ttimeFloor\"@\n" +
+	"time_floor\x18\f \x01(\x03R\ttimeFloor\"a\n" +
 	"\vRevisionAge\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x15\n" +
-	"\x06age_us\x18\x02 \x01(\x04R\x05ageUs\"O\n" +
+	"\x06age_us\x18\x02 \x01(\x04R\x05ageUs\x12\x1f\n" +
+	"\vlast_change\x18\x03 \x01(\x04R\n" +
+	"lastChange\"O\n" +
 	"\tTestimony\x12&\n" +
 	"\x04seen\x18\x01 \x01(\v2\x12.picket.wire.PointR\x04seen\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\"\xa4\x01\n" +

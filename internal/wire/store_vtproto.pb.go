@@ -921,6 +921,11 @@ func (m *RevisionAge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastChange != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastChange))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.AgeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeUs))
 		i--
@@ -1792,6 +1797,9 @@ func (m *RevisionAge) SizeVT() (n int) {
 	}
 	if m.AgeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeUs))
+	}
+	if m.LastChange != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastChange))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4353,6 +4361,25 @@ func (m *RevisionAge) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AgeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastChange", wireType)
+			}
+			m.LastChange = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastChange |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -14,19 +14,19 @@ const mostAges = 256
 // no change counts as reached with the change before it. It needs f.mu.
 func (f *Feed) ages(ago time.Duration) (ages []*wire.RevisionAge) {
 	now := time.Now()
-	add := func(next int, reached time.Time) {
+	add := func(next int, lastChange uint64, reached time.Time) {
 		revision := f.applied
 		if next < len(f.recent) {
 			revision = f.recent[next].change.Revision - 1
 		}
 		if age := min(now.Sub(reached), now.Sub(f.historyAt)); age >= ago && len(ages) < mostAges {
-			ages = append(ages, &wire.RevisionAge{Revision: revision, AgeUs: uint64(age.Microseconds())})
+			ages = append(ages, &wire.RevisionAge{Revision: revision, AgeUs: uint64(age.Microseconds()), LastChange: lastChange})
 		}
 	}
 	newer := sort.Search(len(f.recent), func(i int) bool { return now.Sub(f.recent[i].at) < ago })
 	for next := newer; next > max(0, newer-mostAges); next-- {
-		add(next, f.recent[next-1].at)
+		add(next, f.recent[next-1].change.Revision, f.recent[next-1].at)
 	}
-	add(0, f.afterAt)
+	add(0, f.after, f.afterAt)
 	return ages
 }
