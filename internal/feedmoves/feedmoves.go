@@ -38,7 +38,7 @@ func TimeOf(at *timestamppb.Timestamp) int64 {
 type Line struct {
 	From []string
 	At   int64
-	// Changes says that the document differs from the stored one. A retracted one counts as unchanged.
+	// Changes says that the document differs from the stored one. One that stays retracted counts as unchanged.
 	Changes bool
 }
 
@@ -48,6 +48,8 @@ type ID struct {
 	Version uint64
 	// MovedAt is the latest time at which it was given to a document.
 	MovedAt int64
+	// FirstUsedThen says that it had none before that.
+	FirstUsedThen bool
 }
 
 // A Load has a load's lines, and the ids that they name, both by id. It is safe for concurrent use.
@@ -160,11 +162,12 @@ func (l *Load) Reuses(id string) bool {
 
 // ReusedAt returns when the old id of a move at some time has been given to another document, or Undated if it has not.
 func (l *Load) ReusedAt(id string, at int64) int64 {
-	switch {
+	switch stored := l.stored[id]; {
 	case at == Undated:
 		return Undated
-	case l.stored[id].MovedAt >= at:
-		return l.stored[id].MovedAt
+	case stored.MovedAt > at, stored.MovedAt == at && !stored.FirstUsedThen:
+		// A move at the very time of an id's first document has no other to take. Two renames on one day look like that.
+		return stored.MovedAt
 	case l.Reuses(id) && l.lines[id].At >= at:
 		return l.lines[id].At
 	}

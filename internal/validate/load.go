@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -38,13 +39,19 @@ func checkEarlierReading(doc *picketv1.Document) error {
 	return nil
 }
 
+// mostMovedAhead allows for a feed's clock and time zone.
+const mostMovedAhead = 24 * time.Hour
+
 // checkMovedAt refuses the zero times of most languages, which would pass for one moment at which all moves happened.
+// It also refuses the future. Every true move from the id would come before that, and so shed the document's restrictions.
 func checkMovedAt(at *timestamppb.Timestamp) error {
 	switch {
 	case at == nil:
 		return nil
 	case !at.IsValid() || at.GetSeconds() <= 0:
 		return errors.New("moved_at is not a time after the start of 1970 and before the year 10000")
+	case time.Until(at.AsTime()) > mostMovedAhead:
+		return fmt.Errorf("moved_at %s is over a day in the future: give the time at which the move happened", at.AsTime().Format(time.RFC3339))
 	}
 	return checkKnown(at)
 }

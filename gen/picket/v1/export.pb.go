@@ -495,10 +495,12 @@ type StoredDocument struct {
 	AlsoMovedTo []string `protobuf:"bytes,25,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
 	// The later ids of a feed's document that named only an earlier one, and took this one's restrictions as a guess.
 	SkippedBy []string `protobuf:"bytes,26,rep,name=skipped_by,json=skippedBy,proto3" json:"skipped_by,omitempty"`
-	// Unless it is retracted: a hash of what a load last sent.
+	// Unless it is retracted, or a file that has gone: a hash of what a load last sent.
 	Digest []byte `protobuf:"bytes,31,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The latest moved_at with which a feed has given the id to a document.
 	MovedAt *timestamppb.Timestamp `protobuf:"bytes,90,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
+	// The id had no document before that time.
+	FirstUsedThen bool `protobuf:"varint,91,opt,name=first_used_then,json=firstUsedThen,proto3" json:"first_used_then,omitempty"`
 	// As in Document, from the last load of its file.
 	FileIdentity uint64 `protobuf:"fixed64,60,opt,name=file_identity,json=fileIdentity,proto3" json:"file_identity,omitempty"`
 	// With with_traces: a hash of each sentence and cell in what is left of its text, and the same for the retracted
@@ -686,6 +688,13 @@ func (x *StoredDocument) GetMovedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *StoredDocument) GetFirstUsedThen() bool {
+	if x != nil {
+		return x.FirstUsedThen
+	}
+	return false
+}
+
 func (x *StoredDocument) GetFileIdentity() uint64 {
 	if x != nil {
 		return x.FileIdentity
@@ -850,7 +859,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\x98\a\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xc0\a\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -875,7 +884,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\n" +
 	"skipped_by\x18\x1a \x03(\tR\tskippedBy\x12\x16\n" +
 	"\x06digest\x18\x1f \x01(\fR\x06digest\x125\n" +
-	"\bmoved_at\x18Z \x01(\v2\x1a.google.protobuf.TimestampR\amovedAt\x12#\n" +
+	"\bmoved_at\x18Z \x01(\v2\x1a.google.protobuf.TimestampR\amovedAt\x12&\n" +
+	"\x0ffirst_used_then\x18[ \x01(\bR\rfirstUsedThen\x12#\n" +
 	"\rfile_identity\x18< \x01(\x06R\ffileIdentity\x12\x16\n" +
 	"\x06traces\x18= \x03(\x06R\x06traces\x12)\n" +
 	"\x10retracted_traces\x18> \x03(\x06R\x0fretractedTracesB\x11\n" +

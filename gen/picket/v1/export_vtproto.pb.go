@@ -435,6 +435,18 @@ func (m *StoredDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstUsedThen {
+		i--
+		if m.FirstUsedThen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.MovedAt != nil {
 		size, err := (*timestamppb.Timestamp)(m.MovedAt).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1012,6 +1024,9 @@ func (m *StoredDocument) SizeVT() (n int) {
 	if m.MovedAt != nil {
 		l = (*timestamppb.Timestamp)(m.MovedAt).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstUsedThen {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2806,6 +2821,26 @@ func (m *StoredDocument) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUsedThen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstUsedThen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

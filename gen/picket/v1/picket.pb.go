@@ -574,7 +574,9 @@ type CopyRestrictions struct {
 	// With vacated: the copy itself is certain, but what closes the old id later is provisional at the new one.
 	ProvisionalLater bool `protobuf:"varint,32,opt,name=provisional_later,json=provisionalLater,proto3" json:"provisional_later,omitempty"`
 	// The new id has not been given to another document, so what closes it later still closes the ids that it was copied to.
-	KeepsLinks    bool `protobuf:"varint,40,opt,name=keeps_links,json=keepsLinks,proto3" json:"keeps_links,omitempty"`
+	KeepsLinks bool `protobuf:"varint,40,opt,name=keeps_links,json=keepsLinks,proto3" json:"keeps_links,omitempty"`
+	// A feed has said that the document went this way. Its walls, level and revocations are then certain, even if guessed is set.
+	Declared      bool `protobuf:"varint,41,opt,name=declared,proto3" json:"declared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +726,13 @@ func (x *CopyRestrictions) GetProvisionalLater() bool {
 func (x *CopyRestrictions) GetKeepsLinks() bool {
 	if x != nil {
 		return x.KeepsLinks
+	}
+	return false
+}
+
+func (x *CopyRestrictions) GetDeclared() bool {
+	if x != nil {
+		return x.Declared
 	}
 	return false
 }
@@ -1451,6 +1460,7 @@ type Document struct {
 	MovedFrom []string `protobuf:"bytes,11,rep,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
 	// In a load of a feed, when the document came to this id. Each move, known by its two ids and this time, applies once, and
 	// moves with equal times are simultaneous. What has left this id by then is another document, unless moved_from has the id itself.
+	// It may be at most a day in the future.
 	MovedAt *timestamppb.Timestamp `protobuf:"bytes,90,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	// In a load, other documents that some of its text comes from. It inherits their holds and their retracted text,
 	// but neither their expiry nor a retraction of the whole.
@@ -3320,7 +3330,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"\xf9\x03\n" +
+	"\x06change\"\x95\x04\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -3339,7 +3349,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x06strict\x18\x1f \x01(\bR\x06strict\x12+\n" +
 	"\x11provisional_later\x18  \x01(\bR\x10provisionalLater\x12\x1f\n" +
 	"\vkeeps_links\x18( \x01(\bR\n" +
-	"keepsLinks\"\xb1\x02\n" +
+	"keepsLinks\x12\x1a\n" +
+	"\bdeclared\x18) \x01(\bR\bdeclared\"\xb1\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +

@@ -44,11 +44,11 @@ func (l *loader) readMoves(ctx context.Context) (*declared, error) {
 	maps.Copy(digests, l.input.digests)
 	d, ids := &declared{stored: stored, lines: map[string]feedmoves.Line{}}, map[string]feedmoves.ID{}
 	for id, doc := range stored {
-		ids[id] = feedmoves.ID{Version: doc.GetVersion(), MovedAt: feedmoves.TimeOf(doc.GetMovedAt())}
+		ids[id] = feedmoves.ID{Version: doc.GetVersion(), MovedAt: feedmoves.TimeOf(doc.GetMovedAt()), FirstUsedThen: doc.GetFirstUsedThen()}
 	}
 	for _, id := range l.input.ids {
 		if doc := stored[id]; named[id] || doc != nil {
-			changes := !doc.GetRetracted() && !doc.GetWithdrawn() && !bytes.Equal(doc.GetDigest(), digests[id])
+			changes := (!doc.GetRetracted() || doc.GetWithdrawn()) && !bytes.Equal(doc.GetDigest(), digests[id])
 			d.lines[id] = feedmoves.Line{From: l.input.movedFrom[id], At: l.input.movedAt[id], Changes: changes}
 		}
 	}

@@ -199,8 +199,10 @@ func (r renumbering) copy(placed bool) *picketv1.CopyRestrictions {
 		Vacated: !isReused, ProvisionalLater: !isReused, Refilled: isReused || r.isRefilled,
 		FromVersion: uint64(r.until), ShiftedVersion: uint64(r.until), ReplacedVersion: uint64(r.reusesAt),
 		KeepsLinks: r.reusesAt == feedmoves.Undated || r.isForwarded,
-		Named:      r.bringsText && (r.isAgain || !r.awaitsRefiling),
-		Anew:       r.bringsText && r.isAgain && !placed, // the grants that come in between are for the new text
+		// Without times, nothing says whether a later place had left before this text came.
+		Declared: !r.isUnnamed && (!r.isForwarded || r.at != feedmoves.Undated),
+		Named:    r.bringsText && (r.isAgain || !r.awaitsRefiling),
+		Anew:     r.bringsText && r.isAgain && !placed, // the grants that come in between are for the new text
 	}
 }
 

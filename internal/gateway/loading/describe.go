@@ -94,11 +94,11 @@ func describe(id string, v *wire.Version) *picketv1.StoredDocument {
 	doc.MovedTo, doc.AlsoMovedTo, doc.FirstId = v.MovedTo, v.AlsoMovedTo, v.FirstId
 	doc.Origin, doc.Sketch, doc.FileIdentity = picketv1.Origin(v.Origin), v.Sketch, v.FileIdentity
 	doc.HasRetractions, doc.RetractedSketch = keys.HasRetractions(v), v.RetractedSketch
-	if !v.Retracted {
+	if !v.Retracted || v.Withdrawn && v.Origin != wire.Version_ORIGIN_FILE {
 		doc.Digest = v.Digest
 	}
 	if v.MovedAt != 0 {
-		doc.MovedAt = timestamppb.New(time.UnixMicro(v.MovedAt))
+		doc.MovedAt, doc.FirstUsedThen = timestamppb.New(time.UnixMicro(v.MovedAt)), v.MovedOver == 0
 	}
 	for _, t := range v.Transfers {
 		transfer := &picketv1.Transfer{

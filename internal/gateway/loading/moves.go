@@ -38,14 +38,15 @@ func (s Service) readMoves(ctx context.Context, req *picketv1.PutDocumentsReques
 	}
 	wanted = slices.Compact(slices.Sorted(slices.Values(wanted)))
 	for _, id := range wanted {
-		ids[id] = feedmoves.ID{Version: stored.of[id].GetNumber(), MovedAt: stored.of[id].GetMovedAt()}
+		v := stored.of[id]
+		ids[id] = feedmoves.ID{Version: v.GetNumber(), MovedAt: v.GetMovedAt(), FirstUsedThen: v.GetMovedOver() == 0}
 	}
 	for _, doc := range req.GetDocuments() {
 		if _, isWanted := ids[doc.GetId()]; isWanted && isFeed(req.GetLoad()) {
 			v := stored.of[doc.GetId()]
 			lines[doc.GetId()] = feedmoves.Line{
 				From: doc.GetMovedFrom(), At: feedmoves.TimeOf(doc.GetMovedAt()),
-				Changes: !v.GetRetracted() && !bytes.Equal(v.GetDigest(), fingerprint.Digest(doc)),
+				Changes: !keys.WhollyRetracted(v) && !bytes.Equal(v.GetDigest(), fingerprint.Digest(doc)),
 			}
 		}
 	}

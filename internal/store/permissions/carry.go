@@ -221,7 +221,7 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 
 // mayNotBelong reports whether a slot that is carried over a link is to be listed as a guess.
 func (w *writer) mayNotBelong(original *slot, link linkKind) bool {
-	return w.isGuessing(link) && (!original.fact.Restricts() || !w.isDeclared(w.copying)) || original.guess() != nil
+	return w.isGuessing(link) && (original.fact.Relation == keys.Parent || !w.copying.GetDeclared()) || original.guess() != nil
 }
 
 // isGuessing reports whether what is carried over a link may not belong at its end. A strict copy that isn't provisional

@@ -368,7 +368,7 @@ func (w *writer) makeDepartures() {
 	isSure := map[string]bool{}
 	for _, change := range w.req.Changes {
 		if c := change.GetCopyRestrictions(); departs(c) && len(w.linksFrom(departureOf(c))) == 0 {
-			leaving, isSure[c.From] = append(leaving, c), isSure[c.From] || !c.Guessed || c.ShiftedVersion != 0 && w.isDeclared(c)
+			leaving, isSure[c.From] = append(leaving, c), isSure[c.From] || !c.Guessed || c.ShiftedVersion != 0 && c.Declared
 		}
 	}
 	for _, c := range leaving {

@@ -45,11 +45,6 @@ func (w *writer) formerOf(s *slot) (former formerSlot) {
 	return former
 }
 
-// isDeclared reports whether a copy is of a move with a time. Its walls and level are then no guess, though its parent may be.
-func (w *writer) isDeclared(c *picketv1.CopyRestrictions) bool {
-	return w.tx.Protocol() >= 5 && (c.GetShiftedVersion() != 0 || c.GetReplacedVersion() != 0)
-}
-
 // asLeft returns a slot of a copy's old id as it stands for the text that moves.
 func (w *writer) asLeft(c *picketv1.CopyRestrictions, s *slot) *slot {
 	if c.ShiftedVersion == 0 {
