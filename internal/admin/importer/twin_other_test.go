@@ -1,0 +1,5 @@
+//go:build !linux
+
+package importer_test
+
+func keepsBirths(string) bool { return false }
