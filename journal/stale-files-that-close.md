@@ -16,6 +16,9 @@ The same bytes and dates come from an old file that was copied on Wednesday, aft
 These were compared on paper. A file dated before that load is stale, unless it was part of it or brings nothing new. Even then it ends no pin. A later export with Tuesday's rows is the source's word, as before.
 The mark ends with the first full load of a later date. It is an optional field of the note, which 0.2.0 would only drop.
 
+The first version wanted a later date, and so missed two exports with one date, as `--as-of DAY` gives them: the morning's file granted again what noon's had removed.
+Now a file of the same date is outdated too, if it was loaded before. A new one of that date is the source's word.
+
 **Cost.** After a replayed old file with a new date, the current file needs `--as-of now`, or the next night's export.
 Feeds of documents don't have the fault: they are stale only by date.
 

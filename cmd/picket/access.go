@@ -49,6 +49,9 @@ func whoCanCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := dropType(cmd, c, "doc:", doc); err != nil {
+			return err
+		}
 		service, table := client.Service(c, picketv1connect.NewAccessServiceClient), display.NewTable(cmd.OutOrStdout(), *asCSV, "user")
 		last, err := printPages(table, func(token string) (*picketv1.WhoCanResponse, error) {
 			page, err := service.WhoCan(cmd.Context(), &picketv1.WhoCanRequest{DocumentId: *doc, PageToken: token})
@@ -77,6 +80,9 @@ func canSeeCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := target.dial()
 		if err != nil {
+			return err
+		}
+		if err := dropType(cmd, c, "user:", user); err != nil {
 			return err
 		}
 		service := client.Service(c, picketv1connect.NewAccessServiceClient)

@@ -122,6 +122,9 @@ Otherwise it exits with 3 if a gateway crashed in the range, which leaves a wind
 		if err != nil {
 			return err
 		}
+		if err := errors.Join(dropType(cmd, c, "doc:", &req.DocumentId), dropType(cmd, c, "user:", &req.User)); err != nil {
+			return err
+		}
 		if all && !cmd.Flags().Changed("limit") {
 			req.Limit = 10_000
 		}

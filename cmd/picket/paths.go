@@ -8,15 +8,20 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// elsewhere matches what other tools take for another place: a URL, HOST:PATH, REMOTE:BUCKET, or an unexpanded ~.
-var elsewhere = regexp.MustCompile(`^[^/]+:[/~\pL]|^~`)
+var (
+	// elsewhere matches what other tools take for another place: a URL, HOST:PATH, REMOTE:BUCKET, a Windows drive or
+	// share, or an unexpanded ~ or variable.
+	elsewhere = regexp.MustCompile(`^[^/]+:|^[~$\\]`)
+	// clockTime is the one usual reason for a colon in a local name.
+	clockTime = regexp.MustCompile(`\d\d(:\d\d)+`)
+)
 
 // checkLocal refuses a path that would make a local folder of an odd name, where another place was meant.
 func checkLocal(path string) error {
-	if !elsewhere.MatchString(path) {
+	if !elsewhere.MatchString(clockTime.ReplaceAllString(path, "0")) {
 		return nil
 	}
-	return fmt.Errorf("%q looks like a URL, another host's path or an unexpanded ~, but this command takes a local directory; "+
+	return fmt.Errorf("%q looks like a URL, another host's path or an unexpanded ~ or $, but this command takes a local directory; "+
 		"for one of just that name, write %q", path, "./"+path)
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -51,11 +52,13 @@ func withCodecs() connect.HandlerOption {
 
 // unmarshalBinary leaves no unknown field in a request that it accepts.
 func unmarshalBinary(data []byte, m proto.Message) error {
-	if calls.IgnoresUnknownFields(m.ProtoReflect().Descriptor()) {
-		return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, m)
+	of := m.ProtoReflect().Descriptor()
+	lenient := calls.IgnoresUnknownFields(of)
+	if err := (proto.UnmarshalOptions{DiscardUnknown: lenient}).Unmarshal(data, m); err != nil {
+		return cmp.Or(validate.BinaryUTF8(data, of), err)
 	}
-	if err := proto.Unmarshal(data, m); err != nil {
-		return err
+	if lenient {
+		return nil
 	}
 	return validate.AllKnown(m.ProtoReflect())
 }

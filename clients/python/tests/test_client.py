@@ -62,6 +62,7 @@ def test_concurrent_calls_and_repeats(cluster: Cluster) -> None:
     assert {tuple(written.versions) for written in asyncio.run(put_twenty_times())} == {(1,)}
 
 
+@pytest.mark.filterwarnings("error::ResourceWarning")
 def test_an_async_client_outlives_its_loops(cluster: Cluster) -> None:
     client = picket.AsyncClient(cluster.urls, cluster.key)
     for _ in range(6):

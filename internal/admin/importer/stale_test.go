@@ -128,6 +128,25 @@ func TestAnOlderFileUndoesNothingThatAStaleOneClosed(t *testing.T) {
 	}
 }
 
+func TestAFileOfTheSameDateUndoesNothingThatAStaleOneClosed(t *testing.T) {
+	const deputy, newcomer = "folder:open,viewer,user:deputy", "folder:open,viewer,user:newcomer"
+	w, today := newWorld(t), time.Now().Add(-time.Hour)
+	ofToday := func(name string, rows ...string) string {
+		path := w.named(name, 0, append(rows, everyDay...)...)
+		require.NoError(t, os.Chtimes(path, today, today))
+		return path
+	}
+	w.accepts("sync", w.named("yesterday.csv", day, everyDay...))
+	morning := ofToday("morning.csv", deputy)
+	w.accepts("sync", morning)
+	w.findsStale("sync", ofToday("noon.csv"))
+	require.False(t, w.has(deputy))
+	w.findsStale("sync", morning)
+	require.False(t, w.has(deputy))
+	w.accepts("sync", ofToday("evening.csv", newcomer))
+	require.True(t, w.has(newcomer))
+}
+
 func TestAnOlderFileEndsNoPinOfARowThatAStaleOneHas(t *testing.T) {
 	const ana, deputy = "folder:open,viewer,user:ana", "folder:open,viewer,user:deputy"
 	w, usual := newWorld(t), append(list(ana), everyDay...)

@@ -136,7 +136,7 @@ type History struct {
 	OutlinesForgotten int64 `json:"outlines_forgotten,omitempty"`
 	// Awaited has, in order, the files of a folder that were current when its cluster was lost, and whose text is lost too.
 	Awaited []Digest `json:"awaited,omitempty"`
-	// Partial is the latest partial load, for as long as it is dated after Newest.
+	// Partial is the latest partial load, unless it is dated before Newest, until a full load is of its date or later.
 	Partial Partial `json:"partial,omitzero"`
 }
 
@@ -168,7 +168,9 @@ func (h History) Judge(load Load, now time.Time) []Stale {
 	}
 	for _, file := range load.Files {
 		date := load.dateOf(file, now)
-		if !date.Before(h.Partial.Date) || slices.Contains(h.Partial.Files, file.Digest) {
+		// Of two files with one date, as with --as-of DAY, the one that was loaded first is the earlier.
+		isEarlier := date.Before(h.Partial.Date) || date.Equal(h.Partial.Date) && h.IsCurrent(file)
+		if !isEarlier || slices.Contains(h.Partial.Files, file.Digest) {
 			continue
 		}
 		if !slices.ContainsFunc(stale, func(s Stale) bool { return s.File == file.Name }) {
@@ -266,7 +268,7 @@ func (h History) After(load Load, now time.Time) History {
 // AfterPartial returns the history once a partial load has begun to close access, and reports whether that has changed it.
 func (h History) AfterPartial(load Load, now time.Time) (next History, changed bool) {
 	for _, file := range load.Files {
-		if date := load.dateOf(file, now); date.After(h.Newest) && date.After(h.Partial.Date) {
+		if date := load.dateOf(file, now); !date.Before(h.Newest) && date.After(h.Partial.Date) {
 			h.Partial, changed = Partial{Date: date, Files: load.digests()}, true
 		}
 	}
