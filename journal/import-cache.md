@@ -43,4 +43,29 @@ A file is left unread only if its size, date, inode and time of change are as be
 
 ## Timings
 
-TIMINGS
+`internal/lab/imports/nightly_cost.py` edits 100 files of 14 sentences each night, moves ten sentences out of walled files, and checks that just their takers are walled.
+The importer and a cluster of four nodes shared 4 cores of an AMD EPYC whose other cores were busy. The two binaries took turns. Times are in seconds, with the importer's own CPU in brackets.
+
+| files | binary | first import | three nights |
+| --: | --- | --: | --- |
+| 20,000 | 0.2.0 | 3.4 | 3.1, 2.9, 3.8 (5.7, 4.9, 6.2) |
+| | now | 4.4 | 0.9, 0.8, 0.9 (0.9, 0.8, 0.9) |
+| 200,000 | 0.2.0 | 31.9 | 35.8, 38.0, 36.8 (69, 72, 75) |
+| | now | 67.0 | 6.5, 7.2, 8.6 (8.0, 8.7, 10.6) |
+
+What each part gains, among 20,000 files, each in turn with 0.2.0 at a busier time:
+
+| | three nights | 0.2.0 then |
+| --- | --- | --- |
+| The old rules, and no puts of unchanged files | 3.5, 3.6, 3.9 | 4.7, 3.9, 3.7 |
+| The new rules, with the cache in memory | 3.9, 3.6, 3.2 | 4.6, 3.7, 4.1 |
+| The new rules, with the cache on disk | 1.3, 1.1, 1.0 | the same |
+
+We had guessed that the puts were the cost. They were a tenth of it at most: nearly all was parting unchanged files into sentences.
+
+**What is left.** A night is five times faster, but still grows with the files, by 35 µs for each. No unchanged file is read, hashed or sent. The walk's `stat` is a tenth of what remains, and can't go
+without a watcher that never misses an event. The rest is spread thin, over a dozen passes of the rules through every record, the dates of stale files, and the folders' rows of permissions. None has over a tenth.
+Giving the rules only the changed records would end that, but rules 1, 3 and 4 would each need an index of their own, and the mirror's rows a proof that nobody has touched them. We didn't try it.
+
+**The cost.** The first import takes 1.3 to 2.1 times as long, since it hashes every sentence and fills the cache. Leaving that to the second night would read it all back from the shards.
+`changed_since` also passes over the changes of feeds, so a large feed's reload makes the next import of files wait for that history. We didn't time that.
