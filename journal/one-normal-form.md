@@ -58,3 +58,23 @@ Reading took 26,200 at first. One store for a word's ties, one loop over the wor
 
 Still missed: a part of an amount (`250` in "1,250"), a short piece that would mean something else (`4.2` in "1.4.2"), and over eight parts from the
 middle of a longer chain.
+
+## A second look
+
+447 other inputs of the same kinds went to a running cluster, and to 0.2.0. They showed these faults, each now mended by one rule:
+
+| fault | rule |
+| --- | --- |
+| `R&D` had stopped finding "R and D", and `Q&A` "Q&As" | "and" between two letters is an ampersand, and a plural has its singular's term |
+| A pasted `2026-03-01/2027-02-28` or `09:00-17:30` found neither end | A chain whose halves are written alike is a range, as one with a dash is |
+| `Policy-778812`, `ref/778812` and `s.512(f)` found nothing | Length can't tell these from `HP-778812`, so a short list of words are labels before any mark |
+| A number missed itself with `R1` or `v2` run on | After three digits, a suffix may have three letters and two digits |
+| `6 ”pipe or 8 ”drain` and `Home » Claims » Flood` had a required phrase | A mark opens a phrase only where it could in print |
+
+These were left:
+
+- `Email.ines@harbour.example` and `ines@harbour.example` don't find each other. Both are valid addresses, and a wrong person is worse than none.
+- A query with a zero-width space or non-joiner is one word, so it misses a text that has a real space there. 0.2.0 found that, and Persian is
+  written both ways. Asking for the halves too would make "sub" an answer to "sub(zero-width space)rogation". A word joiner in a text parts nothing either.
+- ASCII's control characters part words, as they did. `U.S.` and `US` don't find each other, nor `P&I` and a raw "P&amp;I".
+- A word that runs into a code with no mark, as in "RefCLM-2026-031177", hides it.
