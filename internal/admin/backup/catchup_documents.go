@@ -41,6 +41,7 @@ func (c *catchUp) versions(ctx context.Context, old *survivor) error {
 		records.findTheirTakers,
 		func(ctx context.Context) error { return c.listTheirMoves(ctx, old) },
 		func(ctx context.Context) error { return c.carryOthers(ctx, old, ours) },
+		records.joinAccounts,
 		records.mergeAll,
 		records.restrictTheirTakers,
 		func(ctx context.Context) error { return records.shareTransfers(ctx, holds.moves) },

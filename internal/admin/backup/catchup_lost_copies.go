@@ -25,6 +25,8 @@ type lostCopy struct {
 	From    string `json:"from"`
 	To      string `json:"to"`
 	Vacated bool   `json:"vacated"`
+	// Named says that a feed has declared the move. Its repeats do nothing, so no import takes away the readers that the old id lacks.
+	Named bool `json:"named,omitempty"`
 	// Before is a point of the old permission store that has the copy.
 	Before token.Point `json:"before"`
 }
@@ -63,7 +65,8 @@ func (c *catchUp) listTheirMoves(ctx context.Context, old *survivor) error {
 			giver := old.files.Record(from)
 			for _, heir := range old.files.HeirsOver(l, old.files.HasLeft) {
 				isVacated := l.IsMove() && l.Last == giver.Number
-				value, _ := json.Marshal(lostCopy{From: from, To: heir.ID, Vacated: isVacated, Before: before}) // these always encode
+				lost := lostCopy{From: from, To: heir.ID, Vacated: isVacated, Named: l.Kind == wire.MoveRecord_KIND_NAMED, Before: before}
+				value, _ := json.Marshal(lost) // these always encode
 				err = cmp.Or(err, out.add(&wire.RawWrite_Entry{Key: keys.Under(lostCopiesPrefix, from+"\x00"+heir.ID), Value: value}))
 			}
 		}
@@ -117,5 +120,7 @@ func (c *catchUp) repeatCopy(ctx context.Context, lost lostCopy, copies *batcher
 		unplaced.GetCopyRestrictions().Placed = false
 		err = copies.add(unplaced)
 	}
-	return cmp.Or(err, copies.add(copyOf(from, to, vacated)))
+	placed := copyOf(from, to, vacated)
+	placed.GetCopyRestrictions().Named, placed.GetCopyRestrictions().Anew = lost.Named, lost.Named
+	return cmp.Or(err, copies.add(placed))
 }

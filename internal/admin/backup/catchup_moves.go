@@ -334,6 +334,9 @@ func (m *merger) restrictPlace(ctx context.Context, moved move, from versions.Pl
 			return err
 		}
 	}
+	if err := m.makePermanent(doc); err != nil { // or the answer to another question would end these too
+		return err
+	}
 	// A file that is retracted under one id is meant to be so under all, and has not been lost.
 	return m.save(stored, ours, merged, !ours.Retracted && merged.Withdrawn)
 }

@@ -18,6 +18,7 @@ var ownStep = [][]byte{
 	keys.Pinned.Key(""),    // copyPins
 	keys.Derived.Key(""),   // carryRenames; the stores make the rest themselves
 	keys.Directory.Key(""), // directory
+	keys.InReviewPrefix,    // joinAccounts and carryProvisionalWalls
 	keys.HoldsPrefix,       // legalHolds.add and release
 	keys.PurgesPrefix,      // legalHolds.purge
 	keys.AllKeptPrefix,     // legalHolds.keepVersions
@@ -42,12 +43,9 @@ func (c *catchUp) carryOthers(ctx context.Context, old *survivor, ours *edits) e
 	out := c.writer(ctx, old.of)
 	err := compare(ctx, c.Session, old, otherBuckets(), func(p pair) error {
 		switch {
-		case keys.BucketOf(p.key) == keys.Provisional && p.differs():
-			// A record that calls a restriction provisional holds only for the history that made it. The other side may have
-			// made the same one for good, so it stays permanent unless our documents are just the survivor's earlier state.
-			if p.theirs != nil && old.of == token.Versions && c.followsOurs(old) && !ours.some {
-				return out.add(p.set(p.theirs.Value))
-			} else if p.ours != nil {
+		case keys.BucketOf(p.key) == keys.Provisional:
+			// The other side may have closed the same slot for good. If it has not, the slot is still listed, by its pin.
+			if old.of == token.Permissions && p.ours != nil && p.differs() {
 				return out.add(&wire.RawWrite_Entry{Key: bytes.Clone(p.key), Delete: true})
 			}
 		case p.theirs == nil && bytes.HasPrefix(p.key, keys.AllExpectedPrefix) && c.mayReplace(old, ours, p):

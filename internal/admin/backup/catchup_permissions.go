@@ -47,6 +47,9 @@ func (c *catchUp) permissions(ctx context.Context, old *survivor) error {
 	if err != nil {
 		return err
 	}
+	if err := c.carryProvisionalWalls(ctx, old, ours); err != nil {
+		return err
+	}
 	n, err := c.restrictPermissions(ctx, old, ours, users)
 	if err == nil {
 		err = c.followChangesHere(ctx, old, users)
@@ -326,8 +329,17 @@ func theirPinIsStricter(p pair) (bool, error) {
 		return true, nil
 	case ours.Reopened != theirs.Reopened: // a reopened pin keeps out only the sources that it names
 		return ours.Reopened, nil
+	case isGuess(ours) && !isGuess(theirs) && slices.Equal(ours.Agreed, theirs.Agreed): // a release would lift what is theirs for good
+		return true, nil
 	}
 	return slices.ContainsFunc(ours.Agreed, onlyWeLetIn) || bytes.Compare(capOf(theirs), capOf(ours)) < 0, nil
+}
+
+// isGuess reports whether a pin lists its fact as closed by a guess or a question.
+func isGuess(pin *wire.PermissionPin) bool {
+	return slices.ContainsFunc(pin.Wishes, func(wish *wire.PermissionPin_Wish) bool {
+		return picketv1.HeldChange_Reason(wish.Reason) == picketv1.HeldChange_REASON_GUESSED
+	})
 }
 
 // capOf returns the clearance that a pin lets a feed give beyond the present one, or nil.

@@ -48,7 +48,7 @@ var kinds = []struct {
 	{"EndsPrefix EndKey", token.Versions, keys.EndKey("d", 1), asItIs},
 	{"Questions AllPairsPrefix PairsPrefix PairKey AnsweredPrefix AnsweredNamePrefix", token.Versions, keys.PairKey("doc:d", "doc:e"), asItIs},
 	{"StockTracePrefix StockTraceKey StockNamePrefix StockFolderPrefix", token.Versions, keys.StockTraceKey(1), asItIs},
-	{"Provisional InReviewPrefix ProvisionalVersionKey ProvisionalFactKey CutProvisionalKey", token.Versions, keys.ProvisionalVersionKey("d"), asItIs},
+	{"Provisional InReviewPrefix ProvisionalVersionKey ProvisionalFactKey CutProvisionalKey", token.Versions, keys.ProvisionalVersionKey("d"), fate{true, "joinAccounts and carryProvisionalWalls"}},
 	{"PurgedPrefix", token.Versions, keys.PurgedPrefix, asItIs},
 	{"BackupsPrefix", token.Versions, keys.BackupsPrefix, asItIs},
 	{"HoldsPrefix", token.Versions, keys.HoldsPrefix, fate{true, "legalHolds.add and release"}},
