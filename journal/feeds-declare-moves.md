@@ -55,7 +55,7 @@ only if the move wasn't of the whole document and the new id has a viewer that t
 - A record that repeats an old time, and gains retracted text of the newcomer at its old id, is served: the feed has moved text without saying so. 0.2.0 held that back, and with it every record that shared a retracted footer.
 - An id keeps its restrictions when it is reused. A wall that shifts n times leaves n ids walled, as before.
 - A move that arrives after its old id has been reused takes the newcomer's expiry, retractions and holds too. An import orders its requests to avoid that, which fails only once in a ring of over 1,000 ids.
-- A shift of 20,000 one-line documents took 6.4 s and then 7.4 s, and their first load 0.9 s, with one node of each kind on 4 busy cores. That is one run, and 0.2.0 wasn't timed.
+- A shift still takes 6 to 9 times as long as a first load: see the times below.
 - `internal/wording` stays, only to replay the entries of protocol 4.
 
 ## The scripts
@@ -73,3 +73,42 @@ only if the move wasn't of the whole document and the new id has a viewer that t
 The twelve in the middle rows first demand a refusal that changes nothing, and then make the script's check with `moved_at`. The scripts themselves also passed, once each, with
 `moved_at` added to their lines that name a move. The tests of comparisons in
 `belated_test.go`, `leftover_test.go`, `repeated_shifts_test.go` and `numbered_shifts_test.go` gave way to those and the twins. The others got times.
+
+## A second reading
+
+Somebody who wrote none of this checked each replaced test against release 0.2.0's. The importer's old tests of feeds were also run unchanged against the new code.
+Of the 33 that fail, 26 stop at a refusal that names `moved_at`, and 7 because more is closed. Six of those pass once they demand only what they demanded closed, and the
+seventh demands nothing closed. No test of feeds had changed without being listed.
+
+| replacement | verdict |
+| --- | --- |
+| Lines got `moved_at`; a refusal first | As strict, or stricter. None opens text |
+| Another text at an old id now expires the new one | Closes more. It is listed, and one release ends it |
+| A late undated merge closes all later ids | Closes more. Its walls are listed. Its retractions and expiry are not, since undated moves chain by rule. `moved_at` spares those ids |
+| A date, a person's renewal, and the same date again | Right by promise 9. The date had reached the new id, a person lifted it, and a repeat says nothing new |
+| A repeated old `moved_at` gains the newcomer's retracted text | **Opens what 0.2.0 held back.** Only a comparison could tell it from an edit, and the design puts it outside. Without a time it is refused. The manual and the changelog say so |
+| Text returns to a reused id without a move, and its date stays there | The same, and said in the same places |
+| With falling times, an id that took a closed sentence early stays open | The same again. No test has that case any more |
+
+Use of a running cluster then found eight faults, and each has a test now.
+
+| fault | mend |
+| --- | --- |
+| After a move dated 2099, the true next move came "before" it and shed the wall | Over a day ahead is refused. A clock that is steadily wrong does no harm, so the slack can cover any zone |
+| a became b, and b became c in the next import, both dated by the day. c got a's retraction and not its wall | A move at the time of an id's first stored document takes that document. In one load the two are still a shift: a missed night looks the same |
+| A released document counted as unchanged, so a new move of retracted text passed for a repeat | Its digest counts |
+| The wall that a merge carried was listed as a guess, for a reviewer to release | `CopyRestrictions.declared` |
+| A catch-up without the old permissions gave a merged document back the readers that it had lost, and the feed's repeat did nothing | The catch-up compares the readers again |
+| A revocation that the old cluster had kept, or made by hand, was releasable after a catch-up | The pin that is no guess is the stricter |
+| An expiry or retraction that was released after the backup came back closed, and in no question | A restriction stays provisional just if each cluster that has it has it so |
+| After any write to the new cluster, all later questions came in as permanent | The same rule, and walls and levels are carried with their records. Revocations and withheld folders still become permanent: beneath them lies a grant, which a catch-up may not bring in |
+
+A later wall on a merged old id that reaches an earlier split part is listed, and one release ends it. No key but the admin's was shown text, and
+none without `lift` could release or declare stock.
+
+| 20,000 one-line documents, in seconds | first load | first shift | second shift | repeat of that |
+| --- | --- | --- | --- | --- |
+| 0.2.0, without times | 0.6 to 0.8 | 21.6 to 22.9 | 24.9 to 28.6 | 28.8 to 58.9 |
+| declared moves | 0.6 to 0.8 | 4.6 to 5.5 | 5.9 to 6.0 | 1.4 to 1.9 |
+
+Each ran three times, alternately, with one node of each kind on 4 busy cores.
