@@ -117,7 +117,7 @@ func TestALateCatchUpFollowsSplitsCopiesAndMerges(t *testing.T) {
 	require.Equal(t, "0 sentences, held: false", outcomes[false]["stays-wall-split-other.md"])
 	require.Equal(t, "4 sentences, held: false", outcomes[false]["stays-none-split-other.md"])
 	// A host that was withdrawn looks to the import like a new place of a retracted file that it has only now missed.
-	for _, host := range []string{"renamed-retract-merged-other.md", "rolled-retract-merged-other.md"} {
+	for _, host := range []string{"stays-retract-merged-other.md", "renamed-retract-merged-other.md", "rolled-retract-merged-other.md"} {
 		if outcomes[true][host] == "0 sentences, held: false" {
 			require.Contains(t, complaint, host)
 			outcomes[true][host] = outcomes[false][host]

@@ -108,7 +108,7 @@ func TestAStockSentenceCostsALetterNothingUnasked(t *testing.T) {
 	c, s, night := startNightly(t)
 	const stock = "4.2 Please quote your policy number whenever you write to us about a claim.\n\n"
 	archer := "Mr Archer's cellar was flooded on the second of March, for the third time in as many years and to the depth of a yard. "
-	night(map[string]string{"quill.md": paragraphsOn("quill", 4) + stock, "other.md": paragraphsOn("other", 4)})
+	night(map[string]string{"quill.md": paragraphsOn("quill", 4) + stock, "archer.md": paragraphsOn("archer", 4)})
 	night(map[string]string{"quill.md": "", "archer.md": paragraphsOn("archer", 4) + archer + stock})
 	s.permit("doc:share/archer.md viewer user:ana")
 

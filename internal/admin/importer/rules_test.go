@@ -280,7 +280,9 @@ func TestAFileWithTooManyRestrictedGiversWaitsForAnAnswer(t *testing.T) {
 	s.write("share/0/letter.md", "rewritten")
 	s.offer("share/new/offer.md")
 	s.write("share/unrelated.md", "unrelated")
-	for range 2 {
+	s.offer("share/news.md")
+	for night := range 3 { // a file that waits doesn't go stale beside those that are loaded
+		s.write("share/later.md", fmt.Sprint("night", night))
 		_, err := s.try(importer.Options{}, "share", "legal")
 		require.ErrorContains(t, err, "offer.md: it shares text or its name with too many restricted files")
 		require.NotContains(t, s.live(), "share/new/offer.md")
@@ -289,6 +291,7 @@ func TestAFileWithTooManyRestrictedGiversWaitsForAnAnswer(t *testing.T) {
 	}
 	s.releaseAsStock("doc:share/new/offer.md")
 	require.Zero(t, s.load("share", "legal").Questions)
+	require.Contains(t, servedParagraphs(s)["share/news.md"], "form0")
 	require.True(t, s.isServedToAna("share/new/offer.md"))
 }
 

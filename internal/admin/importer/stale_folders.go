@@ -39,7 +39,13 @@ func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.
 		forgot := false
 		err := l.updateHistory(ctx, keys.HistoryOfRoot(root), func(history age.History) (next age.History) {
 			next, forgot = history.AfterChanges(c.Kept, c.Replaced, now)
-			return next.Awaiting(history.StillAwaited(c.Suspect)) // in case this import is interrupted
+			awaited := history.StillAwaited(c.Suspect) // in case this import is interrupted
+			for _, file := range c.Waiting {
+				if why[file.Name] == "" && !slices.Contains(awaited, file.Digest) {
+					awaited = append(awaited, file.Digest)
+				}
+			}
+			return next.Awaiting(awaited)
 		})
 		if err != nil {
 			return nil, err

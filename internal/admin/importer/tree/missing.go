@@ -107,11 +107,10 @@ func (m *matcher) compareMissing(from, to string) {
 	if isNamesake && !m.Stock.Names[stem(to)] {
 		evidence.name = stem(to)
 	}
-	isErased := len(m.stored[from].GetSketch()) == 0
-	if evidence.isEmpty() && isBeside && (isNamesake || len(shared) > 0 || isErased) { // stock still counts within one folder
+	if evidence.isEmpty() && isBeside && (isNamesake || len(shared) > 0) { // stock still counts within one folder
 		evidence.folder = path.Dir(to)
 	}
-	if !evidence.isEmpty() || isErased && m.mayBeErased(from, to) {
+	if !evidence.isEmpty() || len(m.stored[from].GetSketch()) == 0 && m.mayBeErased(from, to) {
 		m.suspectOfMissing(from, to, wholly, evidence)
 	}
 }

@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -76,10 +77,10 @@ func (t *Tree) withdrawDuplicate(doc *picketv1.StoredDocument, original string, 
 }
 
 // mayBeErased reports whether a new file has as many chunks as a document that the release retracted, and whose text it
-// erased. That counts only in a root's first import by a later release.
+// erased. Later imports than a root's first look only in the document's folder.
 func (m *matcher) mayBeErased(from, to string) bool {
 	name, _, _ := strings.Cut(from, "/")
-	if r := m.roots.named(name); r == nil || r.recorded != nil {
+	if r := m.roots.named(name); (r == nil || r.recorded != nil) && path.Dir(from) != path.Dir(to) {
 		return false
 	}
 	file, chunks := m.files[to], int(m.stored[from].GetChunks())

@@ -32,7 +32,7 @@ func (m *matcher) matchSame() {
 		// A retracted document's record follows its file's edits, and a copy may be of the text that was retracted.
 		if text := fingerprint.ParseSketch(doc.GetRetractedSketch()); doc.GetHasRetractions() && !m.wasRenamed(id) {
 			for _, to := range besides(id, arrivals[text]) {
-				m.suspect(id, to, m.bondOfCopy(id), picketv1.Suspicion_REASON_COPIED_TEXT, m.has(to)...)
+				m.suspect(id, to, quotes|derives, picketv1.Suspicion_REASON_COPIED_TEXT, m.has(to)...)
 			}
 		}
 	}
@@ -121,9 +121,10 @@ func (m *matcher) matchText(twins, arrivals []string) {
 	}
 	hasJustLeft := func(id string) bool { return !isVacant(m.stored[id]) || m.movedTo[id] != "" }
 	m.pairUp(slices.DeleteFunc(slices.Clone(leavers), func(id string) bool { return !hasJustLeft(id) }), arrivals, m.moveText)
-	// A file that is only renamed, or is back at its own id, has stood beside those that went earlier.
-	fresh := slices.DeleteFunc(slices.Clone(arrivals), func(id string) bool { return m.formerName(id) != "" || m.isUnchanged(id) })
+	// A file that is only renamed has stood beside those that went earlier.
+	fresh := slices.DeleteFunc(slices.Clone(arrivals), func(id string) bool { return m.formerName(id) != "" })
 	m.pairUp(slices.DeleteFunc(leavers, hasJustLeft), fresh, m.moveText)
+	fresh = slices.DeleteFunc(fresh, m.isUnchanged) // one that is back at its own id is no new copy
 	m.recordCopies(slices.DeleteFunc(twins, func(id string) bool { return !slices.Contains(stayers, id) && !m.isRenamed(id) }), fresh)
 }
 
@@ -175,17 +176,10 @@ func (m *matcher) recordCopies(twins, copies []string) {
 	for _, from := range twins {
 		for _, to := range besides(from, copies) {
 			if !isCopy[from] {
-				m.suspect(from, to, m.bondOfCopy(from), picketv1.Suspicion_REASON_COPIED_TEXT, m.has(to)...)
+				m.suspect(from, to, quotes|derives, picketv1.Suspicion_REASON_COPIED_TEXT, m.has(to)...)
 			}
 		}
 	}
-}
-
-func (m *matcher) bondOfCopy(of string) bond {
-	if doc := m.stored[of]; doc.GetRetracted() && !doc.GetWithdrawn() {
-		return quotes | derives
-	}
-	return quotes
 }
 
 // nearestTo returns those of some ids that end most like another.

@@ -16,6 +16,8 @@ import (
 type Changes struct {
 	// Kept is the files that are stored as they are, and Suspect those that could bring an old version back.
 	Kept, Suspect []age.File
+	// Waiting is those of Suspect that this import won't put. They must not go stale for that.
+	Waiting []age.File
 	// Replaced is the stored versions whose files have changed or gone, and the moves of text out of them.
 	Replaced []age.Digest
 }
@@ -30,7 +32,10 @@ func (t *Tree) Changes(plan *Plan) map[string]*Changes {
 		}
 		return all[root]
 	}
-	gone := plan.matcher.gone
+	gone, waits := plan.matcher.gone, map[string]bool{}
+	for _, id := range plan.Waiting {
+		waits[id] = true
+	}
 	for _, f := range t.Files {
 		if !t.hasText(f.ID) {
 			continue
@@ -46,6 +51,9 @@ func (t *Tree) Changes(plan *Plan) map[string]*Changes {
 		}
 		if !isKept || len(doc.GetRetractedChunks()) > 0 { // chunks that were held back are judged again
 			changes.Suspect = append(changes.Suspect, file)
+		}
+		if waits[f.ID] {
+			changes.Waiting = append(changes.Waiting, file)
 		}
 	}
 	for id, doc := range t.stored {

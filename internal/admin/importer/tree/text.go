@@ -27,7 +27,7 @@ func (m *matcher) findSuccessors() {
 			continue
 		}
 		for _, t := range m.gainedAt(to) {
-			if move := (Move{m.onlyHolder(t), to}); move.From != "" && m.hasVanished(move.From) {
+			if move := (Move{m.onlyHolder(t, to), to}); move.From != "" && m.hasVanished(move.From) {
 				if shared[move] = append(shared[move], t); len(shared[move]) == 1 {
 					found = append(found, move)
 				}
@@ -43,14 +43,17 @@ func (m *matcher) findSuccessors() {
 	m.findLost() // those outside the import lose their text too
 }
 
-// onlyHolder returns the last id of the one file that has or had a trace, or "" if there are others.
-func (m *matcher) onlyHolder(t traces.Trace) (id string) {
+// onlyHolder returns the last id of the one file that has or had a trace, or "" if there are others. The file that
+// last had an arrival's id doesn't count.
+func (m *matcher) onlyHolder(t traces.Trace, arrival string) (id string) {
 	for _, h := range m.whereabouts[t].holders {
-		last := m.lastPlaceOf(h.ID)
-		if id != "" && last != id {
+		switch last := m.lastPlaceOf(h.ID); {
+		case last == arrival:
+		case id != "" && last != id:
 			return ""
+		default:
+			id = last
 		}
-		id = last
 	}
 	return id
 }
@@ -83,7 +86,7 @@ func (m *matcher) predecessorsOf(id string, gained traces.Set) (ids []string) {
 		}
 	}
 	if doc := m.stored[id]; doc.GetWithdrawn() && doc.GetMovedTo() == "" {
-		if m.isUnchanged(id) || slices.ContainsFunc(gained, func(t traces.Trace) bool { return m.onlyHolder(t) == id }) {
+		if m.isUnchanged(id) || slices.ContainsFunc(gained, func(t traces.Trace) bool { return m.onlyHolder(t, "") == id }) {
 			ids = append(ids, id)
 		}
 	}
@@ -109,7 +112,7 @@ func (m *matcher) isOwn(t traces.Trace, predecessor, id string) bool {
 // vouchesFor reports whether what others have lost of a predecessor's text is nothing new in a file: it is that very
 // file, or all of its readers were the predecessor's until now.
 func (m *matcher) vouchesFor(predecessor, id string) bool {
-	if l := m.linked[Move{predecessor, id}]; l != nil && l.isSure || predecessor == id && m.isUnchanged(id) {
+	if l := m.linked[Move{predecessor, id}]; l != nil && l.isSure {
 		return true
 	}
 	doc := m.stored[predecessor]

@@ -129,8 +129,9 @@ func (m *matcher) sortHolders(t traces.Trace, holders []Holder) *whereabouts {
 func (m *matcher) presentPlaces(w *whereabouts) (ids []string) {
 	for _, loser := range w.formerLosers {
 		ids = append(ids, loser, m.lastPlaceOf(loser))
-		if !isVacant(m.stored[loser]) { // its id may be another file's by now
-			ids = append(ids, m.familyOf(loser)...)
+		// Its id may be another file's by now. A large family is a form and its copies.
+		if family := m.familyOf(loser); !isVacant(m.stored[loser]) && len(family) <= manyFiles {
+			ids = append(ids, family...)
 		}
 	}
 	if len(ids) == 0 {
