@@ -16,7 +16,11 @@ import (
 type catalog struct{ *session }
 
 func (c catalog) Describe(ctx context.Context, ids []string, makeSketches bool) ([]*picketv1.StoredDocument, error) {
-	return c.describe(ctx, ids, &picketv1.DescribeDocumentsRequest{MakeSketches: makeSketches})
+	docs, err := c.describe(ctx, ids, &picketv1.DescribeDocumentsRequest{MakeSketches: makeSketches})
+	if len(docs) > 0 {
+		c.cache().IncludeSingleFiles(docs)
+	}
+	return docs, err
 }
 
 // WholeSketches asks again for the documents that a request had no time for, until one reads none of them.

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -32,6 +33,9 @@ type Cache struct {
 	db *database
 	// isRefreshed says that the database has caught up with the cluster since it was opened.
 	isRefreshed bool
+	// unrecorded has the roots that are in use though the cluster has no record of them, as after release 0.1.0, and
+	// whether each is a single file. The cluster tells no changes of theirs, so each refresh lists them.
+	unrecorded map[string]bool
 	// unread has the files whose text the cluster couldn't give since then.
 	unread map[string]bool
 	// changed is nil until the cache has first caught up. It then gets the ids whose records change, unless
@@ -50,7 +54,7 @@ type Holder struct {
 
 // Open returns the cache in a folder, which it makes if need be. With no folder, the cache is in memory.
 func Open(dir string, cluster Cluster) *Cache {
-	return &Cache{cluster: cluster, db: openDatabase(dir), unread: map[string]bool{}}
+	return &Cache{cluster: cluster, db: openDatabase(dir), unrecorded: map[string]bool{}, unread: map[string]bool{}}
 }
 
 // Close saves the cache, if it can.
@@ -92,7 +96,7 @@ func (c *Cache) Files(ctx context.Context) (docs []*picketv1.StoredDocument, err
 }
 
 // List returns the records of all documents below a root as they are now, whether or not they are files. The root need
-// not be recorded yet.
+// not be recorded yet, and from now on its files count among the others.
 func (c *Cache) List(ctx context.Context, root string) (docs []*picketv1.StoredDocument, err error) {
 	err = c.use(func() (err error) {
 		docs = nil
@@ -104,11 +108,25 @@ func (c *Cache) List(ctx context.Context, root string) (docs []*picketv1.StoredD
 			return err
 		}
 		return c.list(ctx, root, func(page []*picketv1.StoredDocument) error {
-			docs = append(docs, page...)
+			if docs = append(docs, page...); slices.ContainsFunc(page, isFile) {
+				c.unrecorded[root], c.isRefreshed = false, false
+			}
 			return nil
 		})
 	})
 	return docs, err
+}
+
+// IncludeSingleFiles makes those of some documents that are roots by themselves count among the files, even if they
+// are not recorded as roots yet.
+func (c *Cache) IncludeSingleFiles(docs []*picketv1.StoredDocument) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, doc := range docs {
+		if id := doc.GetId(); isFile(doc) && !strings.Contains(id, "/") && !c.db.state.Roots[id] {
+			c.unrecorded[id], c.isRefreshed = true, false
+		}
+	}
 }
 
 // Holders returns the files that have or had each of some traces, as of the last Files or List. Those that are unread

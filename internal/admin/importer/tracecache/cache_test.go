@@ -239,6 +239,30 @@ func TestNoStateOfTheCacheGivesAWrongAnswer(t *testing.T) {
 	}
 }
 
+func TestTheFilesOfAnUnrecordedRootCountOnceItIsNamed(t *testing.T) {
+	c, dir := newCluster(t), t.TempDir()
+	c.load(document("old/1.md", 1), document("old.md", 1))
+	holders := func(cache *tracecache.Cache) (ids []string) {
+		found, _, err := cache.Holders(t.Context(), traces.NewSet(traceOf(1)))
+		require.NoError(t, err)
+		for _, h := range found[traceOf(1)] {
+			ids = append(ids, h.ID)
+		}
+		return ids
+	}
+	cache := tracecache.Open(dir, c)
+	require.Empty(t, holders(cache))
+	_, err := cache.List(t.Context(), "old")
+	require.NoError(t, err)
+	cache.IncludeSingleFiles([]*picketv1.StoredDocument{{Id: "old.md"}})
+	require.ElementsMatch(t, []string{"old/1.md", "old.md"}, holders(cache))
+	cache.Close()
+
+	cache = tracecache.Open(dir, c)
+	defer cache.Close()
+	require.Empty(t, holders(cache), "nothing would tell of their changes")
+}
+
 func TestAWarmCacheReadsOnlyWhatHasChanged(t *testing.T) {
 	c, dir := newCluster(t), t.TempDir()
 	c.load(document("a/0.md", 0, 1), document("a/1.md", 1, 2), document("a/2.md", 3))

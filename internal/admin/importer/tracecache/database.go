@@ -44,6 +44,8 @@ type state struct {
 	Cursor string
 	// Roots has the roots whose records are complete as of the cursor, and whether each is a single file.
 	Roots map[string]bool
+	// HasUnrecorded says that there are records of other roots too, which no cursor speaks for.
+	HasUnrecorded bool
 	// Listing counts how often the cache has had to start over.
 	Listing uint64
 }

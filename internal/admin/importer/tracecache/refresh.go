@@ -2,6 +2,7 @@ package tracecache
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -32,10 +33,11 @@ func (c *Cache) refresh(ctx context.Context) error {
 	roots, hasChanged := map[string]bool{}, len(known.GetRoots()) != len(c.db.state.Roots)
 	for _, root := range known.GetRoots() {
 		roots[root.GetName()] = root.GetIsFile()
+		delete(c.unrecorded, root.GetName())
 		wasFile, wasListed := c.db.state.Roots[root.GetName()]
 		hasChanged = hasChanged || !wasListed || wasFile != root.GetIsFile()
 	}
-	if hasChanged || c.db.state.Roots == nil {
+	if hasChanged || c.db.state.Roots == nil || c.db.state.HasUnrecorded || len(c.unrecorded) > 0 {
 		if err := c.listRoots(ctx, roots); err != nil {
 			return err
 		}
@@ -89,8 +91,17 @@ func (c *Cache) listRoots(ctx context.Context, roots map[string]bool) error {
 		}
 		return c.db.putRecords(docs)
 	}
+	// It is said before they are written, so that an interrupted listing leaves none for good.
+	if len(c.unrecorded) > 0 {
+		c.db.state.HasUnrecorded = true
+		if err := c.db.saveState(); err != nil {
+			return err
+		}
+	}
+	all := maps.Clone(roots)
+	maps.Copy(all, c.unrecorded)
 	var singleFiles []string
-	for name, isFile := range roots {
+	for name, isFile := range all {
 		switch wasFile, wasListed := c.db.state.Roots[name]; {
 		case wasListed && wasFile == isFile:
 			isFollowed[name] = true
@@ -114,7 +125,7 @@ func (c *Cache) listRoots(ctx context.Context, roots map[string]bool) error {
 	if err := c.db.removeUnless(func(root, id string) bool { return isFollowed[root] || listed[id] }); err != nil {
 		return err
 	}
-	c.db.state.Roots = roots
+	c.db.state.Roots, c.db.state.HasUnrecorded = roots, len(c.unrecorded) > 0
 	return c.db.saveState()
 }
 

@@ -64,7 +64,7 @@ func (m *matcher) matchTexts(ctx context.Context) error {
 	m.gone, m.arrivals = m.findGone(), m.findArrivals()
 	anyLeaves := false
 	for id := range m.gone {
-		anyLeaves = anyLeaves || !isVacant(m.stored[id])
+		anyLeaves = anyLeaves || !isVacant(m.stored[id]) || m.isLooseEnd(id)
 	}
 	if len(m.arrivals) == 0 && !anyLeaves || len(m.stored) == 0 && !m.roots.anyRecorded {
 		return nil
@@ -75,6 +75,7 @@ func (m *matcher) matchTexts(ctx context.Context) error {
 	m.chooseReadings()
 	m.arrivals = m.findArrivals()
 	m.matchSame()
+	m.tieLooseEnds()
 	m.findLost()
 	m.findWhereabouts()
 	m.findSuccessors()

@@ -60,6 +60,28 @@ func (m *matcher) resumeMoves() {
 	}
 }
 
+// isLooseEnd reports whether a file that has moved before was withdrawn by something other than an import, which would have
+// left a cut. A catch-up does that to a place which the file had only in the lost history.
+func (m *matcher) isLooseEnd(id string) bool {
+	doc := m.stored[id]
+	return doc.GetWithdrawn() && doc.GetMovedTo() == "" && doc.GetFirstId() != "" &&
+		!slices.ContainsFunc(doc.GetTransfers(), func(transfer *picketv1.Transfer) bool { return isLastCut(doc, transfer) })
+}
+
+// tieLooseEnds links each loose end to the places of its file that are served with all of its text.
+func (m *matcher) tieLooseEnds() {
+	for _, from := range slices.Sorted(maps.Keys(m.gone)) {
+		if !m.isLooseEnd(from) || m.movedTo[from] != "" {
+			continue
+		}
+		for _, to := range besides(from, m.familyOf(from)) {
+			if text := m.had(from); !isVacant(m.stored[to]) && m.isUnchanged(to) && len(text) > 0 && len(text.Without(m.has(to))) == 0 {
+				m.suspect(from, to, wholly|succeeds, picketv1.Suspicion_REASON_MOVED_TEXT, text...)
+			}
+		}
+	}
+}
+
 // isAwaited reports whether the file that a document has moved to is on disk, and not yet stored.
 func (m *matcher) isAwaited(doc *picketv1.StoredDocument, to string) bool {
 	there := m.stored[to]

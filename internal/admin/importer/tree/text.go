@@ -36,19 +36,24 @@ func (m *matcher) findSuccessors() {
 	}
 	for _, move := range found { // only now, since a file that is split has several
 		// Of erased text only 32 bits are known, and one such match may be chance.
-		if len(shared[move]) > 1 || m.had(move.From).HasExactly(shared[move][0]) {
-			m.suspect(move.From, move.To, wholly|succeeds, picketv1.Suspicion_REASON_MOVED_TEXT, shared[move]...)
+		if len(shared[move]) == 1 && !m.had(move.From).HasExactly(shared[move][0]) {
+			continue
 		}
+		b := wholly | succeeds
+		if slices.ContainsFunc(m.linksTo[move.To], func(l *link) bool { return l.isSure && l.From != move.From }) {
+			b = wholly // it is known to be another file, so the search for this one goes on
+		}
+		m.suspect(move.From, move.To, b, picketv1.Suspicion_REASON_MOVED_TEXT, shared[move]...)
 	}
 	m.findLost() // those outside the import lose their text too
 }
 
 // onlyHolder returns the last id of the one file that has or had a trace, or "" if there are others. The file that
-// last had an arrival's id doesn't count.
+// last had an arrival's id counts only if the trace was retracted from it.
 func (m *matcher) onlyHolder(t traces.Trace, arrival string) (id string) {
 	for _, h := range m.whereabouts[t].holders {
 		switch last := m.lastPlaceOf(h.ID); {
-		case last == arrival:
+		case last == arrival && !m.whereabouts[t].retractors[h.ID]:
 		case id != "" && last != id:
 			return ""
 		default:
@@ -234,7 +239,7 @@ func (m *matcher) followCopies() {
 				continue
 			}
 			// Another place that still has a trace is a copy, and its takers are its own.
-			for _, t := range m.lost[from].Without(m.has(place)).Without(m.Stock.Traces) {
+			for _, t := range m.lost[from].Without(m.has(place)).Without(m.has(m.lastPlaceOf(place))).Without(m.Stock.Traces) {
 				for _, taker := range m.takersOf(place, t) {
 					for _, to := range m.keepersAfter(taker, t) {
 						kept[to] = append(kept[to], t)
