@@ -82,9 +82,12 @@ func TestConsoleInDailyUse(t *testing.T) {
 	})
 
 	run("a paused gateway leaves no old answer and no green light", func(t *testing.T, b tab) {
+		first := b.eval(`document.querySelector("#summary time").textContent`)
 		b.click(".why")
 		b.shows("#tab-cluster.good", "Cluster")
 		b.shows(".verdict b", "Allowed")
+		// A verdict repeats the search, and a repeat that the pause caught would rightly take the results down.
+		b.await("#summary time", []string{"a later time"}, func(times []string) bool { return len(times) == 1 && times[0] != first })
 		c.Pause("gateway-0")
 		b.mentions("#explanation", "Waiting for the gateway")
 		b.mentions(".result h3", "claim")

@@ -130,7 +130,8 @@ func TestTheConsoleReportsWhatHappened(t *testing.T) {
 	})
 
 	run("a search under a misspelt name", func(_ *testing.T, b tab) {
-		for typed, hint := range map[string]string{"ana ": "“user:ana”?", "Ana": "“user:ana”?", "user:ana": "“ana”, without its type?"} {
+		for _, slip := range [][2]string{{"ana ", "“user:ana”?"}, {"Ana", "“user:ana”?"}, {"user:ana", "“ana”, without its type?"}} {
+			typed, hint := slip[0], slip[1]
 			b.enter("#user", typed)
 			b.click("#search")
 			b.shows("#results p", "Nothing has ever named “user:"+typed+"”. Did you mean "+hint)
