@@ -152,3 +152,22 @@ func TestReplacedVersionsCanBeKeptForACentury(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, kept.Values, 1)
 }
+
+// After an upgrade the stores have data and no record, and the operator's file may ask for less than the hosts' do.
+func TestSettingsAreNotSetBeforeTheHostsHaveBeenHeard(t *testing.T) {
+	c, _ := start(t, smallest)
+	admin, err := operator.Open(t.Context(), c.Dir, io.Discard)
+	require.NoError(t, err)
+	defer admin.Close()
+	require.NoError(t, admin.AwaitRetention(t.Context()))
+	c.Stop(cluster.Names(c.ByRole(cluster.Gateway))...)
+	_, stored, err := admin.StoredRetention(t.Context(), token.Versions)
+	require.NoError(t, err)
+	_, err = admin.Write(t.Context(), token.Versions, operator.Swap(keys.RetentionKey, stored, nil))
+	require.NoError(t, err)
+
+	picketFails(t, "start a gateway", "settings", "--dir", c.Dir, "--history-keep", "8760h")
+	c.Start("gateway-0")
+	c.WaitReady()
+	require.Contains(t, picket(t, "settings", "--dir", c.Dir, "--history-keep", "8760h"), "8760h")
+}

@@ -32,4 +32,6 @@ The price is that a typo can keep too much, until a command shortens it. `status
 A second check set `keep_superseded` to a century, and the next sweep deleted every kept version. The start of that period is before 1970, and its number of minutes
 wrapped around to the far future. 0.2.0 does the same with any time over 57 years. Earlier times now count as the first minute.
 
+By reading, `picket settings` could also write the first record, from the operator's file alone, and so outrank a longer time in the hosts' files. It now waits for a gateway's.
+
 `TestKeptSinceClaimsWhatIsKeptAndNoMore` now uses entries of protocol 4. `TestOnlyTheStoresRecordDropsHistory` holds the new ones to the same results.

@@ -54,6 +54,9 @@ func settingsCommand() *cobra.Command {
 // setRetention changes cluster.json and then both stores' records. If it is interrupted, no less is kept than it
 // asked for, and it may be run again.
 func setRetention(ctx context.Context, s *operator.Session, shorten bool, change func(*cluster.Retention)) error {
+	if err := s.AwaitRetention(ctx); err != nil {
+		return err
+	}
 	return s.Edit(ctx, func(config *cluster.Config) error {
 		var was cluster.Retention
 		for _, of := range token.Stores {
