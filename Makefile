@@ -6,6 +6,7 @@ NODE_MODULES := e2e/typescript/node_modules
 TSC := npx --yes --package typescript@7.1.2 tsc
 PYTHON_TOOLS := $(CURDIR)/bin/python/bin
 RUFF_ARGS := --no-cache --config clients/python/pyproject.toml clients/python examples
+SCRIPTS := faults internal/lab/imports
 CONCURRENT := audit/... cluster/... consistency/... embed/endpoint fanout gateway gateway/admission gateway/credential gateway/search \
 	index index/blobstore index/names index/segcopy index/segfile node store store/feed store/raftlog store/replica transport/...
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
@@ -44,8 +45,8 @@ python: build $(PYTHON_TOOLS)
 
 # Runs the scripts that show the open bugs, each of which is expected to fail. It needs root and iproute2.
 faults: python
-	$(PYTHON_TOOLS)/ruff check --no-cache faults
-	$(PYTHON_TOOLS)/ruff format --check --no-cache faults
+	$(PYTHON_TOOLS)/ruff check --no-cache --config faults/ruff.toml $(SCRIPTS)
+	$(PYTHON_TOOLS)/ruff format --check --no-cache --config faults/ruff.toml $(SCRIPTS)
 	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy faults/run.py
 	-$(MAKE) bin/picket-a0ee20a bin/picket-c850a07 bin/picket-bf3c720
 	FIRST=$(CURDIR)/bin/picket-a0ee20a OLD=$(CURDIR)/bin/picket-c850a07 PREVIOUS=$(CURDIR)/bin/picket-bf3c720 \
