@@ -231,11 +231,14 @@ func bucketsNaming(of token.Store, name string) keys.Set {
 	switch doc, isDocument := strings.CutPrefix(name, "doc:"); {
 	case isDocument:
 		buckets = keys.NewSet(keys.Partition(doc))
+	case strings.HasPrefix(name, "folder:") && of == token.Versions:
+		return keys.NewSet(keys.Roots)
 	case name != "" && of == token.Versions:
 		return nil
 	}
 	if of == token.Versions {
 		buckets.Add(keys.Retention)
+		buckets.Add(keys.Roots)
 	}
 	return buckets
 }
