@@ -58,3 +58,19 @@ The bound can't keep processors that the host takes away.
 | documents put again | 13,612, 13,660, 13,536 | 9,888, 8,734, 10,477 |
 
 So the writers pay: they got 70% of what they had when they took every processor.
+
+With the marking shared and feeds' wordings gone, against 0.1.2, on another such machine:
+
+| | 0.1.2 | now |
+| --- | --- | --- |
+| the gateways' CPU for a load of 28,776 documents, s | 24.7, 17.0, 16.8 | 28.1, 21.7, 24.1 |
+| failed searches | 12,486, 9,154, 12,018 | 0, 0, 0 |
+| p99 of a revocation, ms | 945, 867, 689 | 342, 37, 35 |
+| documents put again | 22,278, 25,039, 26,272 | 12,551, 12,546, 11,878 |
+
+That load took 75, 62 and 60 s under 0.2.0, in the runs above. So a plain put costs about 0.4 of what it did, and still 1.3 times 0.1.2's. The storm offers 2,000 documents a
+second and gets about 600, which is a miss. I didn't trace the revocation's 342 ms.
+
+One of three runs with a paused shard reported one answer in 27,000 as having wrong text, title, metadata or context. It was for a document that no run writes, and was due as the shard
+stopped. A search that can't fetch a neighbouring chunk leaves it out and says `partial`, and the check didn't allow for that. It does now. That fits, but the answer wasn't kept, so it isn't proved.
+Those three runs also had 1, 2 and 5 partial answers before the storm began, probably searches that the pause overtook.

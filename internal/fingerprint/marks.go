@@ -164,7 +164,7 @@ var (
 // firstSentence returns the length of a text's first sentence. The pattern is slow, so it gets only the signs that are
 // neither plainly an end nor plainly none.
 func firstSentence(text string) int {
-	for i := 0; i < len(text); i++ {
+	for i := range len(text) {
 		switch c := text[i]; {
 		case c != '.' && c != '!' && c != '?' && c != '\n' && c != "。"[0] && c != "！"[0]:
 		case c == '.' && i+1 == len(text):

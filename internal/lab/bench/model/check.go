@@ -121,7 +121,7 @@ func (h *History) checkAnswer(a *Answer, hits []Hit, terms Terms) error {
 	if len(hits) > a.Limit {
 		return fmt.Errorf("%d results, over the limit of %d", len(hits), a.Limit)
 	}
-	asked := search{TypedQuery: terms.Query(h.World, &a.Question), hybrid: terms.By == ByBoth}
+	asked := search{TypedQuery: terms.Query(h.World, &a.Question), hybrid: terms.By == ByBoth, partial: a.Outcome == Partial}
 	a.Vector(h.World, &asked.vector)
 	if asked.Text != "" {
 		asked.words = newMatcher(asked.Text)
@@ -173,6 +173,8 @@ type search struct {
 	vector larkmoor.Vector
 	words  *matcher // or nil
 	hybrid bool
+	// partial is the answer's, which may then lack the context that it couldn't fetch.
+	partial bool
 }
 
 func (v *view) checkResult(hit Hit, asked *search) error {
@@ -183,7 +185,7 @@ func (v *view) checkResult(hit Hit, asked *search) error {
 	var room [larkmoor.MaxText]byte
 	text := v.World.AppendText(room[:0], d.ID, version.Edition, hit.Chunk)
 	title, err := v.matchLabel(&d, func(title string, metadata map[string]string) bool {
-		return hit.Digest == v.addContext(xxh3.HashSeed(text, labelDigest(title, metadata)), &d, version, hit.Chunk, asked.Context)
+		return slices.Contains(v.addContext(xxh3.HashSeed(text, labelDigest(title, metadata)), &d, version, hit.Chunk, asked), hit.Digest)
 	})
 	if err != nil {
 		return err
@@ -202,15 +204,22 @@ func (v *view) checkResult(hit Hit, asked *search) error {
 	return nil
 }
 
-// addContext adds the live chunks on each side of one to a digest, as HitOfResult does.
-func (v *view) addContext(digest uint64, d *document, version Version, chunk, width uint32) uint64 {
-	end := min(chunk+width+1, d.liveChunks(version, v.at.Time))
-	for other := chunk - min(chunk, width); other < end; other++ {
-		if other != chunk {
-			digest = xxh3.HashSeed(v.World.AppendText(nil, d.ID, version.Edition, other), digest+uint64(other))
+// addContext adds the live chunks on each side of one to a digest, as HitOfResult does. For a partial answer it returns
+// a digest for each choice of them.
+func (v *view) addContext(digest uint64, d *document, version Version, chunk uint32, asked *search) []uint64 {
+	digests, end := []uint64{digest}, min(chunk+asked.Context+1, d.liveChunks(version, v.at.Time))
+	for other := chunk - min(chunk, asked.Context); other < end; other++ {
+		if other == chunk {
+			continue
+		}
+		text := v.World.AppendText(nil, d.ID, version.Edition, other)
+		for i, without := range digests {
+			if digests[i] = xxh3.HashSeed(text, without+uint64(other)); asked.partial {
+				digests = append(digests, without)
+			}
 		}
 	}
-	return digest
+	return digests
 }
 
 func (h *History) score(query *larkmoor.Vector, doc uint32, edition uint64, chunk uint32) float32 {

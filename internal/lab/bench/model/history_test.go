@@ -60,3 +60,15 @@ func TestAValueMayBeMissingOnlyIfARetractedSentenceIsThatValue(t *testing.T) {
 	}
 	require.Positive(t, withheld)
 }
+
+func TestOnlyAPartialAnswerMayLackContext(t *testing.T) {
+	world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: 20_000})
+	require.NoError(t, err)
+	v, d := NewHistory(world).view(0, Fence(0)), document{Doc: larkmoor.Doc{Chunks: 5}}
+	digests := func(width uint32, partial bool) []uint64 {
+		return v.addContext(7, &d, Version{Expires: larkmoor.Never}, 2, &search{TypedQuery: larkmoor.TypedQuery{Context: width}, partial: partial})
+	}
+	require.Len(t, digests(2, false), 1)
+	require.Len(t, digests(2, true), 16)
+	require.Subset(t, digests(2, true), slices.Concat(digests(2, false), digests(1, false), digests(0, false)))
+}
