@@ -48,9 +48,8 @@ faults: python
 	$(PYTHON_TOOLS)/ruff check --no-cache --config faults/ruff.toml $(SCRIPTS)
 	$(PYTHON_TOOLS)/ruff format --check --no-cache --config faults/ruff.toml $(SCRIPTS)
 	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy faults/run.py
-	-$(MAKE) bin/picket-a0ee20a bin/picket-c850a07 bin/picket-bf3c720
-	FIRST=$(CURDIR)/bin/picket-a0ee20a OLD=$(CURDIR)/bin/picket-c850a07 PREVIOUS=$(CURDIR)/bin/picket-bf3c720 \
-		$(PYTHON_TOOLS)/python faults/run.py
+	-$(MAKE) bin/picket-bf3c720
+	PREVIOUS=$(CURDIR)/bin/picket-bf3c720 $(PYTHON_TOOLS)/python faults/run.py
 
 # An earlier release, by its commit.
 bin/picket-%:
