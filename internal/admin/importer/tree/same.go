@@ -68,14 +68,14 @@ func (m *matcher) isLooseEnd(id string) bool {
 		!slices.ContainsFunc(doc.GetTransfers(), func(transfer *picketv1.Transfer) bool { return isLastCut(doc, transfer) })
 }
 
-// tieLooseEnds links each loose end to the places of its file that are served with all of its text.
+// tieLooseEnds links each loose end to the other places of its file that have all of its text.
 func (m *matcher) tieLooseEnds() {
 	for _, from := range slices.Sorted(maps.Keys(m.gone)) {
 		if !m.isLooseEnd(from) || m.movedTo[from] != "" {
 			continue
 		}
 		for _, to := range besides(from, m.familyOf(from)) {
-			if text := m.had(from); !isVacant(m.stored[to]) && m.isUnchanged(to) && len(text) > 0 && len(text.Without(m.has(to))) == 0 {
+			if text := m.had(from); m.stored[to].GetMovedTo() == "" && m.isUnchanged(to) && len(text) > 0 && len(text.Without(m.has(to))) == 0 {
 				m.suspect(from, to, wholly|succeeds, picketv1.Suspicion_REASON_MOVED_TEXT, text...)
 			}
 		}
