@@ -1,5 +1,7 @@
 # Alike files
 
+This describes the importer of 0.2.0. [Four exact rules](traces.md) have replaced its guesses.
+
 Sentence by sentence, what drafts or form letters share was boilerplate if they came in one import, and each one's own if they came on separate nights.
 The first leaked, and the second closed every new customer's letter. So among alike files, whole ones are compared (`tree/alike.go`).
 The rule: a file comes from the one whose particulars it keeps. If it keeps nobody's, it is the next draft or another letter, by how much differs, and by its name and folder.

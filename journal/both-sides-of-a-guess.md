@@ -1,5 +1,7 @@
 # Both sides of a guess
 
+This describes the importer of 0.2.0. [Four exact rules](traces.md) have replaced its guesses.
+
 Most late bugs were in guesses about which text is which. Each rule that closed a leak was then given to a check, run by a model that hadn't written it.
 Most of those checks found an honest night that the rule had closed.
 

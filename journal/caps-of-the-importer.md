@@ -1,5 +1,7 @@
 # The caps of the importer
 
+This describes the importer of 0.2.0. [Four exact rules](traces.md) have replaced its guesses.
+
 The verdicts come from reading the code, and the tests that are named.
 
 | cap | verdict |

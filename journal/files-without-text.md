@@ -1,5 +1,7 @@
 # Files without text
 
+This describes the importer of 0.2.0. [Four exact rules](traces.md) have replaced its guesses.
+
 A scan has no document, yet its id can have walls, and an emptied file's has holds too. They must follow it.
 
 When such a file goes, whatever was made from it gets its restrictions. Its heirs are the files with its bytes, its pages or its name, and their heirs.

@@ -1,5 +1,7 @@
 # Links between files
 
+This describes the importer of 0.2.0. [Four exact rules](traces.md) have replaced its guesses.
+
 The importer had four kinds of link, each found from samples, and each carrying other restrictions. It now has one list
 (`tree/links.go`), from which the permission copies, the puts' givers, the transfers and the withdrawals are derived.
 The rule: if a sentence leaves one file and enters another, its restrictions arrive first, or the file isn't loaded.

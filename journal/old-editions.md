@@ -1,5 +1,7 @@
 # Old editions
 
+This describes the importer of 0.2.0. [Four exact rules](traces.md) have replaced its guesses.
+
 **Rule.** Text that has gone from one file to another lives there. An id that gains it from an old edition of the first file gets no reader
 that the text's home lacks. It doesn't matter whether the id is new, vacant or in use, nor whether this import or an earlier one saw the text go.
 `tree/departures.go` finds such text, and `tree/editions.go` the editions.

@@ -1,5 +1,7 @@
 # A folder's revocations, and text that leaves it
 
+This describes the importer of 0.2.0. [Four exact rules](traces.md) have replaced its guesses.
+
 A person revokes a folder's viewer or parent. A file then moves out, to a place that lets the same people in.
 
 ## Tried and undone: walls that the store writes

@@ -1,5 +1,7 @@
 # A clause from another host sheds its wall beside a local copy
 
+Mended by [the four rules](../traces.md), under which its script passed unchanged. The rest describes the importer of 0.2.0.
+
 Open, until the other host's next import.
 
 - **Found by** work on moves between hosts, which a model did.

@@ -1,5 +1,7 @@
 # A shared logo gave a new folder another's readers
 
+Under [the four rules](../traces.md) the file is still closed, but listed, and one release serves it for good. `TestASharedLogoPairsFoldersOnlyAsAQuestion` replaces the script. The rest describes the importer of 0.2.0.
+
 - **Found by** an independent check of the register of files without text, which a model ran.
 - **It showed** when one case folder was deleted as another was made from the same template. The old one's team read the new one.
 - **Cause.** Equal bytes counted as a certain rename, of the files and so of their folders.
