@@ -102,3 +102,21 @@ func TestAScanIsKnownByItsIdentityOnDisk(t *testing.T) {
 	require.Empty(t, s.giversOf("doc:hb/a.html"))
 	s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, "hb/b.html", "hb/c.html")
 }
+
+func TestARenamedFileThatGainsASentenceEndsNoSearch(t *testing.T) {
+	s := newSiteWithBirths(t)
+	s.relate("folder:share", "viewer", "user:ana")
+	s.write("legal/advice.md", "advice")
+	s.write("share/a/offer.md", "secret", "clause")
+	s.write("share/notes.md", "notes")
+	s.night()
+	s.wall("doc:share/a/offer.md")
+	s.move("share/notes.md", "share/minutes.md")
+	s.write("share/minutes.md", "notes", "clause")
+	s.write("share/b/offer.md", "rewritten")
+	s.remove("share/a/offer.md")
+	s.night()
+	require.False(t, s.isServedToAna("share/minutes.md"))
+	require.False(t, s.isServedToAna("share/b/offer.md"))
+	require.Contains(t, s.giversOf("doc:share/b/offer.md"), "doc:share/a/offer.md")
+}
