@@ -29,7 +29,9 @@ type Series struct {
 
 // MirrorOf returns the series of the imports that have no rows but those that mirror some folders. The next import of those
 // is the next edition, whatever has become of their files.
-func MirrorOf(folders []string) Series { return Series{Holds: holdPrefix + string(age.DigestOf(folders))} }
+func MirrorOf(folders []string) Series {
+	return Series{Holds: holdPrefix + string(age.DigestOf(folders))}
+}
 
 func rowDigest(r Rule) uint32 { return uint32(digestOf([]Rule{r})) }
 

@@ -82,7 +82,6 @@ func (x *textlessMatcher) listHeirs() map[string][]string {
 func (x *textlessMatcher) findNewHeirs() map[string][]string {
 	heirs, byTrace := map[string][]string{}, map[traces.Trace][]string{}
 	byEnding, beside := map[string][]string{}, map[string][]string{}
-	besideName := func(id string) string { return path.Dir(id) + "/" + stem(id) }
 	for _, id := range besides("", slices.AppendSeq(slices.Collect(maps.Keys(x.marks)), maps.Keys(x.before))) {
 		own := traces.OfBytes(x.before[id].Mark, x.before[id].Pages)
 		if _, isHere := x.marks[id]; isHere && !x.wasHere(id) {
@@ -108,6 +107,14 @@ func (x *textlessMatcher) findNewHeirs() map[string][]string {
 			}
 		}
 	}
+	x.addNamesakes(heirs, byEnding, beside)
+	return heirs
+}
+
+func besideName(id string) string { return path.Dir(id) + "/" + stem(id) }
+
+// addNamesakes adds the heirs by name. byEnding and beside have the files without text, by their endings and by besideName.
+func (x *textlessMatcher) addNamesakes(heirs, byEnding, beside map[string][]string) {
 	isNew := map[string]bool{}
 	for _, id := range x.newFiles() {
 		if isNew[id] = true; !x.Stock.Names[stem(id)] {
@@ -126,7 +133,6 @@ func (x *textlessMatcher) findNewHeirs() map[string][]string {
 			}
 		}
 	}
-	return heirs
 }
 
 func (x *textlessMatcher) isOnlyRenamed(id string) bool {
