@@ -12,6 +12,7 @@ import random
 import resource
 import sys
 import time
+from typing import Any
 
 import lib
 from lib import ROOT, Cluster, add, port, say, write
@@ -23,19 +24,19 @@ rand = random.Random(1)
 WORDS = ["".join(rand.choices("aeioubcdfglmnprst", k=rand.randint(3, 9))) for _ in range(20_000)]
 
 
-def sentence():
+def sentence() -> str:
     return " ".join(rand.choices(WORDS, k=12)).capitalize() + "."
 
 
-def name(n):
+def name(n: int) -> str:
     return f"share/{n // 10_000}/{n // 100}/{n}.md"
 
 
-def save(n):
+def save(n: int) -> None:
     write(name(n), "\n\n".join(" ".join(texts[n][i : i + 7]) for i in range(0, len(texts[n]), 7)) + "\n")
 
 
-def load(binary):
+def load(binary: str) -> Any:
     lib.PICKET = binary
     before, start = resource.getrusage(resource.RUSAGE_CHILDREN), time.monotonic()
     report = json.loads(clusters[binary].cli("import", "--folders", "--json", ROOT + "/share", timeout=3600).stdout)
@@ -48,7 +49,7 @@ def load(binary):
 texts = [[sentence() for _ in range(14)] for _ in range(FILES)]
 for n in range(FILES):
     save(n)
-clusters = {}
+clusters: dict[str, Any] = {}
 say(f"{FILES} files, the first import")
 for i, binary in enumerate(BINARIES):
     lib.PICKET = binary

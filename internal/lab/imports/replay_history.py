@@ -18,6 +18,8 @@ import re
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
+from typing import Any
 
 from lib import PICKET, ROOT, Cluster, add, port, say
 
@@ -27,22 +29,26 @@ MOST_NIGHTS = int(os.environ.get("NIGHTS", 10_000))
 FRONT_MATTER = re.compile(r"\A---\s*\n.*?\n---\s*\n", re.DOTALL)  # some is malformed, and none is text
 EMPTY_TREE = "4b825dc642cb6eb9a060e54bf8d69288fbee4904"
 
+Pair = tuple[str, str]
+Night = tuple[dict[str, str], list[str], list[Pair]]
 
-def git(*args):
+
+def git(*args: str) -> bytes:
     return subprocess.check_output(["git", "--git-dir", GIT, *args])
 
 
-def is_document(path):
+def is_document(path: str) -> bool:
     return path.endswith(".md") and "/." not in "/" + path
 
 
-def read_nights():
+def read_nights() -> list[Night]:
     """Returns each night's written files, deleted files and renames, by id."""
     days = {}
     for line in git("log", "--first-parent", "--reverse", "--format=%cs %H").decode().splitlines():
         day, commit = line.split()
         days[day] = commit
-    nights, before = [], EMPTY_TREE
+    nights: list[Night] = []
+    before = EMPTY_TREE
     for commit in days.values():
         fields = iter(git("diff-tree", "-r", "-z", "-M40%", before, commit).decode().split("\0")[:-1])
         written, deleted, renames = {}, [], []
@@ -65,23 +71,23 @@ def read_nights():
     return nights
 
 
-def long_sentences(text):
+def long_sentences(text: str) -> set[str]:
     folded = (re.sub(r"\W+", "", s).lower() for s in re.split(r"(?<=[.!?])\s+|\n\s*\n|\n(?=\s*[-*+|#])", text))
     return {s for s in folded if len(s) >= 60}
 
 
-def folders_of(id):
+def folders_of(id: str) -> Iterator[str]:
     while id := os.path.dirname(id):
         yield id
 
 
-def true_restrictions(id):
+def true_restrictions(id: str) -> set[str]:
     return set().union(truth["doc:" + id], *(truth["folder:" + f] for f in folders_of(id)))
 
 
-def restrictions(ids):
+def restrictions(ids: list[str]) -> dict[str, set[str]]:
     """Returns what the cluster has on each id, in the labels that restrict gives."""
-    found = {id: set() for id in ids}
+    found: dict[str, set[str]] = {id: set() for id in ids}
     if not ids:
         return found
     reply = c.call("LoadService/DescribeAccess", {"objects": ["doc:" + id for id in ids]})
@@ -99,7 +105,7 @@ def restrictions(ids):
     return found
 
 
-def restrict(object, kind):
+def restrict(object: str, kind: str) -> None:
     id = object.split(":", 1)[1]
     if kind == "wall":
         kind = f"user:w{rand.randrange(50)}"
@@ -113,7 +119,7 @@ def restrict(object, kind):
     truth[object].add(kind)
 
 
-def load():
+def load() -> None:
     command = ("import", "--folders", "--max-removals", "100000", ROOT + "/share")
     result = c.cli(*command, check=False)
     if result.returncode and "--as-of" in result.text:  # a revert looks like a stale copy
@@ -127,17 +133,17 @@ def load():
 
 
 @functools.cache
-def cells_of(path, _night):
+def cells_of(path: str, _night: int) -> set[int]:
     printed = json.loads(subprocess.check_output([PICKET, "explain", "--json", "--traces", path]))
     return {int(t["trace"], 16) for t in printed if t["kind"] == "cell"}
 
 
-def is_only_by_cells(suspicion):
+def is_only_by_cells(suspicion: dict[str, Any]) -> bool:
     path, shared = os.path.join(ROOT, suspicion["taker"][4:]), suspicion.get("traces", [])
     return bool(shared) and os.path.isfile(path) and all(int(t["hash"]) in cells_of(path, night) for t in shared)
 
 
-def review(related):
+def review(related: set[Pair]) -> None:
     """Counts the night's new questions, and answers them if somebody does."""
     held_tonight, innocent, by_sentences = set(), set(), set()
     for question in c.call("ReviewService/ListQuestions", {}).get("questions", []):
@@ -170,7 +176,7 @@ def review(related):
     count["held only by cells"] += len({taker for _, taker in held_tonight} - by_sentences)
 
 
-def summarize(so_far):
+def summarize(so_far: int) -> None:
     loaded.clear()
     has = restrictions(sorted(live))
     count["files at the end"] = len(live)
@@ -188,8 +194,16 @@ every_id = {id for written, _, _ in nights for id in written}
 folder_sizes = collections.Counter(f for id in every_id for f in folders_of(id))
 c = Cluster(port(24000), "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")
 c.perms(*(add("group:staff", "member", f"user:w{n}") for n in range(50)), add("folder:share", "viewer", "group:staff"))
-count, truth, due = collections.Counter(), collections.defaultdict(set), collections.defaultdict(list)
-live, places, known_folders, asked, related, loaded = {}, {}, set(), set(), set(), set()
+count: collections.Counter[str] = collections.Counter()
+truth: dict[str, set[str]] = collections.defaultdict(set)
+live: dict[str, set[str]] = {}
+# A file's place is a list of its one id, which its renames change and its deletion empties.
+places: dict[str, list[str]] = {}
+due: dict[int, list[tuple[list[str], str]]] = collections.defaultdict(list)
+known_folders: set[str] = set()
+loaded: set[str] = set()
+asked: set[Pair] = set()
+related: set[Pair] = set()
 
 for night, (written, deleted, renames) in enumerate(nights):
     sentences = {id: long_sentences(text) for id, text in written.items()}
@@ -242,7 +256,7 @@ for night, (written, deleted, renames) in enumerate(nights):
 
     moved = {new: places[old] for old, new in renames if old in places}
     for id in deleted:
-        places.pop(id, [None])[0] = None
+        places.pop(id, [""])[0] = ""
     for id in sorted(written):
         if id in moved:
             places[id] = moved[id]
