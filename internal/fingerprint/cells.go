@@ -28,7 +28,10 @@ func tagged(cell []byte, tag string) []byte { return slices.Concat(cell, []byte(
 
 // rowsOf gives the cells of each line that has several, but for headers. Where a line has other signs
 // that could end a cell, it also gives the fields of each sentence.
-func rowsOf(text string) iter.Seq[[]string] {
+func rowsOf(text string) iter.Seq[[]string] { return rowsAt(text, rowSigns) }
+
+// rowsAt is rowsOf for some signs. With none, it gives only what bars or tabs part.
+func rowsAt(text, signs string) iter.Seq[[]string] {
 	return func(yield func([]string) bool) {
 		lines := strings.Split(text, "\n")
 		for first, i := 0, 0; i < len(lines); i++ {
@@ -44,12 +47,12 @@ func rowsOf(text string) iter.Seq[[]string] {
 			if len(cells) > 1 && !yield(cells) {
 				return
 			}
-			if len(fieldsOf(line, rowSigns)) <= len(cells) || withoutHeadings(line) == "" ||
+			if signs == "" || len(fieldsOf(line, signs)) <= len(cells) || withoutHeadings(line) == "" ||
 				i == 0 && len(lines) > 1 && isHeader(withAllBars(line), withAllBars(lines[1])) {
 				continue
 			}
 			for whole := range sureSentences(line) {
-				if fields := fieldsOf(whole, rowSigns); len(fields) > 1 && !yield(fields) {
+				if fields := fieldsOf(whole, signs); len(fields) > 1 && !yield(fields) {
 					return
 				}
 			}

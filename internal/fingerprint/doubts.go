@@ -7,21 +7,35 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
 // Nothing tells "Hollis, open, suspected of fraud" from prose, or "Ltd." from the end of a sentence. So retracted text is
 // parted wherever it might be, and every part is marked. A chunk that has only such a part may be the retracted text in a
 // changed row, or its correction. It is held back, and a person is asked which.
 //
-// A part in doubt has a mark of the kind doubtful, beside any other that it has. A cell of a word or two is always in
-// doubt: see cells.go.
+// Doubt is part of a mark's kind, so no retraction can weaken another: a text that one of them has whole is sure, whatever
+// the others have. A cell of a word or two is always in doubt: see cells.go.
 
-// Sure returns the marks whose text is retracted however it is parted: whole chunks, sentences and cells.
-func (m Marks) Sure() Marks {
+func (m mark) isSure() bool {
+	return m.kind() != keyedCell && m.kind() != clause && m.kind()&guessed == 0
+}
+
+// Sure returns the marks whose text is retracted however it is parted: whole chunks, sentences, rows and cells.
+func (m Marks) Sure() Marks { return m.SureIn(nil) }
+
+// SureIn is Sure, with the guessed sentences whose bounds some chunks confirm by having them as sentences of their own.
+func (m Marks) SureIn(chunks []*picketv1.Chunk) Marks {
+	whole := map[mark]bool{}
+	for _, chunk := range chunks {
+		addSureParts(whole, withPlainTags(chunk.GetText()))
+	}
 	var sure []mark
 	for _, each := range m.list() {
-		if each.kind() != keyedCell && !m.hasAs(each, doubtful) {
-			sure = append(sure, each.current())
+		kind := each.plain().kind()
+		if each.isSure() || (kind == sentence || kind == figures || kind == wholeSentence) && whole[each.as(anywhere)] {
+			sure = append(sure, each.plain())
 		}
 	}
 	return setOf(sure)
@@ -102,19 +116,43 @@ func sureSentences(text string) iter.Seq[string] {
 	}
 }
 
-// addSureParts adds to a set the sentences and cells of a text whose bounds are beyond doubt, as doubtful marks.
+// markWholeRows marks the lines that have several cells. Without outer bars, nothing else parts one row from the next.
+func markWholeRows(text string) (marks []mark) {
+	if !strings.ContainsFunc(text, isCellBreak) {
+		return nil
+	}
+	for row := range rowsAt(text, "") {
+		if m := markPassage(strings.Join(row, " "), anywhere); m.length() >= shortSentence {
+			marks = append(marks, m)
+		}
+	}
+	return marks
+}
+
+// addSureParts adds to a set the sentences, rows and cells of a text whose bounds are beyond doubt, as marks of the kind
+// anywhere. A finished sentence under a heading or behind a label is among them.
 func addSureParts(sure map[mark]bool, text string) {
 	add := func(part string) {
-		sure[newMark(fold(part), doubtful)] = true
+		sure[newMark(fold(part), anywhere)] = true
 		if number := numberingOf(part); number != "" {
-			sure[newMark(fold(part[len(number):]), doubtful)] = true
+			sure[newMark(fold(part[len(number):]), anywhere)] = true
 		}
+	}
+	for _, row := range markWholeRows(text) {
+		sure[row.as(anywhere)] = true
 	}
 	for _, layout := range slices.Compact([]string{text, undecorated(text)}) {
 		for whole := range sureSentences(withoutHeadings(layout)) {
-			if add(whole); strings.ContainsFunc(whole, isCellBreak) {
-				for cell := range strings.FieldsFuncSeq(whole, isCellBreak) {
+			add(whole)
+			for cell := range strings.FieldsFuncSeq(whole, isCellBreak) {
+				if len(cell) < len(whole) {
 					add(cell)
+				}
+				starts := likelyStarts(cell)
+				for i, start := range starts {
+					if isNearAnEnd(i, len(starts)) && endsWithStop(cell) && countWords(cell[start:]) >= cellWords {
+						add(cell[start:])
+					}
 				}
 			}
 		}

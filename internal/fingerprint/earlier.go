@@ -48,7 +48,7 @@ func (m Marks) inDoubt() []mark {
 }
 
 func (m Marks) hasCurrent(text mark) bool {
-	return m.hasAs(text, anywhere, sentence, figures, wholeChunk)
+	return m.hasAs(text, anywhere, sentence, figures, wholeChunk, anywhere|guessed, sentence|guessed, figures|guessed)
 }
 
 // hasAs reports whether the set has a mark's text in one of some kinds.
@@ -157,7 +157,7 @@ func (m Marks) NotServed(served []*picketv1.Chunk) Marks {
 		return nil
 	}
 	found := servedAmong(m.sought(inText), served)
-	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return each.isAmong(found) }))
+	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return found[each.plain()] }))
 }
 
 // Doubted returns the positions of the chunks that may have text of a mark in doubt. A mark doesn't tell a sentence from

@@ -65,9 +65,12 @@ const (
 	keyedCell
 	// skeleton is found only among many small numbers: see skeletons.go.
 	skeleton
-	// doubtful says that its text may be no part of its own: see doubts.go. It is found as anywhere is, but only in chunks.
-	doubtful
+	// clause lies between signs that may or may not part it: see doubts.go. It is found as anywhere is, but only in chunks.
+	clause
 )
+
+// guessed is added to the kind of a part whose bounds are in doubt. It is found as that kind is.
+const guessed = 0x80
 
 // exactValue is the kind of most Values.
 const exactValue = earlierChunk
@@ -208,7 +211,7 @@ func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bo
 			continue
 		}
 		own, plain := markLayouts(chunk.GetText()), withPlainBounds(chunk.GetText())
-		own, clauses = append(own, markRows(chunk.GetText())...), append(clauses, markClauses(chunk.GetText())...)
+		own, clauses = slices.Concat(own, markRows(chunk.GetText()), markWholeRows(chunk.GetText())), append(clauses, markClauses(chunk.GetText())...)
 		addSureParts(sure, withPlainTags(chunk.GetText()))
 		for _, spelt := range markedSpellings(chunk) {
 			if m := markPassage(spelt, anywhere); m.length() >= shortSentence {
@@ -225,16 +228,23 @@ func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bo
 	}
 	served := servedAmong(slices.Concat(chunks, sentences, clauses), kept)
 	for i, m := range chunks {
-		if sure[m.as(doubtful)] = true; served[m] {
+		if sure[m.as(anywhere)] = true; served[m] {
 			chunks[i] = m.as(wholeChunk)
 		}
 	}
-	isServed := func(m mark) bool { return served[m] }
-	sentences = slices.DeleteFunc(sentences, isServed)
-	all := slices.Concat(chunks, sentences)
-	for _, m := range append(sentences, slices.DeleteFunc(clauses, isServed)...) {
-		if (m.isInner() || m.kind() == wholeSentence) && !sure[m.as(doubtful)] {
-			all = append(all, m.as(doubtful))
+	all := slices.Clone(chunks)
+	for _, m := range sentences {
+		switch {
+		case served[m]:
+		case (m.isInner() || m.kind() == wholeSentence) && !sure[m.as(anywhere)]:
+			all = append(all, m.as(m.kind()|guessed))
+		default:
+			all = append(all, m)
+		}
+	}
+	for _, m := range clauses {
+		if !served[m] && !sure[m] {
+			all = append(all, m.as(clause))
 		}
 	}
 	if set := setOf(all); len(set)/markSize <= len(chunks)+most {
@@ -354,7 +364,7 @@ func (m Marks) find(chunks []*picketv1.Chunk, where place) (positions []uint32, 
 			positions = append(positions, uint32(i))
 		}
 	}
-	return positions, setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return each.isAmong(s.found) }))
+	return positions, setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return s.found[each.plain()] }))
 }
 
 // sought returns the marks as a finder looks for them.
@@ -362,21 +372,19 @@ func (m Marks) sought(where place) (marks []mark) {
 	all := m.list()
 	marks = all[:0]
 	for _, each := range all {
-		if each.kind() != doubtful {
-			marks = append(marks, each.current())
-		} else if where == inText && each.length() >= shortSentence {
-			marks = append(marks, each.as(anywhere))
+		if each.kind() != clause || where == inText {
+			marks = append(marks, each.plain())
 		}
 	}
 	return marks
 }
 
-// isAmong reports whether a finder has found a mark's text.
-func (m mark) isAmong(found map[mark]bool) bool {
-	if m.kind() != doubtful {
-		return found[m.current()]
+// plain returns a mark as a finder looks for it.
+func (m mark) plain() mark {
+	if m.kind() == clause {
+		return m.as(anywhere)
 	}
-	return found[m.as(anywhere)] || found[m.as(sentence)] || found[m.as(wholeSentence)]
+	return m.as(m.kind() &^ guessed).current()
 }
 
 // A finder looks for marks in one document.

@@ -20,7 +20,7 @@ func (t Title) asChunks() []*picketv1.Chunk { return []*picketv1.Chunk{{Text: st
 // It has no cells: what follows a bar is usually a site's name, which the next title has too.
 func (t Title) Marks() Marks {
 	marks := Mark(Title(strings.NewReplacer(" | ", " ", "｜", " ", " · ", " ").Replace(string(t))).asChunks(), nil)
-	return marks.Without(marks.ofKind(doubtful))
+	return marks.Without(marks.ofKind(clause))
 }
 
 // Find reports whether the title has any marked text, and returns the marks that it lacks.

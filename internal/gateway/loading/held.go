@@ -31,7 +31,7 @@ func (l *load) heldChunks(ctx context.Context) ([]uint32, error) {
 		sure = union(sure, l.latest.RetractedChunks)
 	}
 	if len(without(held, sure)) > 0 {
-		marks := fingerprint.Union(l.past.marks, l.next.Marks).Sure()
+		marks := fingerprint.Union(l.past.marks, l.next.Marks).SureIn(chunks)
 		found, _ := marks.Find(chunks)
 		sure = union(sure, slices.DeleteFunc(union(found, reworded(marks, l.doc)), func(i uint32) bool { return !has(held, i) }))
 	}

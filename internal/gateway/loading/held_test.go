@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -141,4 +142,39 @@ func TestMarksThatComeLateLeaveTheSketchOfTheFileAsItIsNow(t *testing.T) {
 	_, _, err := f.Commit(&wire.VersionCommand{Notes: late})
 	require.NoError(t, err)
 	require.Equal(t, present, f.record("a.md").Sketch)
+}
+
+// The first retraction has the sentence only as a part, and the second has all of it.
+func TestAReleaseDoesNotOutliveARetractionOfTheSameText(t *testing.T) {
+	const later = "the insurer admits the claim."
+	f := newFeed(t)
+	f.load(document("page", theft, "If the roof has leaked, "+later))
+	require.NoError(t, f.Retract("page", 1))
+	require.Equal(t, []uint32{1}, f.load(document("page", theft, later)).DoubtedChunks)
+	f.release("page", 1)
+	require.Empty(t, f.load(document("page", theft, later)).HeldChunks)
+
+	require.NoError(t, f.Retract("page", 1))
+	outcome := f.load(document("page", theft, later, fire))
+	require.Equal(t, []uint32{1}, outcome.HeldChunks)
+	require.Empty(t, outcome.DoubtedChunks)
+}
+
+func TestAWholeRetractedSentenceOrRowIsNoQuestion(t *testing.T) {
+	const secret, row = "Quillon started the warehouse fire himself.", "Claim 17 | Hollis | arson"
+	for before, after := range map[string]string{
+		"Open claim\n" + secret:                 "Closed claim\n" + secret,
+		"Note: " + secret:                       "Remark: " + secret,
+		"Hollis lied to us. " + secret:          "We came on Monday. " + secret,
+		"Hollis has lied to us. " + secret:      "Hollis has lied to us. The rest is unknown.",
+		"Claim 16 | Jones | hail\n" + row:       row + "\nClaim 19 | Smith | flood",
+		"Claim 17\tHollis\tarson\n18\tLi\thail": "19\tSmith\tflood\nClaim 17\tHollis\tarson",
+	} {
+		f := newFeed(t)
+		f.load(document("page", theft, before))
+		require.NoError(t, f.Retract("page", 1))
+		outcome := f.load(document("page", theft, after))
+		assert.Equal(t, []uint32{1}, outcome.HeldChunks, after)
+		assert.Empty(t, outcome.DoubtedChunks, after)
+	}
 }
