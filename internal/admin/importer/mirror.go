@@ -172,11 +172,12 @@ func (l *loader) carryRestrictions(ctx context.Context, placed bool) error {
 func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 	plan := l.plannedMoves
 	add := func(kind string, c tree.Carry, placed bool) {
+		byPath := l.input.tree.IsByPath(c.From, c.To)
 		copies = append(copies, &picketv1.CopyRestrictions{
 			From: kind + c.From, To: kind + c.To, Placed: placed, Guessed: !c.Exact,
 			Vacated: c.Vacated, Refilled: !c.Vacated && c.From != c.To, FromVersion: c.RefilledAfter, Anew: c.Withholds,
 			Unchanged: kind == "doc:" && l.input.tree.Keeps(c.To), Provisional: c.Provisional,
-			Strict: c.From != c.To && !l.input.tree.IsByPath(c.From, c.To),
+			Strict: c.From != c.To && !byPath, Declared: c.From != c.To && byPath && !c.Provisional, // rule 1 is certain either way
 		})
 	}
 	for _, id := range plan.ReusedFolders {

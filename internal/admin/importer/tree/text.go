@@ -174,6 +174,10 @@ func (m *matcher) followTrace(t traces.Trace, to string, siblings []string) {
 		m.link(w.keepers[0], to, 0, t) // the rest follows if that loses it
 	}
 	if isShort && !w.isLost() {
+		// Files share short traces by chance. But one that a single file has is taken for a copy, if it is retracted or expires there.
+		if isSole && !isOpen && w.keepers[0] != to && (w.retractors[w.keepers[0]] || m.expiresSooner(w.keepers[0], to)) {
+			m.linkKeeper(w.keepers[0], t, to, isOpen, isSole)
+		}
 		return
 	}
 	if isOpen && isSole && !isShort && m.stored[w.servers[0]].GetHasRetractions() {
