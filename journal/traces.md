@@ -67,6 +67,7 @@ passes on like any other, and a suspect ends nothing. `TestRestrictionsPassOnWhi
 - A swap that was interrupted looked finished, and a file's `moved_to` could name a place that it had left. The twin found both.
 - A file that waited for an answer went stale meanwhile, and then stopped the whole import. Only the real history showed that.
 - The cache knew no traces of a root that release 0.1.0 had loaded, so the first import after it served retracted text. An end-to-end test of that upgrade caught it.
+- A copy of short sentences brought nothing, so an edited copy of a retracted list was served. A check of the converted tests, which another model ran, found it.
 
 ## What it costs
 
@@ -75,4 +76,5 @@ passes on like any other, and a suspect ends nothing. `TestRestrictionsPassOnWhi
 - A wall no longer follows text that an unwalled file already serves to the same viewers.
 - The script `part-of-retracted-file-is-served` no longer gets past its own precondition. Its second case makes a new `old.txt` while its first case's is missing, and rule 3 closes
   that. `TestAPartThatIsCopiedBeforeItsFileIsDeletedKeepsItsRestrictions` replaces it.
+- `retracted-table-cell-is-served-again` and `retracted-paragraph-returns-under-new-heading` stop likewise. Their later cases bring an earlier case's retracted sentence in a new file, which is now held back.
 - A part of a wholly retracted file is held back in its taker, which gets no expiry. Naming the giver in `moved_from` would retract all of the taker. So after `--reinstate` that text doesn't expire.
