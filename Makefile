@@ -47,7 +47,7 @@ python: build $(PYTHON_TOOLS)
 faults: python
 	$(PYTHON_TOOLS)/ruff check --no-cache --config faults/ruff.toml $(SCRIPTS)
 	$(PYTHON_TOOLS)/ruff format --check --no-cache --config faults/ruff.toml $(SCRIPTS)
-	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy faults/run.py
+	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy faults/run.py faults/lib.py internal/lab/imports
 	-$(MAKE) bin/picket-bf3c720
 	PREVIOUS=$(CURDIR)/bin/picket-bf3c720 $(PYTHON_TOOLS)/python faults/run.py
 

@@ -11,183 +11,153 @@ import sys
 import tempfile
 import threading
 import time
+from dataclasses import dataclass
+from types import TracebackType
+from typing import Any, NoReturn
 
-PICKET = os.environ.get("PICKET") or sys.exit("set PICKET to the binary's path")
+Json = dict[str, Any]
+
+PICKET: str = os.environ.get("PICKET") or sys.exit("set PICKET to the binary's path")
 ROOT = tempfile.mkdtemp()
-PROCS = []
+PROCESSES: list[subprocess.Popen[bytes]] = []
 
 
-def port(default):
+def port(default: int) -> int:
     return int(os.environ.get("PORT", default))
 
 
-def _end():
-    for p in PROCS:
-        if p.poll() is None:
-            p.kill()
-            p.wait()
+def _end() -> None:
+    for process in PROCESSES:
+        if process.poll() is None:
+            process.kill()
+            process.wait()
     if not os.environ.get("KEEP"):
         shutil.rmtree(ROOT, ignore_errors=True)
 
 
-atexit.register(_end)
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-
-
-def _broken(kind, err, tb):
-    sys.__excepthook__(kind, err, tb)
+def _broken(kind: type[BaseException], error: BaseException, traceback: TracebackType | None) -> NoReturn:
+    sys.__excepthook__(kind, error, traceback)
     _end()
-    print("COULD NOT RUN")
-    sys.stdout.flush()
+    say("COULD NOT RUN")
     os._exit(2)
 
 
+def _broken_thread(args: threading.ExceptHookArgs) -> None:
+    if not issubclass(args.exc_type, OSError):  # a fault that a script injects breaks its own connections
+        threading.__excepthook__(args)
+
+
+atexit.register(_end)
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 sys.excepthook = _broken
-threading.excepthook = lambda a: (
-    a.exc_type and issubclass(a.exc_type, OSError) or sys.__excepthook__(a.exc_type, a.exc_value, a.exc_traceback)
-)
+threading.excepthook = _broken_thread
 
 
-def say(*a):
-    print(*a, flush=True)
+def say(*words: object) -> None:
+    print(*words, flush=True)
 
 
-def finish(fault, text):
+def finish(fault: object, text: str) -> NoReturn:
     say(("FAULT: " if fault else "ok, not reproduced: ") + text)
     sys.exit(1 if fault else 0)
 
 
-def within_limits(reply):
-    if reply.get("code") in ("invalid_argument", "failed_precondition"):
-        finish(False, "refused: " + reply["message"])
-    assert "code" not in reply, reply
-
-
-def write(name, text):
+def write(name: str, text: str) -> str:
     path = os.path.join(ROOT, name)
     os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "w") as f:
-        f.write(text)
+    with open(path, "w") as file:
+        file.write(text)
     return path
 
 
-def rel(o, r, s):
-    return {"object": o, "relation": r, "subject": s}
+def add(target: str, relation: str, subject: str) -> Json:
+    return {"add": {"object": target, "relation": relation, "subject": subject}}
 
 
-def add(*a):
-    return {"add": rel(*a)}
+def doc(document_id: str, *texts: str, **more: object) -> Json:
+    return {"id": document_id, "chunks": [{"text": text} for text in texts], **more}
 
 
-def remove(*a):
-    return {"remove": rel(*a)}
+@dataclass
+class Result:
+    """How a command ended. text has both of its outputs."""
 
-
-def doc(id, *texts, **more):
-    return {"id": id, "chunks": [{"text": t} for t in texts], **more}
+    returncode: int
+    stdout: str
+    text: str
 
 
 class Cluster:
-    def __init__(s, base, *flags, name="c", start=True):
-        s.dir = os.path.join(ROOT, name)
-        info = json.loads(
-            subprocess.check_output([PICKET, "init", "--dir", s.dir, "--base-port", str(base), "--json", *flags])
-        )
-        s.key, s.nodes, s.procs = info["admin_key"], {n["name"]: n for n in info["nodes"]}, {}
-        if start:
-            s.start(*s.nodes)
-            s.healthy()
+    """A cluster that is running and healthy."""
 
-    def names(s, prefix):
-        return [n for n in s.nodes if n.startswith(prefix)]
+    def __init__(self, base_port: int, *flags: str, name: str = "c") -> None:
+        self.dir = os.path.join(ROOT, name)
+        made = json.loads(self.cli("init", "--base-port", str(base_port), "--json", *flags).stdout)
+        self.key: str = made["admin_key"]
+        self.nodes: dict[str, Json] = {node["name"]: node for node in made["nodes"]}
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        for node in self.nodes:
+            with open(os.path.join(self.dir, node + ".log"), "ab") as log:
+                command = [PICKET, "node", "--dir", self.dir, "--name", node]
+                self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+            PROCESSES.append(self.processes[node])
+        self.healthy()
 
-    def start(s, *names, dir=None, flags=()):
-        for n in names:
-            log = open(os.path.join(s.dir, n + ".log"), "ab")
-            s.procs[n] = subprocess.Popen(
-                [PICKET, "node", "--dir", dir or s.dir, "--name", n, *flags], stdout=log, stderr=log
-            )
-            PROCS.append(s.procs[n])
+    def names(self, prefix: str) -> list[str]:
+        return [node for node in self.nodes if node.startswith(prefix)]
 
-    def kill(s, *names, sig=signal.SIGKILL):
-        for n in names:
-            s.procs[n].send_signal(sig)
-        for n in names:
-            s.procs[n].wait()
+    def stop(self, *names: str) -> None:
+        for node in names:
+            self.processes[node].terminate()
+        for node in names:
+            self.processes[node].wait()
 
-    def stop(s, *names):
-        s.kill(*names, sig=signal.SIGTERM)
-
-    def pause(s, *names):
-        for n in names:
-            s.procs[n].send_signal(signal.SIGSTOP)
+    def pause(self, *names: str) -> None:
+        for node in names:
+            self.processes[node].send_signal(signal.SIGSTOP)
         time.sleep(0.05)
 
-    def resume(s, *names):
-        for n in names:
-            s.procs[n].send_signal(signal.SIGCONT)
+    def resume(self, *names: str) -> None:
+        for node in names:
+            self.processes[node].send_signal(signal.SIGCONT)
 
-    def data(s, n):
-        return s.nodes[n]["data_dir"]
+    def cli(self, *args: str, check: bool = True, timeout: float = 180) -> Result:
+        done = subprocess.run([PICKET, *args, "--dir", self.dir], capture_output=True, text=True, timeout=timeout)
+        result = Result(done.returncode, done.stdout, (done.stdout + done.stderr).strip())
+        if check and result.returncode:
+            raise RuntimeError(f"picket {args}: {result.text}")
+        return result
 
-    def wipe(s, *names):
-        for n in names:
-            shutil.rmtree(s.data(n))
+    def healthy(self, wait: str = "60s") -> Result:
+        return self.cli("status", "--wait", wait)
 
-    def cli(s, *args, check=True, timeout=180):
-        r = subprocess.run([PICKET, *args, "--dir", s.dir], capture_output=True, text=True, timeout=timeout)
-        r.text = (r.stdout + r.stderr).strip()
-        if check and r.returncode:
-            raise RuntimeError(f"picket {args}: {r.text}")
-        return r
-
-    def healthy(s, wait="60s"):
-        return s.cli("status", "--wait", wait)
-
-    def call(s, method, body, gw=0, key=None, timeout=40, check=True):
-        c = http.client.HTTPConnection(s.nodes[f"gateway-{gw}"]["url"].split("//")[1], timeout=timeout)
+    def call(self, method: str, body: Json, gw: int = 0, timeout: float = 40, check: bool = True) -> Json:
+        connection = http.client.HTTPConnection(self.nodes[f"gateway-{gw}"]["url"].split("//")[1], timeout=timeout)
+        headers = {"Authorization": "Bearer " + self.key, "Content-Type": "application/json"}
         try:
-            c.request(
-                "POST",
-                "/picket.v1." + method,
-                json.dumps(body),
-                {"Authorization": "Bearer " + (key or s.key), "Content-Type": "application/json"},
-            )
-            r = c.getresponse()
-            out = json.loads(r.read())
+            connection.request("POST", "/picket.v1." + method, json.dumps(body), headers)
+            response = connection.getresponse()
+            answer: Json = json.loads(response.read())
         finally:
-            c.close()
-        if check and r.status != 200:
-            raise RuntimeError(f"{method}: {out}")
-        return out
+            connection.close()
+        if check and response.status != 200:
+            raise RuntimeError(f"{method}: {answer}")
+        return answer
 
-    def perms(s, *changes, **k):
-        return s.call("PermissionService/WritePermissions", {"changes": list(changes)}, **k)
+    def perms(self, *changes: Json, **options: Any) -> Json:
+        return self.call("PermissionService/WritePermissions", {"changes": list(changes)}, **options)
 
-    def put(s, *docs, **k):
-        return s.call("DocumentService/PutDocuments", {"documents": list(docs)}, **k)
+    def put(self, *documents: Json, **options: Any) -> Json:
+        return self.call("DocumentService/PutDocuments", {"documents": list(documents)}, **options)
 
-    def retract(s, id, **k):
-        return s.call("DocumentService/RetractDocuments", {"retractions": [{"document_id": id}]}, **k)
+    def retract(self, document_id: str, **options: Any) -> Json:
+        return self.call("DocumentService/RetractDocuments", {"retractions": [{"document_id": document_id}]}, **options)
 
-    def search(s, user, text, *tokens, wait=False, limit=10, **k):
-        return s.call(
-            "SearchService/Search",
-            {"user": user, "text": text, "limit": limit, "at_least": list(tokens), "wait_for_index": wait},
-            **k,
-        )
+    def get(self, user: str, document_id: str) -> Json:
+        return self.call("SearchService/GetDocument", {"user": user, "document_id": document_id}, check=False)
 
-    def texts(s, *a, **k):
-        return [r["text"] for r in s.search(*a, **k).get("results", [])]
-
-    def get(s, user, id, **k):
-        return s.call("SearchService/GetDocument", {"user": user, "document_id": id}, check=False, **k)
-
-    def sees(s, user, id, **k):
-        r = s.get(user, id, **k)
-        if "document" not in r and r.get("code") != "not_found":
-            raise RuntimeError(r)
-        return "document" in r
-
-    def decode(s, token, **k):
-        return s.call("TokenService/DecodeToken", {"token": token}, **k)
+    def sees(self, user: str, document_id: str) -> bool:
+        answer = self.get(user, document_id)
+        if "document" not in answer and answer.get("code") != "not_found":
+            raise RuntimeError(answer)
+        return "document" in answer
