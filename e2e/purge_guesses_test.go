@@ -32,7 +32,11 @@ func paragraphsOn(subject string, n int) string {
 
 // startNightly returns a cluster that keeps every version, and a function that writes or removes some files of a folder and imports it.
 func startNightly(t *testing.T) (*rig.Cluster, session, func(files map[string]string, flags ...string)) {
-	settings := cluster.Settings{KeepSuperseded: time.Hour}
+	return startNightlyKeeping(t, time.Hour)
+}
+
+func startNightlyKeeping(t *testing.T, keep time.Duration) (*rig.Cluster, session, func(files map[string]string, flags ...string)) {
+	settings := cluster.Settings{KeepSuperseded: keep}
 	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1, Settings: settings}})
 	dir := filepath.Join(t.TempDir(), "share")
 	require.NoError(t, os.Mkdir(dir, 0o700))
@@ -125,4 +129,23 @@ func TestAStockSentenceCostsALetterNothingUnasked(t *testing.T) {
 
 	require.Contains(t, mustRun(t, "retract", "--dir", c.Dir, "share/quill.md", "--also", "share/archer.md"), "share/archer.md")
 	require.NotContains(t, s.get("ana", "share/archer.md").String(), "policy number")
+}
+
+// A new file with one sentence of a deleted one succeeds it, so a retraction of that one takes all of it, as a question.
+func TestAPurgeEndsNoQuestionOfAnInnocentSuccessorUnasked(t *testing.T) {
+	c, s, night := startNightlyKeeping(t, 0)
+	const stock = "4.2 Please quote your policy number whenever you write to us about a claim.\n\n"
+	night(map[string]string{"quill.md": paragraphsOn("quill", 4) + stock, "other.md": paragraphsOn("other", 4)})
+	night(map[string]string{"quill.md": "", "archer.md": paragraphsOn("archer", 4) + stock})
+	s.permit("doc:share/archer.md viewer user:ana")
+	require.Contains(t, mustRun(t, "retract", "--dir", c.Dir, "share/quill.md"), "share/archer.md")
+	s.sees("ana", "share/archer.md", false)
+
+	picketFails(t, "share/archer.md", "purge", "--dir", c.Dir, "share/quill.md")
+	mustRun(t, "purge", "--dir", c.Dir, "share/quill.md", "--spare", "share/archer.md")
+	night(nil)
+	s.sees("ana", "share/archer.md", false)
+	mustRun(t, "review", "--dir", c.Dir, "--release", "doc:share/archer.md")
+	night(nil)
+	require.Contains(t, s.get("ana", "share/archer.md").String(), "archeraaa")
 }

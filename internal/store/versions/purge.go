@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/provisional"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/wire"
 )
@@ -79,11 +80,19 @@ func (w *writer) placesToPurge(id string) (linked []place, certain placesByID) {
 	return slices.Concat(later, slices.DeleteFunc(earlier, place.isPending)), certain
 }
 
-// hasMoreThan reports whether a place has a served or kept version besides some.
+// hasMoreThan reports whether a place has a served or kept version besides some. One that only a question has retracted
+// counts as served, since a purge would end the question, and the retraction would stay.
 func (w *writer) hasMoreThan(p place, some placesByID) bool {
-	return p.isLive() && !some.has(p.id, p.last) || slices.ContainsFunc(w.scan(keys.KeptPrefix(p.id)), func(op *wire.Op) bool {
+	isServed := p.isLive() || p.isPresent() && w.isRetractedProvisionally(p.id)
+	return isServed && !some.has(p.id, p.last) || slices.ContainsFunc(w.scan(keys.KeptPrefix(p.id)), func(op *wire.Op) bool {
 		number := keys.KeptNumber(op.Key)
 		return p.has(number) && !some.has(p.id, number)
+	})
+}
+
+func (w *writer) isRetractedProvisionally(id string) bool {
+	return slices.ContainsFunc(w.loadRestrictions(id).GetRestrictions(), func(r *wire.Restriction) bool {
+		return r.Kind == wire.Restriction_KIND_RETRACTED && !provisional.IsPermanent(r)
 	})
 }
 
