@@ -62,6 +62,8 @@ value of metadata. So the speed-ups miss nothing that this could find. The fault
 
 - **A doubt cancelled a certainty.** A second mark said "doubtful" of a text whichever retraction had marked it. So a chunk that was released, and then retracted by a person,
   was served again after any edit of its file, and nobody was asked. Doubt is now a bit of the mark's own kind, so a union of marks can only close more.
+- **A release outlived a later retraction.** A released chunk isn't stored until the next import, so a retraction in between could mark nothing, and any edit served it. It was
+  also served if it came back after another of its clauses had been retracted. A release is now dated by the document's last retraction, and past that keeps only what is served.
 - **Whole sentences and rows were mere questions**, when they stood under a heading, behind a label, next to a short word ("… lied to us."), or in a table without outer bars.
 
 | on 8,860 paragraphs, each retracted alone | second marks | now |

@@ -178,3 +178,28 @@ func TestAWholeRetractedSentenceOrRowIsNoQuestion(t *testing.T) {
 		assert.Empty(t, outcome.DoubtedChunks, after)
 	}
 }
+
+func TestAReleaseSaysNothingOfALaterRetraction(t *testing.T) {
+	const released = "If the roof has leaked, Hollis is suspected of arson."
+	for name, retract := range map[string]func(feed){
+		"of the chunk, before it is served": func(f feed) { require.NoError(t, f.Retract("page", 1)) },
+		"of another of its clauses, while it is away": func(f feed) {
+			f.load(document("page", theft, "In short, Hollis is suspected of arson."))
+			require.NoError(t, f.Retract("page", 1))
+		},
+	} {
+		f := newFeed(t)
+		f.load(document("page", theft, "If the roof has leaked, we pay."))
+		require.NoError(t, f.Retract("page", 1))
+		f.load(document("page", theft, released))
+		f.release("page", 1)
+		retract(f)
+		assert.Equal(t, []uint32{1}, f.load(document("page", theft, released, fire)).DoubtedChunks, name)
+
+		f.release("page", 1)
+		require.Empty(t, f.load(document("page", theft, released, fire)).HeldChunks, name)
+		require.NoError(t, f.Retract("page", 2))
+		require.Empty(t, f.load(document("page", theft, released, flood)).HeldChunks, "what is served isn't asked about again")
+		require.Empty(t, f.load(document("page", released, flood)).HeldChunks, name)
+	}
+}
