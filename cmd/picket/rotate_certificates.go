@@ -19,7 +19,17 @@ func rotateCertificatesCommand() *cobra.Command {
 		"replace the CA too, in two `STAGE`s: begin, and once clients have the new ca.pem, finish")
 	skip := cmd.Flags().Bool("skip-unreachable",
 		false, "don't wait for nodes that don't answer; they keep their old certificates")
+	add := cmd.Flags().StringArray("add-load-balancer", nil,
+		"put this DNS `NAME` or IP address in every gateway's certificate from now on; may be repeated")
+	remove := cmd.Flags().StringArray("remove-load-balancer", nil, "leave this `NAME` out from now on; may be repeated")
+	cmd.MarkFlagsMutuallyExclusive("ca", "add-load-balancer")
+	cmd.MarkFlagsMutuallyExclusive("ca", "remove-load-balancer")
 	return withSession(cmd, func(ctx context.Context, s *operator.Session, _ []string) error {
+		if len(*add)+len(*remove) > 0 {
+			if err := rotate.ChangeBalancers(ctx, s, *add, *remove); err != nil {
+				return err
+			}
+		}
 		return rotate.Certificates(ctx, s, rotate.CAStage(*stage), *skip)
 	})
 }

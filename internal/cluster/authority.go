@@ -80,7 +80,7 @@ func (a Authority) issueNode(name, role string, generation uint64) (Pair, error)
 }
 
 // issueAPI makes certificates that can't be used to call a node.
-func (a Authority) issueAPI(host string) (Pair, error) {
+func (a Authority) issueAPI(hosts ...string) (Pair, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "Picket API"},
 		DNSNames:    []string{"localhost"},
@@ -88,10 +88,12 @@ func (a Authority) issueAPI(host string) (Pair, error) {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
-	if ip := net.ParseIP(host); ip != nil {
-		template.IPAddresses = append(template.IPAddresses, ip)
-	} else {
-		template.DNSNames = append(template.DNSNames, host)
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
 	}
 	return a.issue(apiLife, template)
 }

@@ -99,6 +99,10 @@ func (c *Config) describeAPI(self Node, authorities []*x509.Certificate, status 
 	if err != nil && time.Now().Before(leaf.NotAfter) {
 		status.Faults = append(status.Faults, fmt.Sprintf("clients refuse its API certificate (%v): %s", err, advice))
 	}
+	for _, name := range c.balancersNotIn(leaf) {
+		status.Warnings = append(status.Warnings,
+			fmt.Sprintf("its API certificate lacks the load balancer's name %s: %s", name, advice))
+	}
 	if leaf.NotAfter.Sub(leaf.NotBefore) > longestAPILife {
 		status.Warnings = append(status.Warnings,
 			"its API certificate lasts over 825 days, which Safari refuses: "+advice)

@@ -27,7 +27,7 @@ const (
 	configFile = "cluster.json"
 	dataDir    = "data"
 	// Format 2 added generation and revoked, format 3 serving copies and ports_used, format 4 vacated,
-	// and format 5 zones, accepted_risks and the settings' revision.
+	// and format 5 zones, accepted_risks, load_balancers and the settings' revision.
 	configFormat = 5
 )
 
@@ -51,6 +51,8 @@ type Config struct {
 	Zones   Zones
 	// Accepted has the risks that the operator has chosen to run with.
 	Accepted []Exposure
+	// Balancers has the DNS names and IP addresses of load balancers, which every gateway's API certificate is given.
+	Balancers []string
 }
 
 // stored is cluster.json.
@@ -64,6 +66,7 @@ type stored struct {
 	Vacated    []Place        `json:"vacated,omitempty"`
 	Zones      Zones          `json:"zones,omitempty"`
 	Accepted   []Exposure     `json:"accepted_risks,omitempty"`
+	Balancers  []string       `json:"load_balancers,omitempty"`
 }
 
 // Load reads and checks the configuration in dir.
@@ -104,7 +107,7 @@ func parse(dir string, data []byte) (*Config, error) {
 	}
 	config := &Config{Dir: dir, Settings: file.Settings.withDefaults(), Nodes: file.Nodes,
 		Generation: file.Generation, Revoked: file.Revoked, PortsUsed: file.PortsUsed, Vacated: file.Vacated,
-		Zones: file.Zones, Accepted: file.Accepted}
+		Zones: file.Zones, Accepted: file.Accepted, Balancers: file.Balancers}
 	if err := config.check(); err != nil {
 		return nil, err
 	}
@@ -159,7 +162,7 @@ func (c *Config) check() error {
 			}
 		}
 	}
-	return errors.Join(c.checkShards(), c.Zones.check(), c.Settings.check())
+	return errors.Join(c.checkShards(), c.Zones.check(), c.checkBalancers(), c.Settings.check())
 }
 
 // Save replaces cluster.json in one step; commands call it within Edit. Running nodes notice within a second.
@@ -179,7 +182,7 @@ func (c *Config) encode() ([]byte, error) {
 	}
 	file := stored{Format: configFormat, Settings: c.Settings, Nodes: slices.Clone(c.Nodes),
 		Generation: c.Generation, Revoked: c.Revoked, PortsUsed: c.PortsUsed, Vacated: c.Vacated,
-		Zones: c.Zones, Accepted: c.Accepted}
+		Zones: c.Zones, Accepted: c.Accepted, Balancers: c.Balancers}
 	for i, node := range file.Nodes {
 		if relative, err := filepath.Rel(c.Dir, node.DataDir); err == nil && filepath.IsLocal(relative) {
 			file.Nodes[i].DataDir = relative
@@ -195,6 +198,7 @@ func (c *Config) Clone() *Config {
 	clone.Nodes, clone.Revoked = slices.Clone(c.Nodes), slices.Clone(c.Revoked)
 	clone.PortsUsed, clone.Vacated = maps.Clone(c.PortsUsed), slices.Clone(c.Vacated)
 	clone.Zones, clone.Accepted = maps.Clone(c.Zones), slices.Clone(c.Accepted)
+	clone.Balancers = slices.Clone(c.Balancers)
 	return &clone
 }
 

@@ -40,8 +40,10 @@ type Options struct {
 	// AcceptRisk allows a layout in which one host or zone has a majority of a store's or shard's voters.
 	AcceptRisk bool
 	// TLS makes gateways speak TLS on loopback too.
-	TLS      bool
-	Settings Settings
+	TLS bool
+	// Balancers has the names of load balancers, for the gateways' certificates. Any implies TLS.
+	Balancers []string
+	Settings  Settings
 }
 
 // Ports is how many ports the cluster takes when it is all on one machine.
@@ -116,7 +118,11 @@ func Init(dir string, options Options) (*Config, error) {
 	if len(options.Zones) > 0 {
 		config.Zones = maps.Clone(options.Zones)
 	}
-	if err := config.place(nodes, cmp.Or(options.BasePort, DefaultBasePort), options.TLS); err != nil {
+	alwaysTLS := options.TLS || len(options.Balancers) > 0
+	if err := config.place(nodes, cmp.Or(options.BasePort, DefaultBasePort), alwaysTLS); err != nil {
+		return nil, err
+	}
+	if err := config.ChangeBalancers(options.Balancers, nil); err != nil {
 		return nil, err
 	}
 	if options.AcceptRisk {

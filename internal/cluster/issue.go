@@ -51,7 +51,7 @@ func (c *Config) Issue(ca Authority, node Node, generation uint64) (*wire.Instal
 	}
 	req := &wire.InstallRequest{NodePair: pair}
 	if node.SpeaksTLS() {
-		if req.ApiPair, err = ca.issueAPI(node.apiHost()); err != nil {
+		if req.ApiPair, err = ca.issueAPI(append([]string{node.apiHost()}, c.Balancers...)...); err != nil {
 			return nil, err
 		}
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	Revocations transport.Gossiper
 	// RetiredGateways counts the removed gateways that the process knows of.
 	RetiredGateways func() int
+	// OnStart, if set, is given the check behind /readyz.
+	OnStart func(isReady func() bool)
 	// Stores is indexed by token.Store.
 	Stores [2]*store.Client
 	Space  embed.Space
@@ -131,6 +133,9 @@ func Run(ctx context.Context, cfg Config) error {
 	g.health.Store(&wire.NodeStatus{Problem: "starting"})
 	g.metrics, g.searches = newMetrics(g), g.newSearches()
 	cfg.Server.Handle(wire.MethodStatus, transport.Handler(g.status))
+	if cfg.OnStart != nil {
+		cfg.OnStart(g.isReady)
+	}
 
 	background, stop := context.WithCancel(context.WithoutCancel(ctx)) // it outlives the last request
 	var workers sync.WaitGroup

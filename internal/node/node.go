@@ -42,6 +42,7 @@ type process struct {
 	clock    clock.Clock
 	log      *slog.Logger
 	metrics  *prometheus.Registry
+	probes   probes
 	// partners are the connections for exchanging revocations.
 	partners *transport.Peers
 	// saveFailed is set once that has been logged.
@@ -173,6 +174,7 @@ func (p *process) run(ctx context.Context) error {
 		if err := p.checkSpace(); err != nil {
 			return err
 		}
+		p.probes.setCheck(func(probe context.Context) bool { return p.indexCatchesUp(probe, stores) })
 		return index.Run(ctx, index.Config{
 			Node: p.self, Cluster: p.live, Server: p.server, Dial: p.dial, Log: p.log, Metrics: p.metrics,
 			Permissions: stores[0], Versions: stores[1],
@@ -186,6 +188,9 @@ func (p *process) run(ctx context.Context) error {
 			Node: p.self, Cluster: p.live, Server: p.server, Dial: p.dial, Log: p.log, Metrics: p.metrics, Clock: p.clock,
 			Stores: stores, Space: p.settings.Embedding.Space, Endpoint: embedder, Revocations: p.keys,
 			Listen: p.listen.API, RetiredGateways: p.keys.RetiredGateways,
+			OnStart: func(isReady func() bool) { // ctx ends when the gateway is drained, and the process lives on
+				p.probes.setCheck(func(context.Context) bool { return ctx.Err() == nil && isReady() })
+			},
 		})
 	}
 }
@@ -196,6 +201,7 @@ func (p *process) voters(role cluster.Role) []string {
 
 func (p *process) runStore(ctx context.Context, machine store.Machine) error {
 	settings := p.live.Config().Settings
+	p.probes.setCheck(p.storeIsReady)
 	return store.Run(ctx, store.Config{
 		Name: p.self.Name, Voters: p.voters(p.self.Role), Dir: p.self.DataDir, Machine: machine,
 		Server: p.server, Dial: p.dial, Clock: p.clock, Log: p.log, Metrics: p.metrics,

@@ -24,7 +24,7 @@ import (
 // maxScrapers bounds the connections to the metrics port.
 const maxScrapers = 64
 
-// serveMetrics serves Prometheus, and to the node's own host a CPU profile, until ctx ends.
+// serveMetrics serves Prometheus and the probes, and to the node's own host a CPU profile, until ctx ends.
 func (p *process) serveMetrics(ctx context.Context, address string) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
@@ -35,6 +35,8 @@ func (p *process) serveMetrics(ctx context.Context, address string) error {
 	p.registerDisk()
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(p.metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /livez", livez)
+	mux.HandleFunc("GET /readyz", p.probes.readyz)
 	mux.Handle("GET /debug/pprof/", localOnly(pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", localOnly(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", localOnly(pprof.Trace))

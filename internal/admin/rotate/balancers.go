@@ -1,0 +1,22 @@
+package rotate
+
+import (
+	"context"
+
+	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/cluster"
+)
+
+// ChangeBalancers saves a change of the load balancers' names, for Certificates to carry out. It is saved first,
+// so that any later rotation finishes one that was interrupted.
+func ChangeBalancers(ctx context.Context, s *operator.Session, add, remove []string) error {
+	return s.Edit(ctx, func(config *cluster.Config) error {
+		if _, err := config.Authority(); err != nil { // a bundle could save the names, and never issue them
+			return err
+		}
+		if err := config.ChangeBalancers(add, remove); err != nil {
+			return err
+		}
+		return config.Save()
+	})
+}

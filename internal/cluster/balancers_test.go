@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/wire"
+)
+
+func TestBadNamesOfLoadBalancersAreRefusedBeforeAnythingIsWritten(t *testing.T) {
+	for says, names := range map[string][]string{
+		"not a DNS name": {"", ".", "https://lb.example.com", "lb.example.com:443", "a b", "a..b", "-a.com", "10.0.0.256",
+			"10.0.0.0/8", "[::1]", "bücher.example", strings.Repeat("a", 64) + ".com", strings.Repeat("a.", 127) + "com"},
+		"wildcard":              {"*", "*.example.com"},
+		"nodes know each other": {"admin", "permissions-0", "Versions-7.", "gateway-12", "index-3-0"},
+		"a client can verify":   {"0.0.0.0", "::", "fe80::1%eth0", "224.0.0.1"},
+	} {
+		for _, name := range names {
+			dir := filepath.Join(t.TempDir(), "new")
+			_, err := Init(dir, Options{Balancers: []string{"good.example.com", name}})
+			require.ErrorContains(t, err, says, name)
+			require.NoDirExists(t, dir)
+		}
+	}
+	var many []string
+	for i := range maxBalancers + 1 {
+		many = append(many, fmt.Sprint("lb", i))
+	}
+	_, err := Init(t.TempDir(), Options{Balancers: many})
+	require.ErrorContains(t, err, "32 names")
+
+	plain, err := Init(t.TempDir(), Options{})
+	require.NoError(t, err)
+	require.ErrorContains(t, plain.ChangeBalancers([]string{"lb.example.com"}, nil), "plain HTTP")
+	require.Empty(t, plain.Balancers)
+}
+
+func TestOnlyTheAPIsCertificatesHaveTheLoadBalancersNames(t *testing.T) {
+	config, err := Init(t.TempDir(), Options{Balancers: []string{"LB.example.com.", "lb.example.com", "2001:DB8::1", "::ffff:192.0.2.1"}})
+	require.NoError(t, err)
+	require.Equal(t, []string{"lb.example.com", "2001:db8::1", "192.0.2.1"}, config.Balancers)
+	_, err = config.Move("gateway-1", loopback)
+	require.NoError(t, err)
+	_, err = config.Add(NewNode(Gateway, 0, 2, loopback), NewNode(Index, 2, 0, loopback))
+	require.NoError(t, err)
+	config, err = Load(config.Dir)
+	require.NoError(t, err)
+	require.Len(t, config.Balancers, 3)
+
+	for _, name := range append(Names(config.Nodes), Admin) {
+		own, err := loadPair(config.keyPath(name, nodePair))
+		require.NoError(t, err)
+		require.Equal(t, config.Balancers, config.balancersNotIn(own.Leaf), name)
+		series, err := os.ReadFile(config.keyPath(name, apiPair+keyExtension))
+		require.Equal(t, strings.HasPrefix(name, "gateway"), err == nil, name)
+		for _, cert := range parseCertificates(series) {
+			require.Empty(t, config.balancersNotIn(cert), name)
+		}
+	}
+
+	t.Log("a gateway warns of a name that it has not been given")
+	require.NoError(t, config.ChangeBalancers([]string{"new.example.com"}, []string{"192.0.2.1"}))
+	keyring, err := OpenKeyring(Fixed(config), "gateway-0")
+	require.NoError(t, err)
+	var status wire.NodeStatus
+	keyring.Describe(config.ByRole(Gateway)[0], &status)
+	require.Len(t, status.Warnings, 1)
+	require.Contains(t, status.Warnings[0], "name new.example.com:")
+
+	t.Log("a name that is written into the file is checked too")
+	path := filepath.Join(config.Dir, configFile)
+	file, err := os.ReadFile(path)
+	require.NoError(t, err)
+	_, err = parse(config.Dir, []byte(strings.Replace(string(file), "lb.example.com", "versions-0", 1)))
+	require.ErrorContains(t, err, "nodes know each other")
+}
