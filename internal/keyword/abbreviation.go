@@ -2,6 +2,7 @@ package keyword
 
 import (
 	"strings"
+	"unicode"
 
 	"github.com/zeebo/xxh3"
 )
@@ -9,13 +10,21 @@ import (
 // The letters of an abbreviation, as in P&I, U.S. or I/O, say nothing apart, and some are stop words. So each is one
 // term with the next, as the characters of a script without spaces are.
 
+// escapedAmpersand is what text that was taken from HTML or XML may have for the mark.
+const escapedAmpersand = "&amp;"
+
+// isEscapedAmpersand reports whether a word is only the letters of that.
+func isEscapedAmpersand(text string, w *word) bool {
+	return w.start > 0 && strings.HasPrefix(text[w.start-1:], escapedAmpersand)
+}
+
 // abbreviationMark returns the mark that makes two words letters of an abbreviation, or 0.
 func abbreviationMark(text string, before, w *word) byte {
 	if before.digits|w.digits != 0 || before.letters+w.letters > 3 || before.letters > 2 || w.letters > 2 {
 		return 0
 	}
 	switch gap := text[before.end:w.start]; {
-	case strings.TrimSpace(gap) == "&":
+	case strings.TrimSpace(gap) == "&", strings.TrimSpace(gap) == escapedAmpersand:
 		return '&'
 	case before.letters == w.letters && (gap == "." || gap == ". " || gap == "/"):
 		return gap[0]
@@ -30,6 +39,11 @@ func abbreviation(text string, ws []word, i int) occurrence {
 		exact = xxh3.HashString(fold(text[w.start : w.end-1]))
 	}
 	return occurrence{term: Term(joined(ws[i-1].exact, w.abbreviated, exact)), first: int32(i - 1), last: int32(i)}
+}
+
+// mayBeChoice reports whether a word and the one before may be no abbreviation, but one letter or the other, as in x/y.
+func mayBeChoice(text string, ws []word, i int) bool {
+	return ws[i].abbreviated == '/' && !strings.ContainsFunc(text[ws[i-1].start:ws[i].end], unicode.IsUpper)
 }
 
 var codeOfAnd = code{stem: stopWords["and"]}

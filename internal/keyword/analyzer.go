@@ -153,7 +153,7 @@ func (a *analyzer) appendWords(ws []word, text string, skimmer *Skimmer) (_ []wo
 			continue
 		}
 		// Nearly every word has letters, and follows a space that follows a word or a stop.
-		standsAlone := at >= 2 && text[at-1] == ' ' && text[at-2] > ' ' && text[at-2] != '&'
+		standsAlone := at >= 2 && text[at-1] == ' ' && partsWords[text[at-2]]
 		w.meaning = *a.recall(spelling, text[at:at+length])
 		at += length
 		w.end = int32(at)
@@ -170,7 +170,7 @@ func (a *analyzer) appendWords(ws []word, text string, skimmer *Skimmer) (_ []wo
 func (a *analyzer) settleLast(text string, ws []word) (settled []word, end int) {
 	last := len(ws) - 1
 	w := &ws[last]
-	if w.letters|w.digits == 0 {
+	if w.letters|w.digits == 0 || w.letters == 3 && isEscapedAmpersand(text, w) {
 		return ws[:last], int(w.end)
 	}
 	if last > 0 {
@@ -192,6 +192,14 @@ func (a *analyzer) settleLast(text string, ws []word) (settled []word, end int) 
 var mayStartWord = func() (table [256]bool) {
 	for c := range table {
 		table[c] = c >= utf8.RuneSelf || words.InWord(rune(c))
+	}
+	return table
+}()
+
+// partsWords has the bytes that, with a space after them, leave the next word without ties. An ampersand may end in a semicolon.
+var partsWords = func() (table [256]bool) {
+	for c := range table {
+		table[c] = c > ' ' && c != '&' && c != ';'
 	}
 	return table
 }()

@@ -60,14 +60,17 @@ func respell(random *rand.Rand, s string) string {
 	return respellings[random.IntN(len(respellings))](random, s)
 }
 
+// seamMarks are the invisible characters that may stand for a space.
+const seamMarks = "\u200b\u200c\u2060\ufeff"
+
 // requireCopyFinds requires that a chunk has every term of a query, and that a shard would find it as a gateway does.
 func requireCopyFinds(t *testing.T, r *Reader, query, text string) {
 	t.Helper()
 	q := Parse(query)
 	r.Read("", text)
 	for _, term := range q.Terms {
-		// A label or an ending may be written with the identifier in the query alone.
-		require.True(t, r.Has(term.Term) || term.joined && !term.identifier && len(q.Terms) > 1,
+		// A label or an ending may be written with the identifier in the query alone, and so may a seam.
+		require.True(t, r.Has(term.Term) || term.half && strings.ContainsAny(query, seamMarks) || term.joined && !term.identifier && len(q.Terms) > 1,
 			"%+q lacks %q of %+q", text, term.spelling, query)
 	}
 	_, matches := q.Scorer(q.Weigh(nil)).Score(r)
@@ -147,6 +150,49 @@ func TestWhatAnInvisibleCharacterOrAWideCommaPartsIsFoundBothWays(t *testing.T) 
 	requireFound(t, [][2]string{
 		{"بیمه", "[بیمه]\u200cنامه"}, {`"flood damage"`, "[flood\u200bdamage]"}, {"200", "100，[200]"}, {`"1 250"`, "[1\u00a0250]"},
 	})
+}
+
+func TestASeamInAQueryOrATextMatchesASpaceOrNothing(t *testing.T) {
+	r := NewReader()
+	defer r.Close()
+	for _, seam := range strings.Split(seamMarks, "") {
+		for _, halves := range [][2]string{{"بیمه", "نامه"}, {"می", "شود"}, {"flood", "damage"}, {"with", "out"}, {"claim", "2026"}, {"th", "e"}} {
+			for _, gaps := range [][2]string{{seam, " "}, {seam, ""}, {seam, seam}, {" ", seam}, {"", seam}} {
+				typed, written := halves[0]+gaps[0]+halves[1], halves[0]+gaps[1]+halves[1]
+				requireFound(t, [][2]string{{`"` + typed + `"`, "see [" + written + "] now"}, {`"see ` + typed + ` now"`, "[see " + written + " now]"}})
+				r.Read("", "see "+written+" now")
+				for _, query := range []string{typed, `"` + typed + `"`, `"see ` + typed + ` now" "now"`} {
+					q := Parse(query)
+					points, _ := q.Scorer(q.Weigh(nil)).Score(r)
+					inShard := DecodeScorer(q.Encode(q.Weigh(nil)))
+					decodedPoints, matches := inShard.Score(r)
+					require.True(t, matches, "%+q misses %+q", query, written)
+					require.Equal(t, points, decodedPoints)
+					require.Subset(t, r.AppendWording(nil).AppendPairs(nil), inShard.PhrasePairs())
+				}
+			}
+		}
+		for _, whole := range []string{"flooddamage", "flood damage"} {
+			require.Greater(t, scoreOf("flood"+seam+"damage", whole+" and more"), scoreOf("flood"+seam+"damage", "flood"))
+		}
+		requireMissed(t, [][2]string{
+			{`"flood` + seam + `damage"`, "damage by flood"}, {`"big flood` + seam + `damage"`, "flood damage"},
+			{"CLM-2026-00" + seam + "4417", "CLM-2026-00 and 4417"},
+		})
+	}
+}
+
+func TestAnEscapedAmpersandIsOne(t *testing.T) {
+	requireFound(t, [][2]string{
+		{"P&I", "[P&amp;I], [P &amp; I] and P&amp;C"}, {"P&amp;I", "[P&I], an amp"}, {"AT&T", "[AT&amp;T]"}, {"T&C", "[T &amp; Cs]"},
+		{`"Smith & Sons"`, "[Smith &amp; Sons]"}, {"amp", "13 [amp]; R&amp;D, guitar&[amp]"},
+	})
+}
+
+func TestSmallLettersAroundASlashMayBeAChoice(t *testing.T) {
+	requireFound(t, [][2]string{{"x/y", "[x/y], [x] or [y]"}, {"x/y/z", "[z]"}, {"y", "x/[y]"}})
+	requireMissed(t, [][2]string{{`"x/y"`, "y"}})
+	require.Greater(t, scoreOf("x/y", "the x/y ratio"), scoreOf("x/y", "x y"))
 }
 
 func TestAnIdentifierIsFoundWithoutItsLabelOrEnding(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 //	query  = mean length:1 terms:2 term... phrase...
 //	term   = hash:8 follower:2 weight:1 flags:1 its last stem:1 the next stem:1 typed
 //	typed  = stem:1 form:1 stop word before:1 stop word after:1
-//	phrase = words:4 size of its wording:4 exact:8... wording
+//	phrase = words:4 size of its wording:4 whether it is the one before, read apart:1 exact:8... wording
 //
 // A follower is a place among the terms, counted from 1, or else 0.
-const encodedHead, encodedTerm, encodedPhraseHead = 3, 18, 8
+const encodedHead, encodedTerm, encodedPhraseHead = 3, 18, 9
 
 const (
 	flagRequired = 1 << iota
@@ -24,6 +24,7 @@ const (
 	flagJoined
 	flagNamed
 	flagInSentence
+	flagHalf
 )
 
 var le = binary.LittleEndian
@@ -34,7 +35,7 @@ func (q *Query) Encode(weights Weights) []byte {
 	b := le.AppendUint16(append(make([]byte, 0, encodedHead+encodedTerm*len(kept.Terms)), weights[0]), uint16(len(kept.Terms)))
 	for i, t := range kept.Terms {
 		var flags byte
-		for bit, set := range [...]bool{t.Required, t.loose, t.stop, t.code, t.joined, t.typed.named, t.inSentence} {
+		for bit, set := range [...]bool{t.Required, t.loose, t.stop, t.code, t.joined, t.typed.named, t.inSentence, t.half} {
 			if set {
 				flags |= 1 << bit
 			}
@@ -44,13 +45,19 @@ func (q *Query) Encode(weights Weights) []byte {
 		b = append(b, t.typed.word.stem, t.typed.word.form, t.typed.before, t.typed.after)
 	}
 	for _, p := range q.phrases {
-		b = le.AppendUint32(le.AppendUint32(b, uint32(len(p.exact))), uint32(len(p.wording)))
-		for _, exact := range p.exact {
-			b = le.AppendUint64(b, exact)
+		if b = p.appendTo(b, 0); p.apart != nil {
+			b = p.apart.appendTo(b, 1)
 		}
-		b = append(b, p.wording...)
 	}
 	return b
+}
+
+func (p *phrase) appendTo(b []byte, isApart byte) []byte {
+	b = append(le.AppendUint32(le.AppendUint32(b, uint32(len(p.exact))), uint32(len(p.wording))), isApart)
+	for _, exact := range p.exact {
+		b = le.AppendUint64(b, exact)
+	}
+	return append(b, p.wording...)
 }
 
 // DecodeScorer returns nil if the bytes are not from Encode.
@@ -70,8 +77,8 @@ func DecodeScorer(b []byte) *Scorer {
 			Term: Term(le.Uint64(own)), lastStem: own[12], nextStem: own[13],
 			Required: flags&flagRequired != 0, loose: flags&flagLoose != 0,
 			stop: flags&flagStop != 0, code: flags&flagCode != 0, joined: flags&flagJoined != 0,
-			inSentence: flags&flagInSentence != 0,
-			typed:      typedForm{word: code{own[14], own[15]}, before: own[16], after: own[17], named: flags&flagNamed != 0},
+			inSentence: flags&flagInSentence != 0, half: flags&flagHalf != 0,
+			typed: typedForm{word: code{own[14], own[15]}, before: own[16], after: own[17], named: flags&flagNamed != 0},
 		}
 		if 0 < follower && follower <= count {
 			q.Terms[i].follower = Term(le.Uint64(rest[(follower-1)*encodedTerm:]))
@@ -87,15 +94,19 @@ func DecodeScorer(b []byte) *Scorer {
 
 func decodePhrases(b []byte) (phrases []phrase, ok bool) {
 	for len(b) >= encodedPhraseHead {
-		words, size := int(le.Uint32(b)), int(le.Uint32(b[4:]))
-		if b = b[encodedPhraseHead:]; words == 0 || len(b) < 8*words+size {
+		words, size, isApart := int(le.Uint32(b)), int(le.Uint32(b[4:])), b[8] != 0
+		if b = b[encodedPhraseHead:]; words == 0 || len(b) < 8*words+size || isApart && len(phrases) == 0 {
 			return nil, false
 		}
 		p := phrase{exact: make([]uint64, words), wording: slices.Clone(b[8*words:][:size])}
 		for i := range p.exact {
 			p.exact[i] = le.Uint64(b[8*i:])
 		}
-		phrases, b = append(phrases, p), b[8*words+size:]
+		if b = b[8*words+size:]; isApart {
+			phrases[len(phrases)-1].apart = &p
+		} else {
+			phrases = append(phrases, p)
+		}
 	}
 	return phrases, len(b) == 0
 }

@@ -17,12 +17,16 @@ type Match struct{ Start, End int }
 
 // PhrasesIn reports whether the reader's chunk has each of the query's phrases, in its text or in its title.
 func (q *Query) PhrasesIn(r *Reader) bool {
-	for _, phrase := range q.phrases {
-		if !r.ofText.hasPhrase(phrase.exact) && !r.ofTitle.hasPhrase(phrase.exact) {
+	for i := range q.phrases {
+		if !q.phrases[i].isIn(r) {
 			return false
 		}
 	}
 	return true
+}
+
+func (p *phrase) isIn(r *Reader) bool {
+	return r.ofText.hasPhrase(p.exact) || r.ofTitle.hasPhrase(p.exact) || p.apart != nil && p.apart.isIn(r)
 }
 
 func (t *analyzed) hasPhrase(phrase []uint64) bool {
@@ -101,9 +105,11 @@ func (q *Query) places(a *analyzed) (found []Match) {
 			}
 		}
 	}
-	for _, p := range q.phrases {
-		for start, last := range a.placesOf(p.exact) {
-			add(start, last)
+	for i := range q.phrases {
+		for p := &q.phrases[i]; p != nil; p = p.apart {
+			for start, last := range a.placesOf(p.exact) {
+				add(start, last)
+			}
 		}
 	}
 	return found

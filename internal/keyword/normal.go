@@ -45,7 +45,8 @@ type normalText struct {
 	text  string
 	edits []edit
 	// seams are the places that may have been meant to part two words, though the normal form joins them: a zero-width
-	// space or non-joiner, the byte order mark between two files that were put together, and a space or wide comma between digits.
+	// space, non-joiner or word joiner, the byte order mark between two files that were put together, and a space or wide
+	// comma between digits.
 	seams []int32
 	room  []byte
 }
@@ -107,7 +108,7 @@ func normalForm(char string, before byte, after string) (normal string, seam boo
 	case r == '\u00ad' && strings.HasPrefix(strings.TrimLeft(after, " \t\r"), "\n"):
 		return "-", false // a soft hyphen shows at a line's end
 	case isInvisible(r):
-		return "", r == '\u200b' || r == '\u200c' || r == '\ufeff' && before != 0
+		return "", r == '\u200b' || r == '\u200c' || (r == '\u2060' || r == '\ufeff') && before > ' '
 	case isSuperscript(r), r == '™', r == '℠': // NFKC would make them part of the word before
 		return char, false
 	case unicode.IsDigit(r):
@@ -173,6 +174,24 @@ func (n *normalText) writtenEnd(at int32) int {
 	}
 	e := n.edits[next-1]
 	return int(e.writtenEnd + max(0, at-e.end))
+}
+
+// apart returns a stretch of the text with a space at each seam within a word. A number stays whole, since its pieces
+// would be other numbers.
+func (n *normalText) apart(start, end int) string {
+	var spaced strings.Builder
+	for _, seam := range n.seams {
+		at := int(seam)
+		if at <= start || at >= end {
+			continue
+		}
+		before, _ := utf8.DecodeLastRuneInString(n.text[:at])
+		if after := firstRune(n.text[at:]); words.InWord(before) && words.InWord(after) && (!unicode.IsDigit(before) || !unicode.IsDigit(after)) {
+			spaced.WriteString(n.text[start:at] + " ")
+			start = at
+		}
+	}
+	return spaced.String() + n.text[start:end]
 }
 
 // seamsIn returns the seams within a word.

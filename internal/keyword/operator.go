@@ -27,9 +27,10 @@ func Operators(text string) (found []string) {
 	var outside strings.Builder
 	for part, quoted := range splitQuotes(n.text) {
 		if quoted {
-			part = `"…"`
+			outside.WriteString(`"…"`)
+		} else {
+			outside.WriteString(n.text[part.start:part.end])
 		}
-		outside.WriteString(part)
 	}
 	add := func(word string) {
 		if len(found) < maxOperators && !slices.Contains(found, word) {

@@ -29,12 +29,14 @@ type Query struct {
 type phrase struct {
 	exact   []uint64
 	wording Wording
+	// apart is the phrase with a space at each of its seams, if it has any. A chunk may have either.
+	apart *phrase
 }
 
 // A QueryTerm is one of a query's distinct terms.
 type QueryTerm struct {
 	Term Term
-	// Required says that it is part of a phrase.
+	// Required says that it is part of a phrase, however that is read.
 	Required bool
 
 	loose bool // it stands outside the phrases, so it matches anywhere
@@ -43,7 +45,9 @@ type QueryTerm struct {
 	identifier, code bool
 	// joined says that it is a code or a chain, and so may be a part of a longer one.
 	joined bool
-	typed  typedForm
+	// half says that the query has it only if a word is taken apart. It weighs half, so that the whole word goes first.
+	half  bool
+	typed typedForm
 	// inSentence says that it stands among at least leastSentence words.
 	inSentence bool
 	// A decimal, such as 12.25, may be a clause or a quantity. A price is one with a currency sign.
@@ -64,20 +68,50 @@ func Parse(text string) *Query {
 	var normal normalText
 	normal.normalize(text)
 	for part, quoted := range splitQuotes(normal.text) {
-		ws := r.readQuery(part)
-		terms = appendQueryTerms(terms, r.ofText.text, ws, quoted)
-		if quoted && len(ws) > 0 {
-			q.addPhrase(ws)
+		whole := normal.text[part.start:part.end]
+		own, p := r.readStretch(whole, quoted)
+		if apart := normal.apart(part.start, part.end); apart != whole {
+			var halves []QueryTerm
+			halves, p.apart = r.readStretch(apart, quoted)
+			own = eitherOf(own, halves)
+		}
+		if terms = append(terms, own...); len(p.exact) > 0 {
+			q.addPhrase(*p)
 		}
 	}
-	if slices.ContainsFunc(terms, func(t QueryTerm) bool { return !t.stop || t.Required }) {
-		terms = slices.DeleteFunc(terms, func(t QueryTerm) bool { return t.stop && !t.Required })
+	if slices.ContainsFunc(terms, func(t QueryTerm) bool { return !t.stop && !t.half || !t.loose }) {
+		terms = slices.DeleteFunc(terms, func(t QueryTerm) bool { return t.stop && t.loose })
 	}
 	demoteIfTooMany(terms, func(t *QueryTerm) bool { return t.price })
 	demoteIfTooMany(terms, func(t *QueryTerm) bool { return t.decimal })
 	slices.SortStableFunc(terms, func(a, b QueryTerm) int { return a.priority() - b.priority() })
 	q.addTerms(terms)
 	return q
+}
+
+// readStretch returns the terms of a stretch of a query, and its phrase, which has no words unless it is quoted.
+func (r *Reader) readStretch(text string, quoted bool) ([]QueryTerm, *phrase) {
+	ws, p := r.readQuery(text), &phrase{}
+	if quoted {
+		p.wording = appendCodes(nil, ws)
+		for i := range ws {
+			p.exact = append(p.exact, ws[i].exact)
+		}
+	}
+	return queryTerms(r.ofText.text, ws, quoted), p
+}
+
+// eitherOf returns the terms of a stretch, and those that it has when read apart. A phrase requires only those of both.
+func eitherOf(whole, apart []QueryTerm) []QueryTerm {
+	inApart := map[Term]bool{}
+	for i := range apart {
+		inApart[apart[i].Term] = true
+		apart[i].half, apart[i].Required = true, false
+	}
+	for i := range whole {
+		whole[i].Required = whole[i].Required && inApart[whole[i].Term]
+	}
+	return append(whole, apart...)
 }
 
 // demoteIfTooMany takes some identifiers for the numbers of a table, and so for words, if a query has too many.
@@ -114,7 +148,7 @@ func (r *Reader) readQuery(text string) []word {
 
 func (t *QueryTerm) priority() int {
 	switch {
-	case t.Required && !t.stop:
+	case !t.loose && !t.stop:
 		return 0
 	case t.identifier:
 		return 1
@@ -124,13 +158,9 @@ func (t *QueryTerm) priority() int {
 	return 2
 }
 
-func (q *Query) addPhrase(ws []word) {
-	exact := make([]uint64, len(ws))
-	for i := range ws {
-		exact[i] = ws[i].exact
-	}
-	if !slices.ContainsFunc(q.phrases, func(known phrase) bool { return slices.Equal(known.exact, exact) }) {
-		q.phrases = append(q.phrases, phrase{exact: exact, wording: appendCodes(nil, ws)})
+func (q *Query) addPhrase(p phrase) {
+	if !slices.ContainsFunc(q.phrases, func(known phrase) bool { return slices.Equal(known.exact, p.exact) }) {
+		q.phrases = append(q.phrases, p)
 	}
 }
 
@@ -142,7 +172,7 @@ func (q *Query) addTerms(terms []QueryTerm) {
 		case i >= 0:
 			known := &q.Terms[i]
 			known.Required, known.loose = known.Required || t.Required, known.loose || t.loose
-			known.stop = known.stop && t.stop
+			known.stop, known.half = known.stop && t.stop, known.half && t.half
 			if known.typed.word != t.typed.word {
 				known.typed = typedForm{} // it was typed in two forms, and neither is the better
 			}
@@ -179,10 +209,13 @@ func (q *Query) find(term Term) int {
 // HasPhrases reports whether postings alone can't tell a match.
 func (q *Query) HasPhrases() bool { return len(q.phrases) > 0 }
 
+// A stretch is the bytes of a text from start up to end.
+type stretch struct{ start, end int }
+
 // splitQuotes yields the stretches of a normal text in turn, and whether each is between quotation marks.
-func splitQuotes(text string) func(yield func(string, bool) bool) {
+func splitQuotes(text string) func(yield func(stretch, bool) bool) {
 	const marks = `"«»「」『』`
-	return func(yield func(string, bool) bool) {
+	return func(yield func(stretch, bool) bool) {
 		start, open := 0, false
 		for at, r := range text {
 			if !strings.ContainsRune(marks, r) {
@@ -191,12 +224,12 @@ func splitQuotes(text string) func(yield func(string, bool) bool) {
 			if !open && !opensPhrase(text[:at], r, text[at+utf8.RuneLen(r):]) {
 				continue
 			}
-			if !yield(text[start:at], open) {
+			if !yield(stretch{start, at}, open) {
 				return
 			}
 			start, open = at+utf8.RuneLen(r), !open
 		}
-		yield(text[start:], false)
+		yield(stretch{start, len(text)}, false)
 	}
 }
 
@@ -225,14 +258,14 @@ func endsInSpacedNumber(text string) bool {
 	return len(trimmed) < len(text) && unicode.IsDigit(last)
 }
 
-// appendQueryTerms appends the terms of one stretch of a query, in order.
-func appendQueryTerms(terms []QueryTerm, text string, all []word, quoted bool) []QueryTerm {
+// queryTerms returns the terms of one stretch of a query, in order.
+func queryTerms(text string, all []word, quoted bool) (terms []QueryTerm) {
 	written := newSpelling(text, all)
 	isSentence := countChains(all) >= leastSentence
 	previous := -1 // the last term that is not a stop word
 	for _, o := range queryOccurrences(text, all, quoted) {
 		ws := all[o.first : o.last+1]
-		t := QueryTerm{Term: o.term, Required: quoted, loose: !quoted, code: isCode(ws), inSentence: isSentence}
+		t := QueryTerm{Term: o.term, Required: quoted, loose: !quoted, code: isCode(ws), half: o.half, inSentence: isSentence}
 		t.joined = t.code || isIdentifier(ws)
 		t.identifier = !o.hasCores && (t.code || isIdentifier(ws) && !isSum(ws))
 		t.decimal = t.identifier && isDecimal(ws)
@@ -278,12 +311,14 @@ type queryOccurrence struct {
 	occurrence
 	// hasCores says that other terms find all that it does, so it only puts the very same spelling first.
 	hasCores bool
+	half     bool
 }
 
 // queryOccurrences returns what to search for: identifiers and their cores, pairs of characters or of an abbreviation's
 // letters, and the other words.
 func queryOccurrences(text string, ws []word, quoted bool) (list []queryOccurrence) {
 	add := func(o occurrence) { list = append(list, queryOccurrence{occurrence: o}) }
+	alone := func(i int) occurrence { return occurrence{term: ws[i].term, first: int32(i), last: int32(i)} }
 	addWords := func(first, last int) {
 		for i := first; i <= last; i++ {
 			if endsSpeltAmpersand(text, ws, i) {
@@ -292,8 +327,11 @@ func queryOccurrences(text string, ws []word, quoted bool) (list []queryOccurren
 			switch {
 			case ws[i].abbreviated != 0:
 				add(abbreviation(text, ws, i))
+				if !quoted && mayBeChoice(text, ws, i) {
+					list = append(list, queryOccurrence{occurrence: alone(i - 1), half: true}, queryOccurrence{occurrence: alone(i), half: true})
+				}
 			case i+1 == len(ws) || ws[i+1].abbreviated == 0:
-				add(occurrence{term: ws[i].term, first: int32(i), last: int32(i)})
+				add(alone(i))
 			}
 		}
 	}
@@ -307,7 +345,7 @@ func queryOccurrences(text string, ws []word, quoted bool) (list []queryOccurren
 		case isIdentifier(chain) && !isMeasure(chain):
 			cores := coresOf(text, chain)
 			if len(cores) == 0 || !quoted { // a phrase has the label among its words
-				list = append(list, queryOccurrence{compound(ws, first, last), len(cores) > 0})
+				list = append(list, queryOccurrence{occurrence: compound(ws, first, last), hasCores: len(cores) > 0})
 			}
 			for _, core := range cores {
 				if from, to := first+core[0], first+core[1]; from == to && !isCode(ws[from:to+1]) {

@@ -22,6 +22,19 @@ func TestTheWordAsTypedRanksFirst(t *testing.T) {
 	require.Greater(t, scoreOf("insurer", "insurer"+strings.Repeat(" and more", 150)), scoreOf("insurer", strings.Repeat("insured ", 20)))
 }
 
+func TestASentenceOfNineWordsIsALongQuery(t *testing.T) {
+	for query, isLong := range map[string]bool{
+		"is the insurer to pay for the flood":          false,
+		"is the insurer to pay for it in flood":        true,
+		"is the insurer to pay for the CLM-2026-00441": false, // an identifier is one word
+		"is it for the insurer or is it for them":      false, // a lone term is never a question
+	} {
+		typed, other := scoreOf(query, "insurer"), scoreOf(query, "insurance")
+		require.Positive(t, other, query)
+		require.Equal(t, isLong, typed == other, "only in a short query does the form count: %s", query)
+	}
+}
+
 func TestANameRanksAboveItsWordsApart(t *testing.T) {
 	const longer = " reported that a pipe had burst above the stock room on Sunday, and asked for the broker to call back"
 	for name, apart := range map[string]string{

@@ -121,10 +121,14 @@ func (q *Query) cut(weights Weights) (kept *Query, keptWeights []byte) {
 }
 
 func (t *QueryTerm) boost() float32 {
+	boost := float32(1)
 	if t.code {
-		return identifierBoost
+		boost = identifierBoost
 	}
-	return 1
+	if t.half {
+		boost /= 2
+	}
+	return boost
 }
 
 func (t *QueryTerm) titleShare() float32 {

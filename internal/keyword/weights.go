@@ -40,7 +40,7 @@ func (q *Query) Weigh(samples []Sample) Weights {
 			rarity, sampled = inverseFrequency(samples[0].count(), all.count()), samples[0].Size > 0
 			samples = samples[1:]
 		}
-		if sampled && !t.Required && !t.identifier {
+		if sampled && t.loose && !t.Required && !t.identifier {
 			mayGo = append(mayGo, len(weights))
 		}
 		weights = append(weights, byte(min(max(1, math.Round(weightScale*rarity)), 255)))

@@ -68,12 +68,16 @@ func appendCodes(to Wording, ws []word) Wording {
 
 // MayHavePhrases reports false if a chunk with the wording lacks one of the query's phrases.
 func (q *Query) MayHavePhrases(w Wording) bool {
-	for _, p := range q.phrases {
-		if !bytes.Contains(w, p.wording) && (bytes.Count(w, []byte{0}) < 2 || !w.hasEachPair(p.wording)) {
+	for i := range q.phrases {
+		if !w.mayHave(&q.phrases[i]) {
 			return false
 		}
 	}
 	return true
+}
+
+func (w Wording) mayHave(p *phrase) bool {
+	return bytes.Contains(w, p.wording) || bytes.Count(w, []byte{0}) >= 2 && w.hasEachPair(p.wording) || p.apart != nil && w.mayHave(p.apart)
 }
 
 // hasEachPair reports whether the wording has each word of a phrase with the next.
@@ -119,7 +123,9 @@ func (w Wording) AppendPairs(to []PairHash) []PairHash {
 func (q *Query) PhrasePairs() (hashes []PairHash) {
 	const most = 16 // more would rule out next to nothing
 	for _, p := range q.phrases {
-		hashes = p.wording.AppendPairs(hashes)
+		if p.apart == nil {
+			hashes = p.wording.AppendPairs(hashes)
+		}
 	}
 	slices.Sort(hashes)
 	hashes = slices.Compact(hashes)
