@@ -76,7 +76,7 @@ func TestCommandsTakeWhatPeopleType(t *testing.T) {
 
 func TestACommandFailsIfItsOutputIsLost(t *testing.T) {
 	c, _ := start(t, smallest)
-	unwritable, err := os.Open(os.DevNull)
+	unwritable, err := os.Open(rig.Binary(t))
 	require.NoError(t, err)
 	defer unwritable.Close()
 	gone, readerless, err := os.Pipe()
@@ -93,6 +93,13 @@ func TestACommandFailsIfItsOutputIsLost(t *testing.T) {
 	fails(unwritable, "The key is revoked", "key", "create", "--scope", "search", "first")
 	fails(readerless, "The key is revoked", "key", "create", "--scope", "search", "second")
 	require.NotContains(t, mustRun(t, "key", "list", "--dir", c.Dir), "live")
+	for _, nowhere := range []string{">&-", ">/dev/null"} {
+		said, err := exec.CommandContext(t.Context(), "sh", "-c", `"$@" `+nowhere, "sh",
+			rig.Binary(t), "key", "create", "--dir", c.Dir, "--scope", "search", "third").CombinedOutput()
+		require.Error(t, err, nowhere)
+		require.Contains(t, string(said), "no key was made")
+	}
+	require.NotContains(t, mustRun(t, "key", "list", "--dir", c.Dir), "third")
 	fails(unwritable, "output is lost", "console")
 	fails(unwritable, "output is lost", "grant", "doc:home", "viewer", "user:ana")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -46,6 +47,9 @@ func createKeyCommand() *cobra.Command {
 	return withCredentials(cmd, func(service credentials, args []string) error {
 		if cmd.Flags().Changed("user") && (*user == "" || strings.HasPrefix(*user, "user:")) {
 			return fmt.Errorf("--user %q must be a name, such as ana", *user)
+		}
+		if outputGoesNowhere() {
+			return fmt.Errorf("standard output is closed or is %s, and a key's secret is printed only once; no key was made", os.DevNull)
 		}
 		req := &picketv1.CreateKeyRequest{Name: args[0], Scopes: *scopes, User: *user, RequestId: rand.Text()}
 		made, err := service.CreateKey(cmd.Context(), req)

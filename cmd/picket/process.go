@@ -47,6 +47,13 @@ func (o *checkedOutput) Write(p []byte) (int, error) {
 	return n, err
 }
 
+// outputGoesNowhere reports whether standard output is the null device, as it also is if it was closed: Go then opens that.
+func outputGoesNowhere() bool {
+	out, outErr := os.Stdout.Stat()
+	null, nullErr := os.Stat(os.DevNull)
+	return outErr == nil && nullErr == nil && os.SameFile(out, null)
+}
+
 // surviveClosedPipes is for a command that must end in good order even if its reader has gone, as tee does with
 // its terminal. Its writes then fail, and don't kill it.
 func surviveClosedPipes() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
