@@ -7,6 +7,7 @@ package ignored
 
 import (
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -25,20 +26,30 @@ var (
 	wordBreak     = regexp.MustCompile(`(\p{Ll})(\p{Lu})|[^\pL]+`)
 )
 
+// day is a pattern for the parts of a date.
+const day = `(\d{4} ?[-/.年년] ?\d\d?(\D|$)|\d\d?[-/.]((19|20)\d\d|\d\d?[-/.] ?(\d\d){1,2})\.?([^\d./-]|$)|` +
+	`(\d\d?\pL{0,2}[-/. ]+(de )?\pL{3,}|\pL{3,}\.? \d\d?\pL{0,2})[-/., ]+(de )?(\d\d){1,2}\b)`
+
+// firstDay is the one from which a spreadsheet counts.
+var firstDay = time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
+
 // These match a cell.
 var (
 	// never is how tables say that a row lasts.
 	never = regexp.MustCompile(`(?i)^(|-|0|never|none|null|n/a|no|false|\\N)$|\b9999\b`)
 	// date has a day's parts in any usual order, perhaps after a word and before a time.
-	date = regexp.MustCompile(`^(\pL+\.?,? )?(\d{4} ?[-/.年년] ?\d\d?(\D|$)|\d\d?[-/.]((19|20)\d\d|\d\d?[-/.] ?(\d\d){1,2})([ T,]|$)|` +
-		`(\d\d?\pL{0,2}[-/. ]+(de )?\pL{3,}|\pL{3,}\.? \d\d?\pL{0,2})[-/., ]+(de )?(\d\d){1,2}\b)`)
+	date = regexp.MustCompile(`^(\pL+\.?,? )?` + day)
+	// dateInProse has them anywhere, or a year after a word.
+	dateInProse = regexp.MustCompile(`(^|[^\d./-]|\pL[./-])` + day + `|\pL\.? (19|20)\d\d\b`)
+	// dayCount is how a spreadsheet keeps a date from 1982 to 2091, perhaps with a time.
+	dayCount = regexp.MustCompile(`^([3-6]\d{4})([.,]\d+)?$`)
 	// numericDate is 20270131, perhaps with a time, or a count of seconds, or of their parts, since 1970.
 	numericDate = regexp.MustCompile(`^((19|20)\d\d(0[1-9]|1[0-2])[0-3]\d(T?\d{4,6}(\.\d+)?Z?)?|[12]\d{9}(\d{3}){0,3}(\.\d+)?)$`)
 	year        = regexp.MustCompile(`^2\d{3}|\b2\d{3}\b`)
 )
 
-// longestDate is enough for a weekday, a month's name, a time and a zone. Anything longer is prose.
-const longestDate = 64
+// LongestDate is enough for a weekday, a month's name, a time and a zone. Anything longer is prose.
+const LongestDate = 64
 
 // A Column is what is known of a column from its heading and the operator's flags.
 type Column struct {
@@ -65,14 +76,18 @@ func Find(flags []string, heading string, path ...string) Column {
 // MayEnd reports whether a cell may be the time at which its row ends, or a start that is still to come.
 func (c Column) MayEnd(cell string, now time.Time) bool {
 	switch {
-	case c.isVouchedFor || len(cell) > longestDate || !strings.ContainsAny(cell, "123456789") || IsNever(cell):
+	case c.isVouchedFor || !strings.ContainsAny(cell, "123456789") || IsNever(cell):
 		return false
 	case c.NamesEnd && cell[0] >= '0' && cell[0] <= '9': // such as a number of days
 		return true
-	case !date.MatchString(cell) && (c.namesNumber || !numericDate.MatchString(cell)):
-		return false
+	case len(cell) > LongestDate || !c.isDate(cell): // no heading says what a date in prose means
+		return dateInProse.MatchString(cell)
 	}
 	return c.NamesEnd || !c.namesPast || IsToCome(cell, now.AddDate(0, 0, 1)) // another zone's day may be ahead of ours
+}
+
+func (c Column) isDate(cell string) bool {
+	return date.MatchString(cell) || !c.namesNumber && (numericDate.MatchString(cell) || dayCount.MatchString(cell))
 }
 
 // IsNever reports whether a cell says that its row has no end.
@@ -80,8 +95,12 @@ func IsNever(cell string) bool { return never.MatchString(cell) }
 
 // IsToCome reports whether a cell plainly has a later day. Where the day and the month could be either way round, the year must show it.
 func IsToCome(cell string, now time.Time) bool {
-	if day, err := time.Parse(time.DateOnly, cell[:min(len(cell), len(time.DateOnly))]); err == nil {
-		return day.After(now)
+	if at, err := time.Parse(time.DateOnly, cell[:min(len(cell), len(time.DateOnly))]); err == nil {
+		return at.After(now)
+	}
+	if count := dayCount.FindStringSubmatch(cell); count != nil {
+		days, _ := strconv.Atoi(count[1]) // it is five digits
+		return firstDay.AddDate(0, 0, days).After(now)
 	}
 	return date.MatchString(cell) && year.FindString(cell) > now.Format("2006")
 }

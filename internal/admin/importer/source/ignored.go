@@ -20,9 +20,13 @@ func ignoredColumn(about ignored.Column, path []string, t parquet.Type) column {
 	now := time.Now()
 	return func(_ *row, values []parquet.Value) error {
 		for _, v := range values {
-			if !v.IsNull() && about.MayEnd(spell(v), now) {
+			if v.IsNull() {
+				continue
+			}
+			// A longer text is a summary or a body, whose dates are what the document says, and not when it ends.
+			if cell := spell(v); len(cell) <= ignored.LongestDate && about.MayEnd(cell, now) {
 				return fmt.Errorf("the column %q has %q, so it may say when this document ends, and ignoring it would serve the document for good; "+
-					"if so, call it expires_at, and if not, pass --ignore-column %q", strings.Join(path, "."), spell(v), path[0]+ignored.NoEnd)
+					"if so, call it expires_at, and if not, pass --ignore-column %q", strings.Join(path, "."), cell, path[0]+ignored.NoEnd)
 			}
 		}
 		return nil
