@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -129,8 +131,8 @@ func TestConsoleInDailyUse(t *testing.T) {
 		b.askAuditor("What may a user see?", "#audit-user", "Ana")
 		b.mentions("#answer", "Did you mean “user:ana”?")
 		b.askAuditor("Who was shown what?", "#audit-user", "ana")
-		b.mentions("#answer tr", "anaadminSearch1")
-		b.mentions("#answer td:last-child", "claim1")
+		row := regexp.MustCompile(`anaadminSearch1.*claim1$`)
+		b.await("#answer tr", []string{row.String()}, func(rows []string) bool { return slices.ContainsFunc(rows, row.MatchString) })
 		b.askAuditor("Who changed what?", "#audit-name", "folder:south")
 		b.mentions("#answer tr", "admingrantedfolder:southuser:ana")
 		b.askAuditor("What is on legal hold?", "#question", "What is on legal hold?")

@@ -74,7 +74,27 @@ middle of a longer chain.
 These were left:
 
 - `Email.ines@harbour.example` and `ines@harbour.example` don't find each other. Both are valid addresses, and a wrong person is worse than none.
-- A query with a zero-width space or non-joiner is one word, so it misses a text that has a real space there. 0.2.0 found that, and Persian is
-  written both ways. Asking for the halves too would make "sub" an answer to "sub(zero-width space)rogation". A word joiner in a text parts nothing either.
-- ASCII's control characters part words, as they did. `U.S.` and `US` don't find each other, nor `P&I` and a raw "P&amp;I".
+- ASCII's control characters part words, as they did. `U.S.` and `US` don't find each other.
 - A word that runs into a code with no mark, as in "RefCLM-2026-031177", hides it.
+
+## What 0.2.0 found, and this had lost
+
+**A seam in a query.** A query with a zero-width space or non-joiner was one word, and missed a text with a real space there. Persian is written in
+all three ways.
+
+| option | |
+| --- | --- |
+| Leave it, since "sub" would answer "sub(zero-width space)rogation" | The first choice. But a miss is worse than a weak result |
+| Index each two adjacent words as one as well | It would about double the postings of every text. Not built |
+| **Read the query both ways, and give the halves half the weight** | Chosen. A phrase matches in either reading, and requires only the terms of both |
+
+A seam between two digits doesn't part a query, since the pieces would be other numbers. A word joiner is now a seam too. A word with several seams is read
+with all of them or none. `x/y` asks for its letters as halves, but only in small letters, so `I/O` still doesn't find "O".
+
+**`&amp;`.** I first meant the second reading to drop the "amp". But a phrase changes readings only at a word that differs, and "P" doesn't. So the first reading
+drops it. Replacing it while normalising would have cost every ASCII text another scan.
+
+Reading 2,002 ASCII clauses 30 times took 1,233 million instructions before, and 1,232 million after. nDCG@10 is as it was: 0.3917, 0.851 and 0.730.
+
+`requireCopyFinds` required a chunk to have every term of a query. It now excepts the halves of a query that has a seam, which
+`TestASeamInAQueryOrATextMatchesASpaceOrNothing` holds instead.
