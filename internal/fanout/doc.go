@@ -7,8 +7,9 @@
 // # Choosing a replica
 //
 // A call goes to the replica, among those that are up and fresh, that should answer soonest by its recent speed and
-// the calls that it holds. Voters and serving copies count alike. The heaviest callers' searches, large content and
-// puts each have a route of their own (route.go), so that they hold up nobody else.
+// the calls that it holds. Voters and serving copies count alike, and one in another zone as a quarter slower (zone.go).
+// The heaviest callers' searches, large content and puts each have a route of their own (route.go), so that they hold
+// up nobody else.
 //
 // Messages cost more than their bytes, so searches that overlap share their writes to a replica, and the replica
 // answers them in one write too. Sends are up to 6 ms apart, by the load (outbox.go), and a busy gateway keeps to as

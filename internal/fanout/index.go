@@ -33,9 +33,11 @@ type Index struct {
 	config func() *cluster.Config
 	dial   func(name string) Peer
 	sealer *content.Sealer
-	outbox outbox
-	usage  usage
-	self   wakefulness
+	// gateway names the node whose zone is preferred, if any is.
+	gateway string
+	outbox  outbox
+	usage   usage
+	self    wakefulness
 	// due is nil unless WatchLag has been called.
 	due atomic.Pointer[dueReading]
 

@@ -38,6 +38,7 @@ func (x *Index) relist(config *cluster.Config) {
 			if r == nil {
 				r = x.newReplica(node.Name)
 			}
+			r.remote.Store(x.isRemote(config, node))
 			replicas[node.Name] = r
 			s.replicas = append(s.replicas, r)
 			if !node.Copy {

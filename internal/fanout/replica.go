@@ -27,6 +27,8 @@ type replica struct {
 	// unready says that it answers, but refuses searches.
 	unready  atomic.Bool
 	progress atomic.Pointer[wire.Progress]
+	// remote says that it is outside the gateway's zone.
+	remote atomic.Bool
 	// covered counts the partitions of its shard's own that it searches whole.
 	covered atomic.Int32
 }

@@ -120,7 +120,7 @@ func (s *shard) choose(via routeID, tried uint64, need token.Pair) int {
 			continue
 		}
 		r := s.replicas[i]
-		at, cost := pairOf(r.progress.Load()), r.routes[via].wait()
+		at, cost := pairOf(r.progress.Load()), r.wait(via)
 		flaws := [...]bool{ // the worst is last
 			r.silent(), r.covered.Load() < most, !at.Covers(freshest), !at.Covers(need), r.unready.Load(), !r.usable(),
 		}
