@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/header"
 	"larkmoor.example/picket/internal/refusal"
 )
 
@@ -148,7 +149,7 @@ func (c *call) final(got *outcome) bool {
 		// Left to itself, Connect takes a reset connection for a cancelled call.
 		got.err = connect.NewError(code, got.err)
 	}
-	c.gateways[got.gateway].failing.Store(code == connect.CodeUnavailable)
+	c.gateways[got.gateway].failing.Store(code == connect.CodeUnavailable || got.resp.Header.Get(header.Avoid) != "")
 	c.gateways[got.gateway].silent.Store(false)
 	switch {
 	case c.isWrite && c.unsure && code == connect.CodeResourceExhausted: // "nothing was done" holds for that attempt only

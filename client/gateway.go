@@ -30,7 +30,7 @@ type gateway struct {
 	inFlight atomic.Int64
 	// heard is when it last answered anything, as a time since start.
 	heard atomic.Int64
-	// failing is set when it fails a call, and silent when it has answered nothing for too long.
+	// failing is set when it fails a call or has stepped aside, and silent when it has answered nothing for too long.
 	// Either lasts until it serves a call or a health check.
 	failing, silent atomic.Bool
 	probing         atomic.Bool

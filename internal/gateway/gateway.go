@@ -92,6 +92,8 @@ type gateway struct {
 	sweepRefusal atomic.Pointer[error]
 	// queue has the totals of the review queue, once they have been read.
 	queue atomic.Pointer[picketv1.ListQuestionsResponse]
+	// reach is what watchShardReach has concluded, or nil until it has looked.
+	reach atomic.Pointer[reachVerdict]
 	// hurryEpoch asks for the staging epoch to be closed early.
 	hurryEpoch atomic.Bool
 	// uncheckedLog paces a message that anyone can cause.
@@ -121,6 +123,7 @@ func Run(ctx context.Context, cfg Config) error {
 	g.auth.Resource = cfg.Node.URL + credential.MCPPath
 	g.follower = mirror.NewFollower(cfg.Stores, cfg.Clock, cfg.Log)
 	g.index = fanout.New(cfg.Cluster, cfg.Dial, g.sealer)
+	g.index.PreferZoneOf(cfg.Node.Name)
 	g.audit = audit.New(audit.Config{
 		Node: cfg.Node, Cluster: cfg.Cluster, Server: cfg.Server, Dial: cfg.Dial, Stores: cfg.Stores,
 		Tokens: g.tokens, Clock: cfg.Clock, Log: cfg.Log, Metrics: cfg.Metrics, Snapshot: g.snapshotNow,
@@ -133,6 +136,7 @@ func Run(ctx context.Context, cfg Config) error {
 	g.health.Store(&wire.NodeStatus{Problem: "starting"})
 	g.metrics, g.searches = newMetrics(g), g.newSearches()
 	cfg.Server.Handle(wire.MethodStatus, transport.Handler(g.status))
+	cfg.Server.Handle(wire.MethodShardReach, transport.Handler(g.tellShardReach(ctx)))
 	if cfg.OnStart != nil {
 		cfg.OnStart(g.isReady)
 	}
@@ -141,7 +145,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer stop()
-	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.advanceEpochs, g.recordRetention, g.watchIndexLag, g.markRetracted, g.writeTraces, g.watchRemovals, g.seekForgotten, g.dropKept, g.checkKept, g.watchQuestions, g.sampleRevisions, g.lanes.regulate} {
+	for _, work := range []func(context.Context){g.follower.Run, g.index.Run, g.audit.Run, g.watchHealth, g.watchShardReach, g.advanceEpochs, g.recordRetention, g.watchIndexLag, g.markRetracted, g.writeTraces, g.watchRemovals, g.seekForgotten, g.dropKept, g.checkKept, g.watchQuestions, g.sampleRevisions, g.lanes.regulate} {
 		workers.Go(func() { work(background) })
 	}
 	return g.serve(ctx)

@@ -40,6 +40,9 @@ func (g *gateway) watchHealth(ctx context.Context) {
 				err = refusal.Unavailable(refusal.CatchingUp, "waiting for the index nodes")
 			}
 		}
+		if err == nil {
+			err = g.checkShardReach()
+		}
 		health := &wire.NodeStatus{Ready: err == nil, UncertaintyMicros: f.Uncertainty.Microseconds()}
 		if err != nil {
 			health.Problem = refusal.Message(err)
@@ -63,6 +66,8 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	}
 	g.noteRemovals()
 	g.traces.report(status)
+	g.reportShardReach(status)
+	g.reportRelaying(status)
 	g.reportEndpoint(status)
 	g.reportKept(status)
 	g.reportMarking(status)

@@ -129,7 +129,7 @@ func (g *gateway) routes() http.Handler {
 	public.HandleFunc(mcp.MetadataPath, assistants.Metadata)
 	mux.Handle("/", limitAnonymous(public))
 	mux.HandleFunc("GET /readyz", g.readyz)
-	return g.allowListedOrigins(mux)
+	return g.allowListedOrigins(g.announceSteppingAside(mux))
 }
 
 // guard checks the credential and admits the request, before its body is read.

@@ -15,3 +15,7 @@ const SnapshotOnce = "Picket-Snapshot-Once"
 
 // Embeds is in the answer to a health check if the gateway has an embedding endpoint, for which a put may wait minutes.
 const Embeds = "Picket-Embeds"
+
+// Avoid is in every answer of a gateway that has stepped aside for one that reaches more shards. The answer stands, and
+// a client sends its later calls elsewhere until the gateway passes a health check.
+const Avoid = "Picket-Avoid"

@@ -22,6 +22,7 @@ type Client struct {
 	bulk  []*transport.Peer
 	// relayFirst is the replica that a write tries first if it can't reach the leader.
 	relayFirst atomic.Int32
+	detour     detour
 	// pastTime gives each command its past_time: see VouchForTime.
 	pastTime atomic.Pointer[func() int64]
 	// reader is the replica that the next read asks first.

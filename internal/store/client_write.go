@@ -173,6 +173,7 @@ func (c *Client) offer(ctx context.Context, way *route, command []byte, ahead *A
 			if err != nil {
 				return nil, err
 			}
+			c.detour.note(term, len(command), carrier != leader, time.Now())
 			if resp.Applied != nil && witness(resp.Applied) {
 				c.learn(resp.Applied)
 			} else {

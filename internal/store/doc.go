@@ -16,7 +16,8 @@
 //     comes first, and each answers as it applies it.
 //  3. The answer is kept under the request id, a rejection too, for at least 90 minutes.
 //
-// A client that can't reach the leader sends its write through a follower (relay.go).
+// A client that can't reach the leader sends its write through a follower (relay.go). A leader whose disk is much
+// slower than a follower's hands over to it (slow_disk.go).
 //
 // Request ids and history expire by the time that the store's leaders have led, counted in ticks. No wall clock can
 // shorten either, and time without a leader doesn't count.

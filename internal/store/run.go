@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -69,6 +70,8 @@ type server struct {
 	// isGivingWay is set while Raft's messages are withheld: see relay.go.
 	isGivingWay atomic.Bool
 	undelivered undelivered
+	// slowDisk says how much slower the disk is than a peer's, or is nil: see slow_disk.go.
+	slowDisk atomic.Pointer[string]
 }
 
 // Run serves as one replica until ctx ends, and then stops cleanly. A replica
@@ -138,10 +141,13 @@ func (s *server) run(ctx context.Context) error {
 	s.relays = relays{small: transport.NewPeers(s.cfg.Dial), large: transport.NewPeers(s.cfg.Dial)}
 	defer s.relays.small.Close()
 	defer s.relays.large.Close()
+	var watching sync.WaitGroup
+	defer watching.Wait() // it writes in the directory, which must still be locked
 	listening, stop := context.WithCancel(ctx)
 	defer stop()
 	go s.overhear(listening)
 	go s.upgrade(listening)
+	watching.Go(func() { s.watchDisk(listening) })
 	return s.liveAndRepair(ctx)
 }
 

@@ -34,6 +34,7 @@ func (s *server) register() {
 	s.cfg.Server.HandleInline(wire.MethodCheckID, s.checkID)
 	s.cfg.Server.Handle(wire.MethodGet, transport.Handler(s.get))
 	s.cfg.Server.Handle(wire.MethodUndelivered, transport.Handler(s.hearUndelivered))
+	s.cfg.Server.Handle(wire.MethodTimeSync, transport.Handler(s.tellSyncTime))
 	s.cfg.Server.Handle(wire.MethodAcceptLoss, transport.Handler(s.acceptLoss))
 	s.cfg.Server.Handle(wire.MethodStatus, transport.Handler(s.status))
 }
@@ -234,6 +235,9 @@ func (s *server) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) 
 	if current.Applying > longApplying {
 		status.Faults = append(status.Faults, fmt.Sprintf("it has spent %v on applying a write, and later writes wait for that",
 			current.Applying.Round(time.Second)))
+	}
+	if slow := s.slowDisk.Load(); slow != nil {
+		status.Faults = append(status.Faults, *slow)
 	}
 	status.HasData = status.HasData && !current.LacksHistory
 	if strings.HasPrefix(s.cfg.Name, "versions") {

@@ -14,6 +14,8 @@ const (
 	MethodEnvelope    Method = 6 // Envelope, one-way between replicas
 	MethodCheckID     Method = 7 // GetRequest with only a request id and its author, GetResponse
 	MethodUndelivered Method = 9 // Point with only the term whose leader a relayed write did not reach, Empty
+	// MethodTimeSync has a replica write and sync one block, for a peer to compare disks: Empty, SyncTime.
+	MethodTimeSync Method = 22
 	// MethodAcceptLoss lets a majority of empty disks go on from what the others hold: Empty, Empty.
 	MethodAcceptLoss Method = 20
 	// MethodTestify is a store's call to a witness, which is any node outside it: Empty, Testimony.
@@ -60,6 +62,9 @@ const MethodListingPage Method = 120
 // MethodEmbed is answered by gateways with an embedding endpoint. Both messages are a picket.v1.Document:
 // the request's chunks have texts, and the response's have their vectors.
 const MethodEmbed Method = 130
+
+// MethodShardReach is answered by gateways that are ready: Empty, ShardReach.
+const MethodShardReach Method = 131
 
 // MethodDrain has a gateway stop serving, and is answered once it has: Empty, Empty.
 const MethodDrain Method = 109

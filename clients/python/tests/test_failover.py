@@ -192,3 +192,25 @@ def test_closing_ends_the_calls_of_other_threads() -> None:
         client.close()
         search()
         assert all(isinstance(failures.get(timeout=60), picket.PicketError) for _ in range(9))
+
+
+def test_the_answer_of_a_gateway_that_has_stepped_aside_stands_and_it_is_avoided() -> None:
+    class Gateway(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_error(503)
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(200)
+            self.send_header("Picket-Avoid", "1")
+            self.end_headers()
+            self.wfile.write(b'{"token": "saved"}')
+
+    async def check(url: str) -> None:
+        async with picket.AsyncClient(url, "key") as client:
+            for _ in range(2):  # it is the last resort
+                assert (await client.retract([{"document_id": "a"}])).token == "saved"
+                assert (await client._balancers.current()).gateways[0].avoided
+
+    with serving(Gateway) as url:
+        asyncio.run(check(url))

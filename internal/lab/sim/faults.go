@@ -14,7 +14,7 @@ import (
 // only a minority of its clocks are ever wrong.
 func (w *world) startFaults() {
 	all := []func(){w.crash, w.powerLoss, w.blackout, w.stopCleanly, w.pause, w.isolate, w.split, w.cutLinks,
-		w.wipe, w.rollBack, w.forget, w.jumpClock, w.crashGateway, w.replace, w.goBack}
+		w.wipe, w.rollBack, w.forget, w.jumpClock, w.crashGateway, w.replace, w.goBack, w.handOver}
 	var mix []func()
 	for _, fault := range all {
 		for range w.rand.IntN(3) {
@@ -112,6 +112,16 @@ func (w *world) stopCleanly() {
 	n.step(func() {
 		w.say("%s: asked to stop", n.name)
 		n.replica.Stop()
+	})
+}
+
+// handOver is what a leader with a slow disk does. Any voter may be named, one that is down or behind too.
+func (w *world) handOver() {
+	n := w.anyNode()
+	to := w.rand.IntN(len(w.stores[n.store]))
+	n.step(func() {
+		w.say("%s: asked to hand over to replica %d", n.name, to)
+		n.replica.HandOver(to)
 	})
 }
 

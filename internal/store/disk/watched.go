@@ -42,6 +42,8 @@ type WatchedFS struct {
 	waiting  atomic.Int32
 	cause    atomic.Pointer[error] // of the latest wait
 	syncLost chan error
+	// slowestSync is in nanoseconds. Of two syncs that end together, either may be kept.
+	slowestSync atomic.Int64
 	// journals holds a *journal for each manifest until it is closed, and each write-ahead log until it is removed or reused.
 	journals sync.Map
 }
@@ -71,6 +73,9 @@ func (w *WatchedFS) Blocked() error {
 // SyncLost delivers a failed sync's error once the disk takes syncs again. Waiting
 // for that keeps a node with a dead disk up to say so, instead of restarting for ever.
 func (w *WatchedFS) SyncLost() <-chan error { return w.syncLost }
+
+// TakeSlowestSync returns the longest time that a sync has taken since the last call.
+func (w *WatchedFS) TakeSlowestSync() time.Duration { return time.Duration(w.slowestSync.Swap(0)) }
 
 // IsFull reports whether an error is a lack of space.
 func IsFull(err error) bool {
@@ -144,8 +149,10 @@ func (w *WatchedFS) report(err error) error {
 
 // sync never returns after a failure.
 func (w *WatchedFS) sync(dir string, try func() error) error {
+	began := time.Now()
 	err := w.timed(try)
 	if err == nil {
+		w.slowestSync.Store(max(w.slowestSync.Load(), int64(time.Since(began))))
 		return nil
 	}
 	w.cause.Store(&err)

@@ -240,7 +240,7 @@ class Call:
         else:
             self.balancer.basis = response.headers.get("Picket-Basis", self.balancer.basis)
             if response.is_success:
-                gateway.avoided = False
+                gateway.avoided = "Picket-Avoid" in response.headers  # it has stepped aside
                 return response
             failure = refusal_in(response)
             self.reached = self.reached or failure.code == "unavailable"

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/header"
+)
+
+func TestTheAnswerOfAGatewayThatHasSteppedAsideStandsAndItIsAvoided(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(header.Avoid, "1")
+		if r.URL.Path == "/readyz" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, _ = io.WriteString(w, "{}")
+	}))
+	defer server.Close()
+	b, err := newBalancer(Config{URLs: []string{server.URL}})
+	require.NoError(t, err)
+	for range 2 { // it is the last resort
+		req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, picketv1connect.SearchServiceSearchProcedure, strings.NewReader("{}"))
+		require.NoError(t, err)
+		resp, err := b.Do(req)
+		require.NoError(t, err)
+		require.NoError(t, resp.Body.Close())
+		require.Equal(t, http.StatusOK, resp.StatusCode)
+		require.True(t, b.gateways[0].avoided())
+	}
+}

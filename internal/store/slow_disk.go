@@ -1,0 +1,157 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// Every write waits for the leader's disk, and for no particular follower's. So a leader with a slow disk hands over.
+//
+// A slow sync proves little: the write may have been large, or the machine busy. It only begins a comparison, in which
+// this replica and its peers all sync one block at the same moment, once a second. What slows them all gives no
+// evidence. A replica whose syncs are quick does none of this.
+
+const (
+	compareDisksEvery = time.Second
+	// slowSync is the least time that counts as slow. Under it, a change of leader would gain too little.
+	slowSync = 50 * time.Millisecond
+	// slowFactor is how many times as long as a peer a replica must take, for a round to count against it.
+	slowFactor = 4
+	// A round against a replica adds one to the evidence, and any other takes acquittal away. The verdict begins at
+	// enoughEvidence, and lasts until none is left.
+	enoughEvidence = 8
+	acquittal      = 2
+	askSyncTimeout = time.Second
+	// handOverEvery spaces the tries within one term, since writes wait during each.
+	handOverEvery = 30 * time.Second
+	// probeName is the file that is synced. Nothing reads it.
+	probeName  = "SYNC_PROBE"
+	probeBytes = 4 << 10
+)
+
+// A diskComparison has the evidence that this replica's disk is slower than one peer's.
+type diskComparison struct {
+	evidence int
+	slower   bool
+	// own and theirs are the times of the latest round that counted against this replica, and current says that
+	// this was the latest of all.
+	own, theirs time.Duration
+	current     bool
+}
+
+// add takes a round. A time is 0 if it could not be taken.
+func (c *diskComparison) add(own, theirs time.Duration) {
+	c.current = theirs > 0 && own >= slowSync && own >= slowFactor*theirs
+	if c.current {
+		c.evidence, c.own, c.theirs = min(c.evidence+1, enoughEvidence), own, theirs
+	} else {
+		c.evidence = max(c.evidence-acquittal, 0)
+	}
+	c.slower = c.evidence == enoughEvidence || c.slower && c.evidence > 0
+}
+
+// diskComparisons has one for each voter.
+type diskComparisons []diskComparison
+
+func (all diskComparisons) underWay() bool {
+	for _, c := range all {
+		if c.evidence > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// soundest returns the quickest of the peers that have proved quicker than this replica, or -1. One that was so in
+// the latest round comes before any that was not, which may be down.
+func (all diskComparisons) soundest() int {
+	best := -1
+	for i, c := range all {
+		if c.slower && (best < 0 || c.current && (!all[best].current || c.theirs < all[best].theirs)) {
+			best = i
+		}
+	}
+	return best
+}
+
+// watchDisk compares disks while there is cause to, and acts on the verdict, until ctx ends.
+func (s *server) watchDisk(ctx context.Context) {
+	comparisons := make(diskComparisons, len(s.cfg.Voters))
+	var triedTerm uint64
+	var triedAt time.Time
+	clock.Every(ctx, compareDisksEvery, func() {
+		if s.fs.TakeSlowestSync() < slowSync && !comparisons.underWay() || len(comparisons) == 1 {
+			return
+		}
+		times := s.timeAllSyncs(ctx)
+		for i := range comparisons {
+			comparisons[i].add(times[s.self], times[i])
+		}
+		heir := comparisons.soundest()
+		if heir < 0 {
+			s.slowDisk.Store(nil)
+			return
+		}
+		found, name := comparisons[heir], s.cfg.Voters[heir]
+		s.slowDisk.Store(new(fmt.Sprintf("the disk under %s is slow: a sync takes %v, and %v at %s. Replace it, or stop what else is using it",
+			s.cfg.Dir, found.own.Round(time.Millisecond), found.theirs.Round(10*time.Microsecond), name)))
+		status, l := s.current(), s.incarnation.Load()
+		if l != nil && status.Leading && found.current && (status.Term != triedTerm || time.Since(triedAt) >= handOverEvery) {
+			triedTerm, triedAt = status.Term, time.Now()
+			s.cfg.Log.Warn("handing over the lead, since this disk is slow", "to", name, "sync", found.own, "theirs", found.theirs)
+			l.post(func() { l.replica.HandOver(heir) })
+		}
+	})
+}
+
+// timeAllSyncs returns each voter's time for a sync, or 0 if it gave none.
+func (s *server) timeAllSyncs(ctx context.Context) []time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, askSyncTimeout)
+	defer cancel()
+	times := make([]time.Duration, len(s.cfg.Voters))
+	var timing sync.WaitGroup
+	for i, peer := range s.heartbeats {
+		timing.Go(func() {
+			var theirs wire.SyncTime
+			if i == s.self {
+				times[i], _ = s.timeSync() // a disk that fails is not a slow one, and WatchedFS deals with it
+			} else if peer.Call(ctx, wire.MethodTimeSync, &wire.Empty{}, &theirs) == nil {
+				times[i] = time.Duration(theirs.Micros) * time.Microsecond
+			}
+		})
+	}
+	timing.Wait()
+	return times
+}
+
+// tellSyncTime answers a peer's comparison. A replica that could not lead takes no part.
+func (s *server) tellSyncTime(context.Context, *wire.Empty) (*wire.SyncTime, error) {
+	if problem := s.current().Problem; problem != "" {
+		return nil, refusal.Unavailable(refusal.CatchingUp, "%s: %s", s.cfg.Name, problem)
+	}
+	took, err := s.timeSync()
+	return &wire.SyncTime{Micros: max(took.Microseconds(), 1)}, err
+}
+
+// timeSync goes around the WatchedFS, which would stop the replica for a failure of this unneeded file.
+func (s *server) timeSync() (time.Duration, error) {
+	file, err := s.cfg.FS.OpenReadWrite(s.fs.PathJoin(s.cfg.Dir, probeName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	began := time.Now()
+	_, err = file.WriteAt(make([]byte, probeBytes), 0)
+	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
+		return 0, err
+	}
+	return time.Since(began), nil
+}
