@@ -10,6 +10,7 @@ import (
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/wire"
 )
 
 // probe returns the status of a node's probe, or 0 if it doesn't answer. No answer may say more than its status does.
@@ -65,6 +66,14 @@ func TestNodesThatWaitForOthersAreAliveAndNotReady(t *testing.T) {
 	awaitReadiness(t, c, http.StatusServiceUnavailable, waiting...)
 	c.Start("gateway-1")
 	awaitReadiness(t, c, http.StatusOK, c.All()...)
+
+	t.Log("a drained gateway stays up for its trail")
+	keys, err := c.NodeTLS(cluster.Admin)
+	require.NoError(t, err)
+	peer := cluster.Fixed(c.Config).Peer(keys, "gateway-1")
+	defer peer.Close()
+	require.NoError(t, peer.Call(t.Context(), wire.MethodDrain, &wire.Empty{}, &wire.Empty{}))
+	awaitReadiness(t, c, http.StatusServiceUnavailable, "gateway-1")
 }
 
 func TestANodeThatMissedWritesIsReadyOnlyOnceItHasThem(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 )
 
 func nodeCommand() *cobra.Command {
-	var dir, name string
+	var dir, data, name string
 	var listen node.Listen
 	var wall clock.Clock
 	cmd := &cobra.Command{
@@ -22,8 +22,11 @@ func nodeCommand() *cobra.Command {
 		Long:  "Run one node in the foreground, logging JSON to standard error.\nThe same command brings it back after a crash, also with an empty or older disk.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if data == "" && cmd.Flags().Changed("data") { // an unset variable must not choose another disk
+				return errors.New("--data is empty: give a directory, or leave the flag out")
+			}
 			surviveClosedPipes()
-			err := node.Run(cmd.Context(), dir, name, listen, wall, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+			err := node.Run(cmd.Context(), dir, data, name, listen, wall, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 			if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
 				return nil // it was told to stop while it was starting
 			}
@@ -32,6 +35,8 @@ func nodeCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the cluster's directory")
 	cmd.Flags().StringVar(&name, "name", "", "the node's name, such as index-0-1")
+	cmd.Flags().StringVar(&data, "data", "",
+		"keep the node's state and rotated keys in `DATA`/NAME, so that --dir may be read-only")
 	cmd.Flags().StringVar(&listen.Nodes, "listen", "", "listen for other nodes at this `HOST:PORT`, as behind a port mapping")
 	cmd.Flags().StringVar(&listen.API, "listen-api", "", "the same for a gateway's clients")
 	cmd.Flags().StringVar(&listen.Metrics, "listen-metrics", "", "the same for metrics")

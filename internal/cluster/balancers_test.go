@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/transport"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func TestOnlyTheAPIsCertificatesHaveTheLoadBalancersNames(t *testing.T) {
 	require.Len(t, config.Balancers, 3)
 
 	for _, name := range append(Names(config.Nodes), Admin) {
-		own, err := loadPair(config.keyPath(name, nodePair))
+		own, err := config.loadPair(config.keyPath(name, nodePair))
 		require.NoError(t, err)
 		require.Equal(t, config.Balancers, config.balancersNotIn(own.Leaf), name)
 		series, err := os.ReadFile(config.keyPath(name, apiPair+keyExtension))
@@ -71,6 +72,13 @@ func TestOnlyTheAPIsCertificatesHaveTheLoadBalancersNames(t *testing.T) {
 	keyring.Describe(config.ByRole(Gateway)[0], &status)
 	require.Len(t, status.Warnings, 1)
 	require.Contains(t, status.Warnings[0], "name new.example.com:")
+
+	t.Log("no node admits an API's certificate, whatever names it has")
+	ca, err := config.Authority()
+	require.NoError(t, err)
+	pair, err := ca.issueAPI("versions-0")
+	require.NoError(t, err)
+	require.Error(t, keyring.Admit(transport.IdentityOf(parseCertificates(pair)[0])))
 
 	t.Log("a name that is written into the file is checked too")
 	path := filepath.Join(config.Dir, configFile)

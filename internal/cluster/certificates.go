@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -81,7 +80,7 @@ func noteExpiry(status *wire.NodeStatus, what string, cert *x509.Certificate, ad
 }
 
 func (c *Config) describeAPI(self Node, authorities []*x509.Certificate, status *wire.NodeStatus) (expiry time.Time) {
-	pair, err := loadPair(c.keyPath(self.Name, apiPair))
+	pair, err := c.loadPair(c.keyPath(self.Name, apiPair))
 	if err != nil {
 		status.Faults = append(status.Faults, fmt.Sprintf("its API certificate can't be read (%v): %s",
 			err, rotateAdvice))
@@ -113,7 +112,7 @@ func (c *Config) describeAPI(self Node, authorities []*x509.Certificate, status 
 // hasOutsideAPICertificate reports whether the operator has given a gateway a valid
 // certificate from a CA that is no Picket cluster's. That one is theirs to replace.
 func (c *Config) hasOutsideAPICertificate(gateway Node) bool {
-	pair, err := loadPair(c.keyPath(gateway.Name, apiPair))
+	pair, err := c.loadPair(c.keyPath(gateway.Name, apiPair))
 	if err != nil {
 		return false
 	}
@@ -125,6 +124,7 @@ func (c *Config) hasOutsideAPICertificate(gateway Node) bool {
 // An apiCertificate follows a gateway's files, and keeps the last pair that it could read.
 type apiCertificate struct {
 	path string
+	read func(path string) ([]byte, error)
 
 	mu         sync.Mutex
 	key, chain []byte
@@ -136,8 +136,8 @@ type apiCertificate struct {
 const reparseEvery = time.Hour
 
 func (a *apiCertificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	key, keyErr := os.ReadFile(a.path + keyExtension)
-	chain, chainErr := os.ReadFile(a.path + certExtension)
+	key, keyErr := a.read(a.path + keyExtension)
+	chain, chainErr := a.read(a.path + certExtension)
 	err := errors.Join(keyErr, chainErr)
 	a.mu.Lock()
 	defer a.mu.Unlock()

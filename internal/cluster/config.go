@@ -53,6 +53,9 @@ type Config struct {
 	Accepted []Exposure
 	// Balancers has the DNS names and IP addresses of load balancers, which every gateway's API certificate is given.
 	Balancers []string
+
+	// overlay, if set, is the directory that takes all writes to keys/. See overlay.go.
+	overlay string
 }
 
 // stored is cluster.json.

@@ -36,7 +36,7 @@ func (c *Config) NextGeneration() uint64 {
 
 // generationOnDisk is 0 if the directory has no usable certificate for the name.
 func (c *Config) generationOnDisk(name string) uint64 {
-	pair, err := loadPair(c.keyPath(name, nodePair))
+	pair, err := c.loadPair(c.keyPath(name, nodePair))
 	if err != nil {
 		return 0
 	}
@@ -66,18 +66,18 @@ func (c *Config) IssueAdmin(ca Authority, generation uint64) error {
 
 func (c *Config) writePairs(node Node, req *wire.InstallRequest) error {
 	if len(req.ApiPair) > 0 && !c.hasOutsideAPICertificate(node) {
-		if err := Pair(req.ApiPair).write(c.keyPath(node.Name, apiPair)); err != nil {
+		if err := c.writePair(c.keyPath(node.Name, apiPair), req.ApiPair); err != nil {
 			return err
 		}
 	}
-	return Pair(req.NodePair).write(c.keyPath(node.Name, nodePair))
+	return c.writePair(c.keyPath(node.Name, nodePair), req.NodePair)
 }
 
 // makeAuthority gives a new cluster its CA.
 func (c *Config) makeAuthority() (Authority, error) {
 	pair, err := newAuthority()
 	if err == nil {
-		err = pair.write(c.keyPath(caPair))
+		err = c.writePair(c.keyPath(caPair), pair)
 	}
 	if err != nil {
 		return Authority{}, err
@@ -88,7 +88,7 @@ func (c *Config) makeAuthority() (Authority, error) {
 // Authorities returns the certificates of the trusted CAs, in PEM. There are two while one replaces the other.
 func (c *Config) Authorities() ([]byte, error) {
 	path := c.keyPath(caPair + certExtension)
-	trusted, err := os.ReadFile(path)
+	trusted, err := c.readKey(path)
 	if err == nil && len(parseCertificates(trusted)) == 0 {
 		err = fmt.Errorf("%s holds no certificate", path)
 	}

@@ -78,7 +78,7 @@ func OpenKeyring(live *Live, name string) (*Keyring, error) {
 }
 
 func (c *Config) loadKeys(name string) (*keys, error) {
-	pair, err := loadPair(c.keyPath(name, nodePair))
+	pair, err := c.loadPair(c.keyPath(name, nodePair))
 	if err != nil {
 		return nil, fmt.Errorf("reading the key of %s: %w", name, err)
 	}
@@ -289,7 +289,7 @@ func (k *Keyring) Install(self Node, req *wire.InstallRequest) error {
 		return err
 	}
 	if len(req.Authorities) > 0 {
-		if err := writeSecret(config.keyPath(caPair+certExtension), req.Authorities); err != nil {
+		if err := config.writeKey(config.keyPath(caPair+certExtension), req.Authorities); err != nil {
 			return err
 		}
 	}

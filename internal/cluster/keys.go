@@ -90,7 +90,7 @@ func (c *Config) GatewayTLS(name string) (*tls.Config, error) {
 	if !node.SpeaksTLS() {
 		return nil, nil
 	}
-	certificate := &apiCertificate{path: c.keyPath(name, apiPair)}
+	certificate := &apiCertificate{path: c.keyPath(name, apiPair), read: c.readKey}
 	if _, err := certificate.get(nil); err != nil {
 		return nil, fmt.Errorf("reading the API certificate of %s: %w", name, err)
 	}

@@ -119,7 +119,7 @@ func TestKeysOfTheFirstRelease(t *testing.T) {
 		Subject: pkix.Name{CommonName: node.Name, OrganizationalUnit: []string{"index"}}, DNSNames: []string{node.Name},
 	})
 	require.NoError(t, err)
-	require.NoError(t, pair.write(config.keyPath(node.Name, nodePair)))
+	require.NoError(t, config.writePair(config.keyPath(node.Name, nodePair), pair))
 	for _, path := range []string{config.keyPath(node.Name, "node.key"), config.keyPath("ca.key")} {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -186,7 +186,7 @@ func TestANodeTakesOnlyItsOwnNewerKeys(t *testing.T) {
 	require.NoError(t, mustOpen(t, config, self.Name).Check(self))
 
 	t.Log("status sees keys that the node couldn't start with")
-	require.NoError(t, Pair(issue(other, self).NodePair).write(config.keyPath(self.Name, nodePair)))
+	require.NoError(t, config.writePair(config.keyPath(self.Name, nodePair), issue(other, self).NodePair))
 	var status wire.NodeStatus
 	keyring.Describe(self, &status)
 	require.Contains(t, fmt.Sprint(status.Faults), "couldn't start again")

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
-	"os"
 	"time"
 )
 
@@ -18,15 +17,15 @@ import (
 // key in the one file, and any chain for it in the other.
 type Pair []byte
 
-func (p Pair) write(path string) error {
+func (c *Config) writePair(path string, p Pair) error {
 	certs := parseCertificates(p)
 	if len(certs) == 0 {
 		return errors.New("a pair has no certificate")
 	}
-	if err := writeSecret(path+keyExtension, p); err != nil {
+	if err := c.writeKey(path+keyExtension, p); err != nil {
 		return err
 	}
-	return writeSecret(path+certExtension, encodeCertificate(certs[0]))
+	return c.writeKey(path+certExtension, encodeCertificate(certs[0]))
 }
 
 // at returns the certificate that is due at a time, with its key.
@@ -41,9 +40,9 @@ func (p Pair) at(now time.Time) (tls.Certificate, error) {
 }
 
 // loadPair returns the certificate at path that is due now, with its key.
-func loadPair(path string) (tls.Certificate, error) {
-	key, keyErr := os.ReadFile(path + keyExtension)
-	chain, chainErr := os.ReadFile(path + certExtension)
+func (c *Config) loadPair(path string) (tls.Certificate, error) {
+	key, keyErr := c.readKey(path + keyExtension)
+	chain, chainErr := c.readKey(path + certExtension)
 	if err := errors.Join(keyErr, chainErr); err != nil {
 		return tls.Certificate{}, err
 	}

@@ -111,7 +111,12 @@ func encodeSecrets(secrets ...[]byte) string {
 
 // lockSecret keeps out the other processes of this host, which may share the directory.
 func (c *Config) lockSecret(ctx context.Context, name string) (unlock func(), err error) {
-	lock := flock.New(c.keyPath("." + name + ".lock"))
+	if c.overlay != "" {
+		if err := durable.MakeDir(c.overlay); err != nil {
+			return nil, err
+		}
+	}
+	lock := flock.New(c.writablePath(c.keyPath("." + name + ".lock")))
 	if _, err := lock.TryLockContext(ctx, 10*time.Millisecond); err != nil {
 		return nil, fmt.Errorf("locking %s: %w", c.keyPath(name), err)
 	}
@@ -119,14 +124,11 @@ func (c *Config) lockSecret(ctx context.Context, name string) (unlock func(), er
 }
 
 func (c *Config) saveSecret(name, text string) error {
-	if err := writeSecret(c.keyPath(name), []byte(text)); err != nil {
-		return err
-	}
-	return durable.SyncDir(c.keyPath())
+	return c.writeKey(c.keyPath(name), []byte(text))
 }
 
 func (c *Config) readSecret(name string) (string, error) {
-	data, err := os.ReadFile(c.keyPath(name))
+	data, err := c.readKey(c.keyPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", fmt.Errorf("%w: the bundles of gateways have it, and those made with --admin", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -38,10 +39,17 @@ func Fixed(config *Config) *Live {
 
 // Watch loads the configuration in dir, and reloads it until ctx ends. A file
 // that doesn't load is reported once, and the last good one stays.
-func Watch(ctx context.Context, dir string) (*Live, error) {
+func Watch(ctx context.Context, dir string) (*Live, error) { return WatchReadOnly(ctx, dir, "") }
+
+// WatchReadOnly is Watch for a node that keeps new keys in dataDir, and writes nothing to dir.
+// With no dataDir, it is Watch.
+func WatchReadOnly(ctx context.Context, dir, dataDir string) (*Live, error) {
 	config, err := Load(dir)
 	if err != nil {
 		return nil, err
+	}
+	if dataDir != "" {
+		config.overlay = filepath.Join(dataDir, keysDir)
 	}
 	live := Fixed(config)
 	go live.Follow(ctx)
@@ -80,7 +88,7 @@ func (l *Live) Reload() {
 		}
 		return
 	}
-	l.reported = ""
+	l.reported, config.overlay = "", l.Config().overlay
 	if !reflect.DeepEqual(config, l.Config()) {
 		l.config.Store(config)
 	}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -52,9 +53,14 @@ type process struct {
 // Listen has the addresses that a node listens on, where they differ from those that others reach it by.
 type Listen struct{ Nodes, API, Metrics string }
 
-// Run serves as the named node of the cluster in dir, until ctx ends.
-func Run(ctx context.Context, dir, name string, listen Listen, wall clock.Clock, log *slog.Logger) error {
-	live, err := cluster.Watch(ctx, dir)
+// Run serves as the named node of the cluster in dir, until ctx ends. If data is set, the node's data
+// directory is the one of its name there, and it writes nothing to dir.
+func Run(ctx context.Context, dir, data, name string, listen Listen, wall clock.Clock, log *slog.Logger) error {
+	var dataDir string
+	if data != "" {
+		dataDir = filepath.Join(data, name)
+	}
+	live, err := cluster.WatchReadOnly(ctx, dir, dataDir)
 	if err != nil {
 		return err
 	}
@@ -63,6 +69,7 @@ func Run(ctx context.Context, dir, name string, listen Listen, wall clock.Clock,
 	if !ok {
 		return fmt.Errorf("%s has no node %q; its nodes are %s", dir, name, strings.Join(cluster.Names(config.Nodes), ", "))
 	}
+	self.DataDir = cmp.Or(dataDir, self.DataDir)
 	keys, err := cluster.OpenKeyring(live, name)
 	if err != nil {
 		return err
