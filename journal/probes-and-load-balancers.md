@@ -21,7 +21,8 @@ The options were weighed by reading the code, and none was timed.
 
 The cost is a fence of each store for a probe of an index node. Probes that arrive together share one, and there are at most 20 a second.
 An index node that lags by over 0.7 s during an import fails its probe. That holds up a rolling restart and nothing else, since gateways
-choose replicas by themselves.
+choose replicas by themselves. With one shard of three replicas on four cores, taking 96,000 documents in 15 s, 78 of 78 probes of
+index nodes passed. A full-sized import was not tried.
 
 Liveness checks nothing but that the process answers. Every wait that a node knows of (a majority, a witness, a full or hung disk) is
 made worse or no better by a restart, and for a lost data directory or a revoked certificate it exits. A deadlock that spares the HTTP
