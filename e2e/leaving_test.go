@@ -82,10 +82,12 @@ func TestAnAddThatWasInterruptedAfterItsNodeStartedAddsNoOther(t *testing.T) {
 
 func TestReportsOfNothingAreTrue(t *testing.T) {
 	c, run := startShown(t, 1, 1)
-	for _, asked := range [][]string{{"--doc", "Memo"}, {"--doc", "doc:memo"}, {"--user", "user:ana"}} {
+	for _, asked := range [][]string{{"--doc", "Memo"}, {"--doc", "doc:Memo"}, {"--user", "user:Ana"}} {
 		_, err := rig.Run(t, append([]string{"audit", "who", "--dir", c.Dir}, asked...)...)
 		require.ErrorContains(t, err, "nothing has ever named")
 	}
+	require.Regexp(t, `ana.*memo`, run("audit", "who", "--doc", "doc:memo"))
+	require.Regexp(t, `ana.*memo`, run("audit", "who", "--user", "user:ana"))
 	s := open(t, c)
 	_, err := s.PutDocuments(s.ctx(), docs(doc("unread", "a draft")))
 	require.NoError(t, err)
