@@ -156,7 +156,7 @@ func (m *matcher) resumeTransfers(t traces.Trace, to string) (siblings []string)
 
 // followTrace is rule 2 for one trace.
 func (m *matcher) followTrace(t traces.Trace, to string, siblings []string) {
-	w, isOpen, isShort := m.whereabouts[t], m.isOpen(t, to, nil), m.files[to].text.Short.Has(t)
+	w, isOpen := m.whereabouts[t], m.isOpen(t, to, nil)
 	isSole := len(w.keepers)+len(w.losers) == 1
 	if isSole || !isOpen && (w.isLost() || m.anyMayRestrict(w.keepers, to)) {
 		m.checkOutside(t)
@@ -173,13 +173,17 @@ func (m *matcher) followTrace(t traces.Trace, to string, siblings []string) {
 	if isSole && len(w.keepers) == 1 && w.keepers[0] != to {
 		m.link(w.keepers[0], to, 0, t) // the rest follows if that loses it
 	}
-	if isShort && !w.isLost() {
+	if !m.files[to].text.Short.Has(t) || w.isLost() {
+		m.linkHolders(t, to, siblings, isOpen, isSole)
+	} else if isSole && !isOpen && w.keepers[0] != to && (w.retractors[w.keepers[0]] || m.expiresSooner(w.keepers[0], to)) {
 		// Files share short traces by chance. But one that a single file has is taken for a copy, if it is retracted or expires there.
-		if isSole && !isOpen && w.keepers[0] != to && (w.retractors[w.keepers[0]] || m.expiresSooner(w.keepers[0], to)) {
-			m.linkKeeper(w.keepers[0], t, to, isOpen, isSole)
-		}
-		return
+		m.linkKeeper(w.keepers[0], t, to, isOpen, isSole)
 	}
+}
+
+// linkHolders links a file to the holders of a trace that have something to pass on, though they don't lose it now.
+func (m *matcher) linkHolders(t traces.Trace, to string, siblings []string, isOpen, isSole bool) {
+	w, isShort := m.whereabouts[t], m.files[to].text.Short.Has(t)
 	if isOpen && isSole && !isShort && m.stored[w.servers[0]].GetHasRetractions() {
 		// Retracted text is known in more forms than a trace is, so a copy takes its marks.
 		m.suspect(w.servers[0], to, quotes, picketv1.Suspicion_REASON_COPIED_TEXT, t)
