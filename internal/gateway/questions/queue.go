@@ -143,9 +143,13 @@ func guessHop(object string) provisional.Hop {
 
 func (s Service) findMoved(ctx context.Context, q *queue) error {
 	var ids []string
+	awaited := map[string]bool{} // another file has each of these ids, though no record says so until it is loaded
 	for _, e := range q.entries {
 		if id, ok := strings.CutPrefix(e.object, "doc:"); ok {
 			ids = append(ids, id)
+		}
+		if e.Kind == wire.Restriction_KIND_WAITING {
+			awaited[e.object] = true
 		}
 	}
 	for batch := range slices.Chunk(distinct(ids), validate.MaxItems/10) {
@@ -158,7 +162,7 @@ func (s Service) findMoved(ctx context.Context, q *queue) error {
 			var v wire.Version
 			err = cmp.Or(err, v.UnmarshalVT(op.Value))
 			old := "doc:" + string(keys.Name(op.Key))
-			if q.moved[old] = v.Retracted && v.MovedTo != ""; q.moved[old] && len(v.AlsoMovedTo) == 0 {
+			if q.moved[old] = v.Retracted && v.MovedTo != "" && !awaited[old]; q.moved[old] && len(v.AlsoMovedTo) == 0 {
 				q.renamedFrom["doc:"+v.MovedTo] = append(q.renamedFrom["doc:"+v.MovedTo], old)
 			}
 		}
