@@ -77,4 +77,3 @@ passes on like any other, and a suspect ends nothing. `TestRestrictionsPassOnWhi
 - The script `part-of-retracted-file-is-served` no longer gets past its own precondition. Its second case makes a new `old.txt` while its first case's is missing, and rule 3 closes
   that. `TestAPartThatIsCopiedBeforeItsFileIsDeletedKeepsItsRestrictions` replaces it.
 - `retracted-table-cell-is-served-again` and `retracted-paragraph-returns-under-new-heading` stop likewise. Their later cases bring an earlier case's retracted sentence in a new file, which is now held back.
-- A part of a wholly retracted file is held back in its taker, which gets no expiry. Naming the giver in `moved_from` would retract all of the taker. So after `--reinstate` that text doesn't expire.

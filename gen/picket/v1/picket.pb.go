@@ -1463,7 +1463,7 @@ type Document struct {
 	// It may be at most a day in the future.
 	MovedAt *timestamppb.Timestamp `protobuf:"bytes,90,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	// In a load, other documents that some of its text comes from. It inherits their holds and their retracted text,
-	// but neither their expiry nor a retraction of the whole.
+	// but no retraction of the whole, and their expiry only in a load of files.
 	TextFrom []string `protobuf:"bytes,12,rep,name=text_from,json=textFrom,proto3" json:"text_from,omitempty"`
 	// The metadata whose values are lists. Their items are kept as text too. No key may also be in metadata.
 	MetadataLists map[string]*structpb.ListValue `protobuf:"bytes,30,rep,name=metadata_lists,json=metadataLists,proto3" json:"metadata_lists,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

@@ -94,10 +94,12 @@ func (l *load) findGivers() {
 	l.ids = append([]string{id}, l.put.Inherits...)
 }
 
-// findSkipped looks among the givers of text for those with an expiry to which one of the document's old ids has moved.
+// findSkipped finds the givers of text whose expiry comes with it. Between files all do, and in a feed those to which
+// one of the document's old ids has moved.
 func (l *load) findSkipped(ctx context.Context) error {
 	expiring := slices.DeleteFunc(slices.Clone(l.put.TextFrom), func(from string) bool { return l.giver(from).Expires == nil })
 	if l.GetFiles() || len(expiring) == 0 {
+		l.skipped = expiring
 		return nil
 	}
 	tracer := l.tracer(ctx)

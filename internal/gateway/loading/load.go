@@ -28,7 +28,7 @@ type load struct {
 	latest, next *wire.Version
 	// movedFrom is the documents that it has been, and takes every restriction from.
 	movedFrom []string
-	// skipped is the givers of text that it has probably been too. It takes their expiry.
+	// skipped is the givers of text whose expiry it takes.
 	skipped []string
 	// ids is the document's id, then movedFrom, and then the documents that have only given it some text.
 	ids     []string

@@ -53,6 +53,9 @@ func (w *writer) passMarksInRecord(from, v *wire.Version) {
 
 // inherit gives a record the marks and debts of a stored document.
 func (w *writer) inherit(id string, v *wire.Version, fromID string) {
+	if r, isWatched := w.tx.(*review); isWatched {
+		r.inherited[idPair{fromID, id}] = true
+	}
 	from := w.load(fromID)
 	if keys.Inherit(id, v, fromID, from); from.MarkPages > 0 && fromID != id {
 		for _, page := range w.pages(fromID) {

@@ -31,6 +31,9 @@ type review struct {
 	// ownPages has the keys of those that were made from their document's own text.
 	ownPages map[string]bool
 
+	// inherited has the pairs of documents between which the command has copied marks.
+	inherited map[idPair]bool
+
 	// confirmed has the documents whose records were found to be as the command wants them.
 	confirmed map[string]bool
 
@@ -146,7 +149,7 @@ func (w *writer) beginReview(cmd *wire.VersionCommand) *review {
 		w.answer(provisional.AnswerOf(cmd.Answer), cmd.Time)
 	}
 	r := &review{
-		Txn: w.tx, cmd: cmd, confirmed: map[string]bool{}, ownPages: map[string]bool{},
+		Txn: w.tx, cmd: cmd, confirmed: map[string]bool{}, ownPages: map[string]bool{}, inherited: map[idPair]bool{},
 		before: map[string][]byte{}, pages: map[string]map[string]bool{}, now: cmd.Time, acts: map[string]*acts{},
 		suspicions: w.parseSuspicions(cmd.Suspicions), verdicts: make([]uint32, len(cmd.Suspicions)),
 		isPurge: cmd.Retention.GetPurge() != nil,
@@ -416,19 +419,31 @@ func (w *writer) arrivals(r *review, id string) (all []arrival) {
 	for _, from := range slices.Sorted(maps.Keys(links)) {
 		hop := w.hopOver(links[from])
 		givesAll, isNamed := named[from]
+		// Retracted text crosses a link only with a retraction, or where the command copies it. A giver that is merely
+		// written too, as for its cut, must not make permanent what another's question has brought.
+		givesText := isNamed || r.inherited[idPair{from, id}] || len(r.cmd.Retracts) > 0
 		if _, isWritten := r.before[from]; !isWritten && !isNamed {
 			for _, a := range w.arrivals(r, from) {
-				all = append(all, arrival{provisional.Passed(a.Restriction, hop), a.passes && links[from].isMove(), a.overPart || links[from].Kind == part})
+				if givesText || !isText(a.Restriction) {
+					all = append(all, arrival{provisional.Passed(a.Restriction, hop), a.passes && links[from].isMove(), a.overPart || links[from].Kind == part})
+				}
 			}
 			continue
 		}
 		for _, offered := range w.offeredBy(r, from) {
-			isText := offered.Kind == wire.Restriction_KIND_MARKS || offered.Kind == wire.Restriction_KIND_RETRACTED_TEXT
-			all = append(all, arrival{provisional.Passed(offered, hop), isText || givesAll || links[from].isMove(), links[from].Kind == part})
+			// Between files, an expiry comes with any text.
+			withText := isText(offered) || isNamed && offered.Kind == wire.Restriction_KIND_EXPIRY && w.load(id).Origin == wire.Version_ORIGIN_FILE
+			if givesText || !isText(offered) {
+				all = append(all, arrival{provisional.Passed(offered, hop), withText || givesAll || links[from].isMove(), links[from].Kind == part})
+			}
 		}
 	}
 	r.arriving[id] = all
 	return all
+}
+
+func isText(x *wire.Restriction) bool {
+	return x.Kind == wire.Restriction_KIND_MARKS || x.Kind == wire.Restriction_KIND_RETRACTED_TEXT
 }
 
 // offeredBy returns a giver's restrictions, with an entry for each of its pages.

@@ -238,8 +238,8 @@ func (m *matcher) recordCuts(plan *Plan) {
 	}
 }
 
-// isMovedFrom says which list of a file's put names the giver. One that is wholly retracted needs to pass on no
-// expiry with a clause, since its marks hold back all of its text.
+// isMovedFrom says which list of a file's put names the giver. One that is wholly retracted gives a clause
+// in text_from, since moved_from would retract all of the taker. Its expiry comes with either.
 func (m *matcher) isMovedFrom(l *link) bool {
 	doc := m.stored[l.From]
 	return l.is(derives) || m.expiresSooner(l.From, l.To) && (!doc.GetRetracted() || doc.GetWithdrawn())
