@@ -120,6 +120,11 @@ func (w *twin) noteKept(q *picketv1.Question, now clusterView) {
 	name := func(object string) string { return object[slices.Index([]byte(object), ':')+1:] }
 	for _, held := range q.GetHeld() {
 		w.kin = append(w.kin, [2]string{name(q.GetGiver()), name(held.GetObject())})
+		// The pair's own taker isn't among the holders once its file has moved on, but its id keeps what is confirmed.
+		taker, isDocument := strings.CutPrefix(held.GetSuspicion().GetTaker(), "doc:")
+		if _, hasFile := w.disk[taker]; isDocument && !hasFile {
+			w.kept[taker] = unionOf(w.kept[taker], now.restrictions(taker))
+		}
 		if folder, isFolder := strings.CutPrefix(held.GetObject(), "folder:"); isFolder && held.GetWithheld() {
 			w.kept[folder] = unionOf(w.kept[folder], restrictions{hidden: true})
 		}

@@ -21,7 +21,9 @@ type departure struct {
 	found, succeeded bool
 	// answered says that a person has answered its question.
 	answered bool
-	closed   restrictions
+	// inTransit says that an interrupted import has taken in the departure, and that none has ended since.
+	inTransit bool
+	closed    restrictions
 }
 
 // A loan is a sentence that was copied from the only file that had it.
@@ -134,12 +136,24 @@ func (n *night) sameDocument(id string) {
 // areOtherFiles reports whether a departure is not an id's file, though it had the same content. Either the two stood side
 // by side and one is only renamed now, or inodes show that each has gone its own way.
 func (n *night) areOtherFiles(d *departure, id string) bool {
-	isRenamed := slices.ContainsFunc(n.leaving, func(other *departure) bool { return other.sameContent(n.disk[id]) })
-	if isRenamed && !slices.Contains(n.leaving, d) {
+	isRenamed := slices.ContainsFunc(n.gone, func(other *departure) bool { return n.isLeaving(other) && other.sameContent(n.disk[id]) })
+	if isRenamed && !n.isLeaving(d) {
 		return true
 	}
 	return slices.ContainsFunc(slices.Collect(maps.Values(n.disk)), d.sameInode) &&
 		slices.ContainsFunc(n.gone, func(other *departure) bool { return other.sameInode(n.disk[id]) })
+}
+
+// isLeaving reports whether a departure is tonight's, or that of an interrupted import which tonight's must finish.
+func (n *night) isLeaving(d *departure) bool {
+	return slices.Contains(n.leaving, d) || d.inTransit && !d.found
+}
+
+// isOnItsWay reports whether a file with a sentence is being renamed, so that no stored one stands for it.
+func (n *night) isOnItsWay(sentence string) bool {
+	return slices.ContainsFunc(n.departures, func(d *departure) bool {
+		return n.isLeaving(d) && d.has(sentence) && anyLeadsTo(n.sameAs, d)
+	})
 }
 
 // isPlainMove reports whether one file has left tonight and one has come, with content that no other has had.
@@ -209,7 +223,7 @@ func (n *night) gainedSentences(id string) {
 					"it copies %s from %s", name, holder)
 			}
 		}
-		if len(holders) == 1 && n.loaded[holders[0]][sentence] && n.disk[holders[0]].has(sentence) {
+		if len(holders) == 1 && n.loaded[holders[0]][sentence] && n.disk[holders[0]].has(sentence) && !n.isOnItsWay(sentence) {
 			n.newLoans = append(n.newLoans, loan{sentence, holders[0], id})
 		}
 	}
@@ -246,7 +260,9 @@ func (n *night) missingFiles(id string) {
 	if _, existed := n.stored[id]; existed || now.picture != "" {
 		return
 	}
-	if len(n.predecessors(id)) > 0 {
+	// The first case asks nothing for a file that a person has answered for, but what has its text still succeeds it.
+	isAnsweredFile := func(d *departure) bool { return d.answered && d.vanished && !d.found && d.sameContent(now) }
+	if len(n.predecessors(id)) > 0 || slices.ContainsFunc(n.gone, isAnsweredFile) {
 		return
 	}
 	for _, d := range n.gone {
@@ -320,7 +336,7 @@ func (n *night) settle(now clusterView) {
 	}
 	n.spreadCertainties()
 	for _, d := range n.gone {
-		d.succeeded = d.succeeded || n.hasSuccessor(d)
+		d.succeeded, d.inTransit = d.succeeded || n.hasSuccessor(d), n.interrupted && n.isLeaving(d)
 	}
 	for id, same := range n.sameAs {
 		for _, d := range same {

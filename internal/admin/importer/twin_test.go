@@ -259,3 +259,18 @@ func TestRestrictionsFollowFilesAsPromised(t *testing.T) {
 		})
 	}
 }
+
+// These histories have each shown a fault, of the system or of the twin.
+func TestRestrictionsFollowFilesInHistoriesThatOnceFailed(t *testing.T) {
+	for nights, seeds := range map[int][]uint64{
+		5:  {1121, 1810, 1968, 2103, 2460},
+		15: {62, 67, 325, 613, 695, 796, 902, 963, 979, 980, 995},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprintf("seed %d for %d nights", seed, nights), func(t *testing.T) {
+				t.Parallel()
+				newTwin(t, seed).live(nights, seed%2 == 1)
+			})
+		}
+	}
+}
