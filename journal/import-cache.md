@@ -69,3 +69,9 @@ Giving the rules only the changed records would end that, but rules 1, 3 and 4 w
 
 **The cost.** The first import takes 1.3 to 2.1 times as long, since it hashes every sentence and fills the cache. Leaving that to the second night would read it all back from the shards.
 `changed_since` also passes over the changes of feeds, so a large feed's reload makes the next import of files wait for that history. We didn't time that.
+
+## A damaged manifest
+
+We had trusted Pebble's checksums to show all damage. The test that damages a random file failed now and then with every record listed twice, always after a flipped bit in the manifest.
+Pebble takes that for a write that a crash has cut short, and opens. So a closed cache now has a digest of its manifests, and is emptied if they differ.
+A cache that has crashed has no digest. Damage to that one's manifest would still pass.

@@ -239,6 +239,29 @@ func TestNoStateOfTheCacheGivesAWrongAnswer(t *testing.T) {
 	}
 }
 
+func TestNoDamageToTheManifestGivesAWrongAnswer(t *testing.T) {
+	t.Parallel()
+	c, dir, random := newCluster(t), t.TempDir(), mathrand.New(mathrand.NewPCG(1, 1))
+	for range 3 {
+		for range 10 {
+			c.act(random, []string{"a"})
+		}
+		c.requireRightIn(dir)
+	}
+	c.act(random, []string{"a"})
+	manifests, err := filepath.Glob(filepath.Join(dir, "tables", "MANIFEST-*"))
+	require.NoError(t, err)
+	whole, err := os.ReadFile(slices.Max(manifests))
+	require.NoError(t, err)
+	for at := 0; at < len(whole); at += 5 {
+		damaged, data := t.TempDir(), slices.Clone(whole)
+		data[at] ^= 1
+		require.NoError(t, os.CopyFS(damaged, os.DirFS(dir)))
+		require.NoError(t, os.WriteFile(filepath.Join(damaged, "tables", filepath.Base(slices.Max(manifests))), data, 0o600))
+		c.requireRightIn(damaged)
+	}
+}
+
 func TestTheFilesOfAnUnrecordedRootCountOnceItIsNamed(t *testing.T) {
 	c, dir := newCluster(t), t.TempDir()
 	c.load(document("old/1.md", 1), document("old.md", 1))

@@ -77,7 +77,7 @@ func openDatabase(dir string) *database {
 		return inMemory()
 	}
 	d := &database{dir: dir, lock: lock}
-	if d.open() != nil {
+	if d.unseal() != nil || d.open() != nil {
 		return d.replace()
 	}
 	return d
@@ -179,7 +179,7 @@ func (d *database) close() {
 		case <-d.failed: // Pebble would try for ever
 		}
 	}
-	if err := d.check(d.pebble.Close()); err != nil {
+	if d.check(d.pebble.Close()) != nil || d.seal() != nil {
 		_ = os.RemoveAll(d.tables())
 	}
 	_ = d.lock.Close()
