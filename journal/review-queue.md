@@ -87,7 +87,7 @@ On four shared cores, in memory, three runs of `go test ./internal/gateway/quest
 The machine was busy, so the last row says only that the account may double the store's share of a put. Every answer reads the whole queue, in the gateway and not in a store's log. An index by
 hop would spare that, and would multiply the keys by the hops in each path. Each gateway also reads the queue once a minute.
 
-Paths multiply: thirteen files that each take text from all before have 2,048. Past 64, each is cut to its last question. The restriction then outlasts the release of an earlier one, and stays listed.
+Paths multiply: thirteen files that each take text from all before have 2,048. Past [a bound](neglected-queue.md), each is cut to its last question. The restriction then outlasts the release of an earlier one, and stays listed.
 
 ## What is not exact
 

@@ -18,11 +18,12 @@ import (
 // Paths are the ways by which a restriction has come. Nil stands for a permanent one. They are never changed in place.
 type Paths []*wire.Path
 
-// Paths multiply where files take text from each other. Past these bounds each is cut down to its last question, so a
-// release of an earlier one leaves the restriction standing, and listed.
+// Paths multiply where files take text from each other, and every entry of a log that touches a restriction works
+// through all of them. So past these bounds each is cut down to its last question. A release of an earlier one then
+// leaves the restriction standing, and listed. All that still grows is the number of its last questions.
 const (
-	mostPaths = 64
-	mostHops  = 32
+	mostHopsInAll  = 128
+	mostHopsInEach = 32
 )
 
 // A Hop is a wire.Hop that can be compared.
@@ -59,11 +60,16 @@ func (p Paths) Along(next Paths) Paths {
 	if len(p) == 0 {
 		return normalize(next)
 	}
+	// Joining each with each would pass the bound, and the last questions are all among the next.
+	if len(p) > 1 && len(next) > 1 && len(p)*len(next) > mostHopsInAll {
+		return normalize(next)
+	}
 	var all Paths
 	for _, first := range p {
 		for _, second := range next {
-			added := slices.DeleteFunc(slices.Clone(second.Hops), func(h *wire.Hop) bool { return has(first.Hops, h) })
-			all = append(all, &wire.Path{Hops: slices.Concat(first.Hops, added)})
+			// A hop that is taken twice counts at its later place, so that a path always ends at its holder.
+			earlier := slices.DeleteFunc(slices.Clone(first.Hops), func(h *wire.Hop) bool { return has(second.Hops, h) })
+			all = append(all, &wire.Path{Hops: slices.Concat(earlier, second.Hops)})
 		}
 	}
 	return normalize(all)
@@ -83,19 +89,49 @@ func normalize(paths Paths) Paths {
 		return nil
 	}
 	kept := withoutLonger(paths)
-	tooMany := len(kept) > mostPaths
+	tooMany, isCut := kept.countHops() > mostHopsInAll, false
 	for i, path := range kept {
-		if tooMany || len(path.Hops) > mostHops {
-			kept[i] = shorten(path)
+		if tooMany || len(path.Hops) > mostHopsInEach {
+			kept[i], isCut = shorten(path), true
 		}
 	}
-	return withoutLonger(kept)
+	if isCut {
+		return withoutLonger(kept)
+	}
+	return kept
 }
 
+func (p Paths) countHops() (n int) {
+	for _, path := range p {
+		n += len(path.Hops)
+	}
+	return n
+}
+
+// withoutLonger keeps the order, and the first of equal paths. A path can only lie within those that have its rarest
+// hop, so it is compared with no others.
 func withoutLonger(paths Paths) (kept Paths) {
-	for _, path := range paths {
-		if !slices.ContainsFunc(kept, func(other *wire.Path) bool { return isWithin(other.Hops, path.Hops) }) {
-			kept = slices.DeleteFunc(kept, func(other *wire.Path) bool { return isWithin(path.Hops, other.Hops) })
+	if len(paths) == 1 {
+		return Paths{paths[0]}
+	}
+	having := map[Hop][]int{}
+	for i, path := range paths {
+		for _, hop := range path.Hops {
+			having[HopOf(hop)] = append(having[HopOf(hop)], i)
+		}
+	}
+	isLonger := make([]bool, len(paths))
+	for i, path := range paths {
+		if isLonger[i] {
+			continue
+		}
+		rarest := slices.MinFunc(path.Hops, func(a, b *wire.Hop) int { return len(having[HopOf(a)]) - len(having[HopOf(b)]) })
+		for _, j := range having[HopOf(rarest)] {
+			isLonger[j] = isLonger[j] || j != i && isWithin(path.Hops, paths[j].Hops)
+		}
+	}
+	for i, path := range paths {
+		if !isLonger[i] {
 			kept = append(kept, path)
 		}
 	}

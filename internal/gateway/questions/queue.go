@@ -174,10 +174,11 @@ func (s Service) findMoved(ctx context.Context, q *queue) error {
 }
 
 func (e entry) hops() (all []provisional.Hop) {
+	seen := map[provisional.Hop]bool{}
 	for _, path := range e.Paths {
 		for _, hop := range path.Hops {
-			if h := provisional.HopOf(hop); !slices.Contains(all, h) {
-				all = append(all, h)
+			if h := provisional.HopOf(hop); !seen[h] {
+				all, seen[h] = append(all, h), true
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
-	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/keys"
@@ -382,36 +381,4 @@ func (w *writer) makeDepartures() {
 		}
 		w.weakenLinksInto(c.From, guessedLink)
 	}
-}
-
-// reach returns the first of some names, and then once each the others and every id that their links and spellings lead to.
-func (w *writer) reach(names ...string) []place {
-	best := map[string]place{}
-	var order []string
-	var queue []place
-	for _, name := range names {
-		queue = append(queue, place{name: name})
-	}
-	for ; len(queue) > 0; queue = queue[1:] {
-		at := queue[0]
-		if known, seen := best[at.name]; seen {
-			if at = known.or(at); at.equal(known) {
-				continue
-			}
-		} else if !strings.HasPrefix(at.name, departurePrefix) {
-			order = append(order, at.name)
-		}
-		best[at.name] = at
-		for _, next := range w.linksFrom(at.name) {
-			queue = append(queue, at.then(next))
-		}
-		for _, spelling := range w.spellings(at.name) {
-			queue = append(queue, at.then(place{name: spelling}))
-		}
-	}
-	places := make([]place, len(order))
-	for i, name := range order {
-		places[i] = best[name]
-	}
-	return places
 }

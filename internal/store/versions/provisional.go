@@ -438,8 +438,8 @@ func (w *writer) arrivals(r *review, id string) (all []arrival) {
 			}
 		}
 	}
-	r.arriving[id] = all
-	return all
+	r.arriving[id] = joinArrivals(all)
+	return r.arriving[id]
 }
 
 func isText(x *wire.Restriction) bool {
