@@ -23,6 +23,7 @@ import (
 	"larkmoor.example/picket/internal/durable"
 	"larkmoor.example/picket/internal/gateway"
 	"larkmoor.example/picket/internal/index"
+	"larkmoor.example/picket/internal/protocol"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/store/permissions"
 	"larkmoor.example/picket/internal/store/versions"
@@ -90,6 +91,10 @@ func Run(ctx context.Context, dir, data, name string, listen Listen, wall clock.
 		return err
 	}
 	defer lock.Close()
+	record, err := protocol.Open(self.DataDir)
+	if err != nil {
+		return fmt.Errorf("%s can't start: %w", name, err)
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	p := &process{
@@ -106,6 +111,7 @@ func Run(ctx context.Context, dir, data, name string, listen Listen, wall clock.
 		wire.MethodStatus: func(status []byte) []byte { return p.appendDisk(p.appendRetention(p.appendKeys(appendUsage(status)))) },
 	}
 	p.serveKeys()
+	p.serveProtocols(record)
 	defer p.server.Close()
 	go func() { _ = p.server.Serve(listener) }() // it ends only with Close
 	if err := p.serveMetrics(ctx, cmp.Or(listen.Metrics, self.MetricsListenAddr())); err != nil {
@@ -116,6 +122,7 @@ func Run(ctx context.Context, dir, data, name string, listen Listen, wall clock.
 	informed := make(chan struct{})
 	go p.spreadRevocations(ctx, informed)
 	go func() { stop(p.watchSelf(ctx, lock)) }()
+	go func() { stop(p.followProtocol(ctx, record)) }()
 	chooseThreads(config, self)
 	if os.Getenv("GOGC") == "" {
 		go paceCollector(ctx, leastGarbage(self.Role))
@@ -130,6 +137,8 @@ func Run(ctx context.Context, dir, data, name string, listen Listen, wall clock.
 	switch cause := context.Cause(ctx); {
 	case errors.Is(cause, errLeft):
 		return nil
+	case errors.Is(cause, protocol.ErrUnspoken):
+		return fmt.Errorf("%s can't join: %w", name, cause)
 	case errors.Is(cause, errDataGone):
 		return fmt.Errorf("%s: %w", self.DataDir, cause)
 	default:
@@ -223,6 +232,10 @@ func (p *process) allow(caller transport.Identity, m wire.Method) bool {
 	switch m {
 	case wire.MethodStatus, wire.MethodRevocations, wire.MethodPoll, wire.MethodFollow, wire.MethodScan, wire.MethodGet:
 		return true
+	case wire.MethodProtocols, wire.MethodStoreProtocol:
+		return true
+	case wire.MethodPromiseProtocol:
+		return role == "admin"
 	case wire.MethodTestify:
 		return role == cluster.Permissions || role == cluster.Versions
 	default:

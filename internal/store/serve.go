@@ -36,6 +36,7 @@ func (s *server) register() {
 	s.cfg.Server.Handle(wire.MethodUndelivered, transport.Handler(s.hearUndelivered))
 	s.cfg.Server.Handle(wire.MethodTimeSync, transport.Handler(s.tellSyncTime))
 	s.cfg.Server.Handle(wire.MethodAcceptLoss, transport.Handler(s.acceptLoss))
+	s.cfg.Server.Handle(wire.MethodStoreProtocol, transport.Handler(s.tellProtocol))
 	s.cfg.Server.Handle(wire.MethodStatus, transport.Handler(s.status))
 }
 
@@ -196,6 +197,18 @@ func (s *server) get(ctx context.Context, req *wire.GetRequest) (*wire.GetRespon
 		resp.Ops, err = view.Get(req.Keys, req.Prefixes)
 	}
 	return resp, err
+}
+
+// tellProtocol answers from what this replica has applied. That is committed, so at worst it is out of date.
+func (s *server) tellProtocol(ctx context.Context, _ *wire.Empty) (*wire.Protocols, error) {
+	resp, err := s.get(ctx, &wire.GetRequest{})
+	if err != nil {
+		return nil, err
+	}
+	if resp.Position.GetPoint().GetHistory() == 0 {
+		return nil, feed.ErrNotServing
+	}
+	return &wire.Protocols{InForce: resp.Position.ProtocolInForce()}, nil
 }
 
 func (s *server) scan(ctx context.Context, req *wire.ScanRequest) (*wire.ScanResponse, error) {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"larkmoor.example/picket/internal/protocol"
 	"larkmoor.example/picket/internal/refusal"
 )
 
@@ -321,7 +322,7 @@ func (p *Peer) dial(ctx context.Context, l *dialled) (*socket, *tls.Conn, error)
 	}
 	config := p.trust.TLS().Clone()
 	config.ServerName = p.name
-	config.NextProtos = slices.Concat([]string{protocol}, config.NextProtos)
+	config.NextProtos = slices.Concat(offerOf(protocol.Own), config.NextProtos)
 	config.DynamicRecordSizingDisabled = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		p.mu.Lock()

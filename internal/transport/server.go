@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"larkmoor.example/picket/internal/protocol"
 	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/transport/connlimit"
 	"larkmoor.example/picket/internal/wire"
@@ -184,7 +185,9 @@ type session struct {
 	server *Server
 	hangUp func()
 	caller Identity
-	// mismatch is set if the caller speaks another protocol, or has other terms.
+	// protocol is the newest that both ends speak.
+	protocol uint32
+	// mismatch is set if the caller speaks no protocol of ours, or has other terms.
 	mismatch error
 	// reported is set once OnRefused has heard of the connection.
 	reported atomic.Bool
@@ -203,8 +206,11 @@ type session struct {
 // can be refused in words. TLS itself would only send it an alert.
 func (c *session) negotiate(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	config := c.server.trust.TLS().Clone()
-	c.mismatch = checkOffer(hello.SupportedProtos, config.NextProtos)
-	config.NextProtos = hello.SupportedProtos
+	c.protocol, c.mismatch = agree(protocol.Own, hello.SupportedProtos, config.NextProtos)
+	config.NextProtos = []string{protocolName(c.protocol)}
+	if c.mismatch != nil {
+		config.NextProtos = hello.SupportedProtos
+	}
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.DynamicRecordSizingDisabled = true
 	return config, nil
@@ -241,6 +247,9 @@ func (c *session) receive(ctx context.Context, f frame) {
 // is revoked may still ask for the revocations, which is how it finds that out.
 func (c *session) refusal(m Method) error {
 	err := c.mismatch
+	if err == nil {
+		err = checkAgreed(c.protocol, protocol.Current(), m)
+	}
 	if err == nil && m != wire.MethodRevocations {
 		err = c.server.trust.Admit(c.caller)
 	}

@@ -56,6 +56,13 @@ const (
 	MethodInstall     Method = 91 // InstallRequest, Empty
 )
 
+// Calls about the cluster's protocol. A caller that is too old for the cluster may still make the first two.
+const (
+	MethodProtocols       Method = 140 // to any node: Empty, Protocols
+	MethodStoreProtocol   Method = 141 // to a store's replica: Empty, Protocols with only in_force
+	MethodPromiseProtocol Method = 142 // to any node: Protocols with only promised, Empty
+)
+
 // MethodListingPage is answered by gateways: ListingPage, a response of picket.v1.AccessService.
 const MethodListingPage Method = 120
 

@@ -7,10 +7,19 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// Protocol numbers everything that nodes must agree on: frames, messages, and
-// what each command does to a store. Nodes with different numbers refuse each
-// other. Raise it in any release that changes one of those.
+// Protocol numbers everything that nodes must agree on: frames, messages, formats, and what each command does to a
+// store. This is the newest that the binary speaks. Raise it in any release that changes one of those, and never
+// decide by it what to do: package protocol says what the cluster may use.
 const Protocol = 5
+
+// OldestProtocol is the oldest that the binary speaks.
+const OldestProtocol = 5
+
+// FirstLoggedProtocol is that of a store whose log has never raised it, as with the data of 0.2.0 and before.
+const FirstLoggedProtocol = 5
+
+// ProtocolInForce returns the store's protocol at this position.
+func (p *Position) ProtocolInForce() uint32 { return max(p.GetProtocol(), FirstLoggedProtocol) }
 
 // CheckKnown returns an error unless data is an encoding of m's type in which this
 // release knows every field, at any depth. It doesn't read or change m.

@@ -859,11 +859,13 @@ type LogEntry struct {
 	HistoryKeepMs uint64 `protobuf:"varint,4,opt,name=history_keep_ms,json=historyKeepMs,proto3" json:"history_keep_ms,omitempty"`
 	// Becomes the history id, unless there is one.
 	Mint uint64 `protobuf:"fixed64,5,opt,name=mint,proto3" json:"mint,omitempty"`
-	// The wire.Protocol of the leader that wrote it. Protocol 1 left it out.
+	// The store's protocol, as its leader knew it. Protocol 1 left it out.
 	Protocol uint32 `protobuf:"varint,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	Fork     *Fork  `protobuf:"bytes,7,opt,name=fork,proto3" json:"fork,omitempty"`
 	// The leader has heard the witnesses, and the store has all that they have seen.
-	Heard         bool `protobuf:"varint,8,opt,name=heard,proto3" json:"heard,omitempty"`
+	Heard bool `protobuf:"varint,8,opt,name=heard,proto3" json:"heard,omitempty"`
+	// Becomes the store's protocol, if mint becomes its history id.
+	MintProtocol  uint32 `protobuf:"varint,9,opt,name=mint_protocol,json=mintProtocol,proto3" json:"mint_protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +954,13 @@ func (x *LogEntry) GetHeard() bool {
 		return x.Heard
 	}
 	return false
+}
+
+func (x *LogEntry) GetMintProtocol() uint32 {
+	if x != nil {
+		return x.MintProtocol
+	}
+	return 0
 }
 
 // Gives a store that has gone back a new history id, and puts it on hold.
@@ -1553,7 +1562,7 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04lost\x18\x06 \x01(\bR\x04lost\x12!\n" +
-	"\fwith_history\x18\a \x01(\bR\vwithHistory\"\xec\x01\n" +
+	"\fwith_history\x18\a \x01(\bR\vwithHistory\"\x91\x02\n" +
 	"\bLogEntry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1d\n" +
@@ -1563,7 +1572,8 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x04mint\x18\x05 \x01(\x06R\x04mint\x12\x1a\n" +
 	"\bprotocol\x18\x06 \x01(\rR\bprotocol\x12%\n" +
 	"\x04fork\x18\a \x01(\v2\x11.picket.wire.ForkR\x04fork\x12\x14\n" +
-	"\x05heard\x18\b \x01(\bR\x05heard\"Z\n" +
+	"\x05heard\x18\b \x01(\bR\x05heard\x12#\n" +
+	"\rmint_protocol\x18\t \x01(\rR\fmintProtocol\"Z\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +

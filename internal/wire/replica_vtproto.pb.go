@@ -811,6 +811,11 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MintProtocol != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MintProtocol))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Heard {
 		i--
 		if m.Heard {
@@ -1637,6 +1642,9 @@ func (m *LogEntry) SizeVT() (n int) {
 	}
 	if m.Heard {
 		n += 2
+	}
+	if m.MintProtocol != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MintProtocol))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3861,6 +3869,25 @@ func (m *LogEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Heard = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MintProtocol", wireType)
+			}
+			m.MintProtocol = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MintProtocol |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -177,7 +177,9 @@ type Command struct {
 	// Forgets the time floor, which the operator says is wrong.
 	ResetTimeFloor bool `protobuf:"varint,81,opt,name=reset_time_floor,json=resetTimeFloor,proto3" json:"reset_time_floor,omitempty"`
 	// The revisions of the same request's earlier steps, in order. It is not late for what those closed.
-	OwnRevisions  []uint64 `protobuf:"varint,71,rep,packed,name=own_revisions,json=ownRevisions,proto3" json:"own_revisions,omitempty"`
+	OwnRevisions []uint64 `protobuf:"varint,71,rep,packed,name=own_revisions,json=ownRevisions,proto3" json:"own_revisions,omitempty"`
+	// Raises the store's protocol to this, from the next entry on. It never lowers it.
+	RaiseProtocol uint32 `protobuf:"varint,90,opt,name=raise_protocol,json=raiseProtocol,proto3" json:"raise_protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *Command) GetOwnRevisions() []uint64 {
 		return x.OwnRevisions
 	}
 	return nil
+}
+
+func (x *Command) GetRaiseProtocol() uint32 {
+	if x != nil {
+		return x.RaiseProtocol
+	}
+	return 0
 }
 
 type Outcome struct {
@@ -1189,7 +1198,9 @@ type Position struct {
 	// From the store's Retention. While it is 0, no history is dropped.
 	HistoryKeepMs uint64 `protobuf:"varint,8,opt,name=history_keep_ms,json=historyKeepMs,proto3" json:"history_keep_ms,omitempty"`
 	// The latest past_time of any command since the last reset. Clocks that show less have gone back.
-	TimeFloor     int64 `protobuf:"varint,9,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
+	TimeFloor int64 `protobuf:"varint,9,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
+	// The store's protocol, or 0 while that is wire.FirstLoggedProtocol.
+	Protocol      uint32 `protobuf:"varint,10,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1283,6 +1294,13 @@ func (x *Position) GetHistoryKeepMs() uint64 {
 func (x *Position) GetTimeFloor() int64 {
 	if x != nil {
 		return x.TimeFloor
+	}
+	return 0
+}
+
+func (x *Position) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
 	}
 	return 0
 }
@@ -1603,7 +1621,7 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"F\n" +
 	"\x06Roster\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x06R\fincarnations\x12\x18\n" +
-	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\xaf\x03\n" +
+	"\anumbers\x18\x02 \x03(\x04R\anumbers\"\xd6\x03\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12 \n" +
@@ -1619,7 +1637,8 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x06source\x18F \x01(\tR\x06source\x12\x1b\n" +
 	"\tpast_time\x18P \x01(\x03R\bpastTime\x12(\n" +
 	"\x10reset_time_floor\x18Q \x01(\bR\x0eresetTimeFloor\x12#\n" +
-	"\rown_revisions\x18G \x03(\x04R\fownRevisions\"w\n" +
+	"\rown_revisions\x18G \x03(\x04R\fownRevisions\x12%\n" +
+	"\x0eraise_protocol\x18Z \x01(\rR\rraiseProtocol\"w\n" +
 	"\aOutcome\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
@@ -1688,7 +1707,7 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\abuckets\x18\x02 \x01(\fR\abuckets\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x14\n" +
 	"\x05audit\x18\x04 \x01(\bR\x05audit\x12\x1a\n" +
-	"\babridged\x18\x06 \x01(\bR\babridgedJ\x04\b\x05\x10\x06\"\xdf\x02\n" +
+	"\babridged\x18\x06 \x01(\bR\babridgedJ\x04\b\x05\x10\x06\"\xfb\x02\n" +
 	"\bPosition\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x127\n" +
 	"\rhighest_stamp\x18\x02 \x01(\v2\x12.picket.wire.PointR\fhighestStamp\x12%\n" +
@@ -1701,7 +1720,9 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"kept_since\x18\a \x01(\x03R\tkeptSince\x12&\n" +
 	"\x0fhistory_keep_ms\x18\b \x01(\x04R\rhistoryKeepMs\x12\x1d\n" +
 	"\n" +
-	"time_floor\x18\t \x01(\x03R\ttimeFloor\"\xa4\x01\n" +
+	"time_floor\x18\t \x01(\x03R\ttimeFloor\x12\x1a\n" +
+	"\bprotocol\x18\n" +
+	" \x01(\rR\bprotocol\"\xa4\x01\n" +
 	"\vScanRequest\x12\x18\n" +
 	"\abuckets\x18\x01 \x01(\fR\abuckets\x12\x19\n" +
 	"\bat_least\x18\x02 \x01(\x04R\aatLeast\x12\x16\n" +

@@ -160,6 +160,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RaiseProtocol != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaiseProtocol))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ResetTimeFloor {
 		i--
 		if m.ResetTimeFloor {
@@ -1096,6 +1103,11 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Protocol != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Protocol))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.TimeFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeFloor))
 		i--
@@ -1544,6 +1556,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.ResetTimeFloor {
 		n += 3
 	}
+	if m.RaiseProtocol != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RaiseProtocol))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1887,6 +1902,9 @@ func (m *Position) SizeVT() (n int) {
 	}
 	if m.TimeFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeFloor))
+	}
+	if m.Protocol != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Protocol))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2738,6 +2756,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResetTimeFloor = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseProtocol", wireType)
+			}
+			m.RaiseProtocol = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RaiseProtocol |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4952,6 +4989,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeFloor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Protocol", wireType)
+			}
+			m.Protocol = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Protocol |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

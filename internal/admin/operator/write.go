@@ -28,7 +28,12 @@ type Write struct {
 	PastTime int64
 	// resetsTimeFloor is for ResetTimeFloor.
 	resetsTimeFloor bool
+	// raisesProtocol is for RaiseProtocol.
+	raisesProtocol uint32
 }
+
+// RaiseProtocol returns a write that raises a store's protocol, unless it is that high already.
+func RaiseProtocol(to uint32) Write { return Write{raisesProtocol: to} }
 
 // Swap returns a write that fails unless the key holds old. Empty means absent, for both values.
 func Swap(key, old, value []byte) Write {
@@ -55,7 +60,7 @@ func (s *Session) Send(ctx context.Context, to token.Store, w Write, body transp
 	command := &wire.Command{
 		RequestId: rand.Text(), Author: cmp.Or(w.Author, cluster.Admin),
 		Stamp: cmp.Or(w.After, &wire.Point{}), Body: encoded, Bulk: w.Bulk,
-		PastTime: w.PastTime, ResetTimeFloor: w.resetsTimeFloor,
+		PastTime: w.PastTime, ResetTimeFloor: w.resetsTimeFloor, RaiseProtocol: w.raisesProtocol,
 	}
 	var outcome *wire.Outcome
 	var final error

@@ -8,6 +8,7 @@ package rig
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -63,6 +64,31 @@ var build = sync.OnceValues(func() (string, error) {
 	})
 })
 
+// NextBinary builds a picket that also speaks the next protocol, as the next release will. The compiler is given
+// another copy of one file, so the product has no switch for this.
+func NextBinary(t testing.TB) string {
+	t.Helper()
+	root, err := moduleRoot()
+	require.NoError(t, err)
+	dir, original := t.TempDir(), filepath.Join(root, "internal", "wire", "protocol.go")
+	source, err := os.ReadFile(original)
+	require.NoError(t, err)
+	const declaration = "const Protocol = "
+	require.Contains(t, string(source), declaration)
+	source = bytes.Replace(source, []byte(declaration), []byte(declaration+"1 + "), 1)
+
+	edited, overlay, path := filepath.Join(dir, "protocol.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "picket")
+	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {original: edited}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(edited, source, 0o600))
+	require.NoError(t, os.WriteFile(overlay, replacements, 0o600))
+	cmd := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlay, "-o", path, "./cmd/picket")
+	cmd.Dir = root
+	output, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return path
+}
+
 var moduleRoot = sync.OnceValues(func() (string, error) {
 	output, err := exec.Command("go", "env", "GOMOD").Output()
 	return filepath.Dir(strings.TrimSpace(string(output))), err
@@ -84,10 +110,16 @@ func SampleData(t testing.TB, name string) string {
 // what it wrote to standard error.
 func Run(t testing.TB, args ...string) (string, error) {
 	t.Helper()
+	return RunBinary(t, Binary(t), args...)
+}
+
+// RunBinary is Run for another build of picket.
+func RunBinary(t testing.TB, binary string, args ...string) (string, error) {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*Patience)
 	defer cancel()
 	var stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, Binary(t), args...)
+	cmd := exec.CommandContext(ctx, binary, args...)
 	cmd.Stderr = &stderr
 	stdout, err := cmd.Output()
 	if err != nil {

@@ -172,12 +172,18 @@ func (c *Cluster) Start(names ...string) {
 // StartWith starts one node with more flags.
 func (c *Cluster) StartWith(name string, flags ...string) {
 	c.t.Helper()
+	c.StartBinary(Binary(c.t), name, flags...)
+}
+
+// StartBinary is StartWith for another build of picket.
+func (c *Cluster) StartBinary(binary, name string, flags ...string) {
+	c.t.Helper()
 	require.NotContains(c.t, c.processes, name, "it is running")
 	dir, ok := c.dirs[name]
 	if !ok {
 		dir = c.Dir
 	}
-	c.startAs(name, exec.Command(Binary(c.t), append([]string{"node", "--dir", dir, "--name", name}, flags...)...))
+	c.startAs(name, exec.Command(binary, append([]string{"node", "--dir", dir, "--name", name}, flags...)...))
 }
 
 // startAs starts a process, which the cluster and its logs know by that name.

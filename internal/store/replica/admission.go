@@ -99,7 +99,7 @@ func (r *Replica) admit() {
 		return
 	}
 	if r.history == 0 && !r.minted {
-		r.minted = r.propose(&wire.LogEntry{Mint: r.nonce()})
+		r.minted = r.propose(&wire.LogEntry{Mint: r.nonce(), MintProtocol: wire.Protocol})
 		if r.drain(); !r.minted {
 			return
 		}
@@ -198,7 +198,7 @@ func (r *Replica) propose(entries ...*wire.LogEntry) bool {
 	for _, entry := range entries {
 		entry.Time = r.cfg.Host.Now().UnixMicro()
 		entry.ElapsedMs, r.elapsed = uint64(r.elapsed.Milliseconds()), 0
-		entry.Protocol = wire.Protocol
+		entry.Protocol = r.state.Load().Protocol()
 		data, err := entry.MarshalVT()
 		if r.fail(err) {
 			return false

@@ -37,6 +37,9 @@ func (s *State) Apply(machine Machine, at *wire.EntryID, data []byte) (effect Ef
 		batch := s.db.NewBatch()
 		defer func() { err = errors.Join(err, batch.Close()) }()
 		minted := s.header.Position.Point.History == 0 && entry.Mint != 0
+		if err := s.settleProtocol(&entry, minted); err != nil {
+			return err
+		}
 		if effect.Change, err = s.moveTo(machine, batch, at, &entry); err != nil {
 			return err
 		}
@@ -103,6 +106,7 @@ func (s *State) command(machine Machine, batch *pebble.Batch, entry *wire.LogEnt
 	effect, found, err := s.repeat(entry, &command)
 	if !found && err == nil {
 		s.noteTime(&command)
+		s.raiseProtocol(command.RaiseProtocol)
 		if effect, err = s.execute(machine, batch, entry, &command); err == nil {
 			err = s.remember(batch, entry, &command, effect)
 		}

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 
+	"larkmoor.example/picket/internal/protocol"
 	"larkmoor.example/picket/internal/wire"
 )
 
@@ -21,6 +22,9 @@ func CheckCommand(machine Machine, encoded []byte) error {
 	}
 	if err := command.UnmarshalVT(encoded); err != nil {
 		return err
+	}
+	if command.RaiseProtocol > wire.Protocol {
+		return protocol.Own.Check(command.RaiseProtocol)
 	}
 	if checker, ok := machine.(BodyChecker); ok {
 		return checker.CheckBody(command.Body)

@@ -39,7 +39,7 @@ type Guard interface {
 	// Replaying reports whether the entry is of protocol 1, and so must be applied as
 	// that protocol would have, whatever the replica had flushed.
 	Replaying() bool
-	// Protocol is the wire.Protocol of the release that logged the entry, or 0 while Replaying.
+	// Protocol is the store's protocol as of the entry, or 0 while Replaying.
 	// A rule that came later must not apply, since other replicas have applied the entry without it.
 	Protocol() uint32
 	// Revision is the command's own. It is 0 while Replaying.

@@ -32,6 +32,9 @@ func (s *State) readSummary() (err error) {
 	if s.header, err = readHeader(s.db); err != nil {
 		return err
 	}
+	if err := s.loadProtocol(); err != nil {
+		return err
+	}
 	s.recent = recentClosings{after: s.header.Position.Point.Revision}
 	s.ageMs.Store(s.header.AgeMs)
 	s.timeFloor.Store(s.header.Position.TimeFloor)

@@ -71,7 +71,7 @@ func (s *State) RequestIDIsNew(requestID string) bool { return !s.ids.mayHave(re
 // RequestIDUsed reports whether the store remembers a request of the author's under the id.
 func (s *State) RequestIDUsed(author, requestID string) (used bool, err error) {
 	err = s.use(func() error {
-		receipt, err := findReceipt(s.db, s.ageMs.Load(), wire.Protocol, author, requestID)
+		receipt, err := findReceipt(s.db, s.ageMs.Load(), s.Protocol(), author, requestID)
 		used = receipt != nil
 		return err
 	})
@@ -81,7 +81,7 @@ func (s *State) RequestIDUsed(author, requestID string) (used bool, err error) {
 // RequestIDUsed is State.RequestIDUsed at the view's revision.
 func (v *View) RequestIDUsed(author, requestID string) (used bool, err error) {
 	err = v.state.use(func() error {
-		receipt, err := findReceipt(v.snapshot, v.ageMs, wire.Protocol, author, requestID)
+		receipt, err := findReceipt(v.snapshot, v.ageMs, v.Position.ProtocolInForce(), author, requestID)
 		used = receipt != nil
 		return err
 	})
@@ -124,7 +124,7 @@ func (s *State) repeat(entry *wire.LogEntry, command *wire.Command) (effect Effe
 // Repeat returns the answer that a command would get in the log, if its request id has been served.
 func (v *View) Repeat(command *wire.Command) (effect Effect, found bool, err error) {
 	err = v.state.use(func() error {
-		receipt, err := findReceipt(v.snapshot, v.ageMs, wire.Protocol, command.Author, command.RequestId)
+		receipt, err := findReceipt(v.snapshot, v.ageMs, v.Position.ProtocolInForce(), command.Author, command.RequestId)
 		if found = receipt != nil; found {
 			effect = replay(receipt, command, v.Position.Point.History)
 		}

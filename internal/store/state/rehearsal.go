@@ -30,7 +30,8 @@ type evaluation struct {
 }
 
 type rehearsal struct {
-	command []byte
+	command  []byte
+	protocol uint32
 	// changed has the keys that were written since it began. State.writing guards it.
 	changed [][]byte
 	// done is closed once evaluation is set.
@@ -45,10 +46,10 @@ func (s *State) Rehearse(machine Machine, encoded []byte) error {
 		return nil // its entry is dealt with when it comes
 	}
 	return s.use(func() error {
-		g := &guard{at: &wire.Point{Revision: 1}, basis: command.Basis, protocol: wire.Protocol, opened: map[uint64]string{}}
+		g := &guard{at: &wire.Point{Revision: 1}, basis: command.Basis, protocol: s.Protocol(), opened: map[uint64]string{}}
 		tx := s.commandTxn(g, &command)
 		tx.prefixes = map[string]bool{}
-		r := &rehearsal{command: encoded, done: make(chan struct{}), evaluation: evaluation{tx: tx}}
+		r := &rehearsal{command: encoded, protocol: g.protocol, done: make(chan struct{}), evaluation: evaluation{tx: tx}}
 		defer close(r.done)
 
 		s.writing.Lock()
@@ -84,7 +85,7 @@ func (s *State) noteChange(change *wire.Change) {
 // evaluateEntry runs an entry's command, unless its rehearsal still holds.
 func (s *State) evaluateEntry(machine Machine, entry *wire.LogEntry, command *wire.Command) (evaluation, error) {
 	g := s.newGuard(entry, command)
-	if r := s.rehearsal; r != nil && entry.Protocol == wire.Protocol && bytes.Equal(r.command, entry.Command) {
+	if r := s.rehearsal; r != nil && entry.Protocol == r.protocol && bytes.Equal(r.command, entry.Command) {
 		s.rehearsal = nil
 		if <-r.done; r.holds() {
 			g.opened, g.closed = r.tx.opened, r.tx.closed

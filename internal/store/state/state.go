@@ -62,6 +62,7 @@ type State struct {
 	// These repeat the header's, for readers.
 	ageMs     atomic.Uint64
 	timeFloor atomic.Int64
+	protocol  atomic.Uint32
 	ids       idFilter
 	gaps      atomic.Pointer[Gaps]
 	// common and stored spare commands some of their reads.

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/protocol"
+	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/wire"
+)
+
+// askProtocolEvery is how often a node asks one replica of each store for its protocol, and how long it waits for it.
+const askProtocolEvery = time.Second
+
+// serveProtocols answers picket upgrade.
+func (p *process) serveProtocols(record *protocol.Record) {
+	p.server.Handle(wire.MethodProtocols, transport.Handler(func(context.Context, *wire.Empty) (*wire.Protocols, error) {
+		return record.Describe(), nil
+	}))
+	p.server.Handle(wire.MethodPromiseProtocol, transport.Handler(func(_ context.Context, req *wire.Protocols) (*wire.Empty, error) {
+		return &wire.Empty{}, record.Promise(req.Promised)
+	}))
+}
+
+// followProtocol adopts each protocol that both stores have reached. If either has one that is too new for this binary,
+// it cuts the node off from the others and returns an error.
+func (p *process) followProtocol(ctx context.Context, record *protocol.Record) error {
+	var reached [len(storeRoles)]uint32
+	for warned := false; ; {
+		for i, role := range storeRoles {
+			reached[i] = max(reached[i], p.askProtocol(ctx, p.voters(role)))
+			if reached[i] > protocol.Own.Newest {
+				p.server.Close()
+				return protocol.Own.Check(reached[i])
+			}
+		}
+		if err := record.Adopt(min(reached[0], reached[1])); err != nil && !warned {
+			p.log.Warn("can't record the cluster's protocol, so keeping to the last", "error", err)
+			warned = true
+		}
+		if !clock.Sleep(ctx, askProtocolEvery) {
+			return nil
+		}
+	}
+}
+
+// askProtocol returns 0 if the replica that it has picked doesn't say.
+func (p *process) askProtocol(ctx context.Context, replicas []string) uint32 {
+	ctx, cancel := context.WithTimeout(ctx, askProtocolEvery)
+	defer cancel()
+	var told wire.Protocols
+	_ = p.partners.To(replicas[rand.IntN(len(replicas))]).Call(ctx, wire.MethodStoreProtocol, &wire.Empty{}, &told) // it asks again
+	return told.InForce
+}
