@@ -121,9 +121,15 @@ func (w *twin) noteKept(q *picketv1.Question, now clusterView) {
 	for _, held := range q.GetHeld() {
 		w.kin = append(w.kin, [2]string{name(q.GetGiver()), name(held.GetObject())})
 		// The pair's own taker isn't among the holders once its file has moved on, but its id keeps what is confirmed.
-		taker, isDocument := strings.CutPrefix(held.GetSuspicion().GetTaker(), "doc:")
-		if _, hasFile := w.disk[taker]; isDocument && !hasFile {
-			w.kept[taker] = unionOf(w.kept[taker], now.restrictions(taker))
+		for _, object := range []string{held.GetObject(), held.GetSuspicion().GetTaker()} {
+			id, isDocument := strings.CutPrefix(object, "doc:")
+			if _, hasFile := w.disk[id]; isDocument && !hasFile {
+				w.kept[id] = unionOf(w.kept[id], now.restrictions(id))
+			}
+			// These may hide nothing until the id has other text.
+			if isDocument && (held.GetWithheld() || held.GetRetracted() || held.GetTextHeldBack()) {
+				w.kept[id] = unionOf(w.kept[id], restrictions{hidden: true})
+			}
 		}
 		if folder, isFolder := strings.CutPrefix(held.GetObject(), "folder:"); isFolder && held.GetWithheld() {
 			w.kept[folder] = unionOf(w.kept[folder], restrictions{hidden: true})

@@ -67,7 +67,7 @@ func (w *twin) planNight() *night {
 		}
 		n.leaving = append(n.leaving, &departure{
 			id: id, fileVersion: old, vanished: !exists, lost: slices.DeleteFunc(slices.Clone(old.sentences), now.has),
-			closed: n.closing(id),
+			closed: n.closing(id), succeeded: !exists && w.succeededEarly[id],
 		})
 	}
 	n.gone = slices.Concat(w.departures, n.leaving)
@@ -338,6 +338,13 @@ func (n *night) settle(now clusterView) {
 	for _, d := range n.gone {
 		d.succeeded, d.inTransit = d.succeeded || n.hasSuccessor(d), n.interrupted && n.isLeaving(d)
 	}
+	for id, before := range n.succeeds {
+		for _, d := range before {
+			if isDone(id) && slices.Contains(n.leaving, d) {
+				n.succeededEarly[d.id] = true
+			}
+		}
+	}
 	for id, same := range n.sameAs {
 		for _, d := range same {
 			d.found = d.found || isDone(id)
@@ -347,6 +354,7 @@ func (n *night) settle(now clusterView) {
 		if isDone(d.id) || d.found {
 			n.departures = append(n.departures, d)
 			delete(n.stored, d.id)
+			delete(n.succeededEarly, d.id)
 		}
 	}
 	for id, content := range n.disk {

@@ -49,6 +49,8 @@ type twin struct {
 	owed, certain map[string]restrictions
 	// freed has the files that a person has released while they waited unloaded. What they are owed is then the person's word.
 	freed map[string]bool
+	// succeededEarly has the vanished files whose successors an interrupted import has put, while their own records show no change.
+	succeededEarly map[string]bool
 	// kin has the pairs of ids, earlier and later, that may count as the same file.
 	kin [][2]string
 }
@@ -57,7 +59,7 @@ func newTwin(t *testing.T, seed uint64) *twin {
 	w := &twin{
 		t: t, random: rand.New(rand.NewPCG(seed, 9)), site: newSite(t),
 		disk: map[string]fileVersion{}, stored: map[string]fileVersion{}, loaded: map[string]map[string]bool{},
-		freed: map[string]bool{}, kept: map[string]restrictions{},
+		freed: map[string]bool{}, succeededEarly: map[string]bool{}, kept: map[string]restrictions{},
 		placed: map[string]restrictions{}, owed: map[string]restrictions{}, certain: map[string]restrictions{},
 	}
 	w.hasBirths = keepsBirths(w.site.dir)
@@ -264,7 +266,7 @@ func TestRestrictionsFollowFilesAsPromised(t *testing.T) {
 func TestRestrictionsFollowFilesInHistoriesThatOnceFailed(t *testing.T) {
 	for nights, seeds := range map[int][]uint64{
 		5:  {1121, 1810, 1968, 2103, 2460},
-		15: {62, 67, 325, 613, 695, 796, 902, 963, 979, 980, 995},
+		15: {62, 67, 325, 613, 695, 796, 902, 963, 979, 980, 995, 1029, 1065, 1306, 1337, 1483, 1661, 1747, 1871, 1887, 1927},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprintf("seed %d for %d nights", seed, nights), func(t *testing.T) {

@@ -50,6 +50,8 @@ type link struct {
 	withholds, counts bool
 	// isHome says that an import has seen the text go to the giver, from a file of which this one is an edition.
 	isHome bool
+	// isResumed says that an interrupted import has named the id, whose file may have been replaced since.
+	isResumed bool
 	// isBequest says that the file is an heir of one without text, which tells nothing of their folders.
 	isBequest bool
 }

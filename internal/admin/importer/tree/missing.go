@@ -45,7 +45,16 @@ func (m *matcher) isNew(id string) bool {
 	if !m.hadNoFile(id) || m.isUnchanged(id) && m.stored[id].GetMovedTo() == "" {
 		return false
 	}
-	return !slices.ContainsFunc(m.linksTo[id], func(l *link) bool { return l.is(succeeds) || l.isSure })
+	return !slices.ContainsFunc(m.linksTo[id], func(l *link) bool {
+		return l.isSure || l.is(succeeds) && (!l.isResumed || m.hasOwnTrace(l))
+	})
+}
+
+// hasOwnTrace reports whether a link's file has a trace that no file but its giver has had.
+func (m *matcher) hasOwnTrace(l *link) bool {
+	return slices.ContainsFunc(l.traces, func(t traces.Trace) bool {
+		return m.whereabouts[t] != nil && m.onlyHolder(t, "") == m.lastPlaceOf(l.From)
+	})
 }
 
 // isMissing reports whether a document has vanished, and nobody has answered for it since.

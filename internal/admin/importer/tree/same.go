@@ -54,7 +54,7 @@ func (m *matcher) resumeMoves() {
 			case m.hasTextOf(to, doc), m.hasIdentityOf(to, doc):
 				m.move(id, to).isSure = true
 			default:
-				m.suspect(id, to, wholly|succeeds, picketv1.Suspicion_REASON_MOVED_TEXT, m.has(to).Among(m.had(id))...)
+				m.suspect(id, to, wholly|succeeds, picketv1.Suspicion_REASON_MOVED_TEXT, m.has(to).Among(m.had(id))...).isResumed = true
 			}
 		}
 	}
