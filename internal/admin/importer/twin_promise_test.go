@@ -257,7 +257,8 @@ func (n *night) isOnlyIn(sentence string, d *departure) bool {
 // missingFiles is the third case.
 func (n *night) missingFiles(id string) {
 	now := n.disk[id]
-	if _, existed := n.stored[id]; existed || now.picture != "" {
+	isReplaced := func(d *departure) bool { return d.id == id && d.inTransit && !d.vanished }
+	if _, existed := n.stored[id]; existed || slices.ContainsFunc(n.departures, isReplaced) || now.picture != "" {
 		return
 	}
 	// The first case asks nothing for a file that a person has answered for, but what has its text still succeeds it.
@@ -336,7 +337,7 @@ func (n *night) settle(now clusterView) {
 	}
 	n.spreadCertainties()
 	for _, d := range n.gone {
-		d.succeeded, d.inTransit = d.succeeded || n.hasSuccessor(d), n.interrupted && n.isLeaving(d)
+		d.succeeded, d.inTransit = d.succeeded || n.hasSuccessor(d), n.interrupted && (d.inTransit || slices.Contains(n.leaving, d))
 	}
 	for id, before := range n.succeeds {
 		for _, d := range before {
