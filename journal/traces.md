@@ -77,3 +77,16 @@ passes on like any other, and a suspect ends nothing. `TestRestrictionsPassOnWhi
 - The script `part-of-retracted-file-is-served` no longer gets past its own precondition. Its second case makes a new `old.txt` while its first case's is missing, and rule 3 closes
   that. `TestAPartThatIsCopiedBeforeItsFileIsDeletedKeepsItsRestrictions` replaces it.
 - `retracted-table-cell-is-served-again` and `retracted-paragraph-returns-under-new-heading` stop likewise. Their later cases bring an earlier case's retracted sentence in a new file, which is now held back.
+
+## What long histories showed
+
+The twin's 60 usual seeds passed, while 11 of 1,000 failed at 15 nights, and 10 of the next 1,000. Most of those were the twin's own errors: it forgot what an interrupted import had
+done, and what a kept question leaves on an id. Five faults were the system's.
+
+- A part of a wholly retracted file brought no expiry. Naming the giver in `moved_from` would retract all of the taker, so between files `text_from` now carries expiry.
+- A file that replaced the target of an interrupted move counted as its successor, and so was no suspect of a missing file.
+- A giver that a command wrote only for its cut counted as giving retracted text over any old link, which made another question's restriction permanent.
+- A file that waited at an id which another had left had no question.
+- Keeping one giver of a waiting file made the wait permanent, and so hid the other givers' questions.
+
+One is left, in seed 2416. Once the last wait at such an id is released, its other restrictions aren't listed until the next import loads the file. Nothing is served there meanwhile.

@@ -336,6 +336,21 @@ func (n *night) settle(now clusterView) {
 		}
 	}
 	n.spreadCertainties()
+	n.settleDepartures(isDone)
+	for id, content := range n.disk {
+		if isDone(id) {
+			n.stored[id] = content
+			delete(n.freed, id)
+		}
+		n.noteLoaded(id, now)
+	}
+	n.loans = slices.DeleteFunc(slices.Concat(n.loans, n.newLoans), func(l loan) bool {
+		return !n.stored[l.from].has(l.sentence) || !n.stored[l.to].has(l.sentence)
+	})
+}
+
+// settleDepartures records those that the cluster has taken in, and what has become of each.
+func (n *night) settleDepartures(isDone func(id string) bool) {
 	for _, d := range n.gone {
 		d.succeeded, d.inTransit = d.succeeded || n.hasSuccessor(d), n.interrupted && (d.inTransit || slices.Contains(n.leaving, d))
 	}
@@ -358,16 +373,6 @@ func (n *night) settle(now clusterView) {
 			delete(n.succeededEarly, d.id)
 		}
 	}
-	for id, content := range n.disk {
-		if isDone(id) {
-			n.stored[id] = content
-			delete(n.freed, id)
-		}
-		n.noteLoaded(id, now)
-	}
-	n.loans = slices.DeleteFunc(slices.Concat(n.loans, n.newLoans), func(l loan) bool {
-		return !n.stored[l.from].has(l.sentence) || !n.stored[l.to].has(l.sentence)
-	})
 }
 
 // noteLoaded records the sentences that an id has served. Picket can't be asked to know any other.

@@ -172,7 +172,12 @@ func (w *writer) answerDocument(a provisional.Answer, id string) {
 	if record == nil {
 		return
 	}
-	standing, ended := a.Split(record.Restrictions)
+	// Any answer ends a file's wait for that giver. A wait that was kept would hide the other givers' questions for good.
+	isWait := func(r *wire.Restriction) bool { return r.Kind == wire.Restriction_KIND_WAITING }
+	all, asRelease := provisional.Restrictions(record.Restrictions), provisional.AnswerOf(&wire.Answer{Hops: a.Hops, Release: true})
+	waits, _ := asRelease.Split(all.Without(func(r *wire.Restriction) bool { return !isWait(r) }))
+	standing, ended := a.Split(all.Without(isWait))
+	standing = append(standing, waits...)
 	if standing.Equal(record.Restrictions) {
 		return
 	}
