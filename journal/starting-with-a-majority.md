@@ -80,6 +80,8 @@ no write is missing from a store that serves, unless the gateway that acknowledg
 | Seal; three witnesses are emptied | holds | 2,332,820 |
 | Seal; one gateway goes back | **fails** in 17 steps | 1,250,127 |
 | Seal; a second group of three witnesses; one goes back | unfinished, with no violation | 117,917,136 |
+| The same, narrowed: four entries; witnesses sync only to break or acknowledge, and go back only after the store has | holds | 23,168,832 |
+| As narrowed; two go back, one in each group | **fails** in 26 steps | 1,479,965 |
 
 An election or a round of replication is one step here, so votes in flight across a restart aren't covered. That is why *exact* is there: a replica that has forgotten nothing makes an ordinary Raft restart.
 Also left out: bad disks on two different replicas, the leader's barrier, changes of membership, compaction, torn notes, and the two models together. The simulation has not run any of this.
@@ -91,7 +93,7 @@ A and C elect a leader without the write. For them, this is the same as a plain 
 Today's rule survives both. It already fails if the image brings back a *running* process (five steps), so the note widens a hole that exists. Only rule 6 closes it, by making a restore look like a reboot.
 
 **A sealed image.** Disks are copied during a clean stop, which is when people copy them. Gateways 0 and 1 break the seal, and 1 acknowledges a write. The store and gateway 0 go back, and 1 is down.
-Gateways 0 and 2 see an unbroken seal. Today's hearing would wait for gateway 1. By counting, each further group of witnesses means one more disk that must go back, but if all that answer have, it looks exactly like a clean restart with a dead gateway.
+Gateways 0 and 2 see an unbroken seal. Today's hearing would wait for gateway 1. A second group of witnesses means one more disk that must go back, and by counting so does each further one. But if all that answer have, it looks exactly like a clean restart with a dead gateway.
 So serving in that case and promise 10 as it is worded exclude each other. Its exception would have to cover "after a clean stop, the store goes back together with every witness that broke its seal and is heard".
 
 ## Planted bugs
