@@ -32,7 +32,9 @@ The three rates are for 1,000 changed files. A rename or move counts if it owed 
 - **Cells of 12 letters add little.** Of 2,630 held files, 53 were held only by a cell that is no sentence: 2%, or 1 to 3 for 1,000 changed files. These are histories of prose. A share of registers would have more.
 - **Unattended, the share closes.** A third to nine tenths of the files end more restricted than they should be. Files with over 16 givers wait unloaded, and the import then exits with 1: on 3 and 26 of
   site-policy's nights, and on 176 and 470 of the handbook's. With daily answers it failed on 2 nights in all. Those imports also slow down, to seconds for 200 files, and `picket review --json` took over 20 s for 2.8 MB of questions in an earlier run.
-- **Daily answers don't keep the handbook clean either.** The script keeps a folder's question whenever one file was renamed into it, which makes that wall permanent for the whole folder. We think that is most of the last column, and didn't check.
+- **Daily answers don't keep the handbook clean either.** The script keeps a folder's question whenever one file was renamed into it, which makes that wall permanent for the whole folder. Another run, at 30%, ended with 153 of 247 files beyond the truth.
+  None was still listed. The script's keeps of related pairs account for 60: 39 on a folder and 21 on the file. The other 93 we didn't trace. The script also keeps by holder, which answers every
+  question about that file, unrelated givers' too. That happened to the first file that we couldn't account for. We saw no release fail, but haven't ruled that out.
 - Ten imports of the last run were refused as stale, as a revert is, and were repeated with `--as-of`.
 
 ## What went wrong in measuring
