@@ -103,6 +103,7 @@ func (w *twin) answer(q *picketv1.Question, verdict picketv1.Verdict) {
 	for _, d := range w.departures {
 		if q.GetGiver() == "doc:"+d.id {
 			d.succeeded, d.answered = true, true
+			d.answeredFor = append(d.answeredFor, heldObjects(q)...)
 		}
 	}
 	w.checkOwed(now)

@@ -21,6 +21,8 @@ type departure struct {
 	found, succeeded bool
 	// answered says that a person has answered its question.
 	answered bool
+	// answeredFor has the objects that those answers covered. Any other with its content is still the same file.
+	answeredFor []string
 	// inTransit says that an interrupted import has taken in the departure, and that none has ended since.
 	inTransit bool
 	closed    restrictions
@@ -121,7 +123,7 @@ func (n *night) sameDocument(id string) {
 	now := n.disk[id]
 	for _, d := range n.gone {
 		hasLeft := d.vanished || slices.Contains(n.leaving, d)
-		if d.id != id && hasLeft && !d.found && !d.answered && (d.sameInode(now) || d.sameContent(now) && !n.areOtherFiles(d, id)) {
+		if d.id != id && hasLeft && !d.found && !slices.Contains(d.answeredFor, "doc:"+id) && (d.sameInode(now) || d.sameContent(now) && !n.areOtherFiles(d, id)) {
 			n.sameAs[id] = append(n.sameAs[id], d)
 			// A revocation is judged as a file leaves the folder, and a renamed folder is not left.
 			n.owe(id, d.closed, func(r restriction) bool {
