@@ -47,6 +47,11 @@ About half of its early reports were its own faults. Each was a place where the 
 
 Long histories are nearly unreadable. Hundreds of seeds with `PICKET_TWIN_NIGHTS=4`, and reading the shortest failure, did the work of a shrinker.
 
+## Where it stands
+
+With 15 nights, seeds 0 to 1,999 pass, and three of the next thousand fail. In 2416 and 2507 something is closed that no question lists; [the first](traces.md) is understood, and the second isn't.
+In 2957 a file drops a sentence for which it was released, and regains it. Picket applies the earlier release, and the twin asks for the retraction again, probably wrongly.
+
 ## What it leaves out
 
 Feeds, which have twins of their own; `--by-path`; stock; several roots and hosts; damaged files; the viewers of an old edition; and a picture that moves right after an interrupted import.
